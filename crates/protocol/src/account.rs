@@ -1,0 +1,66 @@
+//! Account ids and their mapping to shards.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, SHARD_COUNT_MAX, ShardId};
+
+/// Dense id assigned by the ledger, or the id of a system account.
+pub type AccountId = u64;
+
+/// The cap on supply, which makes overflow of a credit impossible.
+pub const SUPPLY_MAX: Amount = i64::MAX as Amount;
+
+pub const EXTERNAL_ID_BYTES_MAX: usize = 128;
+
+/// The system account on shard 0 that holds `SUPPLY_MAX - supply`. A mint is a transfer from it
+/// and a burn is a transfer to it, so both get the guarantees of an ordinary transfer.
+pub const ISSUER_ACCOUNT: AccountId = 0xFFFF_0000_0000_0000;
+
+const FIRST_FEE_ACCOUNT: AccountId = ISSUER_ACCOUNT + 1;
+
+/// Returns the system account that holds the congestion fees collected by `shard`.
+pub const fn get_fee_account(shard: ShardId) -> AccountId {
+    FIRST_FEE_ACCOUNT + shard as u64
+}
+
+pub const fn is_system_account(account: AccountId) -> bool {
+    account.wrapping_sub(ISSUER_ACCOUNT) <= SHARD_COUNT_MAX as u64
+}
+
+/// Returns the shard that owns `account`, whether or not the account exists.
+#[inline]
+pub const fn get_shard(account: AccountId, shard_count: u32) -> ShardId {
+    let key = if is_system_account(account) {
+        account.saturating_sub(FIRST_FEE_ACCOUNT)
+    } else {
+        account
+    };
+    (key % shard_count as u64) as ShardId
+}
+
+/// Returns the shard that owns the account created with `external_id`.
+///
+/// The hash (64-bit FNV-1a, folded) is part of the data format and must never change.
+pub fn get_external_id_shard(external_id: &str, shard_count: u32) -> ShardId {
+    let hash = external_id.bytes().fold(0xCBF2_9CE4_8422_2325_u64, |hash, byte| {
+        (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01B3)
+    });
+    ((hash ^ (hash >> 32)) % u64::from(shard_count)) as ShardId
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    pub id: AccountId,
+    pub balance: Amount,
+    pub frozen: bool,
+    pub external_id: Option<String>,
+    /// The shard's height when the account was read.
+    pub height: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreatedAccount {
+    pub id: AccountId,
+    /// The external id already had this account.
+    pub replayed: bool,
+}

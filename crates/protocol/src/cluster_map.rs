@@ -1,0 +1,116 @@
+//! Membership, placement and tokens. Shard 0 replicates the map, and every node caches it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LedgerConfig, NodeId, ShardId};
+
+/// The shard whose log orders changes to the [`ClusterMap`].
+pub const CLUSTER_MAP_SHARD: ShardId = 0;
+
+pub const REPLICA_COUNT: usize = 3;
+pub const NODE_COUNT_MAX: usize = 1 << 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    pub cluster_id: uuid::Uuid,
+    /// Starts at 1 and increases by one with each change.
+    pub version: u64,
+    pub ledger: LedgerConfig,
+    pub currency_decimals: u8,
+    /// Indexed by [`NodeId`].
+    pub nodes: Vec<NodeInfo>,
+    /// For each shard, the nodes that should hold its replicas, preferred leader first. The
+    /// shard's leader moves the Raft membership toward this list.
+    pub placement: Vec<Vec<NodeId>>,
+    pub tokens: Vec<TokenInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub host: String,
+    pub client_port: u16,
+    pub peer_port: u16,
+    pub zone: Option<String>,
+    pub state: NodeState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Active,
+    /// Its replicas are moving away, and it gets no new ones.
+    Draining,
+    /// No longer a member. Peers refuse its connections.
+    Removed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenInfo {
+    pub name: String,
+    pub scope: Scope,
+    /// SHA-256 of the token's text.
+    pub digest: [u8; 32],
+}
+
+/// What a token may do. Each scope includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    Read,
+    Transfer,
+    Admin,
+}
+
+impl ClusterMap {
+    pub fn get_replica_nodes(&self, shard: ShardId) -> &[NodeId] {
+        &self.placement[shard as usize]
+    }
+
+    /// Returns the shards that `node` should hold a replica of.
+    pub fn get_assigned_shards(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
+        (0..)
+            .zip(&self.placement)
+            .filter(move |(_, nodes)| nodes.contains(&node))
+            .map(|(shard, _)| shard)
+    }
+
+    /// Returns the nodes that have not been removed.
+    pub fn get_members(&self) -> impl Iterator<Item = (NodeId, &NodeInfo)> {
+        (0..).zip(&self.nodes).filter(|(_, node)| node.state != NodeState::Removed)
+    }
+
+    pub fn is_member(&self, node: NodeId) -> bool {
+        self.nodes.get(node as usize).is_some_and(|node| node.state != NodeState::Removed)
+    }
+
+    /// Checks that `self` is a well-formed successor of `previous`.
+    pub fn validate_change(&self, previous: &Self) -> Result<(), String> {
+        if (self.cluster_id, self.ledger, self.currency_decimals)
+            != (previous.cluster_id, previous.ledger, previous.currency_decimals)
+        {
+            return Err("cluster_id, ledger and currency_decimals cannot change".into());
+        }
+        if !(previous.nodes.len()..=NODE_COUNT_MAX).contains(&self.nodes.len()) {
+            return Err(format!("nodes can only grow, to at most {NODE_COUNT_MAX} entries"));
+        }
+        if self.placement.len() != previous.placement.len() {
+            return Err(format!("placement must list {} shards", previous.placement.len()));
+        }
+        for (shard, (nodes, previous)) in self.placement.iter().zip(&previous.placement).enumerate()
+        {
+            let is_valid = |(index, node)| self.is_member(node) && !nodes[..index].contains(&node);
+            if !(previous.len()..=REPLICA_COUNT).contains(&nodes.len())
+                || !nodes.iter().copied().enumerate().all(is_valid)
+            {
+                return Err(format!(
+                    "shard {shard} is placed on nodes {nodes:?}, but needs {} distinct members",
+                    previous.len()
+                ));
+            }
+        }
+        if !self.tokens.iter().any(|token| token.scope == Scope::Admin) {
+            return Err("at least one admin token must remain".into());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,39 @@
+//! Records, requests and the cluster map that all Bursa crates share. Contains no I/O.
+
+mod account;
+mod cluster_map;
+pub mod columns;
+mod config;
+mod node_status;
+mod record;
+mod request;
+mod shard_status;
+mod transfer;
+pub mod wire;
+
+pub use account::*;
+pub use cluster_map::*;
+pub use config::*;
+pub use node_status::*;
+pub use record::*;
+pub use request::*;
+pub use shard_status::*;
+pub use transfer::*;
+
+/// Index of a shard, in `0..shard_count`.
+pub type ShardId = u32;
+
+/// Index of a node in [`ClusterMap::nodes`]. Never reused.
+pub type NodeId = u32;
+
+/// Money in minor units.
+pub type Amount = u64;
+
+/// The current time, passed into code that must not read a clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Time {
+    /// Time since an arbitrary origin. Drives every timeout.
+    pub monotonic: std::time::Duration,
+    /// Wall-clock time, which may jump. It only labels history; no decision depends on it.
+    pub unix_ms: u64,
+}

@@ -1,0 +1,109 @@
+//! What a node reports about itself. These are local views and are not linearizable.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, PairStatus, ShardId, ShardSummary};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub node: NodeId,
+    /// Every local replica is caught up and has a leader.
+    pub ready: bool,
+    pub map_version: u64,
+    pub boot_epoch: u64,
+    pub disk_free_bytes: u64,
+    /// Free space is below the reserve.
+    pub disk_full: bool,
+    /// A WAL write has been outstanding for too long.
+    pub disk_stalled: bool,
+    pub entry_interval_us: u64,
+    pub counters: NodeCounters,
+    /// Filled in by the server, since the node's core cannot observe its process.
+    pub process: ProcessUsage,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCounters {
+    /// Terms in which a local replica became leader, handovers included.
+    pub elections_won: u64,
+    pub leader_handovers: u64,
+    pub entries_proposed: u64,
+    pub wal_writes: u64,
+    pub wal_bytes: u64,
+    pub packets_sent: u64,
+    pub snapshots_written: u64,
+    pub snapshots_installed: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessUsage {
+    pub uptime_ms: u64,
+    pub cpu_ms: u64,
+    pub rss_bytes: u64,
+    pub peak_rss_bytes: u64,
+    /// Size of the node's state directory.
+    pub disk_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub shard: ShardId,
+    pub role: Role,
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub applied_index: u64,
+    /// Digest of the replicated state at `applied_index`.
+    pub state_digest: u64,
+    pub event_count: u64,
+    /// Absent while the replica has no usable state.
+    pub summary: Option<ShardSummary>,
+    /// On the leader only.
+    pub members: Vec<MemberStatus>,
+    /// On the leader only: unacknowledged receipts per destination, where not zero.
+    pub in_flight: Vec<(ShardId, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Leader,
+    Follower,
+    Candidate,
+    /// Catching up without a vote.
+    Learner,
+    /// Its state is missing or cannot be trusted, so it waits for a leader to admit it.
+    Recovering,
+    /// It found a broken invariant and stopped.
+    Stopped,
+}
+
+/// A member of a Raft group, as the leader sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub node: NodeId,
+    pub voter: bool,
+    /// It answers, and its log is close to the leader's.
+    pub caught_up: bool,
+}
+
+/// A linearizable view of one shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub shard: ShardId,
+    pub leader: NodeId,
+    pub term: u64,
+    pub event_count: u64,
+    pub summary: ShardSummary,
+    pub members: Vec<MemberStatus>,
+    /// One per other shard.
+    pub pairs: Vec<PairStatus>,
+}
+
+/// The state from which a shard was rebuilt. Anything committed after it is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryReport {
+    pub last_entry: crate::Stamp,
+    pub event_count: u64,
+}

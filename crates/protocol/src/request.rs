@@ -1,0 +1,175 @@
+//! Requests and responses of the binary protocol.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::*;
+
+/// The most transfers, accounts or external ids in one request.
+pub const BATCH_LENGTH_MAX: usize = 16_384;
+
+/// The most events or balances in one page.
+pub const PAGE_LENGTH_MAX: u32 = 65_536;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// For the leader of `shard`. Every answer is linearizable.
+    Shard { shard: ShardId, operation: Operation },
+    /// Answered with `NodeStatus`.
+    GetNodeStatus,
+    /// Answered with `ClusterMap`, from the node's cache.
+    GetClusterMap,
+    /// Makes this node's replica the only voter of `shard`. Answered with `ShardRecovered`.
+    RecoverShard { shard: ShardId },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    Ledger(LedgerOperation),
+    History(HistoryQuery),
+    /// Answered with `ShardStatus`.
+    GetShardStatus,
+    /// For `CLUSTER_MAP_SHARD`. Answered with `ClusterMap`.
+    GetClusterMap,
+    /// For `CLUSTER_MAP_SHARD`. Commits the map if its version is the next one, and answers with
+    /// `ClusterMap`; otherwise fails with `VersionConflict`.
+    UpdateClusterMap(Arc<ClusterMap>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LedgerOperation {
+    /// Every payer must belong to the shard. Answered with one or more `Transfers`.
+    Transfer { transfers: Vec<Transfer>, wait: Wait },
+    /// Answered with `Cancelled`.
+    Cancel { from: AccountId, id: TransferId },
+    /// Answered with `AccountsCreated`, in request order.
+    CreateAccounts { external_ids: Vec<String> },
+    /// Answered with one element in `Accounts`.
+    SetFrozen { account: AccountId, frozen: bool },
+    /// Resumes both halted directions between the shard and `peer`. Answered with `PairResumed`.
+    ResumePair { peer: ShardId },
+    /// Answered with `Accounts`, in request order.
+    GetAccounts { accounts: Vec<AccountId> },
+    /// Answered with `Accounts`, in request order.
+    FindAccounts { external_ids: Vec<String> },
+    /// Reads the shard's accounts by `id / shard_count`. Answered with `Balances`.
+    GetBalances { first_index: u64, limit: u32 },
+    /// Answered with `Quote`.
+    GetQuote { destination: ShardId },
+    /// Answered with `Blocks`: the sealed blocks from `first_height` that are still retained.
+    GetBlocks { first_height: u64 },
+    /// Raises the shard's audit epoch to at least `epoch`. Answered with `Audit`.
+    Audit { epoch: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HistoryQuery {
+    /// Answered with `TransferStatus`.
+    GetTransfer { from: AccountId, id: TransferId },
+    /// Answered with `Events`. No events means caught up.
+    GetEvents { first_index: u64, limit: u32 },
+    /// Starts at genesis without a `cursor`. Answered with `Statement`.
+    GetStatement { account: AccountId, cursor: Option<StatementCursor>, limit: u32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    Transfers(TransferUpdates),
+    Cancelled(TransferResult),
+    AccountsCreated(Vec<CreatedAccount>),
+    Accounts(Vec<Option<Account>>),
+    Balances(Vec<Amount>),
+    PairResumed(PairStatus),
+    Quote(Quote),
+    Blocks(Vec<BlockSummary>),
+    /// `capture` is absent if the shard no longer holds the one for the requested epoch; the
+    /// auditor then starts again above the highest `current_epoch`.
+    Audit {
+        current_epoch: u64,
+        capture: Option<AuditCapture>,
+    },
+    TransferStatus(Option<TransferStatus>),
+    Events(Vec<Event>),
+    /// Absent for an unknown account.
+    Statement(Option<StatementPage>),
+    ShardStatus(Box<ShardStatus>),
+    NodeStatus(Box<NodeStatus>),
+    ClusterMap(Arc<ClusterMap>),
+    ShardRecovered(RecoveryReport),
+    /// Ends the request. Transfers without a result so far have an unknown outcome.
+    Failed(RequestError),
+}
+
+/// Progress of one `Transfer` request. Results are streamed, so a congested or dead destination
+/// does not delay the other transfers of the batch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferUpdates {
+    /// The first result of each transfer, by its index in the request.
+    pub results: Vec<(u32, TransferResult)>,
+    /// With `Wait::Credited`: transfers that were reported as `Saved` and are now credited.
+    pub credited: Vec<u32>,
+    /// No further response follows. A transfer may be left at `Saved` if its credit is slow.
+    pub is_last: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RequestError {
+    /// The node is not the leader, or lost leadership while it held the request.
+    #[error("the node does not lead the shard")]
+    NotLeader { leader: Option<NodeId> },
+    #[error("the node is overloaded")]
+    Overloaded,
+    #[error("the disk is full")]
+    DiskFull,
+    #[error("the cluster map changed concurrently")]
+    VersionConflict,
+    #[error("the token is unknown or revoked")]
+    Unauthorized,
+    #[error("the token lacks the {required:?} scope")]
+    Forbidden { required: Scope },
+    /// The request changed nothing, and a resend would fail again.
+    #[error("{0}")]
+    Invalid(String),
+    /// A resend may succeed.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl Response {
+    /// Whether this response ends its request.
+    pub const fn is_last(&self) -> bool {
+        !matches!(self, Self::Transfers(TransferUpdates { is_last: false, .. }))
+    }
+}
+
+impl Request {
+    pub fn get_required_scope(&self) -> Scope {
+        use LedgerOperation::*;
+        let get_scope = |is_admin| if is_admin { Scope::Admin } else { Scope::Transfer };
+        match self {
+            Self::GetNodeStatus | Self::GetClusterMap => Scope::Read,
+            Self::RecoverShard { .. } => Scope::Admin,
+            Self::Shard { operation, .. } => match operation {
+                Operation::UpdateClusterMap(_) => Scope::Admin,
+                Operation::History(_) | Operation::GetShardStatus | Operation::GetClusterMap => {
+                    Scope::Read
+                }
+                Operation::Ledger(operation) => match operation {
+                    Transfer { transfers, .. } => get_scope(transfers.iter().any(|transfer| {
+                        is_system_account(transfer.from) || is_system_account(transfer.to)
+                    })),
+                    Cancel { from, .. } => get_scope(is_system_account(*from)),
+                    CreateAccounts { .. } => Scope::Transfer,
+                    SetFrozen { .. } | ResumePair { .. } => Scope::Admin,
+                    GetAccounts { .. }
+                    | FindAccounts { .. }
+                    | GetBalances { .. }
+                    | GetQuote { .. }
+                    | GetBlocks { .. }
+                    | Audit { .. } => Scope::Read,
+                },
+            },
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Transfers as clients submit them, and their results.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Amount};
+
+/// Chosen by the client and scoped to the payer. Version 7 (time-ordered) is the fast path.
+pub type TransferId = uuid::Uuid;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Transfer {
+    #[serde(with = "uuid::serde::compact")]
+    pub id: TransferId,
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: Amount,
+    pub max_fee: Amount,
+}
+
+/// The stage that a request waits for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Wait {
+    #[default]
+    Saved,
+    Credited,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TransferResult {
+    /// The debit and its receipt are committed, and the credit will follow.
+    Saved { fee: Amount, sequence: u64, replayed: bool },
+    /// The credit is committed. A local transfer has no `sequence`.
+    Credited { fee: Amount, sequence: Option<u64>, replayed: bool },
+    /// No attempt with this id and these fields will ever move money.
+    Rejected { reason: RejectReason, replayed: bool },
+    /// This attempt saved nothing.
+    RetryLater { reason: RetryReason, current_fee: Amount, retry_after_ms: u32 },
+    /// This attempt may or may not have been saved.
+    Unknown { reason: UnknownReason },
+}
+
+impl TransferResult {
+    pub const fn get_status_name(&self) -> &'static str {
+        match self {
+            Self::Saved { .. } => "saved",
+            Self::Credited { .. } => "credited",
+            Self::Rejected { .. } => "rejected",
+            Self::RetryLater { .. } => "retry_later",
+            Self::Unknown { .. } => "unknown",
+        }
+    }
+
+    pub const fn get_reason_name(&self) -> Option<&'static str> {
+        match self {
+            Self::Saved { .. } | Self::Credited { .. } => None,
+            Self::Rejected { reason, .. } => Some(reason.get_name()),
+            Self::RetryLater { reason, .. } => Some(reason.get_name()),
+            Self::Unknown { reason } => Some(reason.get_name()),
+        }
+    }
+}
+
+/// Why a transfer was rejected, in order of precedence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RejectReason {
+    Cancelled,
+    /// The id was used with another `to` or `amount`. Never recorded: the first record stands.
+    IdConflict,
+    /// The amount is zero or above `SUPPLY_MAX`.
+    InvalidAmount,
+    SameAccount,
+    UnknownAccount,
+    AccountFrozen,
+    InsufficientFunds,
+}
+
+impl RejectReason {
+    pub const fn get_name(self) -> &'static str {
+        match self {
+            Self::Cancelled => "cancelled",
+            Self::IdConflict => "id_conflict",
+            Self::InvalidAmount => "invalid_amount",
+            Self::SameAccount => "same_account",
+            Self::UnknownAccount => "unknown_account",
+            Self::AccountFrozen => "account_frozen",
+            Self::InsufficientFunds => "insufficient_funds",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RetryReason {
+    FeeTooLow,
+    Congested,
+    DestinationUnavailable,
+    DiskFull,
+}
+
+impl RetryReason {
+    pub const fn get_name(self) -> &'static str {
+        match self {
+            Self::FeeTooLow => "fee_too_low",
+            Self::Congested => "congested",
+            Self::DestinationUnavailable => "destination_unavailable",
+            Self::DiskFull => "disk_full",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum UnknownReason {
+    Timeout,
+    NoLeader,
+    Overloaded,
+}
+
+impl UnknownReason {
+    pub const fn get_name(self) -> &'static str {
+        match self {
+            Self::Timeout => "timeout",
+            Self::NoLeader => "no_leader",
+            Self::Overloaded => "overloaded",
+        }
+    }
+}
