@@ -1,0 +1,100 @@
+//! Creating, reading and freezing accounts.
+
+use bursa_protocol::{
+    Account, AccountId, Amount, CreatedAccount, EXTERNAL_ID_BYTES_MAX, LedgerOperation, Response,
+    ShardId, get_external_id_shard,
+};
+
+use crate::error::match_response;
+use crate::{Client, ClientError};
+
+impl Client {
+    /// Returns `None` if the account does not exist.
+    pub async fn get_account(&self, account: AccountId) -> Result<Option<Account>, ClientError> {
+        Ok(self.get_accounts(vec![account]).await?.pop().flatten())
+    }
+
+    /// Returns one element per id, in order. Each shard is read at its own instant.
+    pub async fn get_accounts(
+        &self,
+        accounts: Vec<AccountId>,
+    ) -> Result<Vec<Option<Account>>, ClientError> {
+        let run_batch = |shard, accounts: Vec<AccountId>| {
+            self.fetch_accounts(shard, accounts.len(), LedgerOperation::GetAccounts { accounts })
+        };
+        Self::run_by_shard(accounts, |&account| self.get_shard(account), run_batch).await
+    }
+
+    /// Returns one element per external id, in order.
+    pub async fn find_accounts(
+        &self,
+        external_ids: Vec<String>,
+    ) -> Result<Vec<Option<Account>>, ClientError> {
+        validate_external_ids(&external_ids)?;
+        let run_batch = |shard, external_ids: Vec<String>| {
+            let count = external_ids.len();
+            self.fetch_accounts(shard, count, LedgerOperation::FindAccounts { external_ids })
+        };
+        let get_shard = |id: &String| get_external_id_shard(id, self.get_shard_count());
+        Self::run_by_shard(external_ids, get_shard, run_batch).await
+    }
+
+    /// Returns the account of each external id, in order, and creates those that are missing.
+    pub async fn create_accounts(
+        &self,
+        external_ids: Vec<String>,
+    ) -> Result<Vec<CreatedAccount>, ClientError> {
+        validate_external_ids(&external_ids)?;
+        let run_batch = |shard, external_ids: Vec<String>| async move {
+            let count = external_ids.len();
+            let operation = LedgerOperation::CreateAccounts { external_ids };
+            let response = self.execute_ledger(shard, operation).await?;
+            match_response!(response, Response::AccountsCreated(ids) if ids.len() == count => ids)
+        };
+        let get_shard = |id: &String| get_external_id_shard(id, self.get_shard_count());
+        Self::run_by_shard(external_ids, get_shard, run_batch).await
+    }
+
+    /// Blocks or allows debits from `account`. Returns `None` if it does not exist.
+    pub async fn set_frozen(
+        &self,
+        account: AccountId,
+        frozen: bool,
+    ) -> Result<Option<Account>, ClientError> {
+        let operation = LedgerOperation::SetFrozen { account, frozen };
+        Ok(self.fetch_accounts(self.get_shard(account), 1, operation).await?.pop().flatten())
+    }
+
+    /// Returns a page of the shard's balances, indexed by `id / shard_count`.
+    pub async fn get_balances(
+        &self,
+        shard: ShardId,
+        first_index: u64,
+        limit: u32,
+    ) -> Result<Vec<Amount>, ClientError> {
+        let operation = LedgerOperation::GetBalances { first_index, limit };
+        let response = self.execute_ledger(shard, operation).await?;
+        match_response!(response, Response::Balances(balances) => balances)
+    }
+
+    async fn fetch_accounts(
+        &self,
+        shard: ShardId,
+        count: usize,
+        operation: LedgerOperation,
+    ) -> Result<Vec<Option<Account>>, ClientError> {
+        let response = self.execute_ledger(shard, operation).await?;
+        match_response!(response, Response::Accounts(found) if found.len() == count => found)
+    }
+}
+
+/// Checked before any shard is asked, so that one bad id creates no account.
+fn validate_external_ids(external_ids: &[String]) -> Result<(), ClientError> {
+    match external_ids.iter().position(|id| !(1..=EXTERNAL_ID_BYTES_MAX).contains(&id.len())) {
+        None => Ok(()),
+        Some(index) => Err(ClientError::from_invalid_argument(format!(
+            "external_ids[{index}] has {} bytes, but must have from 1 to {EXTERNAL_ID_BYTES_MAX}",
+            external_ids[index].len()
+        ))),
+    }
+}

@@ -1,0 +1,150 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::{
+    AccountId, BATCH_LENGTH_MAX, ClusterMap, LedgerOperation, NodeId, Operation, Request, Response,
+    ShardId,
+};
+use tokio::time::Instant;
+
+use crate::attempts::Attempts;
+use crate::http_connector::HttpConnector;
+use crate::router::Router;
+use crate::{ClientConfig, ClientError, Connector};
+
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Longer timeouts are shortened to this, so that a deadline cannot overflow.
+const TIMEOUT_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// A handle to a cluster. Clones are cheap, and share their connections and known leaders.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) router: Arc<Router>,
+    timeout: Duration,
+}
+
+impl Client {
+    /// Fetches the cluster map from any endpoint. Connections to nodes open on first use.
+    pub async fn connect(config: &ClientConfig) -> Result<Self, ClientError> {
+        let (connector, map) = HttpConnector::discover_cluster(config).await?;
+        Ok(Self::with_connector(map, Arc::new(connector)))
+    }
+
+    pub fn with_connector(map: Arc<ClusterMap>, connector: Arc<dyn Connector>) -> Self {
+        Self { router: Arc::new(Router::new(map, connector)), timeout: DEFAULT_TIMEOUT }
+    }
+
+    /// Returns a clone whose calls give up after `timeout`, resends included.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { router: Arc::clone(&self.router), timeout: timeout.min(TIMEOUT_MAX) }
+    }
+
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    /// Returns the cached map, which may be stale.
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.router.pool.get_map()
+    }
+
+    /// Caches `map`, unless the cached one is newer.
+    pub fn set_map(&self, map: Arc<ClusterMap>) {
+        self.router.pool.set_map(map);
+    }
+
+    pub fn get_shard_count(&self) -> u32 {
+        self.router.get_shard_count()
+    }
+
+    pub fn get_shard(&self, account: AccountId) -> ShardId {
+        bursa_protocol::get_shard(account, self.get_shard_count())
+    }
+
+    /// Sends `operation` to the leader of `shard`, retrying until the timeout, and returns the
+    /// last response. `Response::Failed` becomes an error. For transfers, use [`Self::transfer`].
+    pub async fn execute(
+        &self,
+        shard: ShardId,
+        operation: Operation,
+    ) -> Result<Response, ClientError> {
+        let mut attempts = Attempts::new(&self.router, shard, self.get_deadline())?;
+        loop {
+            let mut last_response = None;
+            let on_response = |response: Response| {
+                last_response = response.is_last().then_some(response);
+                Ok(())
+            };
+            attempts.run_attempt(operation.clone(), on_response).await?;
+            if let Some(response) = last_response {
+                return Ok(response);
+            }
+        }
+    }
+
+    /// Sends `request` to `node` once. `Response::Failed` becomes an error.
+    pub async fn request_node(
+        &self,
+        node: NodeId,
+        request: Request,
+    ) -> Result<Response, ClientError> {
+        let response = self.router.pool.fetch_response(node, request);
+        tokio::time::timeout(self.timeout, response).await.unwrap_or_else(|_| {
+            let detail = format!("no answer within {:?}", self.timeout);
+            Err(ClientError::NodeUnreachable { node, detail })
+        })
+    }
+
+    pub(crate) fn get_deadline(&self) -> Instant {
+        Instant::now() + self.timeout
+    }
+
+    pub(crate) async fn execute_ledger(
+        &self,
+        shard: ShardId,
+        operation: LedgerOperation,
+    ) -> Result<Response, ClientError> {
+        self.execute(shard, Operation::Ledger(operation)).await
+    }
+
+    /// Splits `inputs` into batches of one shard each, and returns the outputs of `run_batch` in
+    /// input order. Shards run concurrently, and the batches of one shard in sequence.
+    pub(crate) async fn run_by_shard<Input, Output, Batch>(
+        inputs: Vec<Input>,
+        get_shard: impl Fn(&Input) -> ShardId,
+        run_batch: impl Fn(ShardId, Vec<Input>) -> Batch,
+    ) -> Result<Vec<Output>, ClientError>
+    where
+        Batch: Future<Output = Result<Vec<Output>, ClientError>>,
+    {
+        let shards: Vec<ShardId> = inputs.iter().map(get_shard).collect();
+        if (1..=BATCH_LENGTH_MAX).contains(&inputs.len())
+            && shards.iter().all(|&shard| shard == shards[0])
+        {
+            return run_batch(shards[0], inputs).await;
+        }
+
+        let mut batches_by_shard = BTreeMap::<ShardId, Vec<Vec<Input>>>::new();
+        for (input, &shard) in inputs.into_iter().zip(&shards) {
+            let batches = batches_by_shard.entry(shard).or_default();
+            match batches.last_mut() {
+                Some(batch) if batch.len() < BATCH_LENGTH_MAX => batch.push(input),
+                _ => batches.push(vec![input]),
+            }
+        }
+        let run_batch = &run_batch;
+        let runs = batches_by_shard.into_iter().map(|(shard, batches)| async move {
+            let mut outputs = Vec::new();
+            for batch in batches {
+                outputs.append(&mut run_batch(shard, batch).await?);
+            }
+            Ok::<_, ClientError>((shard, outputs.into_iter()))
+        });
+        let mut outputs_by_shard: foldhash::HashMap<_, _> =
+            futures::future::try_join_all(runs).await?.into_iter().collect();
+        let outputs = shards.iter().map(|shard| outputs_by_shard.get_mut(shard)?.next());
+        Ok(outputs.collect::<Option<_>>().expect("run_batch returns one output per input"))
+    }
+}

@@ -1,0 +1,149 @@
+//! Status, the audit and changes to the cluster map.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::{
+    AccountId, Audit, AuditCapture, CLUSTER_MAP_SHARD, ClusterMap, LedgerOperation, NodeId,
+    NodeStatus, Operation, Quote, Request, RequestError, Response, ShardId, ShardStatus,
+    UnknownReason,
+};
+use futures::future::{join_all, try_join_all};
+use tokio::time::{Instant, sleep};
+
+use crate::backoff::Backoff;
+use crate::error::match_response;
+use crate::{Client, ClientError};
+
+/// The longest delay before an audit or a map update that lost a race is repeated.
+const CONFLICT_DELAY_MAX: Duration = Duration::from_millis(500);
+
+impl Client {
+    pub async fn get_shard_status(&self, shard: ShardId) -> Result<ShardStatus, ClientError> {
+        let response = self.execute(shard, Operation::GetShardStatus).await?;
+        match_response!(response, Response::ShardStatus(status) => *status)
+    }
+
+    /// Returns the current fee and delay of a transfer between two accounts.
+    pub async fn get_quote(&self, from: AccountId, to: AccountId) -> Result<Quote, ClientError> {
+        let operation = LedgerOperation::GetQuote { destination: self.get_shard(to) };
+        let response = self.execute_ledger(self.get_shard(from), operation).await?;
+        match_response!(response, Response::Quote(quote) => quote)
+    }
+
+    pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus, ClientError> {
+        let response = self.request_node(node, Request::GetNodeStatus).await?;
+        match_response!(response, Response::NodeStatus(status) => *status)
+    }
+
+    /// Asks every member once, concurrently. A silent node delays the call by the timeout.
+    pub async fn get_node_statuses(&self) -> Vec<(NodeId, Result<NodeStatus, ClientError>)> {
+        let nodes: Vec<NodeId> = self.get_map().get_members().map(|(node, _)| node).collect();
+        let get_status = |node| async move { (node, self.get_node_status(node).await) };
+        join_all(nodes.into_iter().map(get_status)).await
+    }
+
+    /// Sums all shards at one consistent cut, taken during the call.
+    pub async fn audit(&self) -> Result<Audit, ClientError> {
+        let mut conflicts = Conflicts::new(self);
+        loop {
+            // Every auditor raises shard 0 first, so no shard is in a higher epoch than shard 0.
+            let (current_epoch, _) = self.fetch_capture(0, 0).await?;
+            let epoch = current_epoch + 1;
+            let first = self.fetch_capture(0, epoch).await?;
+            let others = (1..self.get_shard_count()).map(|shard| self.fetch_capture(shard, epoch));
+            let mut replies = try_join_all(others).await?;
+            replies.insert(0, first);
+
+            let highest_epoch = replies.iter().map(|&(epoch, _)| epoch).max().unwrap_or(epoch);
+            let captures: Option<Vec<_>> = replies.into_iter().map(|reply| reply.1).collect();
+            if let Some(captures) = captures {
+                return Ok(Audit::from_captures(&captures));
+            }
+            // A recovered shard 0 can lag behind the others.
+            self.fetch_capture(0, highest_epoch).await?;
+            conflicts.wait_for_retry().await?;
+        }
+    }
+
+    async fn fetch_capture(
+        &self,
+        shard: ShardId,
+        epoch: u64,
+    ) -> Result<(u64, Option<AuditCapture>), ClientError> {
+        let response = self.execute_ledger(shard, LedgerOperation::Audit { epoch }).await?;
+        match_response!(
+            response,
+            Response::Audit { current_epoch, capture } => (current_epoch, capture)
+        )
+    }
+
+    /// Reads the latest committed map, and caches it.
+    pub async fn fetch_map(&self) -> Result<Arc<ClusterMap>, ClientError> {
+        self.execute_map_operation(Operation::GetClusterMap).await
+    }
+
+    /// Applies `change` to the latest map and commits the result, repeating after a conflict.
+    ///
+    /// A commit whose reply was lost looks like a conflict, so `change` must be idempotent. If it
+    /// changes nothing, nothing is committed. Its error is returned as `RequestError::Invalid`.
+    pub async fn update_map(
+        &self,
+        mut change: impl FnMut(&mut ClusterMap) -> Result<(), String>,
+    ) -> Result<Arc<ClusterMap>, ClientError> {
+        let mut conflicts = Conflicts::new(self);
+        let mut current = self.fetch_map().await?;
+        loop {
+            let mut proposal = ClusterMap::clone(&current);
+            change(&mut proposal).map_err(ClientError::from_invalid_argument)?;
+            if proposal == *current {
+                return Ok(current);
+            }
+            proposal.version = current.version + 1;
+            proposal.validate_change(&current).map_err(ClientError::from_invalid_argument)?;
+
+            let proposal = Arc::new(proposal);
+            let operation = Operation::UpdateClusterMap(Arc::clone(&proposal));
+            match self.execute_map_operation(operation).await {
+                Err(ClientError::Request(RequestError::VersionConflict)) => {}
+                result => return result,
+            }
+            conflicts.wait_for_retry().await?;
+            current = self.fetch_map().await?;
+            if current == proposal {
+                return Ok(current);
+            }
+        }
+    }
+
+    async fn execute_map_operation(
+        &self,
+        operation: Operation,
+    ) -> Result<Arc<ClusterMap>, ClientError> {
+        let response = self.execute(CLUSTER_MAP_SHARD, operation).await?;
+        let map = match_response!(response, Response::ClusterMap(map) => map)?;
+        self.set_map(Arc::clone(&map));
+        Ok(map)
+    }
+}
+
+/// Paces the repetitions of an operation that races with other clients.
+struct Conflicts {
+    backoff: Backoff,
+    deadline: Instant,
+}
+
+impl Conflicts {
+    fn new(client: &Client) -> Self {
+        Self { backoff: Backoff::new(CONFLICT_DELAY_MAX), deadline: client.get_deadline() }
+    }
+
+    async fn wait_for_retry(&mut self) -> Result<(), ClientError> {
+        if Instant::now() >= self.deadline {
+            let reason = UnknownReason::Overloaded;
+            return Err(ClientError::Timeout { shard: CLUSTER_MAP_SHARD, reason });
+        }
+        sleep(self.backoff.take_delay()).await;
+        Ok(())
+    }
+}

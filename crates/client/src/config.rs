@@ -1,0 +1,50 @@
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::ClientError;
+
+/// The contents of `client.toml`.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    /// One URL per node, in node order.
+    pub endpoints: Vec<String>,
+    pub token: String,
+    /// The cluster's CA certificate in PEM format. Required for `https` endpoints.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca_file: Option<PathBuf>,
+}
+
+impl ClientConfig {
+    /// Reads the file at `path`, and resolves a relative `ca_file` against its directory.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ClientError> {
+        let path = path.as_ref();
+        let create_error =
+            |cause: &str| ClientError::Config(format!("cannot load {}: {cause}", path.display()));
+        let text =
+            std::fs::read_to_string(path).map_err(|error| create_error(&error.to_string()))?;
+        // The parser's full message quotes the source line, which may hold the token.
+        let mut config: Self = toml::from_str(&text).map_err(|error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+            create_error(&format!("line {line}: {}", error.message()))
+        })?;
+        if let (Some(ca_file), Some(directory)) = (&mut config.ca_file, path.parent()) {
+            *ca_file = directory.join(&*ca_file);
+        }
+        Ok(config)
+    }
+}
+
+impl fmt::Debug for ClientConfig {
+    /// Omits the token, so that it stays out of logs.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("ClientConfig")
+            .field("endpoints", &self.endpoints)
+            .field("ca_file", &self.ca_file)
+            .finish_non_exhaustive()
+    }
+}

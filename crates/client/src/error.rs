@@ -1,0 +1,41 @@
+use bursa_protocol::{NodeId, RequestError, ShardId, UnknownReason};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    /// The configuration is unreadable or malformed.
+    #[error("{0}")]
+    Config(String),
+    /// No endpoint of the configuration answered.
+    #[error("cannot reach the cluster: {0}")]
+    ClusterUnreachable(String),
+    #[error("cannot reach node {node}: {detail}")]
+    NodeUnreachable { node: NodeId, detail: String },
+    /// The operation may or may not have taken effect.
+    #[error("shard {shard} gave no answer before the timeout ({})", reason.get_name())]
+    Timeout { shard: ShardId, reason: UnknownReason },
+    /// The request was refused. Bad arguments are reported as `RequestError::Invalid`.
+    #[error(transparent)]
+    Request(#[from] RequestError),
+    /// A node's response breaks the protocol.
+    #[error("protocol violation: {0}")]
+    Protocol(String),
+}
+
+impl ClientError {
+    pub(crate) fn from_invalid_argument(message: String) -> Self {
+        Self::Request(RequestError::Invalid(message))
+    }
+}
+
+/// Extracts a value from the expected variant of a `Response`.
+macro_rules! match_response {
+    ($response:expr, $pattern:pat $(if $guard:expr)? => $value:expr) => {
+        match $response {
+            $pattern $(if $guard)? => Ok($value),
+            _ => Err($crate::ClientError::Protocol(
+                concat!("expected ", stringify!($pattern $(if $guard)?)).into(),
+            )),
+        }
+    };
+}
+pub(crate) use match_response;

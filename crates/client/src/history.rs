@@ -1,0 +1,56 @@
+//! Reading a shard's history.
+
+use bursa_protocol::{
+    AccountId, BlockSummary, Event, HistoryQuery, LedgerOperation, Operation, Response, ShardId,
+    StatementCursor, StatementPage, TransferId, TransferStatus,
+};
+
+use crate::error::match_response;
+use crate::{Client, ClientError};
+
+impl Client {
+    /// Returns `None` if the id has no committed outcome yet.
+    pub async fn get_transfer(
+        &self,
+        from: AccountId,
+        id: TransferId,
+    ) -> Result<Option<TransferStatus>, ClientError> {
+        let operation = Operation::History(HistoryQuery::GetTransfer { from, id });
+        let response = self.execute(self.get_shard(from), operation).await?;
+        match_response!(response, Response::TransferStatus(status) => status)
+    }
+
+    /// Returns the page at `cursor`, or the first page. Returns `None` for an unknown account.
+    pub async fn get_statement(
+        &self,
+        account: AccountId,
+        cursor: Option<StatementCursor>,
+        limit: u32,
+    ) -> Result<Option<StatementPage>, ClientError> {
+        let operation = Operation::History(HistoryQuery::GetStatement { account, cursor, limit });
+        let response = self.execute(self.get_shard(account), operation).await?;
+        match_response!(response, Response::Statement(page) => page)
+    }
+
+    /// Returns events in apply order. No events means caught up.
+    pub async fn get_events(
+        &self,
+        shard: ShardId,
+        first_index: u64,
+        limit: u32,
+    ) -> Result<Vec<Event>, ClientError> {
+        let operation = Operation::History(HistoryQuery::GetEvents { first_index, limit });
+        match_response!(self.execute(shard, operation).await?, Response::Events(events) => events)
+    }
+
+    /// Returns the sealed blocks from `first_height` that the shard still retains.
+    pub async fn get_blocks(
+        &self,
+        shard: ShardId,
+        first_height: u64,
+    ) -> Result<Vec<BlockSummary>, ClientError> {
+        let operation = LedgerOperation::GetBlocks { first_height };
+        let response = self.execute_ledger(shard, operation).await?;
+        match_response!(response, Response::Blocks(blocks) => blocks)
+    }
+}

@@ -1,0 +1,219 @@
+//! Connects to a node's client port, and upgrades from HTTP to the binary protocol.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::wire::{RequestFrame, UPGRADE_PATH, UPGRADE_PROTOCOL};
+use bursa_protocol::{ClusterMap, NodeId, NodeInfo, Request, RequestError, Response};
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+
+use crate::pool::{CONNECT_TIMEOUT, get_refusal};
+use crate::{ClientConfig, ClientError, Connection, Connector};
+
+/// How long an endpoint may stay silent before the next one is tried as well.
+const ENDPOINT_STAGGER: Duration = Duration::from_millis(100);
+
+const RESPONSE_HEAD_BYTES_MAX: usize = 8192;
+const RESPONSE_HEADER_COUNT_MAX: usize = 64;
+
+pub struct HttpConnector {
+    dialer: Dialer,
+    /// By node id: the endpoint to use instead of the map's address, as behind NAT.
+    overrides: Vec<Option<Address>>,
+}
+
+#[derive(Clone)]
+struct Dialer {
+    token: Arc<str>,
+    tls: Option<TlsConnector>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Address {
+    /// A DNS name or an IP address, without brackets.
+    host: String,
+    port: u16,
+}
+
+impl HttpConnector {
+    pub async fn discover_cluster(
+        config: &ClientConfig,
+    ) -> Result<(Self, Arc<ClusterMap>), ClientError> {
+        let dialer = Dialer::new(config).map_err(ClientError::Config)?;
+        let parse_endpoint = |url: &String| Address::parse_url(url, dialer.tls.is_some());
+        let endpoints: Result<Vec<_>, _> = config.endpoints.iter().map(parse_endpoint).collect();
+        let endpoints = endpoints.map_err(ClientError::Config)?;
+        let map = dialer.fetch_any_map(endpoints.clone()).await?;
+
+        // A partial or reordered list does not tell which node an endpoint belongs to.
+        let is_complete = endpoints.len() == map.nodes.len();
+        let advertised: foldhash::HashSet<_> = map.nodes.iter().map(Address::from_node).collect();
+        let overrides = endpoints
+            .into_iter()
+            .map(|endpoint| (is_complete && !advertised.contains(&endpoint)).then_some(endpoint));
+        Ok((Self { dialer, overrides: overrides.collect() }, map))
+    }
+}
+
+impl Connector for HttpConnector {
+    fn connect(&self, node: NodeId, info: &NodeInfo) -> BoxFuture<'static, io::Result<Connection>> {
+        let address = self.overrides.get(node as usize).cloned().flatten();
+        let address = address.unwrap_or_else(|| Address::from_node(info));
+        let dialer = self.dialer.clone();
+        Box::pin(async move { dialer.open_connection(&address).await })
+    }
+}
+
+impl Dialer {
+    fn new(config: &ClientConfig) -> Result<Self, String> {
+        if config.token.is_empty() || !config.token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err("token must be printable ASCII with no spaces".into());
+        }
+        let create_tls = |path: &Path| {
+            create_tls_connector(path)
+                .map_err(|error| format!("cannot load ca_file {}: {error}", path.display()))
+        };
+        let tls = config.ca_file.as_deref().map(create_tls).transpose()?;
+        Ok(Self { token: config.token.as_str().into(), tls })
+    }
+
+    /// Tries `endpoints` in random order, so that clients spread over the nodes.
+    async fn fetch_any_map(
+        &self,
+        mut endpoints: Vec<Address>,
+    ) -> Result<Arc<ClusterMap>, ClientError> {
+        endpoints.shuffle(&mut rand::rng());
+        let mut failure = ClientError::Config("endpoints is empty".into());
+        let mut fetches = FuturesUnordered::new();
+        while !endpoints.is_empty() || !fetches.is_empty() {
+            fetches.extend(endpoints.pop().map(|address| async move {
+                let result = timeout(CONNECT_TIMEOUT, self.fetch_map(&address)).await;
+                (address, result.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())))
+            }));
+            match timeout(ENDPOINT_STAGGER, fetches.next()).await {
+                Ok(Some((_, Ok(map)))) => return Ok(map),
+                // One node's refusal is not final: its map may predate the token.
+                Ok(Some((address, Err(error)))) if !matches!(failure, ClientError::Request(_)) => {
+                    failure = get_refusal(&error).map_or_else(
+                        || ClientError::ClusterUnreachable(format!("{address}: {error}")),
+                        ClientError::Request,
+                    );
+                }
+                _ => {}
+            }
+        }
+        Err(failure)
+    }
+
+    async fn fetch_map(&self, address: &Address) -> io::Result<Arc<ClusterMap>> {
+        let mut connection = self.open_connection(address).await?;
+        let frame = RequestFrame { tag: 0, request: Request::GetClusterMap };
+        connection.requests.send(frame).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
+        match connection.responses.recv().await.ok_or(io::ErrorKind::UnexpectedEof)?.response {
+            Response::ClusterMap(map) => Ok(map),
+            Response::Failed(error) => Err(io::Error::other(error)),
+            _ => Err(io::Error::other("the response is not a cluster map")),
+        }
+    }
+
+    async fn open_connection(&self, address: &Address) -> io::Result<Connection> {
+        let stream = TcpStream::connect((address.host.as_str(), address.port)).await?;
+        stream.set_nodelay(true)?;
+        let Some(tls) = &self.tls else { return self.upgrade_stream(stream, address).await };
+        let server_name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
+        self.upgrade_stream(tls.connect(server_name, stream).await?, address).await
+    }
+
+    async fn upgrade_stream(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        address: &Address,
+    ) -> io::Result<Connection> {
+        let request = format!(
+            "GET {UPGRADE_PATH} HTTP/1.1\r\nHost: {address}\r\nConnection: upgrade\r\n\
+             Upgrade: {UPGRADE_PROTOCOL}\r\nAuthorization: Bearer {}\r\n\r\n",
+            self.token
+        );
+        stream.write_all(request.as_bytes()).await?;
+        stream.flush().await?;
+        match read_status_code(&mut stream).await? {
+            101 => Ok(Connection::from_stream(stream)),
+            401 => Err(io::Error::other(RequestError::Unauthorized)),
+            code => Err(io::Error::other(format!(
+                "the upgrade to {UPGRADE_PROTOCOL} was refused with HTTP status {code}"
+            ))),
+        }
+    }
+}
+
+/// Reads the response head. No frame can follow it, since no request has been sent.
+async fn read_status_code(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<u16> {
+    let mut head = Vec::with_capacity(RESPONSE_HEAD_BYTES_MAX);
+    while head.len() < RESPONSE_HEAD_BYTES_MAX && stream.read_buf(&mut head).await? > 0 {
+        let mut headers = [httparse::EMPTY_HEADER; RESPONSE_HEADER_COUNT_MAX];
+        let mut response = httparse::Response::new(&mut headers);
+        match (response.parse(&head), response.code) {
+            (Ok(httparse::Status::Partial), _) => {}
+            (Ok(_), Some(code)) => return Ok(code),
+            _ => break,
+        }
+    }
+    Err(io::Error::other("no HTTP response; check the endpoint's scheme and port"))
+}
+
+fn create_tls_connector(ca_file: &Path) -> Result<TlsConnector, Box<dyn std::error::Error>> {
+    let mut roots = rustls::RootCertStore::empty();
+    for certificate in CertificateDer::pem_file_iter(ca_file)? {
+        roots.add(certificate?)?;
+    }
+    if roots.is_empty() {
+        return Err("it holds no PEM certificate".into());
+    }
+    #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let config = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Ok(Arc::new(config).into())
+}
+
+impl Address {
+    fn from_node(info: &NodeInfo) -> Self {
+        Self { host: info.host.clone(), port: info.client_port }
+    }
+
+    fn parse_url(url: &str, has_ca_file: bool) -> Result<Self, String> {
+        let uri: http::Uri =
+            url.parse().map_err(|error| format!("endpoint {url:?} is not a URL: {error}"))?;
+        let default_port = match (uri.scheme_str(), has_ca_file) {
+            (Some("http"), false) => 80,
+            (Some("https"), true) => 443,
+            (Some("https"), false) => return Err(format!("endpoint {url:?} requires ca_file")),
+            (_, true) => return Err(format!("with ca_file, endpoint {url:?} must use https://")),
+            _ => return Err(format!("endpoint {url:?} must use http:// or https://")),
+        };
+        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']).into();
+        Ok(Self { host, port: uri.port_u16().unwrap_or(default_port) })
+    }
+}
+
+impl std::fmt::Display for Address {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.host.contains(':') {
+            true => write!(formatter, "[{}]:{}", self.host, self.port),
+            false => write!(formatter, "{}:{}", self.host, self.port),
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! The Rust client: finds each shard's leader, batches by shard and resends safely.
+//!
+//! ```no_run
+//! use bursa_client::protocol::{Transfer, Wait};
+//! use bursa_client::{Client, ClientConfig, ClientError, create_transfer_id};
+//!
+//! # async fn run_example() -> Result<(), ClientError> {
+//! let client = Client::connect(&ClientConfig::load("bursa-data/client.toml")?).await?;
+//! let transfer = Transfer { id: create_transfer_id(), from: 1, to: 2, amount: 1250, max_fee: 5 };
+//! let results = client.transfer(vec![transfer], Wait::Credited).await?;
+//! println!("{}", results[0].get_status_name());
+//! # Ok(())
+//! # }
+//! ```
+
+mod accounts;
+mod attempts;
+mod backoff;
+mod client;
+mod cluster;
+mod config;
+mod connection;
+mod error;
+mod history;
+mod http_connector;
+mod pool;
+mod router;
+mod session;
+mod tokens;
+mod trace;
+mod transfers;
+
+pub use bursa_protocol as protocol;
+pub use client::{Client, DEFAULT_TIMEOUT};
+pub use config::ClientConfig;
+pub use connection::{Connection, Connector};
+pub use error::ClientError;
+pub use tokens::{generate_token, get_token_digest};
+pub use trace::{Trace, TraceStage};
+pub use transfers::create_transfer_id;

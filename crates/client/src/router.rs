@@ -1,0 +1,188 @@
+//! Tracks the leader of each shard.
+//!
+//! When a leader fails or stalls, one search per shard probes the replicas with a small read,
+//! while the shard's requests wait. A request is abandoned only once another node has answered as
+//! leader, so a slow leader causes no resends, and an election causes one resend per request.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::{
+    ClusterMap, LedgerOperation, NodeId, Operation, Request, RequestError, Response, ShardId,
+};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::pool::Pool;
+use crate::{ClientError, Connector};
+
+/// A request that is outstanding for this long has its leader verified.
+pub const STALL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// How long a stalled leader has to answer a probe before the other replicas are probed too.
+const FOLLOWER_PROBE_DELAY: Duration = Duration::from_millis(150);
+
+/// The delay between probes of one node is a tenth of the search's age, within these limits.
+const PROBE_DELAY_MIN: Duration = Duration::from_millis(5);
+const PROBE_DELAY_MAX: Duration = Duration::from_millis(250);
+
+const MAP_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct Router {
+    pub pool: Pool,
+    routes: Vec<Route>,
+    next_map_refresh: Mutex<Instant>,
+}
+
+struct Route {
+    /// `None` from the leader's failure until a search finds the next one.
+    leader: watch::Sender<Option<NodeId>>,
+    search: Mutex<SearchState>,
+}
+
+#[derive(Clone, Copy)]
+enum SearchState {
+    Running,
+    Idle { next_verification: Instant },
+}
+
+impl Router {
+    pub fn new(map: Arc<ClusterMap>, connector: Arc<dyn Connector>) -> Self {
+        let now = Instant::now();
+        let create_route = |nodes: &Vec<NodeId>| Route {
+            leader: watch::Sender::new(nodes.first().copied()),
+            search: Mutex::new(SearchState::Idle { next_verification: now }),
+        };
+        let routes = map.placement.iter().map(create_route).collect();
+        Self { pool: Pool::new(map, connector), routes, next_map_refresh: Mutex::new(now) }
+    }
+
+    pub fn get_shard_count(&self) -> u32 {
+        self.routes.len() as u32
+    }
+
+    /// A search runs only while the shard has a subscriber.
+    pub fn subscribe_to_leader(&self, shard: ShardId) -> watch::Receiver<Option<NodeId>> {
+        self.routes[shard as usize].leader.subscribe()
+    }
+
+    /// Replaces the leader with `hint`, unless another request has already replaced `failed`.
+    pub fn report_failure(&self, shard: ShardId, failed: NodeId, hint: Option<NodeId>) {
+        self.routes[shard as usize].leader.send_if_modified(|leader| {
+            let is_current = *leader == Some(failed);
+            if is_current {
+                *leader = hint.filter(|&hint| hint != failed);
+            }
+            is_current
+        });
+    }
+
+    /// Starts a search, unless one is running or a recent one confirmed the leader.
+    pub fn start_search(self: &Arc<Self>, shard: ShardId) {
+        let route = &self.routes[shard as usize];
+        let mut search = route.search.lock();
+        if let SearchState::Idle { next_verification } = *search
+            && (route.leader.borrow().is_none() || Instant::now() >= next_verification)
+        {
+            *search = SearchState::Running;
+            tokio::spawn(Arc::clone(self).run_search(shard));
+        }
+    }
+
+    async fn run_search(self: Arc<Self>, shard: ShardId) {
+        let route = &self.routes[shard as usize];
+        let found = tokio::select! {
+            leader = self.find_leader(shard) => Some(leader),
+            () = route.leader.closed() => None,
+        };
+        // Publishing under the lock keeps a failure from being reported to a finished search.
+        let mut search = route.search.lock();
+        *search = SearchState::Idle { next_verification: Instant::now() + STALL_INTERVAL };
+        if found.is_some() {
+            route.leader.send_if_modified(|leader| std::mem::replace(leader, found) != found);
+        }
+    }
+
+    /// Keeps one probe outstanding at each candidate, so a silent node delays no other.
+    async fn find_leader(self: &Arc<Self>, shard: ShardId) -> NodeId {
+        let started_at = Instant::now();
+        let route = &self.routes[shard as usize];
+        let suspect = *route.leader.borrow();
+        let mut candidates = Vec::new();
+        let mut probes = FuturesUnordered::new();
+        let mut hint = suspect;
+        let mut map_refresh = Box::pin(sleep(MAP_REFRESH_INTERVAL));
+        loop {
+            let map = self.pool.get_map();
+            for &node in hint.iter().chain(map.get_replica_nodes(shard)) {
+                if !candidates.contains(&node) {
+                    candidates.push(node);
+                    let is_deferred = suspect.is_some() && hint != Some(node);
+                    let delay = if is_deferred { FOLLOWER_PROBE_DELAY } else { Duration::ZERO };
+                    probes.push(self.probe_node(shard, node, delay));
+                }
+            }
+            let (node, result) = tokio::select! {
+                Some(probe) = probes.next() => probe,
+                () = &mut map_refresh => {
+                    self.start_map_refresh();
+                    map_refresh.as_mut().reset(Instant::now() + MAP_REFRESH_INTERVAL);
+                    continue;
+                }
+            };
+            match result {
+                Ok(_) => return node,
+                Err(ClientError::Request(RequestError::NotLeader { leader })) => {
+                    hint = leader;
+                    if leader.is_some_and(|leader| !map.is_member(leader)) {
+                        self.start_map_refresh();
+                    }
+                }
+                // These say nothing about leadership, but waiting requests must get to see them.
+                Err(ClientError::Request(
+                    RequestError::Overloaded | RequestError::Unauthorized,
+                )) if route.leader.borrow().is_none() => return node,
+                Err(_) => {}
+            }
+            let delay = (started_at.elapsed() / 10).clamp(PROBE_DELAY_MIN, PROBE_DELAY_MAX);
+            probes.push(self.probe_node(shard, node, delay));
+        }
+    }
+
+    /// Sends a read with an empty result, which only a confirmed leader answers.
+    async fn probe_node(
+        &self,
+        shard: ShardId,
+        node: NodeId,
+        delay: Duration,
+    ) -> (NodeId, Result<Response, ClientError>) {
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        let operation = Operation::Ledger(LedgerOperation::GetBlocks { first_height: u64::MAX });
+        (node, self.pool.fetch_response(node, Request::Shard { shard, operation }).await)
+    }
+
+    /// Asks a random member for its map, in case a shard has moved to other nodes.
+    fn start_map_refresh(self: &Arc<Self>) {
+        let mut next_map_refresh = self.next_map_refresh.lock();
+        if Instant::now() < *next_map_refresh {
+            return;
+        }
+        *next_map_refresh = Instant::now() + MAP_REFRESH_INTERVAL / 2;
+        let Some((node, _)) = self.pool.get_map().get_members().choose(&mut rand::rng()) else {
+            return;
+        };
+        let router = Arc::clone(self);
+        tokio::spawn(async move {
+            let response = router.pool.fetch_response(node, Request::GetClusterMap).await;
+            if let Ok(Response::ClusterMap(map)) = response {
+                router.pool.set_map(map);
+            }
+        });
+    }
+}

@@ -1,0 +1,141 @@
+//! Multiplexes concurrent requests over one connection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::wire::{RequestFrame, ResponseFrame};
+use bursa_protocol::{Request, Response};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::MissedTickBehavior;
+
+use crate::Connection;
+
+const WATCHDOG_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A connection that owes a response for this many intervals is closed. This only replaces
+/// connections whose packets are being dropped; the router leaves a silent leader much sooner.
+const SILENT_INTERVALS_MAX: u32 = 10;
+
+/// An unused connection is closed, so that the connection count follows the traffic.
+const IDLE_INTERVALS_MAX: u32 = 60;
+
+const RECEIVE_BATCH_LENGTH: usize = 256;
+
+pub struct Session {
+    requests: mpsc::Sender<RequestFrame>,
+    table: Arc<Mutex<RequestTable>>,
+}
+
+#[derive(Default)]
+struct RequestTable {
+    /// A request has at most two responses per transfer, which bounds its channel.
+    senders: HashMap<u64, mpsc::UnboundedSender<Response>>,
+    next_tag: u64,
+    /// Watchdog intervals since the last response or, if later, the first request after it.
+    quiet_intervals: u32,
+    is_response_due: bool,
+    is_closed: bool,
+}
+
+/// The responses to one request. Dropping it discards any that follow.
+pub struct ResponseStream {
+    session: Arc<Session>,
+    tag: u64,
+    receiver: mpsc::UnboundedReceiver<Response>,
+}
+
+impl Session {
+    pub fn start(connection: Connection) -> Arc<Self> {
+        let table = Arc::<Mutex<RequestTable>>::default();
+        let session = Arc::new(Self { requests: connection.requests, table: Arc::clone(&table) });
+        tokio::spawn(async move {
+            dispatch_responses(connection.responses, &table).await;
+            let mut table = table.lock();
+            table.is_closed = true;
+            table.senders.clear();
+        });
+        session
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.table.lock().is_closed
+    }
+
+    /// Returns `None` if the connection is closed. In that case, or if the future is dropped,
+    /// nothing was sent.
+    pub async fn send_request(self: Arc<Self>, request: Request) -> Option<ResponseStream> {
+        let permit = self.requests.reserve().await.ok()?;
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let tag = self.table.lock().register_sender(sender)?;
+        permit.send(RequestFrame { tag, request });
+        Some(ResponseStream { session: self, tag, receiver })
+    }
+}
+
+impl RequestTable {
+    fn register_sender(&mut self, sender: mpsc::UnboundedSender<Response>) -> Option<u64> {
+        if self.is_closed {
+            return None;
+        }
+        if !std::mem::replace(&mut self.is_response_due, true) {
+            self.quiet_intervals = 0;
+        }
+        self.next_tag += 1;
+        self.senders.insert(self.next_tag, sender);
+        Some(self.next_tag)
+    }
+
+    fn deliver_responses(&mut self, frames: impl Iterator<Item = ResponseFrame>) {
+        for ResponseFrame { tag, response } in frames {
+            if let Some(sender) = self.senders.get(&tag) {
+                // The receiver outlives its entry in `senders`.
+                let _ = sender.send(response);
+            }
+        }
+        self.quiet_intervals = 0;
+        self.is_response_due = false;
+    }
+
+    /// Counts one watchdog interval, and returns whether the connection has timed out.
+    fn advance_watchdog(&mut self) -> bool {
+        self.quiet_intervals += 1;
+        let limit = if self.is_response_due { SILENT_INTERVALS_MAX } else { IDLE_INTERVALS_MAX };
+        self.is_closed = self.quiet_intervals > limit;
+        self.is_closed
+    }
+}
+
+async fn dispatch_responses(
+    mut responses: mpsc::Receiver<ResponseFrame>,
+    table: &Mutex<RequestTable>,
+) {
+    let mut watchdog = tokio::time::interval(WATCHDOG_INTERVAL);
+    watchdog.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut frames = Vec::new();
+    loop {
+        tokio::select! {
+            count = responses.recv_many(&mut frames, RECEIVE_BATCH_LENGTH) => match count {
+                0 => return,
+                _ => table.lock().deliver_responses(frames.drain(..)),
+            },
+            _ = watchdog.tick() => if table.lock().advance_watchdog() {
+                return;
+            },
+        }
+    }
+}
+
+impl ResponseStream {
+    /// Returns `None` once the connection is closed.
+    pub async fn receive_response(&mut self) -> Option<Response> {
+        self.receiver.recv().await
+    }
+}
+
+impl Drop for ResponseStream {
+    fn drop(&mut self) {
+        self.session.table.lock().senders.remove(&self.tag);
+    }
+}

@@ -1,0 +1,94 @@
+//! Locates a transfer between its source and destination shards.
+
+use std::time::Duration;
+
+use bursa_protocol::{AccountId, ShardId, ShardStatus, TransferId, TransferResult, TransferStatus};
+
+use crate::{Client, ClientError};
+
+/// An unavailable destination is itself an answer, so it is not awaited for the whole timeout.
+const DESTINATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trace {
+    /// The source shard's record of the transfer.
+    pub status: TransferStatus,
+    pub source_shard: ShardId,
+    pub destination_shard: ShardId,
+    pub stage: TraceStage,
+}
+
+/// `receipts_ahead` counts the earlier receipts of the pair that are not credited yet.
+/// `blocks_left_max` bounds the destination's blocks from the receipt's arrival to its credit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TraceStage {
+    Rejected,
+    /// The receipt is in the source's outbox and has not reached the destination.
+    InOutbox {
+        receipts_ahead: u64,
+        blocks_left_max: u64,
+    },
+    /// The receipt is in the destination's queue.
+    Queued {
+        receipts_ahead: u64,
+        blocks_left_max: u64,
+    },
+    /// The pair is halted until an operator resumes it.
+    PairHalted,
+    /// The destination has no reachable leader.
+    DestinationUnavailable,
+    Credited,
+}
+
+impl TraceStage {
+    pub const fn get_name(self) -> &'static str {
+        match self {
+            Self::Rejected => "rejected",
+            Self::InOutbox { .. } => "in_outbox",
+            Self::Queued { .. } => "queued",
+            Self::PairHalted => "pair_halted",
+            Self::DestinationUnavailable => "destination_unavailable",
+            Self::Credited => "credited",
+        }
+    }
+}
+
+impl Client {
+    /// Returns `None` if the id has no committed outcome yet.
+    pub async fn trace(
+        &self,
+        from: AccountId,
+        id: TransferId,
+    ) -> Result<Option<Trace>, ClientError> {
+        let Some(status) = self.get_transfer(from, id).await? else { return Ok(None) };
+        let source_shard = self.get_shard(from);
+        let destination_shard = self.get_shard(status.event.record.to);
+        let stage = match status.result {
+            TransferResult::Saved { sequence, .. } => {
+                let client = self.with_timeout(self.get_timeout().min(DESTINATION_TIMEOUT));
+                match client.get_shard_status(destination_shard).await {
+                    Ok(destination) => locate_receipt(&destination, source_shard, sequence),
+                    Err(ClientError::Timeout { .. }) => TraceStage::DestinationUnavailable,
+                    Err(error) => return Err(error),
+                }
+            }
+            TransferResult::Credited { .. } => TraceStage::Credited,
+            _ => TraceStage::Rejected,
+        };
+        Ok(Some(Trace { status, source_shard, destination_shard, stage }))
+    }
+}
+
+fn locate_receipt(destination: &ShardStatus, source_shard: ShardId, sequence: u64) -> TraceStage {
+    let pair = destination.pairs.iter().find(|pair| pair.peer == source_shard);
+    let pair = pair.copied().unwrap_or_default();
+    let blocks_left_max = destination.summary.delay_bound_blocks;
+    match sequence.checked_sub(pair.next_expected) {
+        _ if pair.halted => TraceStage::PairHalted,
+        None => TraceStage::Credited,
+        Some(receipts_ahead) if receipts_ahead < pair.backlog => {
+            TraceStage::Queued { receipts_ahead, blocks_left_max }
+        }
+        Some(receipts_ahead) => TraceStage::InOutbox { receipts_ahead, blocks_left_max },
+    }
+}
