@@ -1,5 +1,7 @@
 //! What a node reports about itself. These are local views and are not linearizable.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, PairStatus, ShardId, ShardSummary};
@@ -18,6 +20,10 @@ pub struct NodeStatus {
     pub disk_stalled: bool,
     pub entry_interval_us: u64,
     pub counters: NodeCounters,
+    /// From a transfer's arrival at this node until it was reported as saved or credited.
+    pub save_latency: LatencyHistogram,
+    /// The same until it was reported as credited, for the transfers whose client waited for that.
+    pub credit_latency: LatencyHistogram,
     /// Filled in by the server, since the node's core cannot observe its process.
     pub process: ProcessUsage,
     pub replicas: Vec<ReplicaStatus>,
@@ -35,6 +41,27 @@ pub struct NodeCounters {
     pub packets_sent: u64,
     pub snapshots_written: u64,
     pub snapshots_installed: u64,
+    /// Attempts answered with `retry_later`.
+    pub transfers_refused: u64,
+}
+
+/// Inclusive upper bounds of the buckets of a [`LatencyHistogram`].
+pub const LATENCY_BOUNDS_MS: [u64; 16] =
+    [1, 2, 5, 10, 15, 20, 35, 50, 100, 200, 350, 500, 1000, 2000, 5000, 10_000];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatencyHistogram {
+    /// Not cumulative. The last bucket is above all bounds.
+    pub counts: [u64; LATENCY_BOUNDS_MS.len() + 1],
+    pub sum_us: u64,
+}
+
+impl LatencyHistogram {
+    pub fn record(&mut self, latency: Duration, count: u64) {
+        let latency_us = latency.as_micros() as u64;
+        self.counts[LATENCY_BOUNDS_MS.partition_point(|bound| bound * 1000 < latency_us)] += count;
+        self.sum_us += latency_us * count;
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
