@@ -1,0 +1,123 @@
+//! A placement that is being edited, indexed by node.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bursa_protocol::{NodeId, NodeInfo, NodeState, ShardId};
+
+use crate::Placement;
+
+pub struct Layout<'a> {
+    pub placement: Placement,
+    /// The nodes that may receive replicas and leaderships, in ascending order.
+    pub eligible_nodes: Vec<NodeId>,
+    nodes: &'a [NodeInfo],
+    shards_by_node: Vec<BTreeSet<ShardId>>,
+}
+
+impl<'a> Layout<'a> {
+    pub fn new(nodes: &'a [NodeInfo], placement: Placement, dead_nodes: &BTreeSet<NodeId>) -> Self {
+        let mut shards_by_node = vec![BTreeSet::new(); nodes.len()];
+        for (shard, members) in (0..).zip(&placement) {
+            for &node in members {
+                shards_by_node[node as usize].insert(shard);
+            }
+        }
+        let eligible_nodes = (0..)
+            .zip(nodes)
+            .filter(|(node, info)| info.state == NodeState::Active && !dead_nodes.contains(node))
+            .map(|(node, _)| node)
+            .collect();
+        Self { placement, eligible_nodes, nodes, shards_by_node }
+    }
+
+    pub fn get_shards(&self) -> Range<ShardId> {
+        0..self.placement.len() as ShardId
+    }
+
+    pub fn get_members(&self, shard: ShardId) -> &[NodeId] {
+        &self.placement[shard as usize]
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn get_replica_count(&self, node: NodeId) -> usize {
+        self.shards_by_node[node as usize].len()
+    }
+
+    pub fn get_zone(&self, node: NodeId) -> Option<&'a str> {
+        self.nodes[node as usize].zone.as_deref()
+    }
+
+    pub fn is_eligible(&self, node: NodeId) -> bool {
+        self.eligible_nodes.binary_search(&node).is_ok()
+    }
+
+    /// Counts the members of `shard`, other than `source`, that are in the zone of `node`.
+    pub fn count_zone_conflicts(
+        &self,
+        shard: ShardId,
+        source: Option<NodeId>,
+        node: NodeId,
+    ) -> usize {
+        let Some(zone) = self.get_zone(node) else { return 0 };
+        self.get_other_members(shard, source)
+            .filter(|&member| self.get_zone(member) == Some(zone))
+            .count()
+    }
+
+    /// Returns the best node for a replica of `shard` that replaces `source`, or is additional.
+    pub fn find_target(&self, shard: ShardId, source: Option<NodeId>) -> Option<NodeId> {
+        let mut shared_shard_counts = BTreeMap::<NodeId, usize>::new();
+        for member in self.get_other_members(shard, source) {
+            for &other_shard in &self.shards_by_node[member as usize] {
+                for &peer in self.get_members(other_shard) {
+                    *shared_shard_counts.entry(peer).or_default() += 1;
+                }
+            }
+        }
+        let members = self.get_members(shard);
+        self.eligible_nodes.iter().copied().filter(|node| !members.contains(node)).min_by_key(
+            |&node| {
+                (
+                    self.count_zone_conflicts(shard, source, node),
+                    self.get_replica_count(node),
+                    shared_shard_counts.get(&node).copied(),
+                    hash_replica(shard, node),
+                )
+            },
+        )
+    }
+
+    /// Puts a replica of `shard` on `target`: at the index of `source`, or else at the end.
+    pub fn assign_replica(&mut self, shard: ShardId, source: Option<NodeId>, target: NodeId) {
+        let members = &mut self.placement[shard as usize];
+        match members.iter_mut().find(|member| Some(**member) == source) {
+            Some(member) => {
+                self.shards_by_node[*member as usize].remove(&shard);
+                *member = target;
+            }
+            None => members.push(target),
+        }
+        self.shards_by_node[target as usize].insert(shard);
+    }
+
+    fn get_other_members(
+        &self,
+        shard: ShardId,
+        source: Option<NodeId>,
+    ) -> impl Iterator<Item = NodeId> {
+        self.get_members(shard).iter().copied().filter(move |&member| Some(member) != source)
+    }
+}
+
+/// Breaks ties, so that no arithmetic pattern of shard indexes maps to one node. This is the
+/// finalizer of SplitMix64.
+pub fn hash_replica(shard: ShardId, node: NodeId) -> u64 {
+    let mut hash = (u64::from(shard) << 32 | u64::from(node)).wrapping_add(0x9E37_79B9_7F4A_7C15);
+    hash = (hash ^ (hash >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    hash = (hash ^ (hash >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
+    hash ^ (hash >> 31)
+}

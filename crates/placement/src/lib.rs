@@ -1,0 +1,75 @@
+//! Decides which nodes hold and lead each shard. Every function is pure and deterministic.
+
+mod layout;
+mod leaders;
+mod replicas;
+
+use std::collections::BTreeSet;
+
+use bursa_protocol::{ClusterMap, NodeId, NodeInfo, REPLICA_COUNT, ShardId};
+
+use crate::layout::Layout;
+
+/// For each shard, the nodes that hold its replicas, preferred leader first.
+pub type Placement = Vec<Vec<NodeId>>;
+
+/// What the planner knows about the running cluster.
+#[derive(Clone, Debug, Default)]
+pub struct Observation {
+    pub dead_nodes: BTreeSet<NodeId>,
+    /// Per shard: its voters equal its placement and are caught up.
+    pub settled: Vec<bool>,
+    /// Per shard: smoothed records per second.
+    pub load: Vec<u64>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("no active node can take the replica of shard {shard} from node {node}; add a node first")]
+pub struct NoTargetError {
+    pub shard: ShardId,
+    pub node: NodeId,
+}
+
+/// Places `min(3, active nodes)` replicas of each shard.
+///
+/// In order of priority: a shard's replicas are in distinct zones, nodes hold equal numbers of
+/// replicas and leaders, and the shards of one node have their other replicas on many nodes.
+pub fn create_placement(shard_count: u32, nodes: &[NodeInfo]) -> Placement {
+    let mut layout = Layout::new(nodes, vec![Vec::new(); shard_count as usize], &BTreeSet::new());
+    // All leaders are placed before any follower, which balances both.
+    for _ in 0..REPLICA_COUNT {
+        for shard in layout.get_shards() {
+            if let Some(target) = layout.find_target(shard, None) {
+                layout.assign_replica(shard, None, target);
+            }
+        }
+    }
+    while replicas::improve_balance(&mut layout, |_| true).is_some() {}
+    layout.placement
+}
+
+/// Returns the next placement, or `None` if nothing should change.
+///
+/// A plan changes at most one thing per shard, and limits the replicas that are being copied.
+pub fn plan_placement(map: &ClusterMap, observation: &Observation) -> Option<Placement> {
+    let mut layout = Layout::new(&map.nodes, map.placement.clone(), &observation.dead_nodes);
+    replicas::plan_moves(&mut layout, observation);
+    if layout.placement == map.placement {
+        leaders::plan_moves(&mut layout, observation);
+    }
+    (layout.placement != map.placement).then_some(layout.placement)
+}
+
+/// Reassigns every replica of `node` at once, to active nodes that are not in `dead_nodes`.
+pub fn evacuate_node(
+    map: &ClusterMap,
+    node: NodeId,
+    dead_nodes: &BTreeSet<NodeId>,
+) -> Result<Placement, NoTargetError> {
+    let mut layout = Layout::new(&map.nodes, map.placement.clone(), dead_nodes);
+    for shard in map.get_assigned_shards(node) {
+        let target = layout.find_target(shard, Some(node)).ok_or(NoTargetError { shard, node })?;
+        layout.assign_replica(shard, Some(node), target);
+    }
+    Ok(layout.placement)
+}

@@ -1,0 +1,99 @@
+//! Plans the moves that copy a replica to another node.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use bursa_protocol::{NodeId, REPLICA_COUNT, ShardId};
+
+use crate::Observation;
+use crate::layout::{Layout, hash_replica};
+
+/// Copies in progress are limited to one per two nodes, but at least this many.
+const MOVE_LIMIT_MIN: usize = 4;
+
+/// Restores redundancy first, then empties draining nodes, then improves the balance.
+pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
+    let is_dead = |node: &NodeId| observation.dead_nodes.contains(node);
+    let mut settled_shards = BTreeSet::new();
+    let mut required_moves = Vec::new();
+    let mut move_budget = MOVE_LIMIT_MIN.max(layout.eligible_nodes.len() / 2);
+    for shard in layout.get_shards() {
+        let members = layout.get_members(shard);
+        if let Some(dead_node) = members.iter().copied().find(is_dead) {
+            // Without a majority the group cannot change its membership.
+            if members.iter().copied().filter(is_dead).count() * 2 < members.len() {
+                required_moves.push((shard, Some(dead_node)));
+            }
+        } else if observation.settled[shard as usize] {
+            settled_shards.insert(shard);
+        } else {
+            move_budget = move_budget.saturating_sub(1);
+        }
+    }
+    for &shard in &settled_shards {
+        let members = layout.get_members(shard);
+        let draining_node = members.iter().copied().find(|&node| !layout.is_eligible(node));
+        if members.len() < REPLICA_COUNT.min(layout.eligible_nodes.len()) {
+            required_moves.push((shard, None));
+        } else if draining_node.is_some() {
+            required_moves.push((shard, draining_node));
+        }
+    }
+
+    let mut required_moves = required_moves.into_iter();
+    for _ in 0..move_budget {
+        let moved_shard = required_moves
+            .find_map(|(shard, source)| {
+                layout.assign_replica(shard, source, layout.find_target(shard, source)?);
+                Some(shard)
+            })
+            .or_else(|| improve_balance(layout, |shard| settled_shards.contains(&shard)));
+        let Some(shard) = moved_shard else { break };
+        settled_shards.remove(&shard);
+    }
+}
+
+/// Makes the one move that best removes a zone conflict or else evens out the replica counts.
+/// Returns the moved shard.
+pub fn improve_balance(
+    layout: &mut Layout,
+    is_movable: impl Fn(ShardId) -> bool,
+) -> Option<ShardId> {
+    let mut best_move = None;
+    for target in find_emptiest_nodes(layout) {
+        let target_count = layout.get_replica_count(target);
+        for shard in layout.get_shards() {
+            let members = layout.get_members(shard);
+            if members.contains(&target) || !is_movable(shard) {
+                continue;
+            }
+            for &source in members {
+                let count_conflicts =
+                    |node| layout.count_zone_conflicts(shard, Some(source), node) as isize;
+                let gain = (
+                    count_conflicts(source) - count_conflicts(target),
+                    layout.get_replica_count(source) as isize - target_count as isize - 1,
+                );
+                if gain > (0, 0) {
+                    let tie_break = Reverse(hash_replica(shard, source));
+                    best_move = best_move.max(Some((gain, tie_break, shard, source, target)));
+                }
+            }
+        }
+    }
+    let (_, _, shard, source, target) = best_move?;
+    layout.assign_replica(shard, Some(source), target);
+    Some(shard)
+}
+
+/// Returns the eligible node with the fewest replicas in each zone.
+fn find_emptiest_nodes(layout: &Layout) -> Vec<NodeId> {
+    let mut emptiest_nodes = BTreeMap::new();
+    for &node in &layout.eligible_nodes {
+        let emptiest = emptiest_nodes.entry(layout.get_zone(node)).or_insert(node);
+        if layout.get_replica_count(node) < layout.get_replica_count(*emptiest) {
+            *emptiest = node;
+        }
+    }
+    emptiest_nodes.into_values().collect()
+}

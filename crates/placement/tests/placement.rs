@@ -1,0 +1,210 @@
+use std::collections::BTreeSet;
+
+use bursa_placement::*;
+use bursa_protocol::*;
+
+fn create_node(zone: Option<usize>) -> NodeInfo {
+    NodeInfo {
+        host: "127.0.0.1".into(),
+        client_port: 0,
+        peer_port: 0,
+        zone: zone.map(|zone| format!("zone-{zone}")),
+        state: NodeState::Active,
+    }
+}
+
+/// A `zone_count` of 0 leaves the nodes without zones.
+fn create_map(shard_count: u32, node_count: usize, zone_count: usize) -> ClusterMap {
+    let nodes: Vec<_> =
+        (0..node_count).map(|node| create_node(node.checked_rem(zone_count))).collect();
+    ClusterMap {
+        cluster_id: Default::default(),
+        version: 1,
+        ledger: LedgerConfig::new(shard_count, 500),
+        currency_decimals: 2,
+        placement: create_placement(shard_count, &nodes),
+        nodes,
+        tokens: vec![TokenInfo { name: "admin".into(), scope: Scope::Admin, digest: [0; 32] }],
+    }
+}
+
+fn create_observation(map: &ClusterMap) -> Observation {
+    let shard_count = map.placement.len();
+    Observation {
+        dead_nodes: BTreeSet::new(),
+        settled: vec![true; shard_count],
+        load: vec![0; shard_count],
+    }
+}
+
+/// Applies plans until there is none, and returns the number of replicas that were copied.
+fn converge_placement(map: &mut ClusterMap, observation: &Observation) -> usize {
+    let mut copy_count = 0;
+    for _ in 0..200 {
+        let Some(placement) = plan_placement(map, observation) else { return copy_count };
+        for (new, old) in placement.iter().zip(&map.placement) {
+            let added_count = new.iter().filter(|node| !old.contains(node)).count();
+            assert!(added_count <= 1, "{old:?} became {new:?}");
+            copy_count += added_count;
+        }
+        let next_map = ClusterMap { placement, ..map.clone() };
+        next_map.validate_change(map).unwrap();
+        *map = next_map;
+    }
+    panic!("the placement did not converge");
+}
+
+/// Returns the difference between the highest and lowest count among the first `rank_count`
+/// entries of all lists.
+fn get_imbalance(map: &ClusterMap, rank_count: usize) -> usize {
+    let mut counts = vec![0; map.nodes.len()];
+    for &node in map.placement.iter().flat_map(|nodes| nodes.iter().take(rank_count)) {
+        counts[node as usize] += 1;
+    }
+    counts.iter().max().unwrap() - counts.iter().min().unwrap()
+}
+
+fn get_peers(map: &ClusterMap, node: NodeId) -> BTreeSet<NodeId> {
+    let peers = map.get_assigned_shards(node).flat_map(|shard| map.get_replica_nodes(shard));
+    peers.copied().filter(|&peer| peer != node).collect()
+}
+
+fn assert_distinct_zones(map: &ClusterMap) {
+    for nodes in &map.placement {
+        let zones: BTreeSet<_> = nodes.iter().map(|&node| &map.nodes[node as usize].zone).collect();
+        assert_eq!(zones.len(), 3, "{nodes:?}");
+    }
+}
+
+#[test]
+fn a_new_placement_is_balanced_and_stable() {
+    for (shard_count, node_count) in
+        [(1, 1), (8, 2), (64, 3), (64, 4), (64, 6), (5, 7), (64, 16), (64, 64), (1024, 1000)]
+    {
+        let map = create_map(shard_count, node_count, 0);
+        map.validate_change(&map).unwrap();
+        assert!(map.placement.iter().all(|nodes| nodes.len() == node_count.min(3)));
+        assert!(get_imbalance(&map, 3) <= 1, "{shard_count} shards on {node_count} nodes");
+        assert!(get_imbalance(&map, 1) <= 1, "{shard_count} shards on {node_count} nodes");
+        assert_eq!(plan_placement(&map, &create_observation(&map)), None);
+    }
+}
+
+#[test]
+fn replicas_are_in_distinct_zones() {
+    for (node_count, zone_count) in [(12, 3), (7, 3), (10, 5)] {
+        let map = create_map(64, node_count, zone_count);
+        assert_distinct_zones(&map);
+        assert_eq!(plan_placement(&map, &create_observation(&map)), None);
+    }
+}
+
+#[test]
+fn peers_are_scattered() {
+    let map = create_map(64, 16, 0);
+    assert!((0..16).all(|node| get_peers(&map, node).len() >= 13));
+    let map = create_map(1024, 1000, 0);
+    assert!((0..1000).all(|node| (5..=8).contains(&get_peers(&map, node).len())));
+}
+
+#[test]
+fn shards_at_a_stride_of_the_node_count_have_different_leaders() {
+    let map = create_map(64, 6, 0);
+    for first_shard in 0..6 {
+        let leaders = map.placement[first_shard..].iter().step_by(6).map(|nodes| nodes[0]);
+        assert!(leaders.collect::<BTreeSet<_>>().len() >= 3);
+    }
+}
+
+#[test]
+fn a_new_node_gets_its_share_with_few_copies() {
+    let mut map = create_map(64, 5, 0);
+    map.nodes.push(create_node(None));
+    let observation = create_observation(&map);
+    assert_eq!(converge_placement(&mut map, &observation), 32);
+    assert_eq!(get_imbalance(&map, 3), 0);
+    assert!(get_imbalance(&map, 1) <= 3);
+}
+
+#[test]
+fn a_single_node_cluster_grows_to_three_replicas() {
+    let mut map = create_map(8, 1, 0);
+    map.nodes.extend([create_node(None), create_node(None)]);
+    let observation = create_observation(&map);
+    assert_eq!(converge_placement(&mut map, &observation), 16);
+}
+
+#[test]
+fn a_third_zone_removes_the_zone_conflicts() {
+    let mut map = create_map(16, 4, 2);
+    map.nodes.push(create_node(Some(2)));
+    let observation = create_observation(&map);
+    converge_placement(&mut map, &observation);
+    assert_distinct_zones(&map);
+}
+
+#[test]
+fn dead_and_draining_nodes_lose_their_replicas() {
+    let mut map = create_map(64, 9, 3);
+    let mut observation = create_observation(&map);
+    map.nodes[1].state = NodeState::Draining;
+    observation.dead_nodes.insert(2);
+    converge_placement(&mut map, &observation);
+    assert_eq!(map.get_assigned_shards(1).chain(map.get_assigned_shards(2)).count(), 0);
+    assert_distinct_zones(&map);
+}
+
+#[test]
+fn copies_in_progress_are_limited() {
+    let mut map = create_map(64, 6, 0);
+    let mut observation = create_observation(&map);
+    observation.dead_nodes.insert(0);
+    map.get_assigned_shards(0).for_each(|shard| observation.settled[shard as usize] = false);
+    map.placement = plan_placement(&map, &observation).unwrap();
+    assert_eq!(map.get_assigned_shards(0).count(), 32 - 4);
+    assert_eq!(plan_placement(&map, &observation), None);
+}
+
+#[test]
+fn a_shard_without_a_majority_or_a_spare_node_keeps_its_placement() {
+    let map = create_map(1, 6, 0);
+    let mut observation = create_observation(&map);
+    observation.settled[0] = false;
+    observation.dead_nodes.extend(&map.placement[0][..2]);
+    assert_eq!(plan_placement(&map, &observation), None);
+
+    let map = create_map(1, 3, 0);
+    observation.dead_nodes = [0].into();
+    assert_eq!(plan_placement(&map, &observation), None);
+    assert_eq!(evacuate_node(&map, 0, &[].into()), Err(NoTargetError { shard: 0, node: 0 }));
+}
+
+#[test]
+fn evacuation_avoids_dead_nodes() {
+    let mut map = create_map(64, 6, 0);
+    let dead_count = map.get_assigned_shards(1).count();
+    map.placement = evacuate_node(&map, 0, &[1].into()).unwrap();
+    assert_eq!(map.get_assigned_shards(0).count(), 0);
+    assert_eq!(map.get_assigned_shards(1).count(), dead_count);
+}
+
+#[test]
+fn hot_leaders_move_apart_and_do_not_flap() {
+    let mut map = create_map(64, 6, 0);
+    let hot_shards: Vec<_> =
+        (0..64).filter(|&shard| map.placement[shard][0] == 0).take(4).collect();
+    let mut observation = create_observation(&map);
+    observation.load.fill(2_500);
+    hot_shards.iter().for_each(|&shard| observation.load[shard] = 32_000);
+    assert_eq!(converge_placement(&mut map, &observation), 0);
+    let leaders: BTreeSet<_> = hot_shards.iter().map(|&shard| map.placement[shard][0]).collect();
+    assert_eq!(leaders.len(), 4);
+
+    for round in 0..20 {
+        let mut noisy = observation.clone();
+        for (shard, load) in (0..).zip(&mut noisy.load) {
+            *load = *load * (90 + (shard * 7 + round * 13) % 21) / 100;
+        }
+        assert_eq!(plan_placement(&map, &noisy), None);
+    }
+}
