@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::attempts::Attempts;
 use crate::http_connector::HttpConnector;
 use crate::router::Router;
-use crate::{ClientConfig, ClientError, Connector};
+use crate::{ClientConfig, ClientError, Connector, Currency};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -53,6 +53,10 @@ impl Client {
     /// Caches `map`, unless the cached one is newer.
     pub fn set_map(&self, map: Arc<ClusterMap>) {
         self.router.pool.set_map(map);
+    }
+
+    pub fn get_currency(&self) -> Currency {
+        Currency { decimals: self.get_map().currency_decimals }
     }
 
     pub fn get_shard_count(&self) -> u32 {

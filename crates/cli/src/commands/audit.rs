@@ -1,0 +1,38 @@
+use serde_json::json;
+
+use crate::context::ClientOptions;
+use crate::exit::Exit;
+use crate::table::format_fields;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    let context = arguments.client.connect().await?;
+    let audit = context.client.audit().await?;
+    let json = json!({
+        "supply": audit.supply.to_string(),
+        "balances": audit.balances.to_string(),
+        "fees": audit.fees.to_string(),
+        "in_flight": audit.in_flight.to_string(),
+        "recovery_adjustment": audit.recovery_adjustment.to_string(),
+        "ok": audit.is_ok(),
+    });
+    let mut fields = vec![
+        ("supply", context.format_amount(audit.supply)),
+        ("balances", context.format_amount(audit.balances)),
+        ("fees", context.format_amount(audit.fees)),
+        ("in flight", context.format_amount(audit.in_flight)),
+    ];
+    if audit.recovery_adjustment != 0 {
+        let name =
+            if audit.recovery_adjustment < 0 { "lost in recovery" } else { "created in recovery" };
+        fields.push((name, context.format_amount(audit.recovery_adjustment.unsigned_abs())));
+    }
+    fields.push(("audit", if audit.is_ok() { "ok" } else { "MISMATCH" }.into()));
+    context.print_result(&json, || format_fields(fields))?;
+    Ok(Exit::from_check(audit.is_ok()))
+}

@@ -1,0 +1,71 @@
+//! One module per command, each with its `Arguments` and a `run` function.
+
+mod audit;
+mod balance;
+mod burn;
+mod cancel;
+mod fees;
+mod mint;
+mod queues;
+mod quote;
+mod status;
+mod token;
+mod trace;
+mod transfer;
+
+use crate::exit::Exit;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Move money between two accounts
+    Transfer(transfer::Arguments),
+    /// Settle a transfer whose outcome is unknown
+    Cancel(cancel::Arguments),
+    /// Show where a transfer is
+    Trace(trace::Arguments),
+    /// Show the current fee and delay between two accounts
+    Quote(quote::Arguments),
+    /// Show an account's balance
+    Balance(balance::Arguments),
+    /// Add money to the supply
+    Mint(mint::Arguments),
+    /// Remove money from the supply
+    Burn(burn::Arguments),
+    /// Show or collect congestion fees
+    Fees(fees::Arguments),
+    /// Show the health of nodes and shards
+    Status(status::Arguments),
+    /// Show the receipt queues into one shard
+    Queues(queues::Arguments),
+    /// Check that balances, fees and receipts in flight sum to the supply
+    Audit(audit::Arguments),
+    /// Create, list or revoke API tokens
+    Token(token::Arguments),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<Exit> {
+        match self {
+            Self::Transfer(arguments) => run_async(transfer::run(arguments)),
+            Self::Cancel(arguments) => run_async(cancel::run(arguments)),
+            Self::Trace(arguments) => run_async(trace::run(arguments)),
+            Self::Quote(arguments) => run_async(quote::run(arguments)),
+            Self::Balance(arguments) => run_async(balance::run(arguments)),
+            Self::Mint(arguments) => run_async(mint::run(arguments)),
+            Self::Burn(arguments) => run_async(burn::run(arguments)),
+            Self::Fees(arguments) => run_async(fees::run(arguments)),
+            Self::Status(arguments) => run_async(status::run(arguments)),
+            Self::Queues(arguments) => run_async(queues::run(arguments)),
+            Self::Audit(arguments) => run_async(audit::run(arguments)),
+            Self::Token(arguments) => run_async(token::run(arguments)),
+        }
+    }
+}
+
+fn run_async(command: impl Future<Output = anyhow::Result<Exit>>) -> anyhow::Result<Exit> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(command);
+    // A name lookup that hangs must not delay the exit.
+    runtime.shutdown_background();
+    result
+}

@@ -1,0 +1,142 @@
+use bursa_protocol::ShardId;
+use serde_json::{Value, json};
+
+use crate::context::{ClientOptions, Context};
+use crate::exit::Exit;
+use crate::overview::{NodeOverview, Overview, ShardLeader, format_mebibytes};
+use crate::table::{format_fields, format_table};
+
+/// Longer tables are cut off unless `--all` is given.
+const ROW_COUNT_MAX: usize = 16;
+
+#[derive(clap::Args)]
+#[command(after_help = "Exits with 1 if a shard has no leader or a pair is halted.")]
+pub struct Arguments {
+    /// List every node and shard. By default, large clusters list those that need attention
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    let context = arguments.client.connect().await?;
+    let overview = Overview::fetch(&context.client).await?;
+    let json = json!({
+        "cluster_id": overview.map.cluster_id,
+        "map_version": overview.map.version,
+        "health": overview.get_health_name(),
+        "nodes": Vec::from_iter(overview.nodes.iter().map(create_node_json)),
+        "shards": Vec::from_iter(overview.get_shards().map(create_shard_json)),
+    });
+    let row_limit = if arguments.all { usize::MAX } else { ROW_COUNT_MAX };
+    context.print_result(&json, || {
+        let nodes = format_nodes(&overview, row_limit);
+        [format_summary(&overview), nodes, format_shards(&context, &overview, row_limit)].join("\n")
+    })?;
+    Ok(Exit::from_check(overview.is_available()))
+}
+
+fn create_node_json(node: &NodeOverview) -> Value {
+    json!({
+        "node": node.id,
+        "address": node.get_address(),
+        "zone": node.info.zone,
+        "state": node.get_state_name(),
+        "error": node.status.as_ref().err().map(ToString::to_string),
+        "replica_count": node.get_replicas().len(),
+        "leader_count": node.get_led_replicas().count(),
+        "process": node.status.as_ref().ok().map(|status| status.process),
+    })
+}
+
+fn create_shard_json((shard, leader): (ShardId, Option<&ShardLeader>)) -> Value {
+    let Some(ShardLeader { node, summary, replica }) = leader else {
+        return json!({"shard": shard, "leader": null});
+    };
+    json!({
+        "shard": shard,
+        "leader": node,
+        "height": summary.height,
+        "account_count": summary.account_count,
+        "backlog": summary.backlog,
+        "base_fee": summary.base_fee.to_string(),
+        "outbox_receipts": summary.outbox_receipts,
+        "halted_pair_count": summary.halted_pair_count,
+        "replicas": replica.members,
+    })
+}
+
+fn format_summary(overview: &Overview) -> String {
+    let (node_count, shard_count) = (overview.nodes.len(), overview.leaders.len());
+    let transfer_count = overview.sum_summaries(|shard| shard.local_count + shard.debit_count);
+    format_fields([
+        ("cluster", overview.get_health_name().into()),
+        ("nodes", format!("{} of {node_count} ready", overview.get_ready_node_count())),
+        ("shards", format!("{} of {shard_count} have a leader", overview.get_led_shard_count())),
+        ("accounts", overview.sum_summaries(|shard| shard.account_count).to_string()),
+        ("transfers", transfer_count.to_string()),
+        ("in flight", overview.sum_summaries(|shard| shard.outbox_receipts).to_string()),
+        ("halted pairs", overview.get_halted_pair_count().to_string()),
+    ])
+}
+
+fn format_nodes(overview: &Overview, row_limit: usize) -> String {
+    let rows = overview.nodes.iter().map(|node| {
+        let process = node.status.as_ref().map(|status| status.process).ok();
+        let cells = [
+            node.id.to_string(),
+            node.get_address(),
+            node.get_state_name().into(),
+            node.get_led_replicas().count().to_string(),
+            node.get_replicas().len().to_string(),
+            process.map_or("-".into(), |process| format_mebibytes(process.rss_bytes)),
+            process.map_or("-".into(), |process| format_mebibytes(process.disk_bytes)),
+        ];
+        (!node.is_ready(), cells)
+    });
+    let header = ["node", "address", "state", "leaders", "replicas", "memory", "disk"];
+    format_limited_table(header, rows.collect(), row_limit)
+}
+
+fn format_shards(context: &Context, overview: &Overview, row_limit: usize) -> String {
+    let rows = overview.get_shards().map(|(shard, leader)| {
+        let Some(leader @ ShardLeader { summary, .. }) = leader else {
+            let mut cells = ["-"; 7].map(String::from);
+            (cells[0], cells[1]) = (shard.to_string(), "none".into());
+            return (true, cells);
+        };
+        let cells = [
+            shard.to_string(),
+            leader.node.to_string(),
+            format!("{}/{}", leader.get_caught_up_count(), leader.replica.members.len()),
+            summary.height.to_string(),
+            summary.backlog.to_string(),
+            context.format_amount(summary.base_fee),
+            summary.halted_pair_count.to_string(),
+        ];
+        (summary.base_fee > 0 || summary.halted_pair_count > 0, cells)
+    });
+    let header = ["shard", "leader", "caught up", "height", "backlog", "base fee", "halted"];
+    format_limited_table(header, rows.collect(), row_limit)
+}
+
+/// Each row has a flag that says whether it needs attention. Above `row_limit`, only those remain.
+fn format_limited_table<const N: usize>(
+    header: [&str; N],
+    mut rows: Vec<(bool, [String; N])>,
+    row_limit: usize,
+) -> String {
+    let row_count = rows.len();
+    rows.retain(|&(needs_attention, _)| needs_attention || row_count <= row_limit);
+    rows.truncate(row_limit);
+    let note = match row_count - rows.len() {
+        0 => String::new(),
+        hidden_count => format!("({hidden_count} {}s not listed; use --all)\n", header[0]),
+    };
+    if rows.is_empty() {
+        note
+    } else {
+        format_table(header, rows.into_iter().map(|row| row.1)) + &note
+    }
+}

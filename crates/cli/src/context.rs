@@ -1,0 +1,85 @@
+//! The options, connection and output format that all client commands share.
+
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use bursa_client::{Client, ClientConfig, Currency};
+use bursa_protocol::Amount;
+use serde::Serialize;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Client options")]
+pub struct ClientOptions {
+    /// The client configuration that `init` wrote
+    #[arg(long, global = true, value_name = "FILE", env = "BURSA_CONFIG")]
+    #[arg(default_value = "bursa-data/client.toml")]
+    pub config: PathBuf,
+    /// Print JSON, with amounts as strings of minor units
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// How long to wait for a shard, resends included (seconds, or a duration such as 500ms)
+    #[arg(long, global = true, value_name = "DURATION", default_value = "10s")]
+    #[arg(value_parser = parse_duration)]
+    pub timeout: Duration,
+}
+
+pub struct Context {
+    pub client: Client,
+    pub currency: Currency,
+    pub is_json: bool,
+}
+
+impl ClientOptions {
+    pub async fn connect(&self) -> anyhow::Result<Context> {
+        let client = Client::connect(&ClientConfig::load(&self.config)?).await?;
+        let currency = client.get_currency();
+        Ok(Context { client: client.with_timeout(self.timeout), currency, is_json: self.json })
+    }
+}
+
+impl Context {
+    /// Prints `json` with `--json`, and otherwise the output of `format_text`.
+    pub fn print_result(
+        &self,
+        json: &impl Serialize,
+        format_text: impl FnOnce() -> String,
+    ) -> io::Result<()> {
+        if !self.is_json {
+            return print_line(format_text().trim_end());
+        }
+        let mut stdout = BufWriter::new(io::stdout().lock());
+        serde_json::to_writer(&mut stdout, json)?;
+        writeln!(stdout)?;
+        stdout.flush()
+    }
+
+    /// Parses the value of `flag`, which is in major units.
+    pub fn parse_amount(&self, flag: &str, text: &str) -> anyhow::Result<Amount> {
+        self.currency.parse_amount(text).map_err(|error| anyhow!("{flag} {text:?} {error}"))
+    }
+
+    pub fn format_amount(&self, amount: impl Into<u128>) -> String {
+        self.currency.format_amount(amount)
+    }
+}
+
+/// Unlike `println!`, returns an error if standard output is closed.
+pub fn print_line(text: &str) -> io::Result<()> {
+    writeln!(io::stdout(), "{text}")
+}
+
+/// Parses a positive number of seconds, or a duration with a unit.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    let duration = match text.parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds).map_err(|error| error.to_string()),
+        Err(_) => humantime::parse_duration(text).map_err(|error| error.to_string()),
+    }?;
+    if duration.is_zero() { Err("the duration must be positive".into()) } else { Ok(duration) }
+}
+
+pub fn format_time(unix_ms: u64) -> String {
+    humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + Duration::from_millis(unix_ms))
+        .to_string()
+}

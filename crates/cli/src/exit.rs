@@ -1,0 +1,65 @@
+//! Exit codes.
+
+use std::io;
+
+use bursa_client::ClientError;
+use bursa_protocol::{RequestError, TransferResult};
+
+pub const EXIT_CODE_HELP: &str = "Exit codes: 0 done, 1 rejected or check failed, \
+    2 usage or bad input, 3 retry later, 4 outcome unknown.";
+
+/// Ordered so that the maximum over several outcomes is the one that needs attention first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Exit {
+    Done = 0,
+    Failed = 1,
+    BadInput = 2,
+    RetryLater = 3,
+    Unknown = 4,
+    /// What a shell reports for a process that `SIGPIPE` ended.
+    BrokenPipe = 141,
+}
+
+/// An account, transfer or token that a command names does not exist.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} does not exist")]
+pub struct NotFound(pub String);
+
+impl Exit {
+    pub fn from_check(is_ok: bool) -> Self {
+        if is_ok { Self::Done } else { Self::Failed }
+    }
+
+    pub fn from_result(result: &TransferResult) -> Self {
+        match result {
+            TransferResult::Saved { .. } | TransferResult::Credited { .. } => Self::Done,
+            TransferResult::Rejected { .. } => Self::Failed,
+            TransferResult::RetryLater { .. } => Self::RetryLater,
+            TransferResult::Unknown { .. } => Self::Unknown,
+        }
+    }
+
+    pub fn from_error(error: &anyhow::Error) -> Self {
+        if let Some(error) = error.downcast_ref() {
+            return Self::from_client_error(error);
+        }
+        match error.downcast_ref().map(io::Error::kind) {
+            Some(io::ErrorKind::BrokenPipe) => Self::BrokenPipe,
+            _ if error.is::<NotFound>() => Self::Failed,
+            _ => Self::BadInput,
+        }
+    }
+
+    fn from_client_error(error: &ClientError) -> Self {
+        use RequestError::{Forbidden, Invalid, Unauthorized};
+        match error {
+            ClientError::Config(_)
+            | ClientError::Request(Invalid(_) | Unauthorized | Forbidden { .. }) => Self::BadInput,
+            ClientError::Request(_) => Self::RetryLater,
+            ClientError::ClusterUnreachable(_)
+            | ClientError::NodeUnreachable { .. }
+            | ClientError::Timeout { .. }
+            | ClientError::Protocol(_) => Self::Unknown,
+        }
+    }
+}

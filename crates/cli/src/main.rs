@@ -1,0 +1,45 @@
+//! The `bursa` command: parses arguments, runs one command and maps its outcome to an exit code.
+
+mod account_argument;
+mod commands;
+mod context;
+mod exit;
+mod overview;
+mod submission;
+mod table;
+
+use std::process::ExitCode;
+
+use anyhow::Context as _;
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::exit::Exit;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A sharded, replicated payment ledger.
+#[derive(Parser)]
+#[command(version, after_help = exit::EXIT_CODE_HELP)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    let exit = run_command(Arguments::parse().command).unwrap_or_else(|error| {
+        let exit = Exit::from_error(&error);
+        if exit != Exit::BrokenPipe {
+            eprintln!("error: {error:#}");
+        }
+        exit
+    });
+    ExitCode::from(exit as u8)
+}
+
+fn run_command(command: Command) -> anyhow::Result<Exit> {
+    // A large cluster needs more sockets than the usual soft limit of 1,024.
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open file limit")?;
+    command.run()
+}

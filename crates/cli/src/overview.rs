@@ -1,0 +1,147 @@
+//! The state of the whole cluster, assembled from one status request per node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_client::{Client, ClientError};
+use bursa_protocol::{
+    ClusterMap, NodeId, NodeInfo, NodeState, NodeStatus, ReplicaStatus, RequestError, Role,
+    ShardId, ShardSummary,
+};
+
+/// A silent node is reported as down after this long.
+const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Overview {
+    pub map: Arc<ClusterMap>,
+    pub nodes: Vec<NodeOverview>,
+    /// Indexed by shard. `None` if no reachable node leads it.
+    pub leaders: Vec<Option<ShardLeader>>,
+}
+
+pub struct NodeOverview {
+    pub id: NodeId,
+    pub info: NodeInfo,
+    pub status: Result<NodeStatus, ClientError>,
+}
+
+#[derive(Clone)]
+pub struct ShardLeader {
+    pub node: NodeId,
+    pub summary: ShardSummary,
+    pub replica: ReplicaStatus,
+}
+
+impl Overview {
+    pub async fn fetch(client: &Client) -> Result<Self, ClientError> {
+        let client = client.with_timeout(client.get_timeout().min(NODE_TIMEOUT));
+        let statuses = client.get_node_statuses().await;
+        let unauthorized = ClientError::Request(RequestError::Unauthorized);
+        if statuses.iter().all(|(_, status)| status.as_ref() == Err(&unauthorized)) {
+            return Err(unauthorized);
+        }
+        Ok(Self::new(client.get_map(), statuses))
+    }
+
+    pub fn new(
+        map: Arc<ClusterMap>,
+        statuses: Vec<(NodeId, Result<NodeStatus, ClientError>)>,
+    ) -> Self {
+        let create_node = |(id, status): (NodeId, _)| NodeOverview {
+            id,
+            info: map.nodes[id as usize].clone(),
+            status,
+        };
+        let nodes: Vec<_> = statuses.into_iter().map(create_node).collect();
+        let mut leaders: Vec<Option<ShardLeader>> = vec![None; map.placement.len()];
+        for node in &nodes {
+            for replica in node.get_led_replicas() {
+                // A deposed leader may not know yet; the highest term is the current one.
+                if let Some(leader) = leaders.get_mut(replica.shard as usize)
+                    && leader.as_ref().is_none_or(|leader| leader.replica.term < replica.term)
+                {
+                    let summary = replica.summary.unwrap_or_default();
+                    *leader =
+                        Some(ShardLeader { node: node.id, summary, replica: replica.clone() });
+                }
+            }
+        }
+        Self { map, nodes, leaders }
+    }
+
+    pub fn get_shards(&self) -> impl Iterator<Item = (ShardId, Option<&ShardLeader>)> {
+        (0..).zip(self.leaders.iter().map(Option::as_ref))
+    }
+
+    /// Sums one field of the summary over the shards that have a leader.
+    pub fn sum_summaries(&self, get_value: impl Fn(&ShardSummary) -> u64) -> u64 {
+        self.leaders.iter().flatten().map(|leader| get_value(&leader.summary)).sum()
+    }
+
+    pub fn get_led_shard_count(&self) -> usize {
+        self.leaders.iter().flatten().count()
+    }
+
+    pub fn get_ready_node_count(&self) -> usize {
+        self.nodes.iter().filter(|node| node.is_ready()).count()
+    }
+
+    pub fn get_halted_pair_count(&self) -> u64 {
+        self.sum_summaries(|summary| summary.halted_pair_count.into())
+    }
+
+    /// Whether every shard has a leader and no pair is halted.
+    pub fn is_available(&self) -> bool {
+        self.get_led_shard_count() == self.leaders.len() && self.get_halted_pair_count() == 0
+    }
+
+    pub fn get_health_name(&self) -> &'static str {
+        match self.is_available() {
+            false => "unavailable",
+            true if self.get_ready_node_count() < self.nodes.len() => "degraded",
+            true => "healthy",
+        }
+    }
+}
+
+impl NodeOverview {
+    pub fn get_replicas(&self) -> &[ReplicaStatus] {
+        self.status.as_ref().map_or(&[], |status| &status.replicas)
+    }
+
+    pub fn get_led_replicas(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.get_replicas().iter().filter(|replica| replica.role == Role::Leader)
+    }
+
+    pub fn get_address(&self) -> String {
+        format!("{}:{}", self.info.host, self.info.client_port)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        matches!(self.get_state_name(), "ready" | "draining")
+    }
+
+    pub fn get_state_name(&self) -> &'static str {
+        let Ok(status) = &self.status else { return "down" };
+        let has_stopped_replica =
+            status.replicas.iter().any(|replica| replica.role == Role::Stopped);
+        let problems = [
+            (has_stopped_replica, "replica_stopped"),
+            (status.disk_stalled, "disk_stalled"),
+            (status.disk_full, "disk_full"),
+            (!status.ready, "not_ready"),
+            (self.info.state == NodeState::Draining, "draining"),
+        ];
+        problems.into_iter().find(|&(is_present, _)| is_present).map_or("ready", |(_, name)| name)
+    }
+}
+
+impl ShardLeader {
+    pub fn get_caught_up_count(&self) -> usize {
+        self.replica.members.iter().filter(|member| member.voter && member.caught_up).count()
+    }
+}
+
+pub fn format_mebibytes(bytes: u64) -> String {
+    format!("{} MiB", bytes >> 20)
+}

@@ -1,0 +1,116 @@
+//! Submitting one transfer and reporting its result, for `transfer`, `mint` and `burn`.
+
+use anyhow::ensure;
+use bursa_client::create_transfer_id;
+use bursa_protocol::{AccountId, Transfer, TransferId, TransferResult, Wait};
+use serde_json::{Value, json};
+
+use crate::account_argument::AccountArgument;
+use crate::context::{ClientOptions, Context, print_line};
+use crate::exit::Exit;
+
+#[derive(clap::Args)]
+pub struct Submission {
+    /// The amount in major units, such as 12.50
+    #[arg(long, allow_negative_numbers = true)]
+    amount: String,
+    /// The highest congestion fee to pay, in major units
+    #[arg(long, value_name = "AMOUNT", default_value = "0")]
+    max_fee: String,
+    /// The transfer's id. Repeating a command with the same id never pays twice [default: new]
+    #[arg(long, value_name = "UUID")]
+    id: Option<TransferId>,
+    /// The stage to wait for
+    #[arg(long, default_value = "credited", value_parser = ["saved", "credited"])]
+    wait: String,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+impl Submission {
+    pub async fn submit_transfer(
+        self,
+        from: AccountArgument,
+        to: AccountArgument,
+    ) -> anyhow::Result<Exit> {
+        let context = self.client.connect().await?;
+        let amount = context.parse_amount("--amount", &self.amount)?;
+        ensure!(amount > 0, "--amount {:?} must be greater than zero", self.amount);
+        let max_fee = context.parse_amount("--max-fee", &self.max_fee)?;
+        let client = &context.client;
+        let (from, to) = tokio::try_join!(from.resolve_id(client), to.resolve_id(client))?;
+
+        // If the process dies from here on, the id is the only way to learn the outcome.
+        let id = self.id.unwrap_or_else(create_transfer_id);
+        match context.is_json {
+            true => eprintln!("id {id}"),
+            false => print_line(&format!("id {id}"))?,
+        }
+        let wait = if self.wait == "saved" { Wait::Saved } else { Wait::Credited };
+        let results =
+            client.transfer(vec![Transfer { id, from, to, amount, max_fee }], wait).await?;
+        report_result(&context, from, id, &results[0])
+    }
+}
+
+pub fn report_result(
+    context: &Context,
+    from: AccountId,
+    id: TransferId,
+    result: &TransferResult,
+) -> anyhow::Result<Exit> {
+    let advice = match result {
+        TransferResult::RetryLater { .. } => format!("\nRepeat the command with --id {id}"),
+        TransferResult::Unknown { .. } => {
+            format!("\nRepeat the command with --id {id}, or run: bursa cancel {from} {id}")
+        }
+        _ => String::new(),
+    };
+    context.print_result(&create_result_json(id, result), || {
+        format_result(context, result) + &advice
+    })?;
+    Ok(Exit::from_result(result))
+}
+
+pub fn format_result(context: &Context, result: &TransferResult) -> String {
+    let mut details = Vec::from_iter(result.get_reason_name().map(String::from));
+    match *result {
+        TransferResult::Saved { fee, replayed, .. }
+        | TransferResult::Credited { fee, replayed, .. } => {
+            details.push(format!("fee {}", context.format_amount(fee)));
+            details.extend(replayed.then(|| "replayed".into()));
+        }
+        TransferResult::Rejected { replayed, .. } => {
+            details.extend(replayed.then(|| "replayed".into()));
+        }
+        TransferResult::RetryLater { current_fee, retry_after_ms, .. } => {
+            details.push(format!("current fee {}", context.format_amount(current_fee)));
+            details.push(format!("retry after {retry_after_ms} ms"));
+        }
+        TransferResult::Unknown { .. } => {}
+    }
+    format!("{} ({})", result.get_status_name(), details.join(", "))
+}
+
+pub fn create_result_json(id: TransferId, result: &TransferResult) -> Value {
+    let mut value = match *result {
+        TransferResult::Saved { fee, sequence, replayed }
+        | TransferResult::Credited { fee, sequence: Some(sequence), replayed } => {
+            json!({"fee": fee.to_string(), "sequence": sequence, "replayed": replayed})
+        }
+        TransferResult::Credited { fee, sequence: None, replayed } => {
+            json!({"fee": fee.to_string(), "replayed": replayed})
+        }
+        TransferResult::Rejected { replayed, .. } => json!({"replayed": replayed}),
+        TransferResult::RetryLater { current_fee, retry_after_ms, .. } => {
+            json!({"current_fee": current_fee.to_string(), "retry_after_ms": retry_after_ms})
+        }
+        TransferResult::Unknown { .. } => json!({}),
+    };
+    value["id"] = json!(id);
+    value["status"] = json!(result.get_status_name());
+    if let Some(reason) = result.get_reason_name() {
+        value["reason"] = json!(reason);
+    }
+    value
+}

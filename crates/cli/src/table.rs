@@ -1,0 +1,46 @@
+//! Aligned text output.
+
+/// Formats `rows` under `header`, with each column as wide as its widest cell.
+pub fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    format_rows(std::iter::once(header.map(str::to_uppercase)).chain(rows).collect())
+}
+
+/// Formats one name and value per line.
+pub fn format_fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) -> String {
+    format_rows(fields.into_iter().map(|(name, value)| [name.into(), value]).collect())
+}
+
+fn format_rows<const N: usize>(mut rows: Vec<[String; N]>) -> String {
+    let mut widths = [0; N];
+    for (index, cell) in rows.iter_mut().flat_map(|row| row.iter_mut().enumerate()) {
+        // A user's text must not move the cursor or start a line of its own.
+        if cell.contains(char::is_control) {
+            *cell = cell.escape_debug().to_string();
+        }
+        widths[index] = widths[index].max(cell.chars().count());
+    }
+    let mut text = String::new();
+    for row in &rows {
+        for (cell, width) in row.iter().zip(widths) {
+            text.push_str(cell);
+            text.extend(std::iter::repeat_n(' ', width + 2 - cell.chars().count()));
+        }
+        text.truncate(text.trim_end_matches(' ').len());
+        text.push('\n');
+    }
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn columns_are_aligned_and_control_characters_escaped() {
+        let rows = [["1000".into(), "a\u{1b}[2J\nb".into()]];
+        assert_eq!(format_table(["id", "name"], rows), "ID    NAME\n1000  a\\u{1b}[2J\\nb\n");
+    }
+}
