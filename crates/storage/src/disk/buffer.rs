@@ -1,0 +1,60 @@
+use std::io;
+
+use super::{BLOCK_BYTES, DiskFile};
+
+/// The largest single write. Bounds the memory that staging a large payload takes.
+const WRITE_BYTES_MAX: usize = 4 << 20;
+
+/// A reusable staging buffer for direct I/O.
+#[derive(Default)]
+pub struct AlignedBuffer {
+    bytes: Vec<u8>,
+}
+
+impl AlignedBuffer {
+    /// Reads the first `length` bytes of `file`, rounded down to whole blocks.
+    pub fn read_prefix(&mut self, file: &dyn DiskFile, length: u64) -> io::Result<&[u8]> {
+        let blocks = self.get_blocks(length as usize / BLOCK_BYTES * BLOCK_BYTES);
+        file.read_at(0, blocks)?;
+        Ok(blocks)
+    }
+
+    /// Writes the concatenation of `parts` at `offset`, padded with zeros to whole blocks.
+    pub fn write_parts(
+        &mut self,
+        file: &dyn DiskFile,
+        mut offset: u64,
+        parts: &[&[u8]],
+    ) -> io::Result<()> {
+        let blocks = self.get_blocks(Self::get_padded_length(parts).min(WRITE_BYTES_MAX));
+        let mut filled = 0;
+        for mut part in parts.iter().copied() {
+            while !part.is_empty() {
+                if filled == blocks.len() {
+                    file.write_at(offset, blocks)?;
+                    offset += std::mem::take(&mut filled) as u64;
+                }
+                let (head, tail) = part.split_at(part.len().min(blocks.len() - filled));
+                blocks[filled..filled + head.len()].copy_from_slice(head);
+                filled += head.len();
+                part = tail;
+            }
+        }
+        let last = &mut blocks[..filled.next_multiple_of(BLOCK_BYTES)];
+        last[filled..].fill(0);
+        file.write_at(offset, last)
+    }
+
+    /// Returns the number of bytes that `write_parts` writes for `parts`.
+    pub fn get_padded_length(parts: &[&[u8]]) -> usize {
+        parts.iter().map(|part| part.len()).sum::<usize>().next_multiple_of(BLOCK_BYTES)
+    }
+
+    fn get_blocks(&mut self, length: usize) -> &mut [u8] {
+        if self.bytes.len() < length + BLOCK_BYTES {
+            self.bytes = vec![0; length + BLOCK_BYTES];
+        }
+        let start = self.bytes.as_ptr().align_offset(BLOCK_BYTES);
+        &mut self.bytes[start..start + length]
+    }
+}

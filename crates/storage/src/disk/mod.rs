@@ -1,0 +1,53 @@
+//! The file system operations that storage needs, with a real and a simulated implementation.
+
+mod buffer;
+mod memory;
+mod memory_file;
+mod os;
+
+use std::fmt::Debug;
+use std::io;
+
+pub(crate) use buffer::AlignedBuffer;
+pub use memory::{DiskImage, MemoryDisk};
+pub use os::OsDisk;
+
+/// The alignment of direct I/O. A power loss damages no block that was not being written.
+pub const BLOCK_BYTES: usize = 4096;
+
+/// A flat directory of files. Changes to the directory are durable after `sync_directory`.
+pub trait Disk: Send + Sync + Debug {
+    /// Returns the names of all files, sorted.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>>;
+    /// Atomically replaces any file named `to`.
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    fn sync_directory(&self) -> io::Result<()>;
+    fn get_free_bytes(&self) -> io::Result<u64>;
+    /// Returns a value that survives reboots, but changes if the file is copied or overwritten.
+    fn get_file_identity(&self, name: &str) -> io::Result<u128>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMode {
+    /// Reads an existing file through the page cache, at any alignment.
+    Cached,
+    /// Reads and writes an existing file without the page cache. Offsets, lengths and buffer
+    /// addresses must be multiples of [`BLOCK_BYTES`].
+    Direct,
+    /// Like `Direct`, but creates the file. Fails if it exists.
+    Create,
+}
+
+/// An open file. Changes are durable after `sync`.
+pub trait DiskFile: Send + Sync {
+    fn get_length(&self) -> io::Result<u64>;
+    /// Fills `buffer`, or fails with `UnexpectedEof`.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Extends the file to `length` with zeros, and reserves the space without writing it.
+    fn allocate(&self, length: u64) -> io::Result<()>;
+    /// Never fails with a disk-full error, since a failed sync cannot be retried.
+    fn sync(&self) -> io::Result<()>;
+}

@@ -1,0 +1,137 @@
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::FallocateFlags;
+use rustix::io::Errno;
+
+use super::{Disk, DiskFile, OpenMode};
+
+/// A directory of the operating system's file system.
+#[derive(Debug)]
+pub struct OsDisk {
+    path: PathBuf,
+    directory: File,
+}
+
+impl OsDisk {
+    /// Opens the directory at `path`, which must exist.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = path.as_ref().to_owned();
+        let directory = add_path(&path, File::open(&path))?;
+        Ok(Self { path, directory })
+    }
+
+    /// Names can come from peers, so they must not lead out of the directory.
+    fn get_path(&self, name: &str) -> io::Result<PathBuf> {
+        if Path::new(name).file_name() != Some(name.as_ref()) {
+            let message = format!("{name:?} is not a file name");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        Ok(self.path.join(name))
+    }
+}
+
+impl Disk for OsDisk {
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in add_path(&self.path, fs::read_dir(&self.path))? {
+            names.extend(entry?.file_name().into_string());
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
+        let path = self.get_path(name)?;
+        let mut options = File::options();
+        options.read(true).write(mode != OpenMode::Cached).create_new(mode == OpenMode::Create);
+        let file = add_path(&path, options.mode(0o600).open(&path))?;
+        if mode != OpenMode::Cached {
+            add_path(&path, bypass_page_cache(&file))?;
+        }
+        Ok(Box::new(OsFile { file, path }))
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        let from = self.get_path(from)?;
+        add_path(&from, fs::rename(&from, self.get_path(to)?))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        let path = self.get_path(name)?;
+        add_path(&path, fs::remove_file(&path))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        describe_sync(&self.path, self.directory.sync_all())
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
+    fn get_file_identity(&self, name: &str) -> io::Result<u128> {
+        let path = self.get_path(name)?;
+        let metadata = add_path(&path, fs::metadata(&path))?;
+        let change_ns = metadata.ctime().wrapping_mul(1_000_000_000) + metadata.ctime_nsec();
+        Ok(u128::from(metadata.ino()) << 64 | u128::from(change_ns as u64))
+    }
+}
+
+struct OsFile {
+    file: File,
+    path: PathBuf,
+}
+
+impl DiskFile for OsFile {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(add_path(&self.path, self.file.metadata())?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        add_path(&self.path, self.file.read_exact_at(buffer, offset))
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        add_path(&self.path, self.file.write_all_at(bytes, offset))
+    }
+
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        let result = match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, length) {
+            // A file system that cannot reserve space reports a full disk on write instead.
+            Err(Errno::NOTSUP) => self.file.set_len(length),
+            result => result.map_err(io::Error::from),
+        };
+        add_path(&self.path, result)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        describe_sync(&self.path, self.file.sync_data())
+    }
+}
+
+#[cfg(not(target_vendor = "apple"))]
+fn bypass_page_cache(file: &File) -> io::Result<()> {
+    match rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT) {
+        // Some file systems, such as tmpfs before Linux 6.6, have no direct I/O.
+        Ok(()) | Err(Errno::INVAL) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+#[cfg(target_vendor = "apple")]
+fn bypass_page_cache(file: &File) -> io::Result<()> {
+    Ok(rustix::fs::fcntl_nocache(file, true)?)
+}
+
+fn add_path<T>(path: &Path, result: io::Result<T>) -> io::Result<T> {
+    result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+}
+
+/// Drops the error kind, so that no caller takes a failed sync for a full disk and retries it.
+fn describe_sync(path: &Path, result: io::Result<()>) -> io::Result<()> {
+    result.map_err(|error| io::Error::other(format!("sync of {} failed: {error}", path.display())))
+}

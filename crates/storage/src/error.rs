@@ -1,0 +1,59 @@
+use std::fmt::Display;
+use std::io;
+
+use crate::FORMAT_VERSION;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("file {file} is damaged: {detail}")]
+    Damaged { file: String, detail: String },
+    #[error("file {file} has format {version}, but this build reads format {FORMAT_VERSION}")]
+    UnsupportedVersion { file: String, version: u32 },
+}
+
+impl StorageError {
+    pub fn is_disk_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io(error) if matches!(error.kind(), StorageFull | QuotaExceeded))
+    }
+
+    pub fn is_not_found(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::NotFound)
+    }
+
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Damaged { .. })
+    }
+
+    pub(crate) fn damaged(file: &str, detail: impl Display) -> Self {
+        Self::Damaged { file: file.to_owned(), detail: detail.to_string() }
+    }
+
+    /// Classifies an error from reading `file`, which must exist and hold the requested range.
+    pub(crate) fn from_required_read(file: &str, error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::NotFound => Self::damaged(file, "the file is missing"),
+            io::ErrorKind::UnexpectedEof => Self::damaged(file, "the file is truncated"),
+            _ => Self::Io(error),
+        }
+    }
+
+    pub(crate) fn check_version(file: &str, version: u32) -> Result<(), Self> {
+        if version != FORMAT_VERSION {
+            return Err(Self::UnsupportedVersion { file: file.to_owned(), version });
+        }
+        Ok(())
+    }
+}
+
+/// `io::Error::downcast` recovers the variants other than `Io`.
+impl From<StorageError> for io::Error {
+    fn from(error: StorageError) -> Self {
+        match error {
+            StorageError::Io(error) => error,
+            error => Self::new(io::ErrorKind::InvalidData, error),
+        }
+    }
+}

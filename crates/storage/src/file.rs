@@ -1,0 +1,90 @@
+//! Whole files that are replaced atomically and carry a format version and a checksum.
+
+use std::io;
+
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
+
+use crate::checksum::{Checksummed, compute_checksum};
+use crate::disk::AlignedBuffer;
+use crate::{BLOCK_BYTES, Disk, DiskFile, FORMAT_VERSION, OpenMode, StorageError};
+
+const MAGIC: [u8; 4] = *b"BRSF";
+const TEMPORARY_PREFIX: &str = "tmp-";
+
+/// The offset of the payload in a file.
+pub const PAYLOAD_OFFSET: usize = Checksummed::<FileHeader>::BYTES;
+
+#[derive(FromBytes, IntoBytes, Immutable, Unaligned)]
+#[repr(C)]
+struct FileHeader {
+    magic: [u8; 4],
+    version: U32,
+    payload_length: U64,
+    payload_checksum: U32,
+}
+
+/// Creates or replaces the file `name`, atomically and durably.
+pub fn write_file(disk: &dyn Disk, name: &str, payload: &[u8]) -> Result<(), StorageError> {
+    let header = Checksummed::new(FileHeader {
+        magic: MAGIC,
+        version: FORMAT_VERSION.into(),
+        payload_length: (payload.len() as u64).into(),
+        payload_checksum: compute_checksum(&[payload]).into(),
+    });
+    Ok(replace_file(disk, name, &[header.as_bytes(), payload])?)
+}
+
+/// Returns the verified payload of a file that [`write_file`] wrote.
+pub fn read_file(disk: &dyn Disk, name: &str) -> Result<Vec<u8>, StorageError> {
+    let file = disk.open_file(name, OpenMode::Direct)?;
+    let mut buffer = AlignedBuffer::default();
+    let bytes = buffer.read_prefix(&*file, file.get_length()?)?;
+    let header = Checksummed::<FileHeader>::decode(bytes)
+        .filter(|header| header.magic == MAGIC)
+        .ok_or_else(|| StorageError::damaged(name, "the header fails its checksum"))?;
+    StorageError::check_version(name, header.version.get())?;
+
+    let (payload, padding) = bytes[PAYLOAD_OFFSET..]
+        .split_at_checked(header.payload_length.get() as usize)
+        .ok_or_else(|| StorageError::damaged(name, "the file is truncated"))?;
+    let is_padding_intact = padding.len() < BLOCK_BYTES && padding.iter().all(|&byte| byte == 0);
+    if header.payload_checksum != compute_checksum(&[payload]) || !is_padding_intact {
+        return Err(StorageError::damaged(name, "the payload fails its checksum"));
+    }
+    Ok(payload.to_vec())
+}
+
+/// Removes what a crash left of unfinished [`write_file`] calls. None may be running.
+pub fn remove_temporary_files(disk: &dyn Disk) -> Result<(), StorageError> {
+    for name in disk.list_files()?.iter().filter(|name| name.starts_with(TEMPORARY_PREFIX)) {
+        disk.remove_file(name)?;
+    }
+    Ok(())
+}
+
+/// Atomically replaces the file `name` with `parts`, padded with zeros to whole blocks.
+pub fn replace_file(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> io::Result<()> {
+    let (temporary_name, file) = create_temporary_file(disk)?;
+    let result = AlignedBuffer::default()
+        .write_parts(&*file, 0, parts)
+        .and_then(|()| file.sync())
+        .and_then(|()| disk.rename_file(&temporary_name, name));
+    if result.is_err() {
+        // Frees the space of a full disk. If this fails too, `remove_temporary_files` will do it.
+        let _ = disk.remove_file(&temporary_name);
+    }
+    result.and_then(|()| disk.sync_directory())
+}
+
+/// Uses the first free name, so that concurrent writers of one file do not mix their bytes.
+fn create_temporary_file(disk: &dyn Disk) -> io::Result<(String, Box<dyn DiskFile>)> {
+    let mut number = 0;
+    loop {
+        let name = format!("{TEMPORARY_PREFIX}{number}");
+        match disk.open_file(&name, OpenMode::Create) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
+            result => return Ok((name, result?)),
+        }
+    }
+}

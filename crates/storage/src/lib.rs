@@ -1,0 +1,17 @@
+//! The write-ahead log, checksummed files and history segments, behind a disk trait.
+//!
+//! Every call blocks, and the caller picks the thread. `docs/storage.md` specifies the formats.
+
+mod checksum;
+mod disk;
+mod error;
+mod file;
+mod wal;
+
+pub use disk::{BLOCK_BYTES, Disk, DiskFile, DiskImage, MemoryDisk, OpenMode, OsDisk};
+pub use error::StorageError;
+pub use file::{read_file, remove_temporary_files, write_file};
+pub use wal::{Wal, WalOptions, WalRecord, WalRecovery};
+
+/// The version of every on-disk format in this crate.
+pub const FORMAT_VERSION: u32 = 1;

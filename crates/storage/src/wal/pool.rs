@@ -1,0 +1,106 @@
+//! The WAL's data files that hold nothing needed, and so are space reserved for later appends.
+//!
+//! New files are allocated, not written, so creating one does not stall an append. Overwriting is
+//! faster than the first write, which is why released files are reused.
+
+use std::io;
+use std::sync::Arc;
+
+use crate::{BLOCK_BYTES, Disk, DiskFile, OpenMode, StorageError};
+
+pub const FILE_PREFIX: &str = "wal-";
+
+/// The size of a new WAL's files. They double up to `file_bytes`, so an idle node stays small.
+const FILE_BYTES_INITIAL: u64 = 2 << 20;
+
+const SPARE_FILE_COUNT_MAX: usize = 16;
+
+/// A data file. Its number says nothing about its order in the log.
+#[derive(Clone, Copy, Debug)]
+pub struct DataFile {
+    pub number: u32,
+    pub length: u64,
+}
+
+impl DataFile {
+    pub fn get_name(&self) -> String {
+        format!("{FILE_PREFIX}{:06}", self.number)
+    }
+
+    pub fn parse_number(name: &str) -> Option<u32> {
+        let number = name.strip_prefix(FILE_PREFIX)?.parse().ok()?;
+        (Self { number, length: 0 }.get_name() == name).then_some(number)
+    }
+}
+
+pub struct FilePool {
+    disk: Arc<dyn Disk>,
+    file_bytes: u64,
+    spare_files: Vec<DataFile>,
+    next_number: u32,
+}
+
+impl FilePool {
+    pub fn new(disk: Arc<dyn Disk>, file_bytes: u64, next_number: u32) -> Self {
+        Self { disk, file_bytes, spare_files: Vec::new(), next_number }
+    }
+
+    pub fn add_file(&mut self, file: DataFile) -> io::Result<()> {
+        if self.spare_files.len() == SPARE_FILE_COUNT_MAX {
+            return self.disk.remove_file(&file.get_name());
+        }
+        self.spare_files.push(file);
+        Ok(())
+    }
+
+    /// Takes and opens a file of at least `length_min` bytes for the append at `position`.
+    pub fn take_file(
+        &mut self,
+        position: u64,
+        length_min: u64,
+    ) -> io::Result<(DataFile, Box<dyn DiskFile>)> {
+        let handle = self.prepare_spare_file(position, length_min)?;
+        Ok((self.spare_files.pop().expect("a spare file was prepared"), handle))
+    }
+
+    /// Makes sure that there is a spare file, unless the disk is full.
+    pub fn reserve_space(&mut self, position: u64) -> Result<(), StorageError> {
+        if self.spare_files.iter().any(|file| file.length > 0) {
+            return Ok(());
+        }
+        match self.prepare_spare_file(position, 0).map_err(StorageError::from) {
+            Err(error) if !error.is_disk_full() => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Moves the largest spare file to the end of the list, extends it and opens it.
+    fn prepare_spare_file(
+        &mut self,
+        position: u64,
+        length_min: u64,
+    ) -> io::Result<Box<dyn DiskFile>> {
+        if self.spare_files.is_empty() {
+            let file = DataFile { number: self.next_number, length: 0 };
+            self.next_number += 1;
+            self.disk.open_file(&file.get_name(), OpenMode::Create)?;
+            self.disk.sync_directory()?;
+            self.spare_files.push(file);
+        }
+        self.spare_files.sort_by_key(|file| file.length);
+        let file = self.spare_files.last_mut().expect("the list is not empty");
+        let handle = self.disk.open_file(&file.get_name(), OpenMode::Direct)?;
+
+        // Taking at most half of the free space leaves room for the snapshots that release the WAL.
+        let length = position
+            .max(FILE_BYTES_INITIAL)
+            .min(self.file_bytes)
+            .min(file.length + self.disk.get_free_bytes()? / 2);
+        let length = (length - length % BLOCK_BYTES as u64).max(length_min);
+        if length > file.length {
+            handle.allocate(length)?;
+            file.length = length;
+        }
+        Ok(handle)
+    }
+}
