@@ -6,11 +6,16 @@ mod checksum;
 mod disk;
 mod error;
 mod file;
+mod history;
 mod wal;
 
 pub use disk::{BLOCK_BYTES, Disk, DiskFile, DiskImage, MemoryDisk, OpenMode, OsDisk};
 pub use error::StorageError;
 pub use file::{read_file, remove_temporary_files, write_file};
+pub use history::{
+    History, HistoryCache, HistoryOptions, HistoryView, SegmentInfo, SegmentWriter,
+    parse_segment_name,
+};
 pub use wal::{Wal, WalOptions, WalRecord, WalRecovery};
 
 /// The version of every on-disk format in this crate.

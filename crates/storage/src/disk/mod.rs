@@ -45,6 +45,8 @@ pub trait DiskFile: Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
     /// Fills `buffer`, or fails with `UnexpectedEof`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Hints that a range will be read soon, so that the device can serve many reads at once.
+    fn prefetch(&self, _offset: u64, _length: u64) {}
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Extends the file to `length` with zeros, and reserves the space without writing it.
     fn allocate(&self, length: u64) -> io::Result<()>;

@@ -95,6 +95,19 @@ impl DiskFile for OsFile {
         add_path(&self.path, self.file.read_exact_at(buffer, offset))
     }
 
+    fn prefetch(&self, offset: u64, length: u64) {
+        // A failed hint costs only time, and the read reports any real error.
+        #[cfg(not(target_vendor = "apple"))]
+        let _ = rustix::fs::fadvise(
+            &self.file,
+            offset,
+            length.try_into().ok(),
+            rustix::fs::Advice::WillNeed,
+        );
+        #[cfg(target_vendor = "apple")]
+        let _ = rustix::fs::fcntl_rdadvise(&self.file, offset, length);
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         add_path(&self.path, self.file.write_all_at(bytes, offset))
     }

@@ -1,0 +1,98 @@
+//! What the indexes are keyed by. The hash functions are part of the segment format.
+
+use bursa_protocol::{AccountId, Record, ShardId, TransferId, get_fee_account};
+use serde::{Deserialize, Serialize};
+
+/// With 100 million ids in a shard, one new id in 2,700 has the hash of an old one.
+pub const ID_HASH_BITS: u32 = 38;
+
+/// About one segment in 300 has another account with the same hash.
+pub const ACCOUNT_HASH_BITS: u32 = 26;
+
+/// The time of an id that is not version 7. No 48-bit timestamp equals it.
+const NO_TIME: u64 = u64::MAX;
+
+/// The searchable form of a pair `(from, id)`.
+#[derive(Clone, Copy, Debug)]
+pub struct IdKey {
+    pub hash: u64,
+    pub unix_ms: u64,
+}
+
+impl IdKey {
+    #[inline]
+    pub fn new(from: AccountId, id: TransferId) -> Self {
+        let (high, low) = id.as_u64_pair();
+        Self {
+            hash: mix(mix(mix(from) ^ high) ^ low) >> (u64::BITS - ID_HASH_BITS),
+            unix_ms: if id.get_version_num() == 7 { high >> 16 } else { NO_TIME },
+        }
+    }
+}
+
+/// A superset of a set of ids, which rules out most version 7 ids without a lookup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdRange {
+    first_ms: u64,
+    last_ms: u64,
+    has_untimed: bool,
+}
+
+impl Default for IdRange {
+    /// Returns the empty range.
+    fn default() -> Self {
+        Self { first_ms: NO_TIME, last_ms: 0, has_untimed: false }
+    }
+}
+
+impl IdRange {
+    #[inline]
+    pub fn insert(&mut self, key: IdKey) {
+        let is_untimed = key.unix_ms == NO_TIME;
+        let last_ms = if is_untimed { 0 } else { key.unix_ms };
+        self.merge(Self { first_ms: key.unix_ms, last_ms, has_untimed: is_untimed });
+    }
+
+    #[inline]
+    pub fn merge(&mut self, other: Self) {
+        self.first_ms = self.first_ms.min(other.first_ms);
+        self.last_ms = self.last_ms.max(other.last_ms);
+        self.has_untimed |= other.has_untimed;
+    }
+
+    #[inline]
+    pub fn contains(&self, key: IdKey) -> bool {
+        (self.first_ms <= key.unix_ms) & (key.unix_ms <= self.last_ms)
+            | self.has_untimed & (key.unix_ms == NO_TIME)
+    }
+
+    pub fn overlaps(&self, other: Self) -> bool {
+        self.first_ms.max(other.first_ms) <= self.last_ms.min(other.last_ms)
+            || self.has_untimed && other.has_untimed
+    }
+}
+
+#[inline]
+pub fn is_settled_by(record: &Record, from: AccountId, id: TransferId) -> bool {
+    record.id == id && record.from == from && record.kind.settles_id()
+}
+
+/// Returns the accounts of `shard` whose balances `record` changes.
+#[inline]
+pub fn get_changed_accounts(record: &Record, shard: ShardId) -> [Option<AccountId>; 3] {
+    let debited = record.get_debited_account();
+    let fee_account = debited.filter(|_| record.fee > 0).map(|_| get_fee_account(shard));
+    [debited, record.get_credited_account(), fee_account]
+}
+
+/// Differs by `segment`, so a quiet account cannot collide with a busy one in all of them.
+#[inline]
+pub fn hash_account(account: AccountId, segment: u64) -> u64 {
+    mix(mix(account) ^ segment) >> (u64::BITS - ACCOUNT_HASH_BITS)
+}
+
+/// A bijection, so no value of one input can cancel the others.
+#[inline]
+fn mix(value: u64) -> u64 {
+    (value ^ value >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15)
+}

@@ -1,0 +1,135 @@
+//! One shard's events: the newest in memory, the rest in immutable segment files.
+
+mod block;
+mod cache;
+mod ids;
+mod key;
+mod layout;
+mod segment;
+mod snapshot;
+mod view;
+
+use std::sync::Arc;
+
+use bursa_protocol::{Record, ShardId, Stamp, Transfer};
+
+pub use self::cache::HistoryCache;
+use self::ids::IdIndex;
+use self::layout::Layout;
+pub use self::segment::{SegmentInfo, SegmentWriter, parse_segment_name};
+pub use self::view::HistoryView;
+use crate::{Disk, StorageError};
+
+/// Segment `k` holds exactly the events from `k * segment_length` up to the next segment, and its
+/// file is identical on every replica.
+pub struct History {
+    view: HistoryView,
+    cache: Arc<HistoryCache>,
+    is_writing: bool,
+    id_index: Option<IdIndex>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct HistoryOptions {
+    /// Events per segment, at most 4,194,304. A history keeps the value that it was created with.
+    pub segment_length: usize,
+}
+
+impl Default for HistoryOptions {
+    fn default() -> Self {
+        Self { segment_length: 131_072 }
+    }
+}
+
+impl History {
+    /// Opens the history in `snapshot`, from [`HistoryView::encode_snapshot`], or an empty one.
+    /// Checks that the segment files exist, but does not read them.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        cache: Arc<HistoryCache>,
+        shard: ShardId,
+        options: HistoryOptions,
+        snapshot: Option<&[u8]>,
+    ) -> Result<Self, StorageError> {
+        let view = match snapshot {
+            Some(snapshot) => HistoryView::decode_snapshot(disk, shard, snapshot)?,
+            None => {
+                let layout = Layout::new(options.segment_length).map_err(|error| {
+                    std::io::Error::new(std::io::ErrorKind::InvalidInput, error)
+                })?;
+                HistoryView::new(disk, shard, layout, Vec::new())
+            }
+        };
+        for name in view.get_segment_files() {
+            let identity = view.disk.get_file_identity(&name);
+            identity.map_err(|error| StorageError::from_required_read(&name, error))?;
+        }
+        Ok(Self { view, cache, is_writing: false, id_index: None })
+    }
+
+    /// Appends `records` in memory.
+    pub fn append(&mut self, stamp: Stamp, records: &[Record]) {
+        self.view.append(stamp, records);
+    }
+
+    pub fn get_event_count(&self) -> u64 {
+        self.view.event_count
+    }
+
+    /// Returns the number of events that are not yet in a durable segment.
+    pub fn get_unwritten_count(&self) -> u64 {
+        self.view.get_unwritten_count()
+    }
+
+    /// Returns the writer for the next segment, if it is full and no writer is outstanding.
+    pub fn take_segment_writer(&mut self) -> Option<SegmentWriter> {
+        if self.is_writing || !self.has_full_segment() {
+            return None;
+        }
+        self.is_writing = true;
+        Some(SegmentWriter::new(&self.view))
+    }
+
+    /// Takes the result of the outstanding writer. After `None`, the segment is handed out again.
+    pub fn complete_segment(&mut self, segment: Option<SegmentInfo>) {
+        self.is_writing = false;
+        // The writer may come from the `History` that this one replaced.
+        let next = (self.view.shard, self.view.segments.len() as u64);
+        let Some(segment) = segment.filter(|segment| (segment.shard, segment.number) == next)
+        else {
+            return;
+        };
+        if self.has_full_segment() {
+            if let Some(id_index) = &mut self.id_index {
+                id_index.complete_segment(&self.view, &segment);
+            }
+            self.view.unwritten.pop_front();
+            Arc::make_mut(&mut self.view.segments).push(segment);
+        }
+    }
+
+    /// Pushes the index and the first record of each transfer whose `(from, id)` is settled, in
+    /// index order. The first call builds the in-memory id index.
+    pub fn find_settled(
+        &mut self,
+        transfers: &[Transfer],
+        found: &mut Vec<(usize, Record)>,
+    ) -> Result<(), StorageError> {
+        self.id_index
+            .get_or_insert_with(|| IdIndex::new(&self.view, self.cache.clone()))
+            .find_settled(&self.view, transfers, found)
+    }
+
+    /// Frees the memory that `find_settled` uses.
+    pub fn release_id_index(&mut self) {
+        self.id_index = None;
+    }
+
+    pub fn get_view(&self) -> HistoryView {
+        self.view.clone()
+    }
+
+    fn has_full_segment(&self) -> bool {
+        self.get_unwritten_count() >= self.view.layout.segment_length as u64
+    }
+}

@@ -1,0 +1,93 @@
+//! Segment files: a page directory, then the event blocks, then three hash indexes, as pages.
+//!
+//! What a reader needs to find a page is in [`SegmentInfo`], so a lookup reads no file header.
+
+mod index;
+mod reader;
+mod writer;
+
+use std::ops::Range;
+
+use bursa_protocol::ShardId;
+use bursa_protocol::wire::DecodeError;
+use serde::{Deserialize, Serialize};
+use zerocopy::little_endian::U32;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+pub use self::index::{IndexInfo, IndexKind};
+pub use self::reader::{SegmentReader, read_blocks, search_indexes};
+pub use self::writer::SegmentWriter;
+use super::Layout;
+
+const FILE_PREFIX: &str = "segment-";
+
+/// Describes a durable segment. Part of the replicated state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentInfo {
+    pub(super) shard: ShardId,
+    pub(super) number: u64,
+    payload_bytes: u32,
+    /// A digest of the file. It is mixed into each page's checksum, so that an intact page of
+    /// another file, even of another history of this shard, fails verification.
+    digest: u32,
+    /// In the order of [`IndexKind::ALL`].
+    indexes: [IndexInfo; 3],
+}
+
+/// An entry of the page directory.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct PageEntry {
+    /// The offset in the payload.
+    start: U32,
+    length: U32,
+    checksum: U32,
+}
+
+impl SegmentInfo {
+    pub fn get_file_name(&self) -> String {
+        format!("{FILE_PREFIX}{:04}-{:08}", self.shard, self.number)
+    }
+
+    pub(super) fn get_index(&self, kind: IndexKind) -> &IndexInfo {
+        &self.indexes[kind as usize]
+    }
+
+    /// Checks a decoded value, so that later arithmetic and allocations can trust it.
+    pub(super) fn validate(
+        &self,
+        shard: ShardId,
+        number: u64,
+        layout: Layout,
+    ) -> Result<(), DecodeError> {
+        // A record changes at most three accounts, and is smaller encoded than in memory.
+        let is_bounded = |index: &IndexInfo| index.entry_count <= 3 * layout.segment_length;
+        let payload_bytes_max = 128 * layout.segment_length + 1024;
+        if (self.shard, self.number) != (shard, number)
+            || !self.indexes.iter().all(is_bounded)
+            || self.payload_bytes as usize > payload_bytes_max
+        {
+            return Err(DecodeError(format!("segment {number} of shard {shard} is {self:?}")));
+        }
+        Ok(())
+    }
+
+    /// Returns the pages of an index. Page `n` below the first index is block `n`.
+    fn get_index_pages(&self, kind: IndexKind, layout: Layout) -> Range<usize> {
+        let earlier_pages = self.indexes[..kind as usize].iter().map(IndexInfo::get_page_count);
+        let start = layout.get_block_count() + earlier_pages.sum::<usize>();
+        start..start + self.get_index(kind).get_page_count()
+    }
+
+    /// Returns the checksum to store for `page`, given that of its bytes.
+    fn salt_checksum(&self, page: usize, checksum: u32) -> u32 {
+        checksum ^ self.digest ^ page as u32
+    }
+}
+
+/// Returns the shard that `file` belongs to, if it is the name of a segment.
+pub fn parse_segment_name(file: &str) -> Option<ShardId> {
+    let (shard, number) = file.strip_prefix(FILE_PREFIX)?.split_once('-')?;
+    number.parse::<u64>().ok()?;
+    shard.parse().ok()
+}

@@ -1,0 +1,207 @@
+//! Queries on an immutable copy of a history.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bursa_protocol::{AccountId, Event, Record, ShardId, Stamp, TransferId};
+
+use super::block::Block;
+use super::key::{IdKey, get_changed_accounts, hash_account, is_settled_by};
+use super::segment::{IndexKind, SegmentReader, read_blocks, search_indexes};
+use super::{Layout, SegmentInfo};
+use crate::{Disk, StorageError};
+
+/// The most segments that a query has open, and the most blocks that it reads at once.
+const WINDOW_LENGTH_MAX: usize = 64;
+
+/// The blocks of a segment that is still in memory. Copied on write while a view shares them.
+pub type UnwrittenSegment = Arc<Vec<Arc<Block>>>;
+
+/// A history at one moment. Cheap to clone, and usable on any thread.
+#[derive(Clone)]
+pub struct HistoryView {
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) shard: ShardId,
+    pub(super) layout: Layout,
+    pub(super) segments: Arc<Vec<SegmentInfo>>,
+    pub(super) unwritten: VecDeque<UnwrittenSegment>,
+    pub(super) event_count: u64,
+}
+
+impl HistoryView {
+    pub fn get_event_count(&self) -> u64 {
+        self.event_count
+    }
+
+    /// Returns the files that a snapshot of this view needs.
+    pub fn get_segment_files(&self) -> Vec<String> {
+        self.segments.iter().map(SegmentInfo::get_file_name).collect()
+    }
+
+    /// Returns up to `limit` consecutive events, starting at `first_index`.
+    pub fn get_events(&self, first_index: u64, limit: usize) -> Result<Vec<Event>, StorageError> {
+        let mut query =
+            Query { first_index, limit, is_match: |_: &Record| true, events: Vec::new() };
+        let (_, mut first_block, _) = self.layout.locate_event(first_index);
+        for segment in self.get_segments_from(first_index) {
+            if query.is_complete() {
+                break;
+            }
+            let reader = self.open_segment(segment)?;
+            let blocks = std::mem::take(&mut first_block)..self.layout.get_block_count();
+            query.add_stored_blocks(&blocks.map(|block| (&reader, block)).collect::<Vec<_>>())?;
+        }
+        Ok(query.finish(self))
+    }
+
+    /// Returns the event that settled the transfer `id` of the payer `from`.
+    pub fn find_event(
+        &self,
+        from: AccountId,
+        id: TransferId,
+    ) -> Result<Option<Event>, StorageError> {
+        let key = IdKey::new(from, id);
+        let is_match = |record: &Record| is_settled_by(record, from, id);
+        let query = Query { first_index: 0, limit: 1, is_match, events: Vec::new() };
+        let events = self.search(query, |segment, kind| {
+            segment.get_index(kind).id_range.contains(key).then_some(key.hash)
+        });
+        Ok(events?.pop())
+    }
+
+    /// Returns up to `limit` events at or after `first_index` that changed the balance of
+    /// `account`. For the shard's fee account, these include the debits that paid a fee.
+    pub fn get_account_events(
+        &self,
+        account: AccountId,
+        first_index: u64,
+        limit: usize,
+    ) -> Result<Vec<Event>, StorageError> {
+        let is_match =
+            |record: &Record| get_changed_accounts(record, self.shard).contains(&Some(account));
+        self.search(Query { first_index, limit, is_match, events: Vec::new() }, |segment, kind| {
+            (kind == IndexKind::Accounts).then(|| hash_account(account, segment.number))
+        })
+    }
+
+    /// Runs `query` on the blocks that are listed under `get_hash` in each index that has one.
+    fn search(
+        &self,
+        mut query: Query<impl Fn(&Record) -> bool>,
+        get_hash: impl Fn(&SegmentInfo, IndexKind) -> Option<u64>,
+    ) -> Result<Vec<Event>, StorageError> {
+        let segments: Vec<&SegmentInfo> = self
+            .get_segments_from(query.first_index)
+            .filter(|segment| IndexKind::ALL.iter().any(|&kind| get_hash(segment, kind).is_some()))
+            .collect();
+        for window in split_windows(&segments) {
+            if query.is_complete() {
+                break;
+            }
+            let readers = window.iter().map(|segment| self.open_segment(segment));
+            let readers = readers.collect::<Result<Vec<_>, _>>()?;
+            let mut blocks = search_indexes(&readers, &get_hash)?;
+            blocks.retain(|(reader, block)| {
+                self.layout.get_first_index(reader.info.number, block + 1) > query.first_index
+            });
+            query.add_stored_blocks(&blocks)?;
+        }
+        Ok(query.finish(self))
+    }
+
+    pub(super) fn new(
+        disk: Arc<dyn Disk>,
+        shard: ShardId,
+        layout: Layout,
+        segments: Vec<SegmentInfo>,
+    ) -> Self {
+        let event_count = layout.get_first_index(segments.len() as u64, 0);
+        let segments = Arc::new(segments);
+        Self { disk, shard, layout, segments, unwritten: VecDeque::new(), event_count }
+    }
+
+    pub(super) fn append(&mut self, stamp: Stamp, mut records: &[Record]) {
+        while !records.is_empty() {
+            let (_, block, offset) = self.layout.locate_event(self.event_count);
+            if (block, offset) == (0, 0) {
+                self.unwritten.push_back(UnwrittenSegment::default());
+            }
+            let blocks = Arc::make_mut(self.unwritten.back_mut().expect("a segment was started"));
+            let block_length = self.layout.get_block_length(block);
+            if offset == 0 {
+                blocks.push(Arc::new(Block::new(self.event_count, block_length)));
+            }
+            let (head, tail) = records.split_at(records.len().min(block_length - offset));
+            Arc::make_mut(&mut blocks[block]).append(stamp, head);
+            self.event_count += head.len() as u64;
+            records = tail;
+        }
+    }
+
+    pub(super) fn get_unwritten_count(&self) -> u64 {
+        self.event_count - self.layout.get_first_index(self.segments.len() as u64, 0)
+    }
+
+    pub(super) fn get_unwritten_blocks(&self) -> impl Iterator<Item = &Arc<Block>> {
+        self.unwritten.iter().flat_map(|blocks| blocks.iter())
+    }
+
+    pub(super) fn open_segment<'a>(
+        &self,
+        segment: &'a SegmentInfo,
+    ) -> Result<SegmentReader<'a>, StorageError> {
+        SegmentReader::open(&*self.disk, segment, self.layout)
+    }
+
+    fn get_segments_from(&self, index: u64) -> impl Iterator<Item = &SegmentInfo> {
+        self.segments.iter().skip(self.layout.locate_event(index).0 as usize)
+    }
+}
+
+/// Collects the first `limit` matching events from blocks that are given in order.
+struct Query<F> {
+    first_index: u64,
+    limit: usize,
+    is_match: F,
+    events: Vec<Event>,
+}
+
+impl<F: Fn(&Record) -> bool> Query<F> {
+    fn is_complete(&self) -> bool {
+        self.events.len() == self.limit
+    }
+
+    fn add_block(&mut self, block: &Block) {
+        let events = block.find_events(self.first_index, &self.is_match);
+        self.events.extend(events.take(self.limit - self.events.len()));
+    }
+
+    fn add_stored_blocks(
+        &mut self,
+        blocks: &[(&SegmentReader, usize)],
+    ) -> Result<(), StorageError> {
+        for window in split_windows(blocks) {
+            if self.is_complete() {
+                break;
+            }
+            read_blocks(window)?.iter().for_each(|block| self.add_block(block));
+        }
+        Ok(())
+    }
+
+    /// Continues with the events in memory.
+    fn finish(mut self, view: &HistoryView) -> Vec<Event> {
+        view.get_unwritten_blocks().for_each(|block| self.add_block(block));
+        self.events
+    }
+}
+
+/// Splits `items` into growing windows. The reads of a window overlap in time, and a query that
+/// completes early wastes few of them.
+fn split_windows<T>(mut items: &[T]) -> impl Iterator<Item = &[T]> {
+    let mut length = 1;
+    std::iter::from_fn(move || {
+        length = WINDOW_LENGTH_MAX.min(length * 4);
+        items.split_off(..length.min(items.len())).filter(|window| !window.is_empty())
+    })
+}
