@@ -1,0 +1,33 @@
+//! Workload files, load generation, the promise checker and the report. Contains no I/O.
+//!
+//! A [`Workload`] compiles to a [`Plan`], in which each transfer is a pure function of its
+//! position. One [`Source`] per shard hands out due transfers and logs their outcomes. After the
+//! run, one [`ShardChecker`] per shard compares that log with the shard's history, and a [`Tally`]
+//! adds the shards up into a [`Report`]. Every `Duration` counts from the start of the load.
+
+mod account_set;
+mod checker;
+mod histogram;
+mod ids;
+mod operation_log;
+mod outcome;
+mod plan;
+mod random;
+mod report;
+mod source;
+mod source_tally;
+mod tally;
+mod violation;
+mod workload;
+mod zipf;
+
+pub use checker::{Baseline, FinalState, HandoverLimit, ShardCheck, ShardChecker};
+pub use operation_log::{Attempt, OperationLog};
+pub use outcome::{Outcome, Status};
+pub use plan::{Plan, PlanOptions};
+pub use report::*;
+pub use source::{Batch, Progress, Row, Source};
+pub use source_tally::{FaultWindow, SourceTally};
+pub use tally::Tally;
+pub use violation::{Promise, Violation};
+pub use workload::*;

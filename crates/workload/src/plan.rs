@@ -1,0 +1,263 @@
+//! A compiled workload. Each transfer is a pure function of its source shard and position, so any
+//! machine can generate any shard's load, and the checker regenerates transfers instead of storing
+//! them.
+
+use std::time::Duration;
+
+use bursa_protocol::{AccountId, LedgerConfig, ShardId, Transfer, TransferId};
+
+use crate::account_set::AccountSet;
+use crate::ids::{INDEX_COUNT_MAX, IdCodec, Position};
+use crate::random::{Random, hash};
+use crate::workload::{require, require_range};
+use crate::{Stream, Workload, WorkloadError};
+
+/// Draws of `from == to` after which the skew is dropped, since a steep one could repeat for long.
+const SKEWED_DRAW_COUNT_MAX: u32 = 1000;
+
+#[derive(Debug)]
+pub struct Plan {
+    workload: Workload,
+    options: PlanOptions,
+    streams: Vec<StreamPlan>,
+    /// Indexed by shard.
+    id_codecs: Vec<IdCodec>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PlanOptions {
+    /// Multiplies every stream's rate.
+    pub scale: f64,
+    /// When the load starts. It also keys the ids, so runs on one cluster never share an id.
+    pub start_unix_ms: u64,
+    /// Use version 4 ids instead of time-ordered ones.
+    pub random_ids: bool,
+}
+
+#[derive(Debug)]
+struct StreamPlan {
+    /// Transfers scheduled before each block from `start_block`, and finally their total.
+    cumulative_counts: Vec<f64>,
+    /// Indexed by source shard.
+    shares: Vec<Share>,
+    /// Source and destination.
+    skewed_sets: [AccountSet; 2],
+    uniform_sets: [AccountSet; 2],
+    amount_log_range: f64,
+}
+
+/// The part of a stream that one shard sends.
+#[derive(Clone, Copy, Debug)]
+struct Share {
+    transfer_count: u64,
+    /// Transfers of the whole stream per transfer of the share.
+    stride: f64,
+    key: u64,
+}
+
+/// A transfer, and the time of its duplicate if it has one.
+pub(crate) struct Draw {
+    pub transfer: Transfer,
+    pub resubmit_us: Option<u64>,
+}
+
+impl Default for PlanOptions {
+    fn default() -> Self {
+        Self { scale: 1.0, start_unix_ms: 0, random_ids: false }
+    }
+}
+
+impl Plan {
+    pub fn new(workload: &Workload, options: PlanOptions) -> Result<Self, WorkloadError> {
+        workload.validate()?;
+        require_range("scale", options.scale, 0.000_001..=1_000_000.0)?;
+        let streams = (0..).zip(&workload.streams).map(|(index, stream)| {
+            StreamPlan::new(workload, stream, options.scale, hash(workload.seed, index))
+                .map_err(|error| error.add_stream(stream))
+        });
+        let run_key = hash(hash(workload.seed, u64::MAX), options.start_unix_ms);
+        Ok(Self {
+            workload: workload.clone(),
+            options,
+            streams: streams.collect::<Result<_, _>>()?,
+            id_codecs: (0..workload.shard_count)
+                .map(|shard| IdCodec::new(run_key, shard))
+                .collect(),
+        })
+    }
+
+    pub fn get_workload(&self) -> &Workload {
+        &self.workload
+    }
+
+    pub fn get_options(&self) -> PlanOptions {
+        self.options
+    }
+
+    pub fn get_ledger_config(&self) -> LedgerConfig {
+        self.workload.get_ledger_config()
+    }
+
+    /// Returns how many unique transfers `shard` sends in all streams.
+    pub fn get_transfer_count(&self, shard: ShardId) -> u64 {
+        (0..self.streams.len()).map(|stream| self.get_stream_length(shard, stream)).sum()
+    }
+
+    pub(crate) fn get_stream_length(&self, shard: ShardId, stream: usize) -> u64 {
+        self.streams[stream].shares[shard as usize].transfer_count
+    }
+
+    /// Identifies the run, so that results of different runs are never merged.
+    pub(crate) fn get_fingerprint(&self) -> u64 {
+        format!("{:?}{:?}", self.workload, self.options).bytes().map(u64::from).fold(0, hash)
+    }
+
+    /// Returns the first scheduled send in microseconds. It never decreases with the index.
+    pub(crate) fn get_scheduled_us(&self, shard: ShardId, position: Position) -> u64 {
+        let (stream, index) = (position.get_stream(), position.get_index());
+        let StreamPlan { cumulative_counts: counts, shares, .. } = &self.streams[stream];
+        let share = shares[shard as usize];
+        let jitter = Random::new(!share.key, index).draw_fraction();
+        let total = counts[counts.len() - 1];
+        let rank = ((index as f64 + jitter) * share.stride).min(total.next_down());
+        let offset = counts.partition_point(|&count| count <= rank) - 1;
+        let fraction = (rank - counts[offset]) / (counts[offset + 1] - counts[offset]);
+        let block = self.workload.streams[stream].start_block + offset as u64;
+        let interval_us = self.get_interval_us();
+        block * interval_us + (fraction * interval_us as f64) as u64
+    }
+
+    pub(crate) fn get_transfer(&self, shard: ShardId, position: Position) -> Transfer {
+        self.draw_transfer(shard, position, self.get_scheduled_us(shard, position)).transfer
+    }
+
+    pub(crate) fn draw_transfer(
+        &self,
+        shard: ShardId,
+        position: Position,
+        scheduled_us: u64,
+    ) -> Draw {
+        let stream = &self.workload.streams[position.get_stream()];
+        let plan = &self.streams[position.get_stream()];
+        let random = &mut Random::new(plan.shares[shard as usize].key, position.get_index());
+
+        let unix_ms = self.options.start_unix_ms + scheduled_us / 1000;
+        let unix_ms = (!self.options.random_ids).then_some(unix_ms);
+        let id = self.id_codecs[shard as usize].encode(position, unix_ms);
+        let (from, to) = plan.draw_accounts(stream, shard, random);
+        let growth = (random.draw_fraction() * plan.amount_log_range).exp();
+        let amount = (stream.amount.min as f64 * growth) as u64;
+        let amount = amount.clamp(stream.amount.min, stream.amount.max);
+        let fees = stream.max_fee;
+        let max_fee = fees.min + random.draw_below(fees.max - fees.min + 1);
+        // Squaring sends many duplicates while the original is in flight, and the rest after it.
+        let resubmit_us = (random.draw_fraction() < stream.resubmit_fraction).then(|| {
+            scheduled_us + (random.draw_fraction().powi(2) * self.get_interval_us() as f64) as u64
+        });
+        Draw { transfer: Transfer { id, from, to, amount, max_fee }, resubmit_us }
+    }
+
+    /// Returns the only position that can have `id`. The caller must compare the transfer.
+    pub(crate) fn decode_id(&self, shard: ShardId, id: TransferId) -> Position {
+        self.id_codecs[shard as usize].decode(id)
+    }
+
+    pub(crate) fn get_interval_us(&self) -> u64 {
+        u64::from(self.workload.block_interval_ms) * 1000
+    }
+
+    /// Returns the nominal block that contains `time`.
+    pub fn get_block(&self, time: Duration) -> u64 {
+        time.as_micros() as u64 / self.get_interval_us()
+    }
+}
+
+impl StreamPlan {
+    fn new(
+        workload: &Workload,
+        stream: &Stream,
+        scale: f64,
+        key: u64,
+    ) -> Result<Self, WorkloadError> {
+        let mut total = 0.0;
+        let mut cumulative_counts = vec![total];
+        for block in stream.start_block..stream.end_block {
+            total += stream.get_rate(block) * scale;
+            cumulative_counts.push(total);
+        }
+        require(
+            total < INDEX_COUNT_MAX as f64,
+            format_args!("transfers_per_block gives {INDEX_COUNT_MAX} transfers or more"),
+        )?;
+        let selections = [&stream.source, &stream.destination];
+        let mut plan = Self {
+            cumulative_counts,
+            shares: Vec::new(),
+            skewed_sets: selections.map(|set| AccountSet::new(workload, set, set.zipf)),
+            uniform_sets: selections.map(|set| AccountSet::new(workload, set, 0.0)),
+            amount_log_range: ((stream.amount.max + 1) as f64 / stream.amount.min as f64).ln(),
+        };
+        let weights: Vec<_> =
+            (0..workload.shard_count).map(|shard| plan.get_weight(stream, shard)).collect();
+        require(
+            weights.iter().any(|&weight| weight > 0.0),
+            "source and destination allow only transfers from an account to itself",
+        )?;
+        plan.shares = divide_stream(total, &weights, key);
+        Ok(plan)
+    }
+
+    fn get_weight(&self, stream: &Stream, shard: ShardId) -> f64 {
+        let [sources, destinations] = &self.skewed_sets;
+        let can_cross = stream.cross_shard_fraction != Some(0.0)
+            && destinations.get_shards().iter().any(|&other| other != shard);
+        if can_cross || self.has_local_pair(shard) { sources.get_weight(shard) } else { 0.0 }
+    }
+
+    /// Whether a transfer between two distinct accounts of `shard` can be drawn.
+    fn has_local_pair(&self, shard: ShardId) -> bool {
+        self.skewed_sets.iter().map(|set| set.get_account_count(shard)).product::<u64>() > 1
+    }
+
+    fn draw_accounts(
+        &self,
+        stream: &Stream,
+        shard: ShardId,
+        random: &mut Random,
+    ) -> (AccountId, AccountId) {
+        // Decided once, so that repeated draws do not bias the fraction.
+        let is_local = stream
+            .cross_shard_fraction
+            .map(|fraction| random.draw_fraction() >= fraction && self.has_local_pair(shard));
+        let mut draw_count = 0;
+        loop {
+            let is_skewed = draw_count < SKEWED_DRAW_COUNT_MAX;
+            let [sources, destinations] =
+                if is_skewed { &self.skewed_sets } else { &self.uniform_sets };
+            let from = sources.draw_account_in(shard, random);
+            let (destination, to) = match is_local {
+                Some(true) => (shard, destinations.draw_account_in(shard, random)),
+                _ => destinations.draw_account(random),
+            };
+            if from != to && (is_local != Some(false) || destination != shard) {
+                return (from, to);
+            }
+            draw_count += 1;
+        }
+    }
+}
+
+/// Splits `total` transfers over the shards in proportion to `weights`, with an exact sum.
+fn divide_stream(total: f64, weights: &[f64], key: u64) -> Vec<Share> {
+    let total_weight: f64 = weights.iter().sum();
+    // Decides which shards are rounded up.
+    let phase = Random::new(key, u64::MAX).draw_fraction() * 0.999;
+    let (mut cumulative_weight, mut assigned_count) = (0.0, 0);
+    let create_share = |(shard, weight)| {
+        cumulative_weight += weight;
+        let end = (total.round() * (cumulative_weight / total_weight) + phase) as u64;
+        let transfer_count = end - std::mem::replace(&mut assigned_count, end);
+        Share { transfer_count, stride: total / transfer_count as f64, key: hash(key, shard) }
+    };
+    (0..).zip(weights.iter().copied()).map(create_share).collect()
+}

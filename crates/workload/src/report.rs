@@ -1,0 +1,273 @@
+//! The report of a run. `Serialize` gives its JSON form and `Display` its text form.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+use std::ops::AddAssign;
+
+use bursa_protocol::{Amount, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::source_tally::{FaultTally, StreamTally};
+use crate::{FaultAction, Violation};
+
+const ON_TIME_FRACTION_MIN: f64 = 0.99;
+const RESUME_MS_MAX: u64 = 3000;
+const CREDIT_MS_MAX: u64 = 10_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Report {
+    /// The first few for each promise.
+    pub violations: Vec<Violation>,
+    pub violation_count: u64,
+    /// No violation, every stream on time and every fault within the recovery limits.
+    pub sustained: bool,
+    /// The nominal length of the load.
+    pub duration_ms: u64,
+    pub credited_per_second: f64,
+    pub credited_per_cpu_second: f64,
+    pub cpu_seconds: f64,
+    pub peak_rss_bytes: u64,
+    pub disk_bytes: u64,
+    /// Per replica.
+    pub disk_bytes_per_record: f64,
+    pub elections: u64,
+    pub generator_cpu_seconds: f64,
+    pub checked_events: u64,
+    /// From arrival to credit, as the destinations report it.
+    pub max_credit_delay_blocks: u64,
+    pub delay_bound_blocks: u64,
+    /// From the stamps of debit and credit events, in destination blocks.
+    pub save_to_credit_blocks: Percentiles,
+    pub streams: BTreeMap<String, StreamReport>,
+    pub faults: Vec<FaultReport>,
+    /// Indexed by shard.
+    pub shards: Vec<ShardSeries>,
+}
+
+/// Counts are of unique ids, and the four outcomes add up to `offered`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct StreamReport {
+    pub offered: u64,
+    pub credited: u64,
+    pub rejected: u64,
+    pub refused: u64,
+    /// Never sent, never answered, or saved without a report of the credit.
+    pub unknown: u64,
+    pub fees: Amount,
+    pub on_time_fraction: f64,
+    pub latency_ms: Percentiles,
+    pub cross_shard_latency_ms: Percentiles,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Percentiles {
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct FaultReport {
+    pub action: FaultAction,
+    pub at_block: u64,
+    pub node: NodeId,
+    pub led_shards: usize,
+    /// Transfers that the on-time fractions leave out.
+    pub affected_transfers: u64,
+    /// Until each shard that the node led saves and credits again. Absent if one did not.
+    pub resume_ms: Option<u64>,
+    /// The longest latency of an affected, saved transfer. Absent if one was not credited.
+    pub max_credit_ms: Option<u64>,
+    pub within_limits: bool,
+}
+
+/// Incoming receipts, with one value per nominal block.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardSeries {
+    pub credited: Vec<u64>,
+    pub backlog: Vec<u64>,
+    pub base_fee: Vec<Amount>,
+}
+
+/// Resources, summed over nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// During the load.
+    pub cpu_ms: u64,
+    pub peak_rss_bytes: u64,
+    pub disk_bytes: u64,
+    /// Records held, counted once per replica.
+    pub stored_records: u64,
+    /// Leader changes during the load, handovers included.
+    pub elections: u64,
+    pub generator_cpu_ms: u64,
+}
+
+impl Report {
+    pub fn get_credited_count(&self) -> u64 {
+        self.streams.values().map(|stream| stream.credited).sum()
+    }
+
+    pub(crate) fn derive_totals(&mut self, usage: Usage) {
+        self.sustained = self.violations.is_empty()
+            && self.streams.values().all(|it| it.on_time_fraction >= ON_TIME_FRACTION_MIN)
+            && self.faults.iter().all(|fault| fault.within_limits);
+        let credited_count = self.get_credited_count();
+        self.credited_per_second = divide(credited_count * 1000, self.duration_ms).round();
+        self.credited_per_cpu_second = divide(credited_count * 1000, usage.cpu_ms).round();
+        self.cpu_seconds = divide(usage.cpu_ms, 1000);
+        self.peak_rss_bytes = usage.peak_rss_bytes;
+        self.disk_bytes = usage.disk_bytes;
+        self.disk_bytes_per_record = divide(usage.disk_bytes, usage.stored_records);
+        self.elections = usage.elections;
+        self.generator_cpu_seconds = divide(usage.generator_cpu_ms, 1000);
+    }
+
+    fn write_streams(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let header = [
+            "stream", "offered", "credited", "rejected", "refused", "unknown", "fees", "on time",
+            "p50 ms", "p99 ms", "max ms",
+        ];
+        let mut rows = vec![header.map(String::from).to_vec()];
+        for (name, stream) in &self.streams {
+            let StreamReport { offered, credited, rejected, refused, unknown, fees, .. } = *stream;
+            let Percentiles { p50, p99, max } = stream.latency_ms;
+            let mut row = vec![name.clone()];
+            row.extend([offered, credited, rejected, refused, unknown, fees].map(format_count));
+            // Rounded down, so that a miss never reads as 100%.
+            row.push(format!("{:.2}%", (stream.on_time_fraction * 10_000.0).floor() / 100.0));
+            row.extend([p50, p99, max].map(|latency_ms| format!("{latency_ms:.1}")));
+            rows.push(row);
+        }
+        let get_width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+        for row in &rows {
+            write!(formatter, "{:<1$}", row[0], get_width(0))?;
+            for (column, cell) in row.iter().enumerate().skip(1) {
+                write!(formatter, "  {cell:>0$}", get_width(column))?;
+            }
+            writeln!(formatter)?;
+        }
+        Ok(())
+    }
+
+    fn write_usage(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "Nodes       {:.1} CPU-seconds ({} credited per CPU-second), {} elections",
+            self.cpu_seconds,
+            format_count(self.credited_per_cpu_second as u64),
+            self.elections
+        )?;
+        writeln!(
+            formatter,
+            "Footprint   {} MiB peak memory, {} MiB on disk ({:.1} bytes per record and replica)",
+            format_count(self.peak_rss_bytes >> 20),
+            format_count(self.disk_bytes >> 20),
+            self.disk_bytes_per_record
+        )
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_streams(formatter)?;
+        writeln!(
+            formatter,
+            "\nThroughput  {} credited per second, {}",
+            format_count(self.credited_per_second as u64),
+            if self.sustained { "sustained" } else { "not sustained" }
+        )?;
+        writeln!(
+            formatter,
+            "Delay       at most {} blocks from arrival to credit; the bound is {}",
+            self.max_credit_delay_blocks, self.delay_bound_blocks
+        )?;
+        for fault in &self.faults {
+            writeln!(formatter, "Fault       {fault}")?;
+        }
+        if self.cpu_seconds > 0.0 {
+            self.write_usage(formatter)?;
+        }
+        write!(
+            formatter,
+            "Checker     {} events replayed, {} violations of P1 to P5",
+            format_count(self.checked_events),
+            format_count(self.violation_count)
+        )?;
+        self.violations.iter().try_for_each(|violation| write!(formatter, "\n  {violation}"))
+    }
+}
+
+impl StreamReport {
+    pub(crate) fn new(tally: &StreamTally) -> Self {
+        let StreamTally { credited, rejected, refused, unknown, fees, .. } = *tally;
+        let on_time_fraction =
+            if tally.judged == 0 { 1.0 } else { divide(tally.on_time, tally.judged) };
+        Self {
+            offered: credited + rejected + refused + unknown,
+            credited,
+            rejected,
+            refused,
+            unknown,
+            fees,
+            on_time_fraction,
+            latency_ms: tally.latencies_us.get_percentiles(1000.0),
+            cross_shard_latency_ms: tally.cross_shard_latencies_us.get_percentiles(1000.0),
+        }
+    }
+}
+
+impl FaultReport {
+    pub(crate) fn new(tally: &FaultTally) -> Self {
+        let (resume_ms, max_credit_ms) = (tally.get_resume_ms(), tally.get_max_credit_ms());
+        Self {
+            action: tally.action,
+            at_block: tally.at_block,
+            node: tally.node,
+            led_shards: tally.shard_count,
+            affected_transfers: tally.transfer_count,
+            resume_ms,
+            max_credit_ms,
+            within_limits: resume_ms.is_some_and(|time_ms| time_ms <= RESUME_MS_MAX)
+                && max_credit_ms.is_some_and(|time_ms| time_ms <= CREDIT_MS_MAX),
+        }
+    }
+}
+
+impl Display for FaultReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { action, node, at_block, led_shards, .. } = self;
+        let [resume, credit] = [self.resume_ms, self.max_credit_ms]
+            .map(|time_ms| time_ms.map_or("never".into(), |time_ms| format!("in {time_ms} ms")));
+        write!(
+            formatter,
+            "{action} node {node} at block {at_block}: its {led_shards} shards resumed {resume}, \
+             slowest credit {credit}{}",
+            if self.within_limits { "" } else { " (over the limits)" }
+        )
+    }
+}
+
+impl AddAssign for Usage {
+    fn add_assign(&mut self, other: Self) {
+        self.cpu_ms += other.cpu_ms;
+        self.peak_rss_bytes += other.peak_rss_bytes;
+        self.disk_bytes += other.disk_bytes;
+        self.stored_records += other.stored_records;
+        self.elections += other.elections;
+        self.generator_cpu_ms += other.generator_cpu_ms;
+    }
+}
+
+/// Formats `count` with thousands separators.
+pub fn format_count(count: u64) -> String {
+    match count {
+        0..1000 => count.to_string(),
+        _ => format!("{},{:03}", format_count(count / 1000), count % 1000),
+    }
+}
+
+/// Returns zero for a zero `divisor`, since JSON has no infinity.
+fn divide(dividend: u64, divisor: u64) -> f64 {
+    if divisor == 0 { 0.0 } else { dividend as f64 / divisor as f64 }
+}
