@@ -1,0 +1,124 @@
+//! JSON representations that serde's defaults do not provide. None allocates per value.
+
+use std::fmt;
+use std::marker::PhantomData;
+
+use bursa_protocol::BATCH_LENGTH_MAX;
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{Error, MapAccess, SeqAccess, Unexpected, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use utoipa::ToSchema;
+use utoipa::openapi::schema::{ObjectBuilder, OneOfBuilder, Schema};
+use utoipa::openapi::{RefOr, Type};
+
+/// An amount in minor units, as a decimal string. JSON numbers lose precision above 2^53 in many
+/// parsers.
+#[derive(Clone, Copy, Debug, ToSchema)]
+#[schema(as = Amount, value_type = String, pattern = "^-?[0-9]+$")]
+pub(crate) struct Decimal(pub i128);
+
+impl From<u64> for Decimal {
+    fn from(amount: u64) -> Self {
+        Self(amount.into())
+    }
+}
+
+impl Serialize for Decimal {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(itoa::Buffer::new().format(self.0))
+    }
+}
+
+/// An amount in a request: a decimal string or an integer.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct AmountInput(pub u64);
+
+impl<'de> Deserialize<'de> for AmountInput {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(AmountVisitor).map(Self)
+    }
+}
+
+struct AmountVisitor;
+
+impl Visitor<'_> for AmountVisitor {
+    type Value = u64;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "minor units from 0 to {}, as an integer or a string of digits", u64::MAX)
+    }
+
+    fn visit_u64<E: Error>(self, amount: u64) -> Result<u64, E> {
+        Ok(amount)
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<u64, E> {
+        let amount = text.parse().ok().filter(|_| !text.starts_with('+'));
+        amount.ok_or_else(|| E::invalid_value(Unexpected::Str(text), &self))
+    }
+}
+
+impl ToSchema for AmountInput {}
+
+impl utoipa::PartialSchema for AmountInput {
+    fn schema() -> RefOr<Schema> {
+        OneOfBuilder::new()
+            .description(Some("An amount in minor units, below 2^64."))
+            .item(ObjectBuilder::new().schema_type(Type::String).pattern(Some("^0*[0-9]{1,20}$")))
+            .item(ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(0)))
+            .into()
+    }
+}
+
+/// Accepts only a JSON object. A derived struct would also accept an array of its fields.
+pub(crate) struct Object<T>(pub T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(ObjectVisitor(PhantomData)).map(Self)
+    }
+}
+
+struct ObjectVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for ObjectVisitor<T> {
+    type Value = T;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<T, A::Error> {
+        T::deserialize(MapAccessDeserializer::new(map))
+    }
+}
+
+/// An array that is refused as soon as it exceeds [`BATCH_LENGTH_MAX`].
+pub(crate) struct Batch<T>(pub Vec<T>);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Batch<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(BatchVisitor(PhantomData)).map(Self)
+    }
+}
+
+struct BatchVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for BatchVisitor<T> {
+    type Value = Vec<T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "an array of at most {BATCH_LENGTH_MAX} items")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Vec<T>, A::Error> {
+        let mut items = Vec::new();
+        while let Some(item) = sequence.next_element()? {
+            if items.len() == BATCH_LENGTH_MAX {
+                return Err(A::Error::custom(format_args!("more than {BATCH_LENGTH_MAX} items")));
+            }
+            items.push(item);
+        }
+        Ok(items)
+    }
+}

@@ -1,0 +1,188 @@
+//! The Prometheus metrics. All are derived from status reports at scrape time, so the path of a
+//! transfer updates none.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bursa_protocol::{
+    ClusterMap, LATENCY_BOUNDS_MS, LatencyHistogram, NodeStatus, ReplicaStatus, Role, ShardSummary,
+};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge, Histogram};
+use prometheus_client::registry::Registry;
+
+use super::overview::Health;
+use super::{AuditReport, Overview};
+
+/// A name without the `bursa_` prefix and a counter's `_total` suffix, a type, a help text and a
+/// function that reads the value.
+type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
+
+#[rustfmt::skip]
+const CONFIG_METRICS: &[Metric<ClusterMap>] = &[
+    ("shards", Gauge, "Shards in the cluster.", |map| map.ledger.shard_count.into()),
+    ("block_interval_seconds", Gauge, "Time between blocks.", |map| map.ledger.get_block_interval().as_secs_f64()),
+    ("map_version", Gauge, "Version of the node's cluster map.", |map| map.version as f64),
+];
+
+#[rustfmt::skip]
+const NODE_METRICS: &[Metric<NodeStatus>] = &[
+    ("node_ready", Gauge, "Every local replica is caught up and has a leader.", |node| node.ready.into()),
+    ("disk_free_bytes", Gauge, "Free space on the state directory's file system.", |node| node.disk_free_bytes as f64),
+    ("disk_used_bytes", Gauge, "Size of the state directory.", |node| node.process.disk_bytes as f64),
+    ("disk_full", Gauge, "Free space is below the reserve.", |node| node.disk_full.into()),
+    ("disk_stalled", Gauge, "A WAL write has been outstanding for too long.", |node| node.disk_stalled.into()),
+    ("entry_interval_seconds", Gauge, "Time between a leader's log entries.", |node| node.entry_interval_us as f64 / 1e6),
+    ("uptime_seconds", Gauge, "Time since the process started.", |node| node.process.uptime_ms as f64 / 1e3),
+    ("resident_memory_bytes", Gauge, "Resident memory of the process.", |node| node.process.rss_bytes as f64),
+    ("cpu_seconds", Counter, "CPU time of the process.", |node| node.process.cpu_ms as f64 / 1e3),
+    ("elections_won", Counter, "Terms in which a local replica became leader.", |node| node.counters.elections_won as f64),
+    ("leader_handovers", Counter, "Leaderships handed to another node.", |node| node.counters.leader_handovers as f64),
+    ("entries_proposed", Counter, "Log entries proposed.", |node| node.counters.entries_proposed as f64),
+    ("wal_writes", Counter, "Synced WAL writes.", |node| node.counters.wal_writes as f64),
+    ("wal_bytes", Counter, "Bytes written to the WAL.", |node| node.counters.wal_bytes as f64),
+    ("packets_sent", Counter, "Packets sent to peers.", |node| node.counters.packets_sent as f64),
+    ("snapshots_written", Counter, "Snapshots written.", |node| node.counters.snapshots_written as f64),
+    ("snapshots_installed", Counter, "Snapshots installed from a leader.", |node| node.counters.snapshots_installed as f64),
+    ("transfers_refused", Counter, "Attempts answered with retry_later.", |node| node.counters.transfers_refused as f64),
+];
+
+#[rustfmt::skip]
+const REPLICA_METRICS: &[Metric<ReplicaStatus>] = &[
+    ("replica_is_leader", Gauge, "The replica leads its shard.", |replica| (replica.role == Role::Leader).into()),
+    ("replica_has_leader", Gauge, "The replica knows a leader.", |replica| replica.leader.is_some().into()),
+    ("replica_recovering", Gauge, "The replica is catching up without a vote.", |replica| matches!(replica.role, Role::Learner | Role::Recovering).into()),
+    ("replica_stopped", Gauge, "The replica stopped on a broken invariant.", |replica| (replica.role == Role::Stopped).into()),
+    ("replica_term", Gauge, "Raft term.", |replica| replica.term as f64),
+    ("replica_applied_index", Gauge, "Last applied log index.", |replica| replica.applied_index as f64),
+];
+
+#[rustfmt::skip]
+const SHARD_METRICS: &[Metric<ShardSummary>] = &[
+    ("shard_height", Gauge, "Block height.", |shard| shard.height as f64),
+    ("shard_accounts", Gauge, "Accounts.", |shard| shard.account_count as f64),
+    ("shard_backlog_receipts", Gauge, "Receipts that have arrived and are not credited yet.", |shard| shard.backlog as f64),
+    ("shard_quota_receipts", Gauge, "Receipts that can be credited per block.", |shard| shard.receipt_quota as f64),
+    ("shard_outbox_receipts", Gauge, "Outgoing receipts that are not acknowledged yet.", |shard| shard.outbox_receipts as f64),
+    ("shard_oldest_receipt_age_blocks", Gauge, "Age of the oldest such receipt.", |shard| shard.oldest_receipt_age_blocks as f64),
+    ("shard_delay_bound_blocks", Gauge, "The most blocks from a receipt's arrival to its credit.", |shard| shard.delay_bound_blocks as f64),
+    ("shard_base_fee", Gauge, "Base fee in minor units.", |shard| shard.base_fee as f64),
+    ("shard_fee_balance", Gauge, "Collected fees in minor units.", |shard| shard.fee_balance as f64),
+    ("shard_halted_pairs", Gauge, "Pairs that wait for an operator.", |shard| shard.halted_pair_count.into()),
+    ("shard_local_transfers", Counter, "Transfers within the shard.", |shard| shard.local_count as f64),
+    ("shard_debits", Counter, "Cross-shard transfers saved.", |shard| shard.debit_count as f64),
+    ("shard_credits", Counter, "Cross-shard transfers credited.", |shard| shard.credit_count as f64),
+    ("shard_rejections", Counter, "Transfers rejected.", |shard| shard.rejected_count as f64),
+];
+
+#[rustfmt::skip]
+const CLUSTER_METRICS: &[Metric<Overview>] = &[
+    ("cluster_down_nodes", Gauge, "Members that did not answer.", |cluster| cluster.nodes.iter().filter(|node| node.health == Health::Down).count() as f64),
+    ("cluster_mismatched_shards", Gauge, "Shards whose replicas differ or have stopped.", |cluster| cluster.shards.iter().filter(|shard| shard.replica_mismatch).count() as f64),
+];
+
+#[rustfmt::skip]
+const AUDIT_METRICS: &[Metric<AuditReport>] = &[
+    ("audit_ok", Gauge, "The latest audit balanced.", |report| report.audit.is_ok().into()),
+    ("audit_age_seconds", Gauge, "Time since the latest audit completed.", |report| report.completed.elapsed().as_secs_f64()),
+    ("audit_supply", Gauge, "Supply in minor units.", |report| report.audit.supply as f64),
+    ("audit_in_flight", Gauge, "Money between shards, in minor units.", |report| report.audit.in_flight as f64),
+];
+
+#[derive(Debug)]
+pub(super) struct Scrape {
+    pub map: Arc<ClusterMap>,
+    pub status: Arc<NodeStatus>,
+    pub overview: Option<Arc<Overview>>,
+    pub audit: Option<AuditReport>,
+}
+
+impl Scrape {
+    pub fn encode_text(self) -> String {
+        let mut registry = Registry::with_prefix("bursa");
+        registry.register_collector(Box::new(self));
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry)
+            .expect("writing to a String cannot fail");
+        text
+    }
+}
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let (encoder, status) = (&mut encoder, &*self.status);
+        encode_unlabelled(encoder, CONFIG_METRICS, &self.map)?;
+        encode_unlabelled(encoder, NODE_METRICS, status)?;
+        let help = "Time from a transfer's arrival at its leader until it is reported as";
+        encode_latency(
+            encoder,
+            "save_latency_seconds",
+            &format!("{help} saved."),
+            &status.save_latency,
+        )?;
+        encode_latency(
+            encoder,
+            "credit_latency_seconds",
+            &format!("{help} credited."),
+            &status.credit_latency,
+        )?;
+        encode_by_shard(encoder, REPLICA_METRICS, &status.replicas, |replica| Some(replica))?;
+        encode_by_shard(encoder, SHARD_METRICS, &status.replicas, |replica| {
+            replica.summary.as_ref()
+        })?;
+        if let Some(overview) = &self.overview {
+            encode_unlabelled(encoder, CLUSTER_METRICS, overview)?;
+        }
+        self.audit.map_or(Ok(()), |report| encode_unlabelled(encoder, AUDIT_METRICS, &report))
+    }
+}
+
+fn encode_unlabelled<T>(
+    encoder: &mut DescriptorEncoder,
+    metrics: &[Metric<T>],
+    source: &T,
+) -> fmt::Result {
+    metrics.iter().try_for_each(|&(name, kind, help, get_value)| {
+        encode_value(encoder.encode_descriptor(name, help, None, kind)?, kind, get_value(source))
+    })
+}
+
+fn encode_by_shard<T>(
+    encoder: &mut DescriptorEncoder,
+    metrics: &[Metric<T>],
+    replicas: &[ReplicaStatus],
+    get_source: fn(&ReplicaStatus) -> Option<&T>,
+) -> fmt::Result {
+    for &(name, kind, help, get_value) in metrics {
+        let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+        for replica in replicas {
+            if let Some(source) = get_source(replica) {
+                let labels = [("shard", replica.shard)];
+                encode_value(family.encode_family(&labels)?, kind, get_value(source))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn encode_value(mut encoder: MetricEncoder, kind: MetricType, value: f64) -> fmt::Result {
+    match kind {
+        Counter => encoder.encode_counter::<NoLabelSet, _, f64>(&value, None),
+        _ => encoder.encode_gauge(&value),
+    }
+}
+
+fn encode_latency(
+    encoder: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    histogram: &LatencyHistogram,
+) -> fmt::Result {
+    // The encoder writes `f64::MAX` as `+Inf`, and accumulates the counts.
+    let bounds = LATENCY_BOUNDS_MS.iter().map(|&bound| bound as f64 / 1e3).chain([f64::MAX]);
+    let buckets: Vec<_> = bounds.zip(histogram.counts).collect();
+    let (sum, count) = (histogram.sum_us as f64 / 1e6, histogram.counts.iter().sum());
+    let mut encoder = encoder.encode_descriptor(name, help, None, Histogram)?;
+    encoder.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+}

@@ -1,0 +1,101 @@
+//! Observes the local node and the cluster, at a cost that does not grow with the number of
+//! viewers. Nothing is polled while nobody asks.
+
+mod metrics;
+mod overview;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bursa_client::{Client, ClientError};
+use bursa_protocol::{Audit, CLUSTER_MAP_SHARD, NodeId, NodeStatus, Role};
+use futures::FutureExt;
+
+pub(crate) use self::overview::Overview;
+use crate::cache::Cache;
+
+/// A node that is silent for this long is reported as down.
+const NODE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Limits the work that unauthenticated readiness checks can cause on the node's core.
+const LOCAL_STATUS_AGE_MAX: Duration = Duration::from_millis(50);
+
+/// The overview is reused for the base age plus an amount for each node polled.
+const OVERVIEW_BASE_AGE_MAX: Duration = Duration::from_millis(750);
+const OVERVIEW_AGE_PER_NODE: Duration = Duration::from_millis(3);
+
+const AUDIT_AGE_MAX: Duration = Duration::from_secs(10);
+
+pub(crate) struct Monitor {
+    client: Client,
+    node: NodeId,
+    local_status: Cache<Result<Arc<NodeStatus>, ClientError>>,
+    overview: Cache<Arc<Overview>>,
+    audit: Cache<Option<AuditReport>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct AuditReport {
+    pub audit: Audit,
+    pub completed: Instant,
+}
+
+impl Monitor {
+    pub fn new(client: &Client, node: NodeId) -> Self {
+        Self {
+            client: client.clone(),
+            node,
+            local_status: Cache::default(),
+            overview: Cache::default(),
+            audit: Cache::default(),
+        }
+    }
+
+    pub async fn get_local_status(&self) -> Result<Arc<NodeStatus>, ClientError> {
+        let (client, node) = (self.client.with_timeout(NODE_TIMEOUT), self.node);
+        let load = async move |_| client.get_node_status(node).await.map(Arc::new);
+        self.local_status.get_or_load(LOCAL_STATUS_AGE_MAX, load).await
+    }
+
+    pub async fn get_overview(&self) -> Arc<Overview> {
+        let client = self.client.with_timeout(NODE_TIMEOUT);
+        let map = client.get_map();
+        let max_age = OVERVIEW_BASE_AGE_MAX + OVERVIEW_AGE_PER_NODE * map.nodes.len() as u32;
+        let load = async move |previous: Option<Arc<Overview>>| {
+            let started = Instant::now();
+            let statuses = client.get_node_statuses().await;
+            Arc::new(Overview::new(&map, &statuses, started, previous.as_deref()))
+        };
+        self.overview.get_or_load(max_age, load).await
+    }
+
+    /// Returns the latest audit that completed, and starts another if one is due. It does not
+    /// wait, since an audit cannot complete while any shard is leaderless.
+    pub fn poll_audit(&self) -> Option<AuditReport> {
+        let client = self.client.clone();
+        let load = async move |previous: Option<Option<AuditReport>>| match client.audit().await {
+            Ok(audit) => Some(AuditReport { audit, completed: Instant::now() }),
+            Err(error) => {
+                tracing::warn!(%error, "background audit did not complete");
+                previous.flatten()
+            }
+        };
+        let report = self.audit.get_or_load(AUDIT_AGE_MAX, load).now_or_never();
+        report.or_else(|| self.audit.get_latest()).flatten()
+    }
+
+    /// Only the leader of shard 0 adds the cluster-wide metrics, so that scraping every node
+    /// polls the cluster once.
+    pub async fn encode_metrics(&self) -> Result<String, ClientError> {
+        let status = self.get_local_status().await?;
+        let is_reporter = status
+            .replicas
+            .iter()
+            .any(|replica| (replica.shard, replica.role) == (CLUSTER_MAP_SHARD, Role::Leader));
+        let (audit, overview) = match is_reporter {
+            true => (self.poll_audit(), Some(self.get_overview().await)),
+            false => (None, None),
+        };
+        Ok(metrics::Scrape { map: self.client.get_map(), status, overview, audit }.encode_text())
+    }
+}

@@ -1,0 +1,334 @@
+//! One poll of all nodes, reduced to a size that a browser can fetch every second.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant, SystemTime};
+
+use bursa_client::ClientError;
+use bursa_protocol::{
+    ClusterMap, LATENCY_BOUNDS_MS, LatencyHistogram, NodeId, NodeStatus, ReplicaStatus, Role,
+    ShardId, ShardSummary,
+};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::json::Decimal;
+
+/// Above this many shards, each row and column of the heat map covers several.
+const HEAT_MAP_SIZE_MAX: u32 = 64;
+
+/// A rate over a longer interval would not describe the present.
+const RATE_INTERVAL_MAX: Duration = Duration::from_secs(30);
+
+/// Rates and latencies cover the time since the previous poll, and are null without a recent one.
+#[derive(Debug, Serialize, ToSchema)]
+pub(crate) struct Overview {
+    /// When the nodes were polled.
+    unix_ms: u64,
+    /// Local and cross-shard transfers credited.
+    credited_per_second: Option<f64>,
+    /// Attempts answered with `retry_later`.
+    refused_per_second: Option<f64>,
+    /// From arrival at the source shard's leader until it reports `saved`.
+    save_latency_ms: Option<Percentiles>,
+    /// The same until it reports `credited`, for local transfers and callers that wait for it.
+    credit_latency_ms: Option<Percentiles>,
+    pub nodes: Vec<NodeOverview>,
+    pub shards: Vec<ShardOverview>,
+    in_flight: HeatMap,
+    #[serde(skip)]
+    sample: Sample,
+}
+
+/// The counters that the next poll's rates are relative to.
+#[derive(Debug)]
+struct Sample {
+    time: Instant,
+    /// By shard.
+    credited_counts: Vec<Option<u64>>,
+    /// Without their replicas.
+    nodes: BTreeMap<NodeId, NodeStatus>,
+}
+
+/// Interpolated within histogram buckets.
+#[derive(Debug, PartialEq, Serialize, ToSchema)]
+struct Percentiles {
+    p50: f64,
+    p99: f64,
+}
+
+#[derive(Debug, Default, Serialize, ToSchema)]
+pub(crate) struct NodeOverview {
+    index: NodeId,
+    pub health: Health,
+    replica_count: usize,
+    leader_count: usize,
+    /// 100 is one core.
+    cpu_percent: Option<f64>,
+    rss_bytes: u64,
+    disk_bytes: u64,
+    disk_free_bytes: u64,
+    uptime_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Health {
+    Ready,
+    NotReady,
+    DiskFull,
+    DiskStalled,
+    #[default]
+    Down,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub(crate) struct ShardOverview {
+    index: ShardId,
+    pub leader: Option<NodeId>,
+    /// Replicas that the leader sees as caught up, itself included.
+    caught_up_replicas: usize,
+    /// A replica has stopped on a broken invariant, or two differ at the same log index.
+    pub replica_mismatch: bool,
+    height: u64,
+    backlog: u64,
+    base_fee: Decimal,
+    outbox_receipts: u64,
+    oldest_receipt_age_blocks: u64,
+    halted_pair_count: u32,
+    credited_per_second: Option<f64>,
+}
+
+/// Receipts that their source has not seen acknowledged.
+#[derive(Debug, Serialize, ToSchema)]
+struct HeatMap {
+    /// Row or column `i` covers this many shards, from `i * shards_per_cell`.
+    shards_per_cell: u32,
+    /// Rows are sources and columns are destinations.
+    receipts: Vec<Vec<u64>>,
+}
+
+impl Overview {
+    pub fn new(
+        map: &ClusterMap,
+        statuses: &[(NodeId, Result<NodeStatus, ClientError>)],
+        time: Instant,
+        previous: Option<&Self>,
+    ) -> Self {
+        let groups = group_replicas(map, statuses);
+        let sample = Sample::new(time, statuses, &groups);
+        let interval = previous
+            .filter(|previous| time - previous.sample.time < RATE_INTERVAL_MAX)
+            .map(|previous| Interval { start: &previous.sample, end: &sample });
+        let shards: Vec<_> = (0..)
+            .zip(&groups)
+            .map(|(shard, group)| group.create_overview(shard, interval))
+            .collect();
+        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Self {
+            unix_ms: since_epoch.saturating_sub(time.elapsed()).as_millis() as u64,
+            credited_per_second: interval
+                .map(|_| shards.iter().filter_map(|shard| shard.credited_per_second).sum()),
+            refused_per_second: interval.map(|interval| {
+                interval.get_rate(interval.sum_growth(|node| node.counters.transfers_refused))
+            }),
+            save_latency_ms: interval
+                .and_then(|interval| interval.get_percentiles(|node| &node.save_latency)),
+            credit_latency_ms: interval
+                .and_then(|interval| interval.get_percentiles(|node| &node.credit_latency)),
+            nodes: statuses
+                .iter()
+                .map(|(node, status)| NodeOverview::new(*node, status.as_ref().ok(), interval))
+                .collect(),
+            shards,
+            in_flight: HeatMap::new(&groups),
+            sample,
+        }
+    }
+}
+
+impl NodeOverview {
+    fn new(index: NodeId, status: Option<&NodeStatus>, interval: Option<Interval>) -> Self {
+        let Some(status) = status else { return Self { index, ..Self::default() } };
+        let get_cpu_percent = |interval: Interval| {
+            let start = interval.start.nodes.get(&index)?.process.cpu_ms;
+            Some(interval.get_rate(status.process.cpu_ms.checked_sub(start)?) / 10.0)
+        };
+        Self {
+            index,
+            health: match status {
+                NodeStatus { disk_stalled: true, .. } => Health::DiskStalled,
+                NodeStatus { disk_full: true, .. } => Health::DiskFull,
+                NodeStatus { ready: true, .. } => Health::Ready,
+                _ => Health::NotReady,
+            },
+            replica_count: status.replicas.len(),
+            leader_count: status
+                .replicas
+                .iter()
+                .filter(|replica| replica.role == Role::Leader)
+                .count(),
+            cpu_percent: interval.and_then(get_cpu_percent),
+            rss_bytes: status.process.rss_bytes,
+            disk_bytes: status.process.disk_bytes,
+            disk_free_bytes: status.disk_free_bytes,
+            uptime_ms: status.process.uptime_ms,
+        }
+    }
+}
+
+/// The replicas of one shard that answered the poll.
+#[derive(Clone, Default)]
+struct Group<'a>(Vec<(NodeId, &'a ReplicaStatus)>);
+
+fn group_replicas<'a>(
+    map: &ClusterMap,
+    statuses: &'a [(NodeId, Result<NodeStatus, ClientError>)],
+) -> Vec<Group<'a>> {
+    let mut groups = vec![Group::default(); map.ledger.shard_count as usize];
+    for status in statuses.iter().filter_map(|(_, status)| status.as_ref().ok()) {
+        for replica in &status.replicas {
+            groups[replica.shard as usize].0.push((status.node, replica));
+        }
+    }
+    groups
+}
+
+impl<'a> Group<'a> {
+    fn get_replicas(&self) -> impl Iterator<Item = &'a ReplicaStatus> {
+        self.0.iter().map(|&(_, replica)| replica)
+    }
+
+    /// A deposed leader may still claim the role, in an older term.
+    fn get_leader(&self) -> Option<(NodeId, &'a ReplicaStatus)> {
+        let leaders = self.0.iter().filter(|(_, replica)| replica.role == Role::Leader);
+        leaders.max_by_key(|(_, replica)| replica.term).copied()
+    }
+
+    fn get_latest_summary(&self) -> Option<ShardSummary> {
+        let replicas = self.get_replicas().filter(|replica| replica.summary.is_some());
+        replicas.max_by_key(|replica| replica.applied_index)?.summary
+    }
+
+    fn has_mismatch(&self) -> bool {
+        let get_states = || {
+            let replicas = self
+                .get_replicas()
+                .filter(|replica| replica.summary.is_some() && replica.role != Role::Recovering);
+            replicas.map(|replica| (replica.applied_index, replica.state_digest))
+        };
+        self.get_replicas().any(|replica| replica.role == Role::Stopped)
+            || get_states()
+                .any(|first| get_states().any(|second| first.0 == second.0 && first != second))
+    }
+
+    fn create_overview(&self, index: ShardId, interval: Option<Interval>) -> ShardOverview {
+        let leader = self.get_leader();
+        let members = leader.iter().flat_map(|(_, replica)| &replica.members);
+        let summary = self.get_latest_summary().unwrap_or_default();
+        ShardOverview {
+            index,
+            leader: leader.map(|(node, _)| node),
+            caught_up_replicas: members.filter(|member| member.caught_up).count(),
+            replica_mismatch: self.has_mismatch(),
+            height: summary.height,
+            backlog: summary.backlog,
+            base_fee: summary.base_fee.into(),
+            outbox_receipts: summary.outbox_receipts,
+            oldest_receipt_age_blocks: summary.oldest_receipt_age_blocks,
+            halted_pair_count: summary.halted_pair_count,
+            credited_per_second: interval.and_then(|interval| interval.get_credit_rate(index)),
+        }
+    }
+}
+
+impl HeatMap {
+    fn new(groups: &[Group]) -> Self {
+        let shard_count = groups.len() as u32;
+        let shards_per_cell = shard_count.div_ceil(HEAT_MAP_SIZE_MAX);
+        let size = shard_count.div_ceil(shards_per_cell) as usize;
+        let get_cell = |shard| (shard / shards_per_cell) as usize;
+        let mut receipts = vec![vec![0; size]; size];
+        for (_, leader) in groups.iter().filter_map(Group::get_leader) {
+            for &(destination, count) in &leader.in_flight {
+                receipts[get_cell(leader.shard)][get_cell(destination)] += count;
+            }
+        }
+        Self { shards_per_cell, receipts }
+    }
+}
+
+impl Sample {
+    fn new(
+        time: Instant,
+        statuses: &[(NodeId, Result<NodeStatus, ClientError>)],
+        groups: &[Group],
+    ) -> Self {
+        let get_credited_count = |group: &Group| {
+            group.get_latest_summary().map(|summary| summary.local_count + summary.credit_count)
+        };
+        let nodes = statuses.iter().filter_map(|(node, status)| {
+            Some((*node, NodeStatus { replicas: Vec::new(), ..*status.as_ref().ok()? }))
+        });
+        Self {
+            time,
+            credited_counts: groups.iter().map(get_credited_count).collect(),
+            nodes: nodes.collect(),
+        }
+    }
+}
+
+/// The time between two polls. A node or shard that is missing from either contributes nothing.
+#[derive(Clone, Copy)]
+struct Interval<'a> {
+    start: &'a Sample,
+    end: &'a Sample,
+}
+
+impl Interval<'_> {
+    fn get_rate(self, count: u64) -> f64 {
+        (count as f64 / (self.end.time - self.start.time).as_secs_f64() * 10.0).round() / 10.0
+    }
+
+    fn get_credit_rate(self, shard: ShardId) -> Option<f64> {
+        let get_count = |sample: &Sample| sample.credited_counts[shard as usize];
+        Some(self.get_rate(get_count(self.end)?.saturating_sub(get_count(self.start)?)))
+    }
+
+    /// Sums the growth of a counter over the nodes. A restart resets the counter, so it saturates.
+    fn sum_growth(self, get_counter: impl Fn(&NodeStatus) -> u64) -> u64 {
+        let get_growth = |(node, end)| {
+            Some(get_counter(end).saturating_sub(get_counter(self.start.nodes.get(node)?)))
+        };
+        self.end.nodes.iter().filter_map(get_growth).sum()
+    }
+
+    fn get_percentiles(
+        self,
+        get_histogram: fn(&NodeStatus) -> &LatencyHistogram,
+    ) -> Option<Percentiles> {
+        let counts: [u64; LATENCY_BOUNDS_MS.len() + 1] = std::array::from_fn(|bucket| {
+            self.sum_growth(|node| get_histogram(node).counts[bucket])
+        });
+        Some(Percentiles {
+            p50: estimate_quantile(&counts, 0.5)?,
+            p99: estimate_quantile(&counts, 0.99)?,
+        })
+    }
+}
+
+/// Returns `None` for an empty histogram, and the highest bound for a quantile above it.
+fn estimate_quantile(counts: &[u64], quantile: f64) -> Option<f64> {
+    let mut rank = counts.iter().sum::<u64>() as f64 * quantile;
+    if rank == 0.0 {
+        return None;
+    }
+    let mut lower = 0.0;
+    for (&count, upper) in counts.iter().zip(LATENCY_BOUNDS_MS.map(|bound| bound as f64)) {
+        if rank <= count as f64 {
+            return Some(((lower + (upper - lower) * rank / count as f64) * 10.0).round() / 10.0);
+        }
+        rank -= count as f64;
+        lower = upper;
+    }
+    Some(lower)
+}

@@ -1,0 +1,99 @@
+//! Error responses (RFC 9457).
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bursa_client::ClientError;
+use bursa_protocol::RequestError;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+pub(crate) const PROBLEM_MEDIA_TYPE: &str = "application/problem+json";
+
+/// Messages may quote the request, so their length is limited.
+const TEXT_CHARS_MAX: usize = 300;
+
+/// An RFC 9457 problem document.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Problem {
+    /// Always `about:blank`: the status code classifies the problem.
+    r#type: &'static str,
+    title: &'static str,
+    status: u16,
+    detail: String,
+    /// The parameter or body field at fault, such as `transfers[2].amount`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    field: Option<String>,
+}
+
+impl Problem {
+    pub fn new(status: StatusCode, detail: impl Display) -> Self {
+        Self {
+            r#type: "about:blank",
+            title: status.canonical_reason().unwrap_or_default(),
+            status: status.as_u16(),
+            detail: truncate_text(detail),
+            field: None,
+        }
+    }
+
+    pub(crate) fn invalid(field: impl Display, detail: impl Display) -> Self {
+        Self::for_field(StatusCode::BAD_REQUEST, field, detail)
+    }
+
+    pub(crate) fn not_found(field: impl Display, detail: impl Display) -> Self {
+        Self::for_field(StatusCode::NOT_FOUND, field, detail)
+    }
+
+    pub(crate) fn unavailable(detail: impl Display) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, detail)
+    }
+
+    pub(crate) fn for_field(status: StatusCode, field: impl Display, detail: impl Display) -> Self {
+        let field = truncate_text(field);
+        let problem = Self::new(status, format_args!("{field}: {detail}"));
+        Self { field: Some(field), ..problem }
+    }
+}
+
+fn truncate_text(text: impl Display) -> String {
+    let mut text = text.to_string();
+    if let Some((length, _)) = text.char_indices().nth(TEXT_CHARS_MAX) {
+        text.truncate(length);
+        text.push_str("...");
+    }
+    text
+}
+
+impl From<ClientError> for Problem {
+    fn from(error: ClientError) -> Self {
+        let status = match &error {
+            ClientError::Request(RequestError::Invalid(_)) => StatusCode::BAD_REQUEST,
+            ClientError::Config(_) | ClientError::Protocol(_) => {
+                tracing::error!(%error, "HTTP request failed");
+                StatusCode::INTERNAL_SERVER_ERROR
+            }
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Self::new(status, error)
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.status).expect("status came from a StatusCode");
+        let mut response = (status, Json(self)).into_response();
+        let mut set_header = |name, value| {
+            response.headers_mut().insert(name, HeaderValue::from_static(value));
+        };
+        set_header(header::CONTENT_TYPE, PROBLEM_MEDIA_TYPE);
+        match status {
+            StatusCode::UNAUTHORIZED => set_header(header::WWW_AUTHENTICATE, "Bearer"),
+            StatusCode::SERVICE_UNAVAILABLE => set_header(header::RETRY_AFTER, "1"),
+            _ => {}
+        }
+        response
+    }
+}

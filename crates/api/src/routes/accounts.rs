@@ -1,0 +1,203 @@
+//! Creating, reading and freezing accounts.
+
+use axum::extract::State;
+use bursa_protocol::{Account, AccountId, CreatedAccount, EXTERNAL_ID_BYTES_MAX};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::transfers::validate_ordinary_account;
+use crate::auth::{AdminAccess, ReadAccess, TransferAccess};
+use crate::extract::{Json, Path, Query};
+use crate::json::{Batch, Decimal};
+use crate::{Gateway, Problem};
+
+/// The caller's own key for an account: 1 to 128 bytes of UTF-8.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+struct ExternalId(String);
+
+impl TryFrom<String> for ExternalId {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        match text.len() {
+            1..=EXTERNAL_ID_BYTES_MAX => Ok(Self(text)),
+            length => Err(format!("has {length} bytes, expected 1 to {EXTERNAL_ID_BYTES_MAX}")),
+        }
+    }
+}
+
+#[derive(Deserialize, IntoParams, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct AccountKey {
+    /// The caller's own key for the account: 1 to 128 bytes of UTF-8.
+    #[schema(value_type = String, min_length = 1, max_length = 128)]
+    #[param(value_type = String, min_length = 1, max_length = 128)]
+    external_id: ExternalId,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct AccountKeys {
+    /// Each has 1 to 128 bytes of UTF-8.
+    #[schema(value_type = Vec<String>, max_items = 16384)]
+    external_ids: Batch<ExternalId>,
+}
+
+impl AccountKeys {
+    fn into_strings(self) -> Vec<String> {
+        self.external_ids.0.into_iter().map(|id| id.0).collect()
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct AccountPath {
+    /// The account's id.
+    pub id: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = Account)]
+pub(super) struct AccountView {
+    id: u64,
+    balance: Decimal,
+    /// A frozen account cannot pay, but can be paid.
+    frozen: bool,
+    external_id: Option<String>,
+    /// The shard's height when the account was read.
+    height: u64,
+}
+
+impl From<Account> for AccountView {
+    fn from(Account { id, balance, frozen, external_id, height }: Account) -> Self {
+        Self { id, balance: balance.into(), frozen, external_id, height }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = CreatedAccount)]
+pub(super) struct CreatedView {
+    id: u64,
+    external_id: String,
+    /// The external id already had this account.
+    replayed: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct CreatedAccounts {
+    /// One per external id, in request order.
+    accounts: Vec<CreatedView>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct FoundAccounts {
+    /// One per external id, in request order; null where it has no account.
+    accounts: Vec<Option<AccountView>>,
+}
+
+pub(super) fn require_account<T>(id: AccountId, found: Option<T>) -> Result<T, Problem> {
+    found.ok_or_else(|| Problem::not_found("id", format!("account {id} does not exist")))
+}
+
+/// Create an account, or return the one that has this external id
+#[utoipa::path(post, path = "/v1/accounts", tag = "accounts", security(("token" = ["transfer"])),
+    request_body = AccountKey, responses((status = OK, body = CreatedView)))]
+pub(super) async fn create_account(
+    _: TransferAccess,
+    State(gateway): State<Gateway>,
+    Json(key, _permit): Json<AccountKey>,
+) -> Result<axum::Json<CreatedView>, Problem> {
+    Ok(axum::Json(create_missing_accounts(&gateway, vec![key.external_id.0]).await?.remove(0)))
+}
+
+/// Create many accounts
+#[utoipa::path(post, path = "/v1/accounts/bulk", tag = "accounts", security(("token" = ["transfer"])),
+    request_body = AccountKeys, responses((status = OK, body = CreatedAccounts)))]
+pub(super) async fn create_accounts(
+    _: TransferAccess,
+    State(gateway): State<Gateway>,
+    Json(keys, _permit): Json<AccountKeys>,
+) -> Result<axum::Json<CreatedAccounts>, Problem> {
+    let accounts = create_missing_accounts(&gateway, keys.into_strings()).await?;
+    Ok(axum::Json(CreatedAccounts { accounts }))
+}
+
+async fn create_missing_accounts(
+    gateway: &Gateway,
+    external_ids: Vec<String>,
+) -> Result<Vec<CreatedView>, Problem> {
+    let accounts = gateway.client.create_accounts(external_ids.clone()).await?;
+    let create_view =
+        |(CreatedAccount { id, replayed }, external_id)| CreatedView { id, external_id, replayed };
+    Ok(accounts.into_iter().zip(external_ids).map(create_view).collect())
+}
+
+/// Find an account by its external id
+#[utoipa::path(get, path = "/v1/accounts", tag = "accounts", security(("token" = ["read"])),
+    params(AccountKey), responses((status = OK, body = AccountView)))]
+pub(super) async fn find_account(
+    _: ReadAccess,
+    State(gateway): State<Gateway>,
+    Query(key): Query<AccountKey>,
+) -> Result<axum::Json<AccountView>, Problem> {
+    let account = gateway.client.find_accounts(vec![key.external_id.0]).await?.remove(0);
+    let account = account.ok_or_else(|| Problem::not_found("external_id", "no account has it"))?;
+    Ok(axum::Json(account.into()))
+}
+
+/// Find many accounts by their external ids
+#[utoipa::path(post, path = "/v1/accounts/lookup", tag = "accounts", security(("token" = ["read"])),
+    request_body = AccountKeys, responses((status = OK, body = FoundAccounts)))]
+pub(super) async fn find_accounts(
+    _: ReadAccess,
+    State(gateway): State<Gateway>,
+    Json(keys, _permit): Json<AccountKeys>,
+) -> Result<axum::Json<FoundAccounts>, Problem> {
+    let accounts = gateway.client.find_accounts(keys.into_strings()).await?;
+    let accounts = accounts.into_iter().map(|account| account.map(AccountView::from)).collect();
+    Ok(axum::Json(FoundAccounts { accounts }))
+}
+
+/// Get an account
+#[utoipa::path(get, path = "/v1/accounts/{id}", tag = "accounts", security(("token" = ["read"])),
+    params(AccountPath), responses((status = OK, body = AccountView)))]
+pub(super) async fn get_account(
+    _: ReadAccess,
+    State(gateway): State<Gateway>,
+    Path(AccountPath { id }): Path<AccountPath>,
+) -> Result<axum::Json<AccountView>, Problem> {
+    Ok(axum::Json(require_account(id, gateway.client.get_account(id).await?)?.into()))
+}
+
+/// Block debits from an account
+#[utoipa::path(post, path = "/v1/accounts/{id}/freeze", tag = "accounts",
+    security(("token" = ["admin"])), params(AccountPath), responses((status = OK, body = AccountView)))]
+pub(super) async fn freeze_account(
+    _: AdminAccess,
+    State(gateway): State<Gateway>,
+    Path(AccountPath { id }): Path<AccountPath>,
+) -> Result<axum::Json<AccountView>, Problem> {
+    set_frozen(&gateway, id, true).await
+}
+
+/// Allow debits from an account
+#[utoipa::path(post, path = "/v1/accounts/{id}/unfreeze", tag = "accounts",
+    security(("token" = ["admin"])), params(AccountPath), responses((status = OK, body = AccountView)))]
+pub(super) async fn unfreeze_account(
+    _: AdminAccess,
+    State(gateway): State<Gateway>,
+    Path(AccountPath { id }): Path<AccountPath>,
+) -> Result<axum::Json<AccountView>, Problem> {
+    set_frozen(&gateway, id, false).await
+}
+
+async fn set_frozen(
+    gateway: &Gateway,
+    id: AccountId,
+    frozen: bool,
+) -> Result<axum::Json<AccountView>, Problem> {
+    let account = gateway.client.set_frozen(validate_ordinary_account("id", id)?, frozen).await?;
+    Ok(axum::Json(require_account(id, account)?.into()))
+}

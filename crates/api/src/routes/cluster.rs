@@ -1,0 +1,96 @@
+//! The cluster's configuration and its live status.
+
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use bursa_protocol::{ISSUER_ACCOUNT, NodeId, NodeInfo, NodeState};
+use serde::Serialize;
+use utoipa::ToSchema;
+use uuid::Uuid;
+
+use super::supply::AuditView;
+use crate::Gateway;
+use crate::auth::ReadAccess;
+use crate::json::Decimal;
+use crate::monitor::Overview;
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Cluster {
+    cluster_id: Uuid,
+    /// Increases with each change of nodes, placement or tokens.
+    map_version: u64,
+    shard_count: u32,
+    block_interval_ms: u32,
+    receipt_quota: u64,
+    fee_ceiling: Decimal,
+    /// A major unit is 10 to this power minor units.
+    currency_decimals: u8,
+    /// The system account that pays mints and receives burns.
+    issuer_account: u64,
+    nodes: Vec<Node>,
+    /// For each shard, the nodes that should hold its replicas, preferred leader first.
+    placement: Vec<Vec<NodeId>>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Node {
+    index: NodeId,
+    host: String,
+    client_port: u16,
+    zone: Option<String>,
+    #[schema(value_type = String, pattern = "^(active|draining)$")]
+    state: NodeState,
+}
+
+/// Get the cluster's parameters, nodes and placement, as this node knows them
+#[utoipa::path(get, path = "/v1/cluster", tag = "cluster", security(("token" = ["read"])),
+    responses((status = OK, body = Cluster)))]
+pub(super) async fn get_cluster(
+    _: ReadAccess,
+    State(gateway): State<Gateway>,
+) -> axum::Json<Cluster> {
+    let map = gateway.client.get_map();
+    let create_node = |(index, info): (NodeId, &NodeInfo)| Node {
+        index,
+        host: info.host.clone(),
+        client_port: info.client_port,
+        zone: info.zone.clone(),
+        state: info.state,
+    };
+    axum::Json(Cluster {
+        cluster_id: map.cluster_id,
+        map_version: map.version,
+        shard_count: map.ledger.shard_count,
+        block_interval_ms: map.ledger.block_interval_ms,
+        receipt_quota: map.ledger.receipt_quota,
+        fee_ceiling: map.ledger.fee_ceiling.into(),
+        currency_decimals: map.currency_decimals,
+        issuer_account: ISSUER_ACCOUNT,
+        nodes: map.get_members().map(create_node).collect(),
+        placement: map.placement.clone(),
+    })
+}
+
+#[derive(Serialize, ToSchema)]
+struct Status<'a> {
+    #[serde(flatten)]
+    overview: &'a Overview,
+    /// The latest background audit. Null until one has completed.
+    audit: Option<AuditView>,
+    audit_age_ms: Option<u64>,
+}
+
+/// Get the health and the load of every node and shard
+///
+/// All callers share one poll of the nodes, so the answer may be a few seconds old.
+#[utoipa::path(get, path = "/v1/status", tag = "cluster", security(("token" = ["read"])),
+    responses((status = OK, body = Status)))]
+pub(super) async fn get_status(_: ReadAccess, State(gateway): State<Gateway>) -> Response {
+    let audit = gateway.monitor.poll_audit();
+    let overview = gateway.monitor.get_overview().await;
+    axum::Json(Status {
+        overview: &overview,
+        audit: audit.map(|report| report.audit.into()),
+        audit_age_ms: audit.map(|report| report.completed.elapsed().as_millis() as u64),
+    })
+    .into_response()
+}

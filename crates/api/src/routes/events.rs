@@ -1,0 +1,100 @@
+//! A shard's history as a resumable feed.
+
+use axum::extract::State;
+use bursa_protocol::{Event, RecordKind};
+use serde::Serialize;
+use utoipa::ToSchema;
+use uuid::Uuid;
+
+use super::shards::ShardPath;
+use super::statements::PageQuery;
+use super::{parse_cursor, validate_limit, validate_shard};
+use crate::auth::ReadAccess;
+use crate::extract::{Path, Query};
+use crate::json::Decimal;
+use crate::{Gateway, Problem};
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct EventPage {
+    /// In apply order. An empty page means caught up.
+    events: Vec<EventView>,
+    next_cursor: String,
+}
+
+/// Fields that a kind does not use are zero, or null for `sequence`.
+#[derive(Clone, Copy, Serialize, ToSchema)]
+#[schema(as = Event)]
+struct EventView {
+    kind: EventKind,
+    height: u64,
+    unix_ms: u64,
+    id: Uuid,
+    from: u64,
+    to: u64,
+    amount: Decimal,
+    fee: Decimal,
+    /// The receipt's number in its pair, for either half of a cross-shard transfer.
+    sequence: Option<u64>,
+    /// For `rejected`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'static str>,
+}
+
+#[derive(Clone, Copy, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum EventKind {
+    Debit,
+    Credit,
+    Rejected,
+    AccountCreated,
+    Frozen,
+    Unfrozen,
+    PairResumed,
+}
+
+/// A local transfer is one record, and is shown as a debit followed by a credit.
+fn create_views(Event { stamp, record, .. }: Event) -> impl Iterator<Item = EventView> {
+    let (kind, sequence, reason) = match record.kind {
+        RecordKind::Local => (EventKind::Debit, None, None),
+        RecordKind::Debit => (EventKind::Debit, Some(record.sequence), None),
+        RecordKind::Credit => (EventKind::Credit, Some(record.sequence), None),
+        RecordKind::Rejected(reason) => (EventKind::Rejected, None, Some(reason.get_name())),
+        RecordKind::AccountCreated => (EventKind::AccountCreated, None, None),
+        RecordKind::Frozen => (EventKind::Frozen, None, None),
+        RecordKind::Unfrozen => (EventKind::Unfrozen, None, None),
+        RecordKind::PairResumed => (EventKind::PairResumed, None, None),
+    };
+    let view = EventView {
+        kind,
+        height: stamp.height,
+        unix_ms: stamp.unix_ms,
+        id: record.id,
+        from: record.from,
+        to: record.to,
+        amount: record.amount.into(),
+        fee: record.fee.into(),
+        sequence,
+        reason,
+    };
+    let credit = EventView { kind: EventKind::Credit, fee: Decimal(0), ..view };
+    std::iter::once(view).chain((record.kind == RecordKind::Local).then_some(credit))
+}
+
+/// Get a page of a shard's events
+#[utoipa::path(get, path = "/v1/shards/{index}/events", tag = "shards",
+    security(("token" = ["read"])), params(ShardPath, PageQuery),
+    responses((status = OK, body = EventPage)))]
+pub(super) async fn get_events(
+    _: ReadAccess,
+    State(gateway): State<Gateway>,
+    Path(ShardPath { index }): Path<ShardPath>,
+    Query(query): Query<PageQuery>,
+) -> Result<axum::Json<EventPage>, Problem> {
+    let shard = validate_shard(&gateway, "index", index)?;
+    let first_index = parse_cursor(query.cursor.as_deref(), |text| text.parse().ok())?.unwrap_or(0);
+    let events =
+        gateway.client.get_events(shard, first_index, validate_limit(query.limit)?).await?;
+    let next_cursor = events.last().map_or(first_index, |event| event.index + 1).to_string();
+    let events = events.into_iter().flat_map(create_views).collect();
+    Ok(axum::Json(EventPage { events, next_cursor }))
+}

@@ -1,0 +1,80 @@
+//! The handlers, with their request and response types.
+
+mod accounts;
+mod cluster;
+mod events;
+mod service;
+mod shards;
+mod statements;
+mod supply;
+mod tokens;
+mod transfers;
+
+use bursa_protocol::{PAGE_LENGTH_MAX, ShardId};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::{Gateway, Problem};
+
+const DEFAULT_PAGE_LENGTH: u32 = 1000;
+
+pub(crate) fn create_routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::new()
+        .routes(routes!(transfers::submit_transfers))
+        .routes(routes!(transfers::get_transfer))
+        .routes(routes!(transfers::cancel_transfer))
+        .routes(routes!(transfers::trace_transfer))
+        .routes(routes!(transfers::get_quote))
+        .routes(routes!(accounts::create_account, accounts::find_account))
+        .routes(routes!(accounts::create_accounts))
+        .routes(routes!(accounts::find_accounts))
+        .routes(routes!(accounts::get_account))
+        .routes(routes!(accounts::freeze_account))
+        .routes(routes!(accounts::unfreeze_account))
+        .routes(routes!(statements::get_statement))
+        .routes(routes!(statements::export_statement))
+        .routes(routes!(supply::mint_money))
+        .routes(routes!(supply::burn_money))
+        .routes(routes!(supply::collect_fees))
+        .routes(routes!(supply::run_audit))
+        .routes(routes!(shards::get_shard))
+        .routes(routes!(shards::get_queues))
+        .routes(routes!(shards::get_blocks))
+        .routes(routes!(events::get_events))
+        .routes(routes!(tokens::list_tokens, tokens::create_token))
+        .routes(routes!(tokens::revoke_token))
+        .routes(routes!(cluster::get_cluster))
+        .routes(routes!(cluster::get_status))
+        .routes(routes!(service::check_health))
+        .routes(routes!(service::check_readiness))
+        .routes(routes!(service::get_metrics))
+        .routes(routes!(service::get_openapi))
+}
+
+fn validate_shard(gateway: &Gateway, field: &str, shard: ShardId) -> Result<ShardId, Problem> {
+    match gateway.client.get_shard_count() {
+        count if shard < count => Ok(shard),
+        count => Err(Problem::not_found(field, format!("shard {shard} is not below {count}"))),
+    }
+}
+
+fn validate_limit(limit: Option<u32>) -> Result<u32, Problem> {
+    match limit.unwrap_or(DEFAULT_PAGE_LENGTH) {
+        limit @ 1..=PAGE_LENGTH_MAX => Ok(limit),
+        limit => {
+            Err(Problem::invalid("limit", format!("{limit} is not from 1 to {PAGE_LENGTH_MAX}")))
+        }
+    }
+}
+
+/// An absent or empty `cursor` means the first page.
+fn parse_cursor<T>(
+    cursor: Option<&str>,
+    parse: impl FnOnce(&str) -> Option<T>,
+) -> Result<Option<T>, Problem> {
+    let create_problem = || Problem::invalid("cursor", "not a next_cursor of this resource");
+    cursor
+        .filter(|text| !text.is_empty())
+        .map(|text| parse(text).ok_or_else(create_problem))
+        .transpose()
+}

@@ -1,0 +1,47 @@
+//! Routes for load balancers, Prometheus and API tools.
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+
+use crate::auth::ReadAccess;
+use crate::{Gateway, Problem};
+
+const OPENMETRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Check that the process serves HTTP
+#[utoipa::path(get, path = "/healthz", tag = "service", responses((status = OK, body = String)))]
+pub(super) async fn check_health() -> &'static str {
+    "ok\n"
+}
+
+/// Check that every replica of this node is caught up and has a leader
+#[utoipa::path(get, path = "/readyz", tag = "service", responses((status = OK, body = String)))]
+pub(super) async fn check_readiness(
+    State(gateway): State<Gateway>,
+) -> Result<&'static str, Problem> {
+    match gateway.monitor.get_local_status().await?.ready {
+        true => Ok("ready\n"),
+        false => Err(Problem::unavailable("a replica of this node is behind or has no leader")),
+    }
+}
+
+/// Get this node's metrics for Prometheus
+#[utoipa::path(get, path = "/metrics", tag = "service", security(("token" = ["read"])),
+    responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
+pub(super) async fn get_metrics(
+    _: ReadAccess,
+    State(gateway): State<Gateway>,
+) -> Result<impl IntoResponse, Problem> {
+    Ok(([(CONTENT_TYPE, OPENMETRICS_MEDIA_TYPE)], gateway.monitor.encode_metrics().await?))
+}
+
+/// Get this document
+#[utoipa::path(get, path = "/openapi.json", tag = "service", security(("token" = ["read"])),
+    responses((status = OK, body = Object)))]
+pub(super) async fn get_openapi(
+    _: ReadAccess,
+    State(gateway): State<Gateway>,
+) -> impl IntoResponse {
+    ([(CONTENT_TYPE, "application/json")], gateway.openapi_json.clone())
+}

@@ -1,0 +1,135 @@
+//! Minting, burning, fee collection and the audit. The first three are transfers from or to a
+//! system account, so they are idempotent by id like any other.
+
+use axum::extract::State;
+use bursa_protocol::{Audit, ISSUER_ACCOUNT, ShardId, Transfer, Wait, get_fee_account};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use uuid::Uuid;
+
+use super::transfers::{ResultView, WaitQuery, validate_ordinary_account};
+use super::validate_shard;
+use crate::auth::{AdminAccess, ReadAccess};
+use crate::extract::{Json, Query};
+use crate::json::{AmountInput, Decimal};
+use crate::{Gateway, Problem};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Mint {
+    id: Uuid,
+    to: u64,
+    amount: AmountInput,
+    #[serde(default)]
+    max_fee: AmountInput,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Burn {
+    id: Uuid,
+    from: u64,
+    amount: AmountInput,
+    #[serde(default)]
+    max_fee: AmountInput,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct FeeCollection {
+    id: Uuid,
+    /// The shard whose fee balance pays.
+    shard: ShardId,
+    to: u64,
+    amount: AmountInput,
+    #[serde(default)]
+    max_fee: AmountInput,
+}
+
+/// Create money in an account
+#[utoipa::path(post, path = "/v1/mint", tag = "supply", security(("token" = ["admin"])),
+    params(WaitQuery), request_body = Mint, responses((status = OK, body = ResultView)))]
+pub(super) async fn mint_money(
+    _: AdminAccess,
+    State(gateway): State<Gateway>,
+    Query(WaitQuery { wait }): Query<WaitQuery>,
+    Json(Mint { id, to, amount, max_fee }, _permit): Json<Mint>,
+) -> Result<axum::Json<ResultView>, Problem> {
+    let (from, to) = (ISSUER_ACCOUNT, validate_ordinary_account("to", to)?);
+    submit_transfer(&gateway, Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 }, wait)
+        .await
+}
+
+/// Destroy money of an account
+#[utoipa::path(post, path = "/v1/burn", tag = "supply", security(("token" = ["admin"])),
+    params(WaitQuery), request_body = Burn, responses((status = OK, body = ResultView)))]
+pub(super) async fn burn_money(
+    _: AdminAccess,
+    State(gateway): State<Gateway>,
+    Query(WaitQuery { wait }): Query<WaitQuery>,
+    Json(Burn { id, from, amount, max_fee }, _permit): Json<Burn>,
+) -> Result<axum::Json<ResultView>, Problem> {
+    let (from, to) = (validate_ordinary_account("from", from)?, ISSUER_ACCOUNT);
+    submit_transfer(&gateway, Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 }, wait)
+        .await
+}
+
+/// Move congestion fees that a shard has collected to an account
+#[utoipa::path(post, path = "/v1/fees/collect", tag = "supply", security(("token" = ["admin"])),
+    params(WaitQuery), request_body = FeeCollection, responses((status = OK, body = ResultView)))]
+pub(super) async fn collect_fees(
+    _: AdminAccess,
+    State(gateway): State<Gateway>,
+    Query(WaitQuery { wait }): Query<WaitQuery>,
+    Json(FeeCollection { id, shard, to, amount, max_fee }, _permit): Json<FeeCollection>,
+) -> Result<axum::Json<ResultView>, Problem> {
+    let from = get_fee_account(validate_shard(&gateway, "shard", shard)?);
+    let to = validate_ordinary_account("to", to)?;
+    submit_transfer(&gateway, Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 }, wait)
+        .await
+}
+
+async fn submit_transfer(
+    gateway: &Gateway,
+    transfer: Transfer,
+    wait: Wait,
+) -> Result<axum::Json<ResultView>, Problem> {
+    let results = gateway.client.transfer(vec![transfer], wait).await?;
+    Ok(axum::Json(ResultView::new(transfer.id, results[0])))
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = Audit)]
+pub(super) struct AuditView {
+    supply: Decimal,
+    balances: Decimal,
+    fees: Decimal,
+    in_flight: Decimal,
+    /// Money that disaster recovery created (positive) or lost (negative).
+    recovery_adjustment: Decimal,
+    /// `balances + fees + in_flight` equals `supply + recovery_adjustment`.
+    ok: bool,
+}
+
+impl From<Audit> for AuditView {
+    fn from(audit: Audit) -> Self {
+        Self {
+            supply: Decimal(audit.supply.cast_signed()),
+            balances: Decimal(audit.balances.cast_signed()),
+            fees: Decimal(audit.fees.cast_signed()),
+            in_flight: Decimal(audit.in_flight.cast_signed()),
+            recovery_adjustment: Decimal(audit.recovery_adjustment),
+            ok: audit.is_ok(),
+        }
+    }
+}
+
+/// Sum all money at one consistent cut
+#[utoipa::path(get, path = "/v1/audit", tag = "supply", security(("token" = ["read"])),
+    responses((status = OK, body = AuditView)))]
+pub(super) async fn run_audit(
+    _: ReadAccess,
+    State(gateway): State<Gateway>,
+) -> Result<axum::Json<AuditView>, Problem> {
+    Ok(axum::Json(gateway.client.audit().await?.into()))
+}
