@@ -2,7 +2,7 @@
 
 use bursa_protocol::{
     AccountId, BlockSummary, Event, HistoryQuery, LedgerOperation, Operation, Response, ShardId,
-    StatementCursor, StatementPage, TransferId, TransferStatus,
+    TransferId, TransferStatus,
 };
 
 use crate::error::match_response;
@@ -18,18 +18,6 @@ impl Client {
         let operation = Operation::History(HistoryQuery::GetTransfer { from, id });
         let response = self.execute(self.get_shard(from), operation).await?;
         match_response!(response, Response::TransferStatus(status) => status)
-    }
-
-    /// Returns the page at `cursor`, or the first page. Returns `None` for an unknown account.
-    pub async fn get_statement(
-        &self,
-        account: AccountId,
-        cursor: Option<StatementCursor>,
-        limit: u32,
-    ) -> Result<Option<StatementPage>, ClientError> {
-        let operation = Operation::History(HistoryQuery::GetStatement { account, cursor, limit });
-        let response = self.execute(self.get_shard(account), operation).await?;
-        match_response!(response, Response::Statement(page) => page)
     }
 
     /// Returns events in apply order. No events means caught up.

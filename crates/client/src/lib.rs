@@ -27,6 +27,7 @@ mod http_connector;
 mod pool;
 mod router;
 mod session;
+mod statement;
 mod tokens;
 mod trace;
 mod transfers;
@@ -37,6 +38,10 @@ pub use config::ClientConfig;
 pub use connection::{Connection, Connector};
 pub use currency::{AmountError, Currency};
 pub use error::ClientError;
+pub use statement::{
+    LineKind, StatementLine, create_statement_lines, decode_statement_cursor,
+    encode_statement_cursor,
+};
 pub use tokens::{generate_token, get_token_digest};
 pub use trace::{Trace, TraceStage};
 pub use transfers::create_transfer_id;

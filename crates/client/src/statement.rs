@@ -1,0 +1,125 @@
+//! Statements: pages of events, their lines with a running balance, and cursors as text.
+
+use bursa_protocol::{
+    AccountId, Amount, Event, HistoryQuery, ISSUER_ACCOUNT, Operation, Response, StatementCursor,
+    StatementPage, is_system_account,
+};
+use futures::{Stream, stream};
+use serde::Serialize;
+
+use crate::error::match_response;
+use crate::{Client, ClientError};
+
+const STREAM_PAGE_LENGTH: u32 = 16_384;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StatementLine {
+    pub kind: LineKind,
+    pub event: Event,
+    pub amount: Amount,
+    pub fee: Amount,
+    /// The balance after this line.
+    pub balance: Amount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LineKind {
+    /// Subtracts `amount + fee`.
+    Debit,
+    /// Adds `amount`.
+    Credit,
+    /// Adds `amount` to a shard's fee account.
+    Fee,
+}
+
+impl Client {
+    /// Returns the page at `cursor`, or the first page. Returns `None` for an unknown account.
+    pub async fn get_statement(
+        &self,
+        account: AccountId,
+        cursor: Option<StatementCursor>,
+        limit: u32,
+    ) -> Result<Option<StatementPage>, ClientError> {
+        let operation = Operation::History(HistoryQuery::GetStatement { account, cursor, limit });
+        let response = self.execute(self.get_shard(account), operation).await?;
+        match_response!(response, Response::Statement(page) => page)
+    }
+
+    /// Returns the pages from `cursor` up to at least the time of the call. The stream ends even
+    /// if the account is too busy for a reader to catch up. It is empty for an unknown account.
+    pub async fn stream_statement(
+        &self,
+        account: AccountId,
+        cursor: Option<StatementCursor>,
+    ) -> Result<impl Stream<Item = Result<StatementPage, ClientError>> + use<>, ClientError> {
+        let end_index = self.get_shard_status(self.get_shard(account)).await?.event_count;
+        let fetch_page = move |state: Option<(Self, Option<StatementCursor>)>| async move {
+            let Some((client, cursor)) = state else { return Ok(None) };
+            let page = client.get_statement(account, cursor, STREAM_PAGE_LENGTH).await?;
+            Ok(page.map(|page| {
+                let has_next = !page.events.is_empty() && page.next_cursor.event_index < end_index;
+                let state = has_next.then_some((client, Some(page.next_cursor)));
+                (page, state)
+            }))
+        };
+        Ok(stream::try_unfold(Some((self.clone(), cursor)), fetch_page))
+    }
+}
+
+/// Returns the lines of `page`, which belongs to `account`. An event gives one line, or two if a
+/// fee account pays a fee to itself.
+pub fn create_statement_lines(account: AccountId, page: &StatementPage) -> Vec<StatementLine> {
+    let is_fee_account = is_system_account(account) && account != ISSUER_ACCOUNT;
+    let mut balance = page.opening_balance;
+    let mut lines = Vec::with_capacity(page.events.len());
+    for &event @ Event { record, .. } in &page.events {
+        let mut push_line = |kind, amount: Amount, fee| {
+            // Wrapping, because a caller can supply a cursor with any balance.
+            balance = match kind {
+                LineKind::Debit => balance.wrapping_sub(amount + fee),
+                LineKind::Credit | LineKind::Fee => balance.wrapping_add(amount),
+            };
+            lines.push(StatementLine { kind, event, amount, fee, balance });
+        };
+        if record.get_debited_account() == Some(account) {
+            push_line(LineKind::Debit, record.amount, record.fee);
+        }
+        if record.get_credited_account() == Some(account) {
+            push_line(LineKind::Credit, record.amount, 0);
+        }
+        if is_fee_account && record.fee > 0 {
+            push_line(LineKind::Fee, record.fee, 0);
+        }
+    }
+    lines
+}
+
+/// A cursor carries the running balance, so a mistyped one, or one of another account, would give
+/// wrong balances. The checksum turns both into errors.
+pub fn encode_statement_cursor(account: AccountId, cursor: StatementCursor) -> String {
+    let StatementCursor { event_index, balance } = cursor;
+    let fields = [account, event_index, balance].map(u64::to_le_bytes);
+    format!("{event_index:x}-{balance:x}-{:08x}", crc32fast::hash(fields.as_flattened()))
+}
+
+pub fn decode_statement_cursor(account: AccountId, text: &str) -> Option<StatementCursor> {
+    let mut fields = text.split('-').map(|field| u64::from_str_radix(field, 16).ok());
+    let cursor = StatementCursor { event_index: fields.next()??, balance: fields.next()?? };
+    (encode_statement_cursor(account, cursor) == text).then_some(cursor)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cursor_is_valid_only_unchanged_and_for_its_account() {
+        let cursor = StatementCursor { event_index: 0x12, balance: 0x345 };
+        let text = encode_statement_cursor(7, cursor);
+        assert_eq!(decode_statement_cursor(7, &text), Some(cursor));
+        assert_eq!(decode_statement_cursor(8, &text), None);
+        assert_eq!(decode_statement_cursor(7, &text.replacen("345", "346", 1)), None);
+        assert_eq!(decode_statement_cursor(7, "12"), None);
+    }
+}
