@@ -65,12 +65,14 @@ mod tests {
 
     use super::*;
 
+    const LOAD_DURATION: Duration = Duration::from_secs(1);
+
     async fn increment_value(previous: Option<u32>) -> u32 {
-        tokio::task::yield_now().await;
+        tokio::time::sleep(LOAD_DURATION).await;
         previous.unwrap_or(0) + 1
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn concurrent_callers_share_one_load() {
         let cache = Cache::default();
         let calls = (0..10).map(|_| cache.get_or_load(Duration::ZERO, increment_value));
@@ -79,13 +81,11 @@ mod tests {
         assert_eq!(cache.get_or_load(Duration::ZERO, increment_value).await, 2);
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn load_completes_after_its_caller_is_dropped() {
         let cache = Cache::default();
         assert_eq!(cache.get_or_load(Duration::ZERO, increment_value).now_or_never(), None);
-        for _ in 0..10 {
-            tokio::task::yield_now().await;
-        }
+        tokio::time::sleep(2 * LOAD_DURATION).await;
         assert_eq!(cache.get_latest(), Some(1));
     }
 }
