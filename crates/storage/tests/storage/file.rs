@@ -1,0 +1,64 @@
+use bursa_storage::{
+    Disk, MemoryDisk, StorageError, read_file, remove_temporary_files, write_file,
+};
+
+#[test]
+fn payloads_round_trip_at_block_and_buffer_boundaries() {
+    let disk = MemoryDisk::new();
+    for length in [0, 1, 4071, 4072, 4073, (4 << 20) - 24, 9 << 20] {
+        let payload: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
+        write_file(&disk, "file", &payload).unwrap();
+        assert!(read_file(&disk, "file").unwrap() == payload, "length {length}");
+    }
+}
+
+#[test]
+fn a_crash_at_any_write_leaves_the_old_or_the_new_payload() {
+    let (old, new) = (vec![1; 5000], vec![2; 9000]);
+    for (write_count, seed) in (0..=5).flat_map(|count| (0..50).map(move |seed| (count, seed))) {
+        let disk = MemoryDisk::new();
+        write_file(&disk, "file", &old).unwrap();
+        disk.fail_writes_after(write_count);
+        let is_written = write_file(&disk, "file", &new).is_ok();
+        assert_eq!(is_written, write_count == 5);
+        disk.crash(seed);
+        remove_temporary_files(&disk).unwrap();
+        assert_eq!(disk.list_files().unwrap(), ["file"]);
+        let payload = read_file(&disk, "file").unwrap();
+        assert!(payload == new || payload == old && !is_written);
+    }
+}
+
+#[test]
+fn a_full_disk_keeps_the_old_payload_and_no_temporary_file() {
+    let disk = MemoryDisk::new();
+    write_file(&disk, "file", b"old").unwrap();
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    assert!(write_file(&disk, "file", b"new").unwrap_err().is_disk_full());
+    assert_eq!(disk.list_files().unwrap(), ["file"]);
+    assert_eq!(read_file(&disk, "file").unwrap(), b"old");
+}
+
+#[test]
+fn a_change_to_any_byte_is_damage() {
+    let disk = MemoryDisk::new();
+    for offset in 0..4096 {
+        write_file(&disk, "file", &[9; 100]).unwrap();
+        disk.corrupt_file("file", |bytes| bytes[offset] ^= 1).unwrap();
+        assert!(read_file(&disk, "file").unwrap_err().is_damage(), "offset {offset}");
+    }
+}
+
+#[test]
+fn a_newer_format_is_refused_and_is_not_damage() {
+    let disk = MemoryDisk::new();
+    write_file(&disk, "file", b"payload").unwrap();
+    let set_version = |bytes: &mut [u8]| {
+        bytes[4] = 2;
+        let checksum = crc32fast::hash(&bytes[..20]);
+        bytes[20..24].copy_from_slice(&checksum.to_le_bytes());
+    };
+    disk.corrupt_file("file", set_version).unwrap();
+    let error = read_file(&disk, "file").unwrap_err();
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 2, .. }), "{error}");
+}

@@ -1,0 +1,172 @@
+//! Runs seeded operations on a history and on a plain list of its events.
+
+use std::sync::Arc;
+
+use bursa_protocol::{
+    AccountId, Event, ISSUER_ACCOUNT, Record, RecordKind, ShardId, Stamp, Transfer, TransferId,
+    get_fee_account,
+};
+use bursa_storage::{History, HistoryCache, HistoryOptions, HistoryView, MemoryDisk, StorageError};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+pub const SHARD: ShardId = 3;
+
+pub struct HistoryModel {
+    pub disk: MemoryDisk,
+    pub cache: Arc<HistoryCache>,
+    pub history: History,
+    pub events: Vec<Event>,
+    /// The share of ids that are random or have a wrong time.
+    pub unordered_ratio: f64,
+    pub random: SmallRng,
+    stamp: Stamp,
+}
+
+impl HistoryModel {
+    pub fn new(seed: u64, segment_length: usize, cache_bytes: usize) -> Self {
+        let (disk, cache) = (MemoryDisk::new(), Arc::new(HistoryCache::new(cache_bytes)));
+        let options = HistoryOptions { segment_length };
+        let history = History::open(Arc::new(disk.clone()), cache.clone(), SHARD, options, None);
+        Self {
+            disk,
+            cache,
+            history: history.unwrap(),
+            events: Vec::new(),
+            unordered_ratio: 0.2,
+            random: SmallRng::seed_from_u64(seed),
+            stamp: Stamp { height: 0, unix_ms: 1_800_000_000_000 },
+        }
+    }
+
+    pub fn append(&mut self, count: usize) {
+        self.stamp.height += self.random.random_range(0..2);
+        self.stamp.unix_ms += self.random.random_range(0..2) * 40;
+        let first = self.events.len();
+        for index in first as u64..(first + count) as u64 {
+            let record = self.create_record();
+            self.events.push(Event { index, stamp: self.stamp, record });
+        }
+        let records: Vec<Record> = self.events[first..].iter().map(|event| event.record).collect();
+        self.history.append(self.stamp, &records);
+    }
+
+    pub fn write_segments(&mut self) -> Result<(), StorageError> {
+        while let Some(writer) = self.history.take_segment_writer() {
+            let result = writer.write();
+            self.history.complete_segment(result.as_ref().ok().cloned());
+            result?;
+        }
+        Ok(())
+    }
+
+    pub fn encode_snapshot(&self) -> Vec<u8> {
+        let mut snapshot = Vec::new();
+        self.history.get_view().encode_snapshot(&mut snapshot);
+        snapshot
+    }
+
+    pub fn restore(&mut self, snapshot: &[u8]) -> Result<(), StorageError> {
+        let (disk, options) = (Arc::new(self.disk.clone()), HistoryOptions::default());
+        self.history = History::open(disk, self.cache.clone(), SHARD, options, Some(snapshot))?;
+        self.events.truncate(self.history.get_event_count() as usize);
+        Ok(())
+    }
+
+    /// Checks `find_settled` with new ids, old ids, and old ids of another payer.
+    pub fn check_settled(&mut self, count: usize) -> Result<(), StorageError> {
+        let transfers: Vec<Transfer> = (0..count).map(|_| self.create_transfer()).collect();
+        let mut found = Vec::new();
+        self.history.find_settled(&transfers, &mut found)?;
+        let expected = transfers.iter().enumerate().filter_map(|(index, transfer)| {
+            Some((index, find_event(&self.events, transfer)?.record))
+        });
+        assert_eq!(found, expected.collect::<Vec<_>>());
+        Ok(())
+    }
+
+    /// Checks one query of each kind on `view`, which may be older than the history.
+    pub fn check_queries(&mut self, view: &HistoryView) -> Result<(), StorageError> {
+        let (transfer, account) = (self.create_transfer(), self.choose_account());
+        let events = &self.events[..view.get_event_count() as usize];
+        assert_eq!(view.find_event(transfer.from, transfer.id)?, find_event(events, &transfer));
+
+        let first = self.random.random_range(0..events.len() + 2);
+        let limit = *[0, 1, 7, 300, usize::MAX].choose(&mut self.random).unwrap();
+        let tail = events.iter().copied().skip(first);
+        assert_eq!(view.get_events(first as u64, limit)?, Vec::from_iter(tail.clone().take(limit)));
+        let statement = tail.filter(|event| is_balance_changed(&event.record, account)).take(limit);
+        assert_eq!(
+            view.get_account_events(account, first as u64, limit)?,
+            Vec::from_iter(statement)
+        );
+        Ok(())
+    }
+
+    fn create_transfer(&mut self) -> Transfer {
+        let (mut from, mut id) = (self.choose_account(), self.create_id());
+        if let Some(event) = self.events.choose(&mut self.random) {
+            match self.random.random_range(0..4) {
+                0..2 => (from, id) = (event.record.from, event.record.id),
+                2 => id = event.record.id,
+                _ => {}
+            }
+        }
+        Transfer { id, from, to: 0, amount: 1, max_fee: 0 }
+    }
+
+    fn create_record(&mut self) -> Record {
+        let code_end = if self.random.random_ratio(1, 10) { 14 } else { 3 };
+        // Some keys repeat, to check that the first record wins.
+        let (from, id) = match self.events.choose(&mut self.random) {
+            Some(event) if self.random.random_ratio(1, 50) => (event.record.from, event.record.id),
+            _ => (self.choose_account(), self.create_id()),
+        };
+        Record {
+            kind: RecordKind::from_code(self.random.random_range(0..code_end)).unwrap(),
+            id,
+            from,
+            to: self.choose_account(),
+            amount: self.random.random::<u64>() >> self.random.random_range(0..64),
+            fee: self.random.random_range(0..2),
+            sequence: self.events.len() as u64,
+        }
+    }
+
+    fn create_id(&mut self) -> TransferId {
+        let mut unix_ms = self.stamp.unix_ms - self.random.random_range(0..100);
+        if self.random.random_bool(self.unordered_ratio) {
+            if self.random.random() {
+                return TransferId::from_u128(self.random.random());
+            }
+            unix_ms = unix_ms + self.random.random_range(0..60_000) - 30_000;
+        }
+        TransferId::from_u64_pair(unix_ms << 16 | 0x7000, self.random.random())
+    }
+
+    fn choose_account(&mut self) -> AccountId {
+        match self.random.random_range(0..20) {
+            0 => ISSUER_ACCOUNT,
+            1 => get_fee_account(SHARD),
+            2..8 => 3,
+            _ => self.random.random_range(0..200),
+        }
+    }
+}
+
+fn find_event(events: &[Event], transfer: &Transfer) -> Option<Event> {
+    events.iter().copied().find(|Event { record, .. }| {
+        record.kind.settles_id() && (record.from, record.id) == (transfer.from, transfer.id)
+    })
+}
+
+fn is_balance_changed(record: &Record, account: AccountId) -> bool {
+    let is_debited = record.from == account || record.fee > 0 && account == get_fee_account(SHARD);
+    match record.kind {
+        RecordKind::Local => is_debited || record.to == account,
+        RecordKind::Debit => is_debited,
+        RecordKind::Credit => record.to == account,
+        _ => false,
+    }
+}

@@ -1,0 +1,8 @@
+//! Tests of the public API, against in-memory models and under disk faults.
+
+mod disk;
+mod file;
+mod history;
+mod history_model;
+mod wal;
+mod wal_model;

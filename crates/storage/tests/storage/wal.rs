@@ -1,0 +1,229 @@
+use std::sync::Arc;
+
+use bursa_storage::{BLOCK_BYTES, Disk, MemoryDisk, OsDisk, Wal, WalOptions, WalRecord};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::wal_model::{OPTIONS, WalModel};
+
+const BOUNDS_FILE: &str = "wal-bounds";
+
+fn create_record(group: u32, length: usize) -> WalRecord {
+    WalRecord { group, header: b"header".to_vec(), body: vec![0xAB; length].into() }
+}
+
+/// Checks that recovery returns or reports every required record, and nothing else.
+fn check_damage_is_reported(model: &WalModel) -> bool {
+    let recovery = match model.open() {
+        Ok((_, recovery)) => recovery,
+        Err(error) => {
+            assert!(error.is_damage(), "{error}");
+            return true;
+        }
+    };
+    assert!(recovery.records.iter().all(|record| model.records.contains(record)));
+    for required @ (position, record) in model.get_required_records() {
+        let is_reported = recovery.damaged.contains(&(*position, record.group));
+        assert!(is_reported || recovery.records.contains(required), "lost a record at {position}");
+    }
+    !recovery.damaged.is_empty()
+}
+
+/// Returns the model of a WAL whose files have been reused.
+fn create_used_model(seed: u64) -> WalModel {
+    let (mut model, mut wal) = WalModel::create(seed);
+    model.run(&mut wal, 30).unwrap();
+    model.append(&mut wal).unwrap();
+    model
+}
+
+#[test]
+fn a_power_loss_at_every_write_loses_nothing_and_is_not_damage() {
+    for seed in 0..20 {
+        for write_count in 0.. {
+            let (mut model, mut wal) = WalModel::create(seed);
+            model.disk.fail_writes_after(write_count);
+            if model.run(&mut wal, 25).is_ok() {
+                assert!(write_count > 80);
+                break;
+            }
+            for crash_seed in 0..8 {
+                let mut model = model.fork();
+                model.disk.crash(crash_seed + 8 * write_count);
+                let mut wal = model.recover().unwrap();
+                model.run(&mut wal, 4).unwrap();
+                model.disk.crash(crash_seed);
+                model.recover().unwrap();
+            }
+        }
+    }
+}
+
+/// A process crash leaves unsynced writes visible, and a later power loss may still take them.
+#[test]
+fn repeated_crashes_during_recovery_lose_nothing_that_was_returned() {
+    for seed in 0..300 {
+        let (mut model, _) = WalModel::create(seed);
+        let mut random = SmallRng::seed_from_u64(!seed);
+        for _ in 0..100 {
+            model.disk.fail_writes_after(random.random_range(0..30));
+            let result = model.recover().and_then(|mut wal| model.run(&mut wal, 100));
+            assert!(result.is_err() && model.disk.has_failed(), "{result:?}");
+            match random.random() {
+                true => model.disk.crash(random.random()),
+                false => model.disk.clear_failure(),
+            }
+        }
+        model.recover().unwrap();
+        assert!(!model.records.is_empty());
+    }
+}
+
+#[test]
+fn a_crash_during_create_never_mixes_two_logs() {
+    for (write_count, seed) in (0..25).flat_map(|count| (0..20).map(move |seed| (count, seed))) {
+        let model = create_used_model(seed);
+        model.disk.fail_writes_after(write_count);
+        let is_created = Wal::create(Arc::new(model.disk.clone()), OPTIONS).is_ok();
+        model.disk.crash(seed + 20 * write_count);
+        match model.open() {
+            Ok((wal, recovery)) if wal.get_position() == 0 => {
+                assert!(recovery.records.is_empty());
+                assert_eq!(model.disk.list_files().unwrap(), [BOUNDS_FILE]);
+            }
+            _ => {
+                assert!(!is_created);
+                check_damage_is_reported(&model);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_the_last_record_is_attributed_to_its_group() {
+    let (model, mut wal) = WalModel::create(0);
+    wal.append(&[create_record(1, 100)]).unwrap();
+    let position = wal.get_position();
+    wal.append(&[create_record(2, 100), create_record(3, 1000)]).unwrap();
+    model.disk.corrupt_file("wal-000000", |bytes| bytes[position as usize + 900] ^= 1).unwrap();
+
+    let (_, recovery) = model.open().unwrap();
+    assert_eq!(recovery.damaged, [(position, 3)]);
+    assert_eq!(recovery.records, [(0, create_record(1, 100)), (position, create_record(2, 100))]);
+}
+
+#[test]
+fn no_flipped_bit_or_lost_file_loses_a_record_silently() {
+    let mut report_count = 0;
+    for seed in 0..50 {
+        let intact = create_used_model(seed);
+        for name in intact.disk.list_files().unwrap() {
+            for flip_seed in 0..20 {
+                let model = intact.fork();
+                model.disk.flip_bit(&name, flip_seed).unwrap();
+                report_count += usize::from(check_damage_is_reported(&model));
+            }
+            let model = intact.fork();
+            model.disk.remove_file(&name).unwrap();
+            check_damage_is_reported(&model);
+        }
+    }
+    assert!(report_count > 0);
+}
+
+/// Includes losing the newest end slot together with the append that it recorded.
+#[test]
+fn no_lost_block_and_lost_slot_together_lose_a_record_silently() {
+    let erase_block = |model: &WalModel, name: &str, block: usize| {
+        let erase = |bytes: &mut [u8]| {
+            bytes.chunks_mut(BLOCK_BYTES).nth(block).into_iter().for_each(|block| block.fill(0));
+        };
+        model.disk.corrupt_file(name, erase).unwrap();
+    };
+    for seed in 0..20 {
+        let intact = create_used_model(seed);
+        for name in intact.disk.list_files().unwrap() {
+            for (slot, block) in (0..4).flat_map(|slot| (0..8).map(move |block| (slot, block))) {
+                let model = intact.fork();
+                erase_block(&model, BOUNDS_FILE, slot);
+                erase_block(&model, &name, block);
+                check_damage_is_reported(&model);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_in_the_bounds_file_is_harmless() {
+    for seed in 0..300 {
+        let mut model = create_used_model(seed);
+        model.disk.flip_bit(BOUNDS_FILE, seed).unwrap();
+        model.recover().unwrap();
+    }
+}
+
+#[test]
+fn a_missing_log_is_damage() {
+    assert!(Wal::open(Arc::new(MemoryDisk::new()), OPTIONS).err().unwrap().is_damage());
+}
+
+#[test]
+fn appends_can_be_retried_on_a_disk_that_fills_and_empties() {
+    let mut full_count = 0;
+    for seed in 0..200 {
+        let (mut model, mut wal) = WalModel::create(seed);
+        let mut random = SmallRng::seed_from_u64(!seed);
+        for _ in 0..40 {
+            model.disk.set_capacity(Some(random.random_range(0..100_000)));
+            if let Err(error) = model.run(&mut wal, 3) {
+                assert!(error.is_disk_full(), "{error}");
+                full_count += 1;
+            }
+            if random.random_ratio(1, 10) {
+                model.disk.crash(random.random());
+                wal = model.recover().unwrap();
+            }
+        }
+        model.disk.set_capacity(None);
+        model.append(&mut wal).unwrap();
+        model.recover().unwrap();
+    }
+    assert!(full_count > 0);
+}
+
+#[test]
+fn a_new_log_is_small_and_a_used_one_has_a_file_in_reserve() {
+    let options = WalOptions { file_bytes: 8 << 20 };
+    let disk = MemoryDisk::new();
+    let mut wal = Wal::create(Arc::new(disk.clone()), options).unwrap();
+    assert_eq!(disk.get_used_bytes(), 16 << 10);
+    let records = [create_record(0, 100_000)];
+    while wal.get_position() < 3 * options.file_bytes {
+        wal.append(&records).unwrap();
+    }
+
+    disk.set_capacity(Some(0));
+    let position = wal.get_position();
+    while wal.append(&records).is_ok() {}
+    assert!(wal.get_position() - position > options.file_bytes - 200_000);
+    assert!(wal.append(&records).unwrap_err().is_disk_full());
+    wal.release(position).unwrap();
+    wal.append(&records).unwrap();
+}
+
+#[test]
+fn released_files_are_reused_on_a_real_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(OsDisk::open(directory.path()).unwrap());
+    let mut wal = Wal::create(disk.clone(), OPTIONS).unwrap();
+    let mut expected = Vec::new();
+    for group in 0..100 {
+        wal.release(wal.get_position().saturating_sub(OPTIONS.file_bytes)).unwrap();
+        expected.push((wal.get_position(), create_record(group, 5000)));
+        wal.append(&[create_record(group, 5000)]).unwrap();
+    }
+    assert!(disk.list_files().unwrap().len() <= 5);
+    let (reopened, recovery) = Wal::open(disk, OPTIONS).unwrap();
+    assert_eq!(reopened.get_position(), wal.get_position());
+    assert!(recovery.records.len() >= 3 && expected.ends_with(&recovery.records));
+}
