@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::pool::Pool;
 use crate::{ClientError, Connector};
@@ -29,6 +29,9 @@ const FOLLOWER_PROBE_DELAY: Duration = Duration::from_millis(150);
 /// The delay between probes of one node is a tenth of the search's age, within these limits.
 const PROBE_DELAY_MIN: Duration = Duration::from_millis(5);
 const PROBE_DELAY_MAX: Duration = Duration::from_millis(250);
+
+/// An unanswered probe is repeated, so that one lost request cannot stall a search for good.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 const MAP_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -135,36 +138,37 @@ impl Router {
                 }
             };
             match result {
-                Ok(_) => return node,
-                Err(ClientError::Request(RequestError::NotLeader { leader })) => {
+                Some(Ok(_)) => return node,
+                Some(Err(ClientError::Request(RequestError::NotLeader { leader }))) => {
                     hint = leader;
                     if leader.is_some_and(|leader| !map.is_member(leader)) {
                         self.start_map_refresh();
                     }
                 }
                 // These say nothing about leadership, but waiting requests must get to see them.
-                Err(ClientError::Request(
+                Some(Err(ClientError::Request(
                     RequestError::Overloaded | RequestError::Unauthorized,
-                )) if route.leader.borrow().is_none() => return node,
-                Err(_) => {}
+                ))) if route.leader.borrow().is_none() => return node,
+                _ => {}
             }
             let delay = (started_at.elapsed() / 10).clamp(PROBE_DELAY_MIN, PROBE_DELAY_MAX);
             probes.push(self.probe_node(shard, node, delay));
         }
     }
 
-    /// Sends a read with an empty result, which only a confirmed leader answers.
+    /// Sends a read with an empty result, which only a confirmed leader answers. `None` is a timeout.
     async fn probe_node(
         &self,
         shard: ShardId,
         node: NodeId,
         delay: Duration,
-    ) -> (NodeId, Result<Response, ClientError>) {
+    ) -> (NodeId, Option<Result<Response, ClientError>>) {
         if !delay.is_zero() {
             sleep(delay).await;
         }
         let operation = Operation::Ledger(LedgerOperation::GetBlocks { first_height: u64::MAX });
-        (node, self.pool.fetch_response(node, Request::Shard { shard, operation }).await)
+        let response = self.pool.fetch_response(node, Request::Shard { shard, operation });
+        (node, timeout(PROBE_TIMEOUT, response).await.ok())
     }
 
     /// Asks a random member for its map, in case a shard has moved to other nodes.

@@ -1,0 +1,227 @@
+//! Routing and resends against a mock cluster. Time is virtual, so every delay is exact.
+
+mod mock;
+
+use std::time::Duration;
+
+use bursa_client::protocol::*;
+use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT};
+use mock::{MockCluster, create_credited, create_transfer, create_updates};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+
+const SAVED: TransferResult = TransferResult::Saved { fee: 7, sequence: 0, replayed: false };
+const CONGESTED: TransferResult = TransferResult::RetryLater {
+    reason: RetryReason::Congested,
+    current_fee: 0,
+    retry_after_ms: 500,
+};
+const NOT_LEADER: Response = Response::Failed(RequestError::NotLeader { leader: None });
+
+/// Sends one transfer, which the mock credits with a fee of 7.
+fn spawn_transfer(client: &Client) -> JoinHandle<Result<TransferResult, ClientError>> {
+    let client = client.clone();
+    tokio::spawn(async move {
+        Ok(client.transfer(vec![create_transfer(0, 7)], Wait::Credited).await?[0])
+    })
+}
+
+async fn sleep_ms(milliseconds: u64) {
+    sleep(Duration::from_millis(milliseconds)).await;
+}
+
+fn get_attempt_nodes(cluster: &MockCluster) -> Vec<NodeId> {
+    cluster.lock_state().attempts.iter().map(|&(node, _)| node).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_call_is_split_by_shard_and_answered_in_order() {
+    let (cluster, client) = MockCluster::start();
+    let amounts = 0..100_000;
+    let transfers = amounts.clone().map(|amount| create_transfer(amount % 7, amount)).collect();
+    let results = client.transfer(transfers, Wait::Saved).await.unwrap();
+    assert_eq!(results, Vec::from_iter(amounts.map(create_credited)));
+    assert_eq!(cluster.lock_state().connect_count, 1);
+    assert_eq!(client.transfer(Vec::new(), Wait::Saved).await, Ok(Vec::new()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_hint_is_followed_and_remembered() {
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().leader = Some(2);
+    for _ in 0..2 {
+        assert_eq!(spawn_transfer(&client).await.unwrap(), Ok(create_credited(7)));
+    }
+    assert_eq!(get_attempt_nodes(&cluster), [0, 2, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_kill_each_request_is_resent_once_and_promptly() {
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().nodes[0].is_silent = true;
+    let calls = Vec::from_iter((0..1000).map(|_| spawn_transfer(&client)));
+    sleep_ms(10).await;
+    cluster.kill_node(0);
+    // The followers keep naming the dead node until the election ends.
+    sleep_ms(100).await;
+    cluster.lock_state().leader = Some(1);
+    let elected_at = Instant::now();
+    for call in calls {
+        assert_eq!(call.await.unwrap(), Ok(create_credited(7)));
+    }
+    assert!(elected_at.elapsed() <= Duration::from_millis(20), "{:?}", elected_at.elapsed());
+    let state = cluster.lock_state();
+    assert_eq!(state.attempts.len(), 2000);
+    assert!(state.request_count < 2050, "{} requests", state.request_count);
+    assert!(state.connect_count < 10, "{} connections", state.connect_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_leader_is_left_once_another_node_leads() {
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().nodes[0].is_silent = true;
+    let call = spawn_transfer(&client);
+    sleep_ms(800).await;
+    cluster.lock_state().leader = Some(2);
+    let elected_at = Instant::now();
+    assert_eq!(call.await.unwrap(), Ok(create_credited(7)));
+    assert!(elected_at.elapsed() <= Duration::from_millis(70), "{:?}", elected_at.elapsed());
+    assert_eq!(get_attempt_nodes(&cluster), [0, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_credit_causes_no_resend_and_stays_saved() {
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().scripts.push_back(vec![create_updates([(0, SAVED)], &[], false)]);
+    assert_eq!(
+        spawn_transfer(&client.with_timeout(DEFAULT_TIMEOUT * 10)).await.unwrap(),
+        Ok(SAVED)
+    );
+    assert_eq!(get_attempt_nodes(&cluster), [0]);
+    assert_eq!(cluster.lock_state().connect_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_transfer_never_becomes_unknown() {
+    let (cluster, client) = MockCluster::start();
+    let unknown = TransferResult::Unknown { reason: UnknownReason::Timeout };
+    cluster.lock_state().scripts.extend([
+        vec![create_updates([(0, SAVED)], &[], false), NOT_LEADER],
+        vec![create_updates([(0, unknown)], &[], true)],
+        vec![],
+    ]);
+    let call = spawn_transfer(&client);
+    sleep_ms(100).await;
+    cluster.kill_node(0);
+    assert_eq!(call.await.unwrap(), Ok(SAVED));
+    assert_eq!(get_attempt_nodes(&cluster), [0, 0, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resend_carries_only_open_transfers_and_reports_each_stage_once() {
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().scripts.extend([
+        vec![create_updates([(0, CONGESTED), (2, SAVED)], &[], false), NOT_LEADER],
+        vec![
+            create_updates([(0, SAVED), (1, create_credited(7))], &[], false),
+            create_updates([], &[0], true),
+        ],
+    ]);
+    let transfers = Vec::from_iter((1..=3).map(|amount| create_transfer(0, amount)));
+    let mut reported = Vec::new();
+    let on_updates = |updates| reported.push(Response::Transfers(updates));
+    client.stream_transfers(0, transfers.clone(), Wait::Credited, on_updates).await.unwrap();
+    let expected = [
+        create_updates([(0, CONGESTED), (2, SAVED)], &[], false),
+        create_updates([(1, SAVED)], &[2], false),
+        create_updates([], &[1], true),
+    ];
+    assert_eq!(reported, expected);
+    assert_eq!(cluster.lock_state().attempts[1].1, transfers[1..]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_later_does_not_hide_an_unanswered_attempt() {
+    let (cluster, client) = MockCluster::start();
+    let refusal = || vec![create_updates([(0, CONGESTED)], &[], true)];
+    cluster.lock_state().scripts.extend([vec![], refusal(), vec![NOT_LEADER], refusal()]);
+    let call = spawn_transfer(&client);
+    sleep_ms(10).await;
+    cluster.close_connections(0);
+    assert_eq!(call.await.unwrap(), Ok(TransferResult::Unknown { reason: UnknownReason::Timeout }));
+    // A node that answers `NotLeader` has dropped the attempt, so this refusal is the whole truth.
+    assert_eq!(spawn_transfer(&client).await.unwrap(), Ok(CONGESTED));
+}
+
+#[tokio::test(start_paused = true)]
+async fn contradictory_responses_are_an_error() {
+    let scripts = [
+        vec![create_updates([(1, SAVED)], &[], true)],
+        vec![create_updates([], &[0], true)],
+        vec![create_updates([(0, SAVED), (0, CONGESTED)], &[], true)],
+        vec![Response::Blocks(Vec::new())],
+    ];
+    for script in scripts {
+        let (cluster, client) = MockCluster::start();
+        cluster.lock_state().scripts.push_back(script);
+        let result = spawn_transfer(&client).await.unwrap();
+        assert!(matches!(result, Err(ClientError::Protocol(_))), "{result:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_end_with_their_reason_after_few_requests() {
+    let create_unknown = |reason| Ok(TransferResult::Unknown { reason });
+    let cases = [
+        (RequestError::Overloaded, create_unknown(UnknownReason::Overloaded), 70),
+        (RequestError::NotLeader { leader: Some(1) }, create_unknown(UnknownReason::NoLeader), 300),
+        (RequestError::Unauthorized, Err(RequestError::Unauthorized.into()), 1),
+    ];
+    for (refusal, expected, request_count_max) in cases {
+        let (cluster, client) = MockCluster::start();
+        cluster.lock_state().nodes.iter_mut().for_each(|node| node.refusal = Some(refusal.clone()));
+        assert_eq!(spawn_transfer(&client).await.unwrap(), expected);
+        // The search must stop with its last request.
+        sleep(DEFAULT_TIMEOUT * 10).await;
+        let request_count = cluster.lock_state().request_count;
+        assert!(request_count <= request_count_max, "{refusal}: {request_count} requests");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_is_found_after_all_its_replicas_have_moved() {
+    let (cluster, client) = MockCluster::start();
+    {
+        let mut state = cluster.lock_state();
+        state.map.version = 2;
+        state.map.placement.fill(vec![3, 4, 5]);
+        state.leader = Some(4);
+    }
+    assert_eq!(spawn_transfer(&client).await.unwrap(), Ok(create_credited(7)));
+    assert_eq!(client.get_map().version, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_that_drops_every_packet_is_replaced() {
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().nodes[0].is_silent = true;
+    let call = spawn_transfer(&client.with_timeout(DEFAULT_TIMEOUT * 2));
+    sleep(DEFAULT_TIMEOUT / 2).await;
+    cluster.lock_state().nodes[0].is_silent = false;
+    assert_eq!(call.await.unwrap(), Ok(create_credited(7)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_map_update_whose_response_is_lost_commits_once() {
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().loses_map_response = true;
+    let (first, second) =
+        tokio::join!(client.create_token("a", Scope::Read), client.create_token("b", Scope::Read));
+    let map = client.fetch_map().await.unwrap();
+    let digests = Vec::from_iter(map.tokens[1..].iter().map(|token| token.digest));
+    assert_eq!(
+        digests,
+        [first, second].map(|token| bursa_client::get_token_digest(&token.unwrap()))
+    );
+    assert_eq!(map.version, 3);
+}
