@@ -1,0 +1,145 @@
+//! The accounts of one shard.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bursa_protocol::columns::{Column, encode_column};
+use bursa_protocol::wire::{DecodeError, encode_value, take_value};
+use bursa_protocol::*;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Accounts {
+    shard: ShardId,
+    shard_count: u32,
+    /// Indexed by `id / shard_count`.
+    balances: Vec<Amount>,
+    pub fee_balance: Amount,
+    /// Zero except on the issuer's shard.
+    issuer_balance: Amount,
+    frozen: BTreeSet<AccountId>,
+    /// Shared, so that a clone for a snapshot copies no strings.
+    created: Arc<CreatedAccounts>,
+}
+
+/// The accounts that were created after genesis. They follow the genesis accounts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct CreatedAccounts {
+    external_ids: Vec<Option<Arc<str>>>,
+    by_external_id: BTreeMap<Arc<str>, AccountId>,
+}
+
+/// Returns how many accounts `shard` has at genesis.
+pub fn get_genesis_count(config: &LedgerConfig, shard: ShardId) -> u64 {
+    config.account_count.saturating_sub(shard.into()).div_ceil(config.shard_count.into())
+}
+
+impl Accounts {
+    pub fn new(config: &LedgerConfig, shard: ShardId) -> Self {
+        let has_issuer = get_shard(ISSUER_ACCOUNT, config.shard_count) == shard;
+        Self {
+            shard,
+            shard_count: config.shard_count,
+            balances: vec![config.initial_balance; get_genesis_count(config, shard) as usize],
+            fee_balance: 0,
+            issuer_balance: if has_issuer { config.get_genesis_balance(ISSUER_ACCOUNT) } else { 0 },
+            frozen: BTreeSet::new(),
+            created: Arc::default(),
+        }
+    }
+
+    pub fn get_balances(&self) -> &[Amount] {
+        &self.balances
+    }
+
+    pub fn get_count(&self) -> u64 {
+        self.balances.len() as u64
+    }
+
+    /// Returns `None` unless `account` exists on this shard.
+    #[inline]
+    pub fn get_balance(&self, account: AccountId) -> Option<Amount> {
+        match self.get_index(account) {
+            Some(index) => Some(self.balances[index]),
+            None if account == get_fee_account(self.shard) => Some(self.fee_balance),
+            None => self.is_own_issuer(account).then_some(self.issuer_balance),
+        }
+    }
+
+    #[inline]
+    pub fn get_balance_mut(&mut self, account: AccountId) -> Option<&mut Amount> {
+        match self.get_index(account) {
+            Some(index) => Some(&mut self.balances[index]),
+            None if account == get_fee_account(self.shard) => Some(&mut self.fee_balance),
+            None => self.is_own_issuer(account).then_some(&mut self.issuer_balance),
+        }
+    }
+
+    #[inline]
+    fn get_index(&self, account: AccountId) -> Option<usize> {
+        let shard_count = u64::from(self.shard_count);
+        let index = account / shard_count;
+        (account % shard_count == u64::from(self.shard) && index < self.get_count())
+            .then_some(index as usize)
+    }
+
+    fn is_own_issuer(&self, account: AccountId) -> bool {
+        account == ISSUER_ACCOUNT && get_shard(account, self.shard_count) == self.shard
+    }
+
+    /// Returns the money in circulation on the issuer's shard, and zero on the others.
+    pub fn get_supply(&self) -> Amount {
+        self.get_balance(ISSUER_ACCOUNT).map_or(0, |balance| SUPPLY_MAX.saturating_sub(balance))
+    }
+
+    #[inline]
+    pub fn is_frozen(&self, account: AccountId) -> bool {
+        self.frozen.contains(&account)
+    }
+
+    pub fn set_frozen(&mut self, account: AccountId, is_frozen: bool) {
+        if is_frozen {
+            self.frozen.insert(account);
+        } else {
+            self.frozen.remove(&account);
+        }
+    }
+
+    pub fn find_account(&self, external_id: &str) -> Option<AccountId> {
+        self.created.by_external_id.get(external_id).copied()
+    }
+
+    pub fn get_external_id(&self, account: AccountId) -> Option<&str> {
+        let genesis_count = self.balances.len() - self.created.external_ids.len();
+        self.created.external_ids[self.get_index(account)?.checked_sub(genesis_count)?].as_deref()
+    }
+
+    pub fn create_account(&mut self, external_id: Option<&str>) -> AccountId {
+        let account = self.get_count() * u64::from(self.shard_count) + u64::from(self.shard);
+        self.balances.push(0);
+        let created = Arc::make_mut(&mut self.created);
+        let external_id = external_id.map(Arc::<str>::from);
+        created.by_external_id.extend(external_id.clone().map(|key| (key, account)));
+        created.external_ids.push(external_id);
+        account
+    }
+
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        let external_ids = &self.created.external_ids;
+        encode_value(&(self.fee_balance, self.issuer_balance, &self.frozen, external_ids), output);
+        encode_column(self.balances.iter().copied(), output);
+    }
+
+    /// Replaces the genesis state with what [`Self::encode`] wrote.
+    pub fn restore(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+        let external_ids: Vec<Option<&str>>;
+        (self.fee_balance, self.issuer_balance, self.frozen, external_ids) = take_value(input)?;
+        for external_id in external_ids {
+            self.create_account(external_id);
+        }
+        let column = Column::take(input, self.balances.len())?;
+        for (index, balance) in self.balances.iter_mut().enumerate() {
+            *balance = column.get(index);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,223 @@
+//! The transfers of the entry that is being built, and the state that they leave.
+
+use std::io;
+
+use bursa_protocol::*;
+use hashbrown::HashMap;
+
+use super::IdIndex;
+use super::requests::{OpenRequests, Slot};
+use crate::ledger::Ledger;
+use crate::planted_bugs::{PlantedBug, is_planted};
+
+/// An overlay on the applied ledger. Each decision sees exactly the records before it, so the
+/// history justifies every rejection. The maps are never iterated.
+pub struct Decisions<'a> {
+    pub ledger: &'a Ledger,
+    pub records: Vec<Record>,
+    ids: &'a mut dyn IdIndex,
+    requests: &'a mut OpenRequests,
+    record_indexes: HashMap<(AccountId, TransferId), u32>,
+    balances: HashMap<AccountId, Amount>,
+}
+
+/// A transfer with the request that is waiting for its result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Attempt {
+    pub transfer: Transfer,
+    pub slot: Slot,
+}
+
+impl<'a> Decisions<'a> {
+    pub fn new(
+        ledger: &'a Ledger,
+        ids: &'a mut dyn IdIndex,
+        requests: &'a mut OpenRequests,
+        capacity: usize,
+    ) -> Self {
+        Self {
+            ledger,
+            records: Vec::with_capacity(capacity),
+            ids,
+            requests,
+            record_indexes: HashMap::with_capacity(capacity),
+            balances: HashMap::with_capacity(2 * capacity),
+        }
+    }
+
+    /// Answers each transfer whose id is settled with its first result, and calls `decide` with
+    /// the index of each other one. Every result passes through here, also after a wait, so
+    /// nothing can land after a duplicate or a cancel.
+    #[inline]
+    pub fn deduplicate(
+        &mut self,
+        transfers: &[Transfer],
+        get_slot: impl Fn(usize) -> Slot,
+        mut decide: impl FnMut(&mut Self, usize),
+    ) -> io::Result<()> {
+        let mut found = Vec::new();
+        if !is_planted(PlantedBug::DuplicateIdAccepted) {
+            self.ids.find_settled(transfers, &mut found)?;
+        }
+        let mut found = found.iter().peekable();
+        for (index, transfer) in transfers.iter().enumerate() {
+            let applied = found.next_if(|(found_index, _)| *found_index == index);
+            match applied.map(|(_, record)| record).or_else(|| self.find_decided(transfer)) {
+                Some(&first) => {
+                    self.replay(&Attempt { transfer: *transfer, slot: get_slot(index) }, &first)
+                }
+                None => decide(self, index),
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn find_decided(&self, transfer: &Transfer) -> Option<&Record> {
+        let index = self.record_indexes.get(&(transfer.from, transfer.id))?;
+        Some(&self.records[*index as usize])
+    }
+
+    fn replay(&mut self, attempt: &Attempt, first: &Record) {
+        let is_same = (first.to, first.amount) == (attempt.transfer.to, attempt.transfer.amount);
+        let result = if is_same || first.kind == RecordKind::Rejected(RejectReason::Cancelled) {
+            self.ledger.get_result(first, true)
+        } else {
+            TransferResult::Rejected { reason: RejectReason::IdConflict, replayed: false }
+        };
+        self.requests.report_result(attempt.slot, result, self.get_shard(first.to));
+    }
+
+    /// Returns the record that settles `(from, id)` and whether it already existed.
+    pub fn cancel(&mut self, from: AccountId, id: TransferId) -> io::Result<(Record, bool)> {
+        let transfer = Transfer { id, from, to: 0, amount: 0, max_fee: 0 };
+        let mut found = Vec::new();
+        self.ids.find_settled(&[transfer], &mut found)?;
+        if let Some(&first) =
+            found.first().map(|(_, record)| record).or(self.find_decided(&transfer))
+        {
+            return Ok((first, true));
+        }
+        Ok((
+            self.push_record(&transfer, RecordKind::Rejected(RejectReason::Cancelled), 0, 0),
+            false,
+        ))
+    }
+
+    #[inline]
+    pub fn get_shard(&self, account: AccountId) -> ShardId {
+        get_shard(account, self.ledger.config.shard_count)
+    }
+
+    /// Returns the checks that do not depend on the payee, in order of precedence.
+    #[inline]
+    pub fn validate(&self, transfer: &Transfer) -> Result<(), RejectReason> {
+        if !(1..=SUPPLY_MAX).contains(&transfer.amount) {
+            Err(RejectReason::InvalidAmount)
+        } else if transfer.from == transfer.to {
+            Err(RejectReason::SameAccount)
+        } else if self.ledger.accounts.get_balance(transfer.from).is_none() {
+            Err(RejectReason::UnknownAccount)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns what the payer, who must exist, has left after `transfer.amount`.
+    #[inline]
+    pub fn get_spare_funds(&mut self, transfer: &Transfer) -> Result<Amount, RejectReason> {
+        if self.ledger.accounts.is_frozen(transfer.from) {
+            return Err(RejectReason::AccountFrozen);
+        }
+        let spare_funds = self.get_balance_mut(transfer.from).checked_sub(transfer.amount);
+        spare_funds
+            .or(is_planted(PlantedBug::Overdraft).then_some(0))
+            .ok_or(RejectReason::InsufficientFunds)
+    }
+
+    #[inline]
+    fn get_balance_mut(&mut self, account: AccountId) -> &mut Amount {
+        self.balances.entry(account).or_insert_with(|| {
+            self.ledger.accounts.get_balance(account).expect("the account was validated")
+        })
+    }
+
+    #[inline]
+    pub fn decide_local(&mut self, attempt: &Attempt) {
+        let transfer = &attempt.transfer;
+        let payee = self.ledger.accounts.get_balance(transfer.to);
+        match payee.ok_or(RejectReason::UnknownAccount).and_then(|_| self.get_spare_funds(transfer))
+        {
+            Ok(spare_funds) => {
+                *self.get_balance_mut(transfer.from) = spare_funds;
+                *self.get_balance_mut(transfer.to) += transfer.amount;
+                self.push_record(transfer, RecordKind::Local, 0, 0);
+                let result = TransferResult::Credited { fee: 0, sequence: None, replayed: false };
+                self.report_unsaved(attempt, result);
+            }
+            Err(reason) => self.reject(attempt, reason),
+        }
+    }
+
+    /// Debits a cross-shard transfer. `spare_funds` is from [`Self::get_spare_funds`].
+    #[inline]
+    pub fn save(
+        &mut self,
+        attempt: &Attempt,
+        destination: ShardId,
+        sequence: u64,
+        fee: Amount,
+        spare_funds: Amount,
+    ) {
+        let transfer = &attempt.transfer;
+        assert!(fee <= transfer.max_fee.min(spare_funds), "fee {fee} for {transfer:?}");
+        let is_overcharged = is_planted(PlantedBug::FeeAboveMax) && transfer.max_fee < spare_funds;
+        let fee = if is_overcharged { transfer.max_fee + 1 } else { fee };
+        *self.get_balance_mut(transfer.from) = spare_funds - fee;
+        if fee > 0 {
+            *self.get_balance_mut(get_fee_account(self.ledger.shard)) += fee;
+        }
+        self.push_record(transfer, RecordKind::Debit, fee, sequence);
+        let result = TransferResult::Saved { fee, sequence, replayed: false };
+        self.requests.report_result(attempt.slot, result, destination);
+    }
+
+    pub fn reject(&mut self, attempt: &Attempt, reason: RejectReason) {
+        self.push_record(&attempt.transfer, RecordKind::Rejected(reason), 0, 0);
+        self.report_unsaved(attempt, TransferResult::Rejected { reason, replayed: false });
+    }
+
+    /// Answers `retry_later`, which leaves no record.
+    pub fn refuse(&mut self, attempt: &Attempt, reason: RetryReason, current_fee: Amount) {
+        let retry_after_blocks = match reason {
+            RetryReason::FeeTooLow | RetryReason::Congested => 1,
+            RetryReason::DestinationUnavailable | RetryReason::DiskFull => 4,
+        };
+        let retry_after_ms = retry_after_blocks * self.ledger.config.block_interval_ms;
+        self.report_unsaved(
+            attempt,
+            TransferResult::RetryLater { reason, current_fee, retry_after_ms },
+        );
+    }
+
+    /// Reports a result that has no receipt to wait for.
+    #[inline]
+    fn report_unsaved(&mut self, attempt: &Attempt, result: TransferResult) {
+        self.requests.report_result(attempt.slot, result, self.ledger.shard);
+    }
+
+    #[inline]
+    fn push_record(
+        &mut self,
+        transfer: &Transfer,
+        kind: RecordKind,
+        fee: Amount,
+        sequence: u64,
+    ) -> Record {
+        let Transfer { id, from, to, amount, .. } = *transfer;
+        let record = Record { kind, id, from, to, amount, fee, sequence };
+        self.record_indexes.insert((from, id), self.records.len() as u32);
+        self.records.push(record);
+        record
+    }
+}

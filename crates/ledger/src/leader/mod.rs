@@ -1,0 +1,342 @@
+//! The volatile state of one leadership term, which decides what each log entry holds.
+
+mod admission;
+mod congestion;
+mod decisions;
+mod fair_share;
+mod inlink;
+mod operations;
+mod outlink;
+mod receiver;
+mod requests;
+mod sender;
+mod shard_set;
+
+use std::io;
+use std::time::Duration;
+
+use bursa_protocol::*;
+
+use self::decisions::{Attempt, Decisions};
+use self::operations::{Planner, Query};
+use self::receiver::Receiver;
+use self::requests::{OpenRequests, Slot};
+use self::sender::Sender;
+use crate::entry::{Header, PairUpdate, SECTION_LENGTH_MAX, encode_entry};
+use crate::ledger::Ledger;
+use crate::message::{Body, PairMessage};
+use crate::policy::Policy;
+
+/// The most operations other than transfers in the intake, weighted by their size.
+const OPERATION_WEIGHT_MAX: usize = 1 << 16;
+
+/// Alternate [`Leader::build_entry`] and [`Leader::complete_entry`], applying the entry in between.
+/// If an entry is not applied, drop the leader.
+#[derive(Clone, Debug)]
+pub struct Leader {
+    config: LedgerConfig,
+    shard: ShardId,
+    options: LeaderOptions,
+    is_disk_full: bool,
+    next_seal: Duration,
+    /// The highest audit epoch that any pair message has carried.
+    audit_epoch: u64,
+    intake: Intake,
+    requests: OpenRequests,
+    /// Operations that an entry has covered, with the heights at which they time out.
+    queries: Vec<(RequestId, Query, u64)>,
+    /// Destinations whose acknowledgement is in the entry in flight.
+    acknowledged_peers: Vec<ShardId>,
+    sender: Sender,
+    receiver: Receiver,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LeaderOptions {
+    /// Builds one entry per block. That saves messages and disk syncs, but is off because every
+    /// transfer then waits for block boundaries. Turn it on where syncs are very expensive. See
+    /// journal/sub-block-entries.md.
+    pub seal_only: bool,
+    pub policy: Policy,
+    /// The most transfers between two entries. A request beyond it fails with `Overloaded`, unless
+    /// it is the only one.
+    pub intake_transfers_max: usize,
+    /// The most transfers that wait, unsaved, for their destinations.
+    pub waiting_transfers_max: usize,
+    /// The most credits in one entry.
+    pub entry_credits_max: usize,
+}
+
+impl Default for LeaderOptions {
+    fn default() -> Self {
+        Self {
+            seal_only: false,
+            policy: Policy::default(),
+            intake_transfers_max: 1 << 19,
+            waiting_transfers_max: 1 << 19,
+            entry_credits_max: 1 << 17,
+        }
+    }
+}
+
+pub type RequestId = u64;
+
+#[derive(Debug, Default)]
+pub struct Output {
+    pub responses: Vec<(RequestId, Response)>,
+    /// Each with the shard that it is for.
+    pub messages: Vec<(ShardId, PairMessage)>,
+}
+
+/// The settled transfer ids of every applied record.
+pub trait IdIndex {
+    /// Pushes the index and the first record of each transfer whose `(from, id)` is settled, in
+    /// index order.
+    fn find_settled(
+        &mut self,
+        transfers: &[Transfer],
+        found: &mut Vec<(usize, Record)>,
+    ) -> io::Result<()>;
+}
+
+/// The requests for the next entry. Transfers have their own limit, so reads cannot displace them.
+#[derive(Clone, Debug, Default)]
+struct Intake {
+    batches: Vec<(RequestId, Vec<Transfer>, Wait)>,
+    transfer_count: usize,
+    operations: Vec<(RequestId, LedgerOperation)>,
+    operation_weight: usize,
+}
+
+impl Leader {
+    /// `nonce` must be unique per leadership of the shard, and `ledger` must be fully applied.
+    pub fn new(ledger: &Ledger, options: LeaderOptions, nonce: u64, now: Time) -> Self {
+        let transfers_max = options.intake_transfers_max + options.waiting_transfers_max;
+        assert!(transfers_max + OPERATION_WEIGHT_MAX <= SECTION_LENGTH_MAX, "{options:?}");
+        assert!((1..=SECTION_LENGTH_MAX).contains(&options.entry_credits_max), "{options:?}");
+        Self {
+            config: ledger.config,
+            shard: ledger.shard,
+            options,
+            is_disk_full: false,
+            next_seal: get_next_seal(&ledger.config, now),
+            audit_epoch: 0,
+            intake: Intake::default(),
+            requests: OpenRequests::new(ledger.config.shard_count),
+            queries: Vec::new(),
+            acknowledged_peers: Vec::new(),
+            sender: Sender::new(ledger, &options, nonce),
+            receiver: Receiver::new(ledger, &options, nonce),
+        }
+    }
+
+    /// Queues `operation` for the next entry. An invalid or excess one is answered at once.
+    pub fn submit(
+        &mut self,
+        request: RequestId,
+        operation: LedgerOperation,
+        _now: Time,
+        output: &mut Output,
+    ) {
+        if let Err(error) = self.enqueue(request, operation) {
+            output.responses.push((request, Response::Failed(error)));
+        }
+    }
+
+    fn enqueue(
+        &mut self,
+        request: RequestId,
+        operation: LedgerOperation,
+    ) -> Result<(), RequestError> {
+        let weight = operations::validate(&operation, &self.config, self.shard)
+            .map_err(RequestError::Invalid)?
+            .max(1);
+        let reserve = |used: &mut usize, limit| {
+            if *used > 0 && *used + weight > limit {
+                return Err(RequestError::Overloaded);
+            }
+            *used += weight;
+            Ok(())
+        };
+        match operation {
+            LedgerOperation::Transfer { transfers, wait } => {
+                reserve(&mut self.intake.transfer_count, self.options.intake_transfers_max)?;
+                self.intake.batches.push((request, transfers, wait));
+            }
+            LedgerOperation::CreateAccounts { .. } if self.is_disk_full => {
+                return Err(RequestError::DiskFull);
+            }
+            operation => {
+                let limit = OPERATION_WEIGHT_MAX.saturating_sub(self.queries.len());
+                reserve(&mut self.intake.operation_weight, limit)?;
+                self.intake.operations.push((request, operation));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a message from the shard `peer`. Any answer follows the next entry.
+    pub fn receive(
+        &mut self,
+        ledger: &Ledger,
+        peer: ShardId,
+        message: PairMessage,
+        _now: Time,
+        _output: &mut Output,
+    ) {
+        if !ledger.is_peer(peer) {
+            return;
+        }
+        self.audit_epoch = self.audit_epoch.max(message.audit_epoch);
+        match message.body {
+            Body::Delivery(delivery) => self.receiver.receive_delivery(ledger, peer, &delivery),
+            Body::Feedback(feedback) => self.sender.receive_feedback(peer, feedback),
+        }
+    }
+
+    /// A hint to probe `peer` now instead of at the next seal.
+    pub fn handle_peer_leader_change(&mut self, peer: ShardId) {
+        self.sender.handle_peer_leader_change(peer);
+    }
+
+    /// While set, the shard refuses new transfers and grants no window, but keeps crediting.
+    pub fn set_disk_full(&mut self, is_full: bool) {
+        self.is_disk_full = is_full;
+    }
+
+    /// Whether an entry is worth building now.
+    pub fn has_work(&self, now: Time) -> bool {
+        let has_requests = self.intake.transfer_count + self.intake.operation_weight > 0;
+        let has_early_work = has_requests || self.sender.has_work() || self.receiver.has_work();
+        now.monotonic >= self.next_seal || (has_early_work && !self.options.seal_only)
+    }
+
+    /// Returns the monotonic time at which the open block is due to be sealed.
+    pub fn get_next_seal(&self) -> Duration {
+        self.next_seal
+    }
+
+    /// Returns [`Ledger::get_pairs`] with each source's backlog.
+    pub fn get_pairs(&self, ledger: &Ledger) -> Vec<PairStatus> {
+        let add_backlog =
+            |pair: PairStatus| PairStatus { backlog: self.receiver.get_backlog(pair.peer), ..pair };
+        ledger.get_pairs().into_iter().map(add_backlog).collect()
+    }
+
+    /// Builds the next entry, which covers every request and message so far. No entry may be in
+    /// flight. After an error, drop the leader.
+    pub fn build_entry(
+        &mut self,
+        ledger: &Ledger,
+        ids: &mut dyn IdIndex,
+        now: Time,
+    ) -> io::Result<Vec<u8>> {
+        let mut header = Header {
+            previous_digest: ledger.get_digest(),
+            unix_ms: now.unix_ms,
+            audit_epoch: self.audit_epoch.max(ledger.audit.epoch),
+            ..Header::default()
+        };
+        let credits = self.receiver.take_credits(ledger, &mut header);
+        // The delay bound needs every block to use its quota, even if that takes several entries.
+        if now.monotonic >= self.next_seal && !self.receiver.can_credit() {
+            let next_seal = get_next_seal(&self.config, now);
+            let elapsed_ms = (next_seal - self.next_seal).as_millis() as u64;
+            let elapsed_blocks = elapsed_ms / u64::from(self.config.block_interval_ms);
+            header.seal = Some(self.receiver.seal_block(ledger, elapsed_blocks));
+            self.next_seal = next_seal;
+        }
+        if !self.is_disk_full {
+            self.receiver.grant_windows(ledger);
+        }
+        self.receiver.finish_entry(ledger, &mut header);
+
+        self.sender.process_feedback(ledger, &mut header);
+        let transfers = self.decide_requests(ledger, ids, &mut header)?;
+        let acknowledgements = header.pair_updates.iter().filter(|(_, update)| {
+            matches!(update, PairUpdate::Outgoing { .. } | PairUpdate::ResumeOutgoing { .. })
+        });
+        self.acknowledged_peers.extend(acknowledgements.map(|&(peer, _)| peer));
+        Ok(encode_entry(&header, &transfers, &credits))
+    }
+
+    fn decide_requests(
+        &mut self,
+        ledger: &Ledger,
+        ids: &mut dyn IdIndex,
+        header: &mut Header,
+    ) -> io::Result<Vec<Record>> {
+        let intake = std::mem::take(&mut self.intake);
+        let peer_deadline = ledger.get_height() + ledger.limits.wait_timeout_blocks + 1;
+        let credit_deadline = peer_deadline + ledger.limits.delay_bound_blocks;
+        let tickets: Vec<u64> = (intake.batches.iter())
+            .map(|(id, transfers, wait)| {
+                self.requests.open(*id, *wait, transfers.len(), credit_deadline)
+            })
+            .collect();
+
+        let mut decisions = Decisions::new(ledger, ids, &mut self.requests, intake.transfer_count);
+        for (ticket, (_, transfers, _)) in tickets.into_iter().zip(&intake.batches) {
+            let get_slot = |index| Slot { ticket, index: index as u32 };
+            decisions.deduplicate(transfers, get_slot, |decisions, index| {
+                let attempt = Attempt { transfer: transfers[index], slot: get_slot(index) };
+                let destination = decisions.get_shard(attempt.transfer.to);
+                if self.is_disk_full {
+                    decisions.refuse(&attempt, RetryReason::DiskFull, 0);
+                } else if let Err(reason) = decisions.validate(&attempt.transfer) {
+                    decisions.reject(&attempt, reason);
+                } else if destination == self.shard {
+                    decisions.decide_local(&attempt);
+                } else {
+                    self.sender.offer(decisions, destination, &attempt);
+                }
+            })?;
+        }
+
+        let sender = &mut self.sender;
+        let mut planner =
+            Planner { decisions: &mut decisions, header, sender, created: Default::default() };
+        for (request, operation) in intake.operations {
+            self.queries.push((request, planner.plan(operation)?, peer_deadline));
+        }
+        self.sender.finish_entry(&mut decisions, self.is_disk_full, header)?;
+        Ok(decisions.records)
+    }
+
+    /// Releases the replies and messages of the entry that was just applied to `ledger`.
+    pub fn complete_entry(&mut self, ledger: &Ledger, _now: Time, output: &mut Output) {
+        for peer in self.acknowledged_peers.drain(..) {
+            self.requests
+                .report_credits(peer, ledger.outgoing[peer as usize].acknowledged.sequence);
+        }
+        self.requests.expire(ledger.get_height());
+        self.requests.flush(output);
+        self.answer_queries(ledger, output);
+        self.sender.complete_entry(ledger, output);
+        self.receiver.complete_entry(ledger, output);
+    }
+
+    fn answer_queries(&mut self, ledger: &Ledger, output: &mut Output) {
+        self.queries.retain(|(request, query, deadline_height)| {
+            let timeout = || {
+                let message = "the other shard of the pair did not answer in time".to_owned();
+                (ledger.get_height() >= *deadline_height)
+                    .then_some(Response::Failed(RequestError::Unavailable(message)))
+            };
+            let response = query.answer(ledger, &self.sender).or_else(timeout);
+            let is_pending = response.is_none();
+            if let Query::ResumePair { peer, .. } = *query {
+                self.sender.set_resume_requested(peer, is_pending);
+                self.receiver.set_resume_requested(ledger, peer, is_pending);
+            }
+            output.responses.extend(response.map(|response| (*request, response)));
+            is_pending
+        });
+    }
+}
+
+/// Seals fall on multiples of the block interval, so that a node's shards seal in one disk write.
+fn get_next_seal(config: &LedgerConfig, now: Time) -> Duration {
+    let interval_ms = u64::from(config.block_interval_ms);
+    Duration::from_millis((now.monotonic.as_millis() as u64 / interval_ms + 1) * interval_ms)
+}

@@ -1,0 +1,235 @@
+//! Every operation except transfers: validation, the writes that it needs, and its answer.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use bursa_protocol::*;
+
+use super::decisions::Decisions;
+use super::sender::Sender;
+use crate::entry::{AccountUpdate, Header};
+use crate::ledger::Ledger;
+
+/// Bounds the step of one audit, so that no request can exhaust the epochs.
+const AUDIT_EPOCH_STEP_MAX: u64 = 1 << 24;
+
+/// An operation whose writes are in the log, and that is answered from the applied state.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Query {
+    Cancel {
+        record: Record,
+        replayed: bool,
+    },
+    CreateAccounts(Vec<(String, bool)>),
+    /// `account` is absent if it did not exist before the entry.
+    SetFrozen {
+        account: Option<AccountId>,
+        is_frozen: bool,
+    },
+    GetAccounts(Vec<AccountId>),
+    FindAccounts(Vec<String>),
+    GetBalances {
+        first_index: u64,
+        limit: u32,
+    },
+    GetBlocks {
+        first_height: u64,
+    },
+    Audit {
+        epoch: u64,
+    },
+    /// Waits for the feedback to `probe_number`.
+    GetQuote {
+        destination: ShardId,
+        probe_number: u64,
+    },
+    /// Waits until both directions run and the peer has confirmed a probe.
+    ResumePair {
+        peer: ShardId,
+        probe_number: u64,
+    },
+    Fail(String),
+}
+
+/// Checks `operation` and returns its weight against the intake limits.
+pub fn validate(
+    operation: &LedgerOperation,
+    config: &LedgerConfig,
+    shard: ShardId,
+) -> Result<usize, String> {
+    use LedgerOperation::*;
+    let check_owner = |field: &str, value: &dyn std::fmt::Debug, owner: ShardId| match owner
+        == shard
+    {
+        true => Ok(()),
+        false => Err(format!("{field} {value:?} belongs to shard {owner}, not to shard {shard}")),
+    };
+    let check_account =
+        |field, id: &AccountId| check_owner(field, id, get_shard(*id, config.shard_count));
+    let check_range = |field: &str, value: usize, range: std::ops::RangeInclusive<usize>| {
+        let (min, max) = (range.start(), range.end());
+        let error = || format!("{field} is {value}, but must be from {min} to {max}");
+        range.contains(&value).then_some(value).ok_or_else(error)
+    };
+    let check_batch = |length| check_range("the batch length", length, 0..=BATCH_LENGTH_MAX);
+    let last_shard = config.shard_count as usize - 1;
+    match operation {
+        Transfer { transfers, .. } => {
+            transfers.iter().try_for_each(|transfer| check_account("from", &transfer.from))?;
+            check_batch(transfers.len())
+        }
+        Cancel { from, .. } => check_account("from", from).map(|()| 1),
+        SetFrozen { account, .. } => check_account("account", account).map(|()| 1),
+        GetAccounts { accounts } => {
+            accounts.iter().try_for_each(|account| check_account("account", account))?;
+            check_batch(accounts.len())
+        }
+        CreateAccounts { external_ids } | FindAccounts { external_ids } => {
+            for key in external_ids {
+                check_range(
+                    "the byte length of external_id",
+                    key.len(),
+                    1..=EXTERNAL_ID_BYTES_MAX,
+                )?;
+                check_owner("external_id", key, get_external_id_shard(key, config.shard_count))?;
+            }
+            check_batch(external_ids.len())
+        }
+        ResumePair { peer } if *peer == shard => Err(format!("peer {peer} is the shard itself")),
+        ResumePair { peer } => check_range("peer", *peer as usize, 0..=last_shard).map(|_| 1),
+        GetQuote { destination } => {
+            check_range("destination", *destination as usize, 0..=last_shard).map(|_| 1)
+        }
+        // A balance is read much faster than an account.
+        GetBalances { limit, .. } => {
+            check_range("limit", *limit as usize, 0..=PAGE_LENGTH_MAX as usize)
+                .map(|limit| limit / 16)
+        }
+        GetBlocks { first_height: u64::MAX } => Ok(1),
+        GetBlocks { .. } | Audit { .. } => Ok(256),
+    }
+}
+
+/// Adds the writes of operations to the entry that is being built.
+pub struct Planner<'a, 'b> {
+    pub decisions: &'a mut Decisions<'b>,
+    pub header: &'a mut Header,
+    pub sender: &'a mut Sender,
+    /// The external ids that this entry creates.
+    pub created: BTreeSet<String>,
+}
+
+impl Planner<'_, '_> {
+    pub fn plan(&mut self, operation: LedgerOperation) -> io::Result<Query> {
+        let ledger = self.decisions.ledger;
+        Ok(match operation {
+            LedgerOperation::Transfer { .. } => unreachable!("transfers have their own intake"),
+            LedgerOperation::Cancel { from, id } => {
+                let (record, replayed) = self.decisions.cancel(from, id)?;
+                Query::Cancel { record, replayed }
+            }
+            LedgerOperation::CreateAccounts { external_ids } => self.create_accounts(external_ids),
+            LedgerOperation::SetFrozen { account, frozen } => self.set_frozen(account, frozen),
+            LedgerOperation::ResumePair { peer } => {
+                Query::ResumePair { peer, probe_number: self.sender.send_probe(peer) }
+            }
+            LedgerOperation::GetAccounts { accounts } => Query::GetAccounts(accounts),
+            LedgerOperation::FindAccounts { external_ids } => Query::FindAccounts(external_ids),
+            LedgerOperation::GetBalances { first_index, limit } => {
+                Query::GetBalances { first_index, limit }
+            }
+            LedgerOperation::GetBlocks { first_height } => Query::GetBlocks { first_height },
+            LedgerOperation::GetQuote { destination } => {
+                let is_remote = ledger.is_peer(destination);
+                let probe_number = if is_remote { self.sender.send_probe(destination) } else { 0 };
+                Query::GetQuote { destination, probe_number }
+            }
+            LedgerOperation::Audit { epoch } => {
+                let epoch_max = ledger.audit.epoch.saturating_add(AUDIT_EPOCH_STEP_MAX);
+                self.header.audit_epoch = self.header.audit_epoch.max(epoch.min(epoch_max));
+                Query::Audit { epoch }
+            }
+        })
+    }
+
+    fn create_accounts(&mut self, external_ids: Vec<String>) -> Query {
+        let accounts = &self.decisions.ledger.accounts;
+        let count = accounts.get_count() + (self.created.len() + external_ids.len()) as u64;
+        if count > ACCOUNTS_PER_SHARD_MAX {
+            return Query::Fail(format!("a shard holds at most {ACCOUNTS_PER_SHARD_MAX} accounts"));
+        }
+        let create = |external_id: String| {
+            let is_new = accounts.find_account(&external_id).is_none()
+                && self.created.insert(external_id.clone());
+            if is_new {
+                let external_id = external_id.clone();
+                self.header.account_updates.push(AccountUpdate::Create { external_id });
+            }
+            (external_id, !is_new)
+        };
+        Query::CreateAccounts(external_ids.into_iter().map(create).collect())
+    }
+
+    fn set_frozen(&mut self, account: AccountId, is_frozen: bool) -> Query {
+        let accounts = &self.decisions.ledger.accounts;
+        let exists = accounts.get_balance(account).is_some();
+        if exists && accounts.is_frozen(account) != is_frozen {
+            self.header.account_updates.push(AccountUpdate::SetFrozen { account, is_frozen });
+        }
+        Query::SetFrozen { account: exists.then_some(account), is_frozen }
+    }
+}
+
+impl Query {
+    /// Returns `None` while the query waits for another shard.
+    pub fn answer(&self, ledger: &Ledger, sender: &Sender) -> Option<Response> {
+        let find_account = |external_id: &String| ledger.accounts.find_account(external_id);
+        Some(match *self {
+            Self::Cancel { ref record, replayed } => {
+                Response::Cancelled(ledger.get_result(record, replayed))
+            }
+            Self::CreateAccounts(ref results) => {
+                let get_result = |&(ref external_id, replayed)| CreatedAccount {
+                    id: find_account(external_id).expect("the entry created the account"),
+                    replayed,
+                };
+                Response::AccountsCreated(results.iter().map(get_result).collect())
+            }
+            Self::SetFrozen { account, is_frozen } => {
+                let account = account.and_then(|id| ledger.get_account(id));
+                Response::Accounts(vec![
+                    account.map(|account| Account { frozen: is_frozen, ..account }),
+                ])
+            }
+            Self::GetAccounts(ref ids) => {
+                Response::Accounts(ids.iter().map(|&id| ledger.get_account(id)).collect())
+            }
+            Self::FindAccounts(ref external_ids) => {
+                let ids = external_ids.iter().map(find_account);
+                Response::Accounts(ids.map(|id| ledger.get_account(id?)).collect())
+            }
+            Self::GetBalances { first_index, limit } => {
+                let balances = ledger.accounts.get_balances().iter().skip(first_index as usize);
+                Response::Balances(balances.take(limit as usize).copied().collect())
+            }
+            Self::GetBlocks { first_height } => {
+                let blocks = &ledger.progress.sealed_blocks;
+                let start = blocks.partition_point(|block| block.height < first_height);
+                Response::Blocks(blocks.range(start..).copied().collect())
+            }
+            Self::Audit { epoch } => Response::Audit {
+                current_epoch: ledger.audit.epoch,
+                capture: ledger.get_audit_capture(epoch).cloned(),
+            },
+            Self::GetQuote { destination, probe_number } => {
+                let is_fresh = sender.is_confirmed(destination, probe_number);
+                Response::Quote(is_fresh.then(|| sender.get_quote(ledger, destination))?)
+            }
+            Self::ResumePair { peer, probe_number } => {
+                let is_running = !ledger.is_halted(peer) && sender.is_confirmed(peer, probe_number);
+                Response::PairResumed(is_running.then(|| ledger.get_pair(peer))?)
+            }
+            Self::Fail(ref message) => Response::Failed(RequestError::Invalid(message.clone())),
+        })
+    }
+}

@@ -1,0 +1,282 @@
+//! The destination side of all of a shard's pairs: credit order, window grants and feedback.
+
+use bursa_protocol::ShardId;
+
+use super::congestion::Congestion;
+use super::fair_share::divide_fairly;
+use super::inlink::Inlink;
+use super::shard_set::ShardSet;
+use super::{LeaderOptions, Output};
+use crate::entry::{CreditRun, Header, PairUpdate, Seal};
+use crate::ledger::Ledger;
+use crate::limits::{Limits, OVERDUE_AGE_BLOCKS};
+use crate::message::{Body, Delivery, Feedback, Serial};
+use crate::receipt::Receipt;
+
+/// A source that needs window repeats its demand every block, so an older one is void.
+const DEMAND_LIFETIME_BLOCKS: u64 = 2;
+
+/// A source holds at most this multiple of the shared window that is still free. One source can
+/// then use the whole quota, and one that dies with its grant leaves room for the others.
+const HOLDING_RATIO_MAX: u64 = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Receiver {
+    has_window: bool,
+    entry_credits_max: u64,
+    limits: Limits,
+    serial: Serial,
+    /// Indexed by source.
+    links: Vec<Inlink>,
+    congestion: Congestion,
+    backlog: u64,
+    /// The part of the open block's quota that no entry has used.
+    remaining_quota: u64,
+    /// The sum of the links' `shared_window`.
+    shared_window: u64,
+    grant_cursor: ShardId,
+    backlogged: ShardSet,
+    /// Sources that may need a larger window.
+    requesting: ShardSet,
+    /// Sources that get feedback after the next entry, and after the entry in flight.
+    due: ShardSet,
+    replying: Vec<ShardId>,
+    /// Sources whose halt or resume is in the entry in flight.
+    transitioning: Vec<ShardId>,
+}
+
+impl Receiver {
+    pub fn new(ledger: &Ledger, options: &LeaderOptions, nonce: u64) -> Self {
+        let mut receiver = Self {
+            has_window: options.policy.has_window(),
+            entry_credits_max: options.entry_credits_max as u64,
+            limits: ledger.limits,
+            serial: Serial { nonce, number: 0 },
+            links: ledger.incoming.iter().map(Inlink::new).collect(),
+            congestion: Congestion::new(ledger, options.policy),
+            backlog: 0,
+            remaining_quota: ledger.limits.quota - ledger.progress.open_block.credited,
+            shared_window: 0,
+            grant_cursor: 0,
+            backlogged: ShardSet::default(),
+            requesting: ShardSet::default(),
+            due: ShardSet::default(),
+            replying: Vec::new(),
+            transitioning: Vec::new(),
+        };
+        for peer in ledger.get_peers() {
+            receiver.update_shared_window(peer);
+            // The previous leader's backlog is gone. Unprompted feedback pulls it again.
+            if ledger.get_height() > 0 {
+                receiver.due.insert(peer);
+                receiver.requesting.insert(peer);
+            }
+        }
+        receiver
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.due.is_empty() || self.can_credit()
+    }
+
+    pub fn can_credit(&self) -> bool {
+        self.backlog > 0 && self.remaining_quota > 0
+    }
+
+    pub fn get_backlog(&self, peer: ShardId) -> u64 {
+        self.links[peer as usize].get_backlog()
+    }
+
+    pub fn set_resume_requested(&mut self, ledger: &Ledger, peer: ShardId, is_requested: bool) {
+        let is_halted = ledger.incoming[peer as usize].is_halted;
+        self.links[peer as usize].is_resume_requested = is_requested && is_halted;
+    }
+
+    pub fn receive_delivery(&mut self, ledger: &Ledger, peer: ShardId, delivery: &Delivery) {
+        self.due.insert(peer);
+        let (link, pair) = (&mut self.links[peer as usize], &ledger.incoming[peer as usize]);
+        if link.transition.is_some() {
+            return;
+        }
+        link.transition = link.check_generation(pair, delivery, ledger.accounts.get_count());
+        if link.transition.is_some() {
+            self.backlog -= link.get_backlog();
+            link.drop_backlog();
+        } else if !pair.is_halted && delivery.generation == pair.generation {
+            let arrived_count = link.accept_receipts(delivery, ledger.get_height());
+            self.congestion.offered_count += link.accept_demand(delivery, ledger.get_height());
+            self.congestion.arrived_count += arrived_count;
+            self.backlog += arrived_count;
+            self.backlogged.insert(peer);
+            if self.has_window {
+                link.window.merge(delivery.window);
+                self.requesting.insert(peer);
+                self.update_shared_window(peer);
+            }
+        }
+    }
+
+    /// Chooses the entry's credits.
+    pub fn take_credits(&mut self, ledger: &Ledger, header: &mut Header) -> Vec<Receipt> {
+        let count = self.backlog.min(self.remaining_quota).min(self.entry_credits_max);
+        let mut credits = Vec::with_capacity(count as usize);
+        let height = ledger.get_height();
+        header.credit_cursor = ledger.progress.credit_cursor;
+        while (credits.len() as u64) < count {
+            let capacity = count - credits.len() as u64;
+            let mut shares = self.get_next_candidates(height, capacity);
+            divide_fairly(capacity, &mut shares, &mut header.credit_cursor);
+            for (source, length) in shares.into_iter().filter(|&(_, length)| length > 0) {
+                let link = &mut self.links[source as usize];
+                let (arrival_height, _) = link.get_oldest_run().expect("a candidate has a backlog");
+                header.max_delay_blocks = header.max_delay_blocks.max(height - arrival_height + 1);
+                let first_sequence = link.get_next_expected();
+                header.credit_runs.push(CreditRun {
+                    source,
+                    first_sequence,
+                    length: length as usize,
+                });
+                link.take_receipts(length, &mut credits);
+                self.backlog -= length;
+                self.update_shared_window(source);
+                self.due.insert(source);
+            }
+        }
+        self.remaining_quota -= count;
+        header.backlog = self.backlog;
+        let sources = self.backlogged.take().into_iter();
+        self.backlogged.extend(sources.filter(|&peer| self.links[peer as usize].get_backlog() > 0));
+        credits
+    }
+
+    /// Returns the receipts that share `capacity` next: those of the oldest block if it is
+    /// overdue, otherwise all. Serving all overdue blocks at once would break the delay bound.
+    fn get_next_candidates(&self, height: u64, capacity: u64) -> Vec<(ShardId, u64)> {
+        let links = || self.backlogged.iter().map(|peer| (peer, &self.links[peer as usize]));
+        let runs = || links().filter_map(|(peer, link)| Some((peer, link.get_oldest_run()?)));
+        match runs().map(|(_, (arrival_height, _))| arrival_height).min() {
+            Some(oldest) if self.backlog > capacity && height - oldest >= OVERDUE_AGE_BLOCKS => {
+                runs().filter(|(_, run)| run.0 == oldest).map(|(peer, run)| (peer, run.1)).collect()
+            }
+            _ => links().map(|(peer, link)| (peer, link.get_backlog())).collect(),
+        }
+    }
+
+    pub fn seal_block(&mut self, ledger: &Ledger, elapsed_blocks: u64) -> Seal {
+        let was_congested = self.congestion.base_fee.is_some();
+        let live_links = self.links.iter().filter(|link| is_demand_live(link, ledger));
+        let losing_bids = live_links.map(|link| link.demand.losing_bids);
+        self.congestion.seal_block(ledger, self.backlog, elapsed_blocks, losing_bids);
+        self.remaining_quota = self.limits.quota;
+        if was_congested || self.congestion.base_fee.is_some() {
+            self.due.extend(ledger.get_peers());
+        }
+        Seal { base_fee: self.congestion.base_fee.unwrap_or(0) }
+    }
+
+    /// Divides what is left of the block's allowance max-min fairly over the requests.
+    pub fn grant_windows(&mut self, ledger: &Ledger) {
+        if self.congestion.allowance == 0 || !self.has_window {
+            return;
+        }
+        let sources = self.requesting.take();
+        let get_request =
+            |&peer| (peer, self.get_deficit(ledger, peer).min(self.get_headroom(peer)));
+        let mut grants: Vec<_> = sources.iter().map(get_request).collect();
+        // Dividing more than the budget has room for would favor whoever is served first.
+        let get_reserved = |&peer| self.get_unused_reservation(peer);
+        let room = self.get_free_shared_window() + sources.iter().map(get_reserved).sum::<u64>();
+        divide_fairly(self.congestion.allowance.min(room), &mut grants, &mut self.grant_cursor);
+        for (peer, share) in grants {
+            let grant = share.min(self.get_headroom(peer));
+            if grant > 0 {
+                self.links[peer as usize].window.send_limit += grant;
+                self.congestion.allowance -= grant;
+                self.update_shared_window(peer);
+                self.due.insert(peer);
+            }
+            if self.get_deficit(ledger, peer) > 0 {
+                self.requesting.insert(peer);
+            }
+        }
+    }
+
+    fn get_deficit(&self, ledger: &Ledger, peer: ShardId) -> u64 {
+        let link = &self.links[peer as usize];
+        if link.transition.is_some() || ledger.incoming[peer as usize].is_halted {
+            return 0;
+        }
+        let requested = if is_demand_live(link, ledger) { link.demand.requested_limit } else { 0 };
+        let limit = requested.max(link.get_base_limit(self.limits.base_window));
+        limit.saturating_sub(link.window.send_limit)
+    }
+
+    /// Returns the largest grant to `peer` that keeps the window budget.
+    fn get_headroom(&self, peer: ShardId) -> u64 {
+        let held = self.links[peer as usize].shared_window;
+        let room = (HOLDING_RATIO_MAX * self.get_free_shared_window()).saturating_sub(held);
+        self.get_unused_reservation(peer) + room.div_ceil(HOLDING_RATIO_MAX + 1)
+    }
+
+    fn get_unused_reservation(&self, peer: ShardId) -> u64 {
+        self.limits.base_window.saturating_sub(self.links[peer as usize].get_granted_window())
+    }
+
+    fn get_free_shared_window(&self) -> u64 {
+        self.limits.shared_window.saturating_sub(self.shared_window)
+    }
+
+    fn update_shared_window(&mut self, peer: ShardId) {
+        let link = &mut self.links[peer as usize];
+        self.shared_window -= link.shared_window;
+        link.shared_window = link.get_granted_window().saturating_sub(self.limits.base_window);
+        self.shared_window += link.shared_window;
+    }
+
+    /// The last step of building an entry: records the pair updates.
+    pub fn finish_entry(&mut self, ledger: &Ledger, header: &mut Header) {
+        self.replying = self.due.take();
+        for &peer in &self.replying {
+            let link = &mut self.links[peer as usize];
+            link.confirm();
+            if let Some(transition) = link.transition {
+                header.pair_updates.push((peer, transition));
+                self.transitioning.push(peer);
+            } else if link.window != ledger.incoming[peer as usize].window {
+                header.pair_updates.push((peer, PairUpdate::Incoming(link.window)));
+            }
+        }
+    }
+
+    pub fn complete_entry(&mut self, ledger: &Ledger, output: &mut Output) {
+        for peer in std::mem::take(&mut self.transitioning) {
+            let link = &mut self.links[peer as usize];
+            self.shared_window -= link.shared_window;
+            *link = Inlink::new(&ledger.incoming[peer as usize]);
+            self.update_shared_window(peer);
+        }
+        self.serial.number += 1;
+        for peer in self.replying.drain(..) {
+            let (link, pair) = (&self.links[peer as usize], &ledger.incoming[peer as usize]);
+            let feedback = Feedback {
+                serial: self.serial,
+                confirmed: link.confirmed,
+                generation: pair.generation,
+                is_halted: pair.is_halted,
+                is_resume_requested: link.is_resume_requested,
+                next_expected: pair.credited.sequence,
+                checksum: pair.credited.checksum,
+                resend_from: link.resend_from,
+                window: pair.window,
+                account_count: ledger.accounts.get_count(),
+                backlog: ledger.progress.open_block.backlog,
+                base_fee: self.congestion.base_fee,
+            };
+            output.messages.push((peer, ledger.create_message(Body::Feedback(feedback))));
+        }
+    }
+}
+
+fn is_demand_live(link: &Inlink, ledger: &Ledger) -> bool {
+    ledger.get_height() <= link.demand_height + DEMAND_LIFETIME_BLOCKS
+}

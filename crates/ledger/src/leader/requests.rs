@@ -1,0 +1,171 @@
+//! Transfer requests that still have results to report.
+
+use std::collections::VecDeque;
+
+use bursa_protocol::{Response, ShardId, TransferResult, TransferUpdates, Wait};
+
+use super::{Output, RequestId};
+use crate::pair::trim_capacity;
+
+/// Beyond this many transfers that await their credit, further ones are left at `Saved`.
+const WATCHER_COUNT_MAX: usize = 1 << 22;
+
+/// Collects results while an entry is built, and releases them once it is applied.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct OpenRequests {
+    /// Indexed by `ticket - first_ticket`. Deadlines ascend.
+    requests: VecDeque<Option<Box<OpenRequest>>>,
+    first_ticket: u64,
+    updated_tickets: Vec<u64>,
+    /// Indexed by destination.
+    watchers: Vec<Watchers>,
+    watcher_count: usize,
+}
+
+/// One transfer of one open request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Slot {
+    pub ticket: u64,
+    pub index: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct OpenRequest {
+    id: RequestId,
+    wait: Wait,
+    deadline_height: u64,
+    undecided_count: usize,
+    uncredited_count: usize,
+    updates: TransferUpdates,
+    is_updated: bool,
+}
+
+impl std::hash::Hash for OpenRequest {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        (self.id, self.undecided_count, self.uncredited_count, &self.updates.results).hash(state);
+    }
+}
+
+/// The transfers that await a credit from one destination, with their sequences.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Watchers {
+    queue: VecDeque<(u64, Slot)>,
+    /// A replayed transfer was appended out of order.
+    is_unsorted: bool,
+}
+
+impl OpenRequests {
+    pub fn new(shard_count: u32) -> Self {
+        Self {
+            requests: VecDeque::new(),
+            first_ticket: 0,
+            updated_tickets: Vec::new(),
+            watchers: vec![Watchers::default(); shard_count as usize],
+            watcher_count: 0,
+        }
+    }
+
+    /// Returns the ticket of the new request, which stops waiting for credits at `deadline_height`.
+    pub fn open(&mut self, id: RequestId, wait: Wait, length: usize, deadline_height: u64) -> u64 {
+        let ticket = self.first_ticket + self.requests.len() as u64;
+        self.requests.push_back(Some(Box::new(OpenRequest {
+            id,
+            wait,
+            deadline_height,
+            undecided_count: length,
+            uncredited_count: 0,
+            updates: TransferUpdates { results: Vec::with_capacity(length), ..Default::default() },
+            is_updated: true,
+        })));
+        self.updated_tickets.push(ticket);
+        ticket
+    }
+
+    /// Returns the request, and includes it in the next flush.
+    #[inline]
+    fn get_for_update(&mut self, ticket: u64) -> &mut OpenRequest {
+        let request = self.requests[(ticket - self.first_ticket) as usize].as_mut();
+        let request = request.expect("a request stays open while a slot refers to it");
+        if !std::mem::replace(&mut request.is_updated, true) {
+            self.updated_tickets.push(ticket);
+        }
+        request
+    }
+
+    #[inline]
+    pub fn report_result(&mut self, slot: Slot, result: TransferResult, destination: ShardId) {
+        let can_watch = self.watcher_count < WATCHER_COUNT_MAX;
+        let request = self.get_for_update(slot.ticket);
+        request.updates.results.push((slot.index, result));
+        request.undecided_count -= 1;
+        if let TransferResult::Saved { sequence, .. } = result
+            && request.wait == Wait::Credited
+            && can_watch
+        {
+            request.uncredited_count += 1;
+            let watchers = &mut self.watchers[destination as usize];
+            watchers.is_unsorted |= watchers.queue.back().is_some_and(|last| last.0 > sequence);
+            watchers.queue.push_back((sequence, slot));
+            self.watcher_count += 1;
+        }
+    }
+
+    /// Reports the credit of every watched transfer to `destination` below `acknowledged`.
+    pub fn report_credits(&mut self, destination: ShardId, acknowledged: u64) {
+        let Watchers { mut queue, is_unsorted } =
+            std::mem::take(&mut self.watchers[destination as usize]);
+        if is_unsorted {
+            queue.make_contiguous().sort_by_key(|&(sequence, _)| sequence);
+        }
+        let count = queue.partition_point(|&(sequence, _)| sequence < acknowledged);
+        for (_, slot) in queue.drain(..count) {
+            let request = self.get_for_update(slot.ticket);
+            request.updates.credited.push(slot.index);
+            request.uncredited_count -= 1;
+        }
+        trim_capacity(&mut queue);
+        self.watcher_count -= count;
+        self.watchers[destination as usize].queue = queue;
+    }
+
+    /// Stops waiting for the credits of requests whose deadline has passed.
+    pub fn expire(&mut self, height: u64) {
+        let is_expired = |request: &Option<Box<OpenRequest>>| {
+            request.as_ref().is_none_or(|request| request.deadline_height <= height)
+        };
+        let count = self.requests.iter().take_while(|request| is_expired(request)).count();
+        if count == 0 {
+            return;
+        }
+        let live_ticket = self.first_ticket + count as u64;
+        for ticket in self.first_ticket..live_ticket {
+            if self.requests[(ticket - self.first_ticket) as usize].is_some() {
+                self.get_for_update(ticket).uncredited_count = 0;
+            }
+        }
+        for watchers in &mut self.watchers {
+            watchers.queue.retain(|(_, slot)| slot.ticket >= live_ticket);
+        }
+        self.watcher_count = self.watchers.iter().map(|watchers| watchers.queue.len()).sum();
+    }
+
+    pub fn flush(&mut self, output: &mut Output) {
+        for ticket in self.updated_tickets.drain(..) {
+            let element = &mut self.requests[(ticket - self.first_ticket) as usize];
+            let request = element.as_mut().expect("an updated request is open");
+            request.is_updated = false;
+            let mut updates = std::mem::take(&mut request.updates);
+            let id = request.id;
+            updates.is_last = request.undecided_count == 0 && request.uncredited_count == 0;
+            if updates.is_last {
+                *element = None;
+            } else if updates.results.is_empty() && updates.credited.is_empty() {
+                continue;
+            }
+            output.responses.push((id, Response::Transfers(updates)));
+        }
+        while self.requests.pop_front_if(|request| request.is_none()).is_some() {
+            self.first_ticket += 1;
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! The source side of all of a shard's pairs.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bursa_protocol::{Quote, ShardId};
+
+use super::admission::Gate;
+use super::decisions::{Attempt, Decisions};
+use super::outlink::Outlink;
+use super::shard_set::ShardSet;
+use super::{LeaderOptions, Output};
+use crate::entry::{Header, PairUpdate};
+use crate::ledger::Ledger;
+use crate::message::Feedback;
+use crate::planted_bugs::{PlantedBug, is_planted};
+use crate::policy::Policy;
+
+/// The `send_limit` that a source gives itself under a policy without windows.
+const UNLIMITED_WINDOW: u64 = 1 << 48;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Sender {
+    policy: Policy,
+    waiting_count_max: usize,
+    nonce: u64,
+    /// Indexed by destination.
+    links: Vec<Outlink>,
+    /// The latest feedback per destination. It is judged when no entry is in flight.
+    feedback: BTreeMap<ShardId, Feedback>,
+    /// Links that need work at the next seal.
+    active: ShardSet,
+    /// Links that the entry being built may have changed.
+    changed: ShardSet,
+    /// Links that send once the next entry is applied.
+    due: ShardSet,
+    /// Links that send once the entry in flight is applied.
+    sending: ShardSet,
+    waiting_count: usize,
+}
+
+impl Sender {
+    pub fn new(ledger: &Ledger, options: &LeaderOptions, nonce: u64) -> Self {
+        let mut due = ShardSet::default();
+        if ledger.get_height() > 0 {
+            // Any pair may show that this shard was rewound, including one that looks idle.
+            due.extend(ledger.get_peers());
+        } else {
+            due.extend(ledger.get_peers().filter(|&peer| ledger.get_pair(peer).next_send > 0));
+        }
+        Self {
+            policy: options.policy,
+            waiting_count_max: options.waiting_transfers_max,
+            nonce,
+            links: ledger.outgoing.iter().map(Outlink::new).collect(),
+            feedback: BTreeMap::new(),
+            active: ShardSet::default(),
+            changed: ShardSet::default(),
+            due,
+            sending: ShardSet::default(),
+            waiting_count: 0,
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.feedback.is_empty() || !self.due.is_empty()
+    }
+
+    pub fn receive_feedback(&mut self, peer: ShardId, feedback: Feedback) {
+        let latest = self.feedback.entry(peer).or_insert(feedback);
+        if latest.serial.is_superseded_by(feedback.serial) {
+            *latest = feedback;
+        }
+    }
+
+    pub fn handle_peer_leader_change(&mut self, peer: ShardId) {
+        if self.links.get(peer as usize).is_some_and(Outlink::is_unanswered) {
+            self.due.insert(peer);
+        }
+    }
+
+    /// Probes `peer`, and returns the number to pass to [`Self::is_confirmed`].
+    pub fn send_probe(&mut self, peer: ShardId) -> u64 {
+        self.due.insert(peer);
+        self.links[peer as usize].sent_number + 1
+    }
+
+    pub fn is_confirmed(&self, peer: ShardId, probe_number: u64) -> bool {
+        self.links[peer as usize].confirmed_number >= probe_number
+    }
+
+    pub fn set_resume_requested(&mut self, peer: ShardId, is_requested: bool) {
+        let link = &mut self.links[peer as usize];
+        link.is_resume_requested = is_requested && link.is_halted;
+    }
+
+    pub fn get_quote(&self, ledger: &Ledger, peer: ShardId) -> Quote {
+        let link = &self.links[peer as usize];
+        let height = ledger.get_height();
+        let auction_blocks = u64::from(link.get_base_fee(height).is_some());
+        Quote {
+            fee: link.get_current_fee(height),
+            expected_delay_blocks: auction_blocks + link.backlog.div_ceil(ledger.limits.quota),
+            delay_bound_blocks: ledger.limits.delay_bound_blocks,
+        }
+    }
+
+    /// The first step of building an entry.
+    pub fn process_feedback(&mut self, ledger: &Ledger, header: &mut Header) {
+        for (peer, feedback) in std::mem::take(&mut self.feedback) {
+            let (link, pair) = (&mut self.links[peer as usize], &ledger.outgoing[peer as usize]);
+            if let Some(transition) = link.check_generation(pair, &feedback) {
+                header.pair_updates.push((peer, transition));
+                self.due.insert(peer);
+            } else if feedback.generation == pair.generation
+                && !link.is_halted
+                && link.accept_feedback(&feedback, self.nonce, ledger.get_height())
+            {
+                self.due.insert(peer);
+            }
+            self.changed.insert(peer);
+        }
+    }
+
+    /// Decides a valid cross-shard attempt, or makes it wait.
+    #[inline]
+    pub fn offer(&mut self, decisions: &mut Decisions, peer: ShardId, attempt: &Attempt) {
+        self.changed.insert(peer);
+        let link = &mut self.links[peer as usize];
+        if !self.policy.has_window() || is_planted(PlantedBug::WindowIgnored) {
+            link.window.send_limit = UNLIMITED_WINDOW;
+        }
+        let waiting_count = link.get_waiting_count();
+        Gate::new(link, peer, self.policy, decisions.ledger).offer(decisions, attempt);
+        if link.get_waiting_count() > waiting_count {
+            self.waiting_count += 1;
+            // A congested destination hears of the demand at the seal.
+            if link.get_base_fee(decisions.ledger.get_height()).is_none()
+                || !link.unverified.is_empty()
+            {
+                self.due.insert(peer);
+            }
+        }
+    }
+
+    /// The last step of building an entry: admits waiting attempts and records the pair updates.
+    pub fn finish_entry(
+        &mut self,
+        decisions: &mut Decisions,
+        is_disk_full: bool,
+        header: &mut Header,
+    ) -> io::Result<()> {
+        let (ledger, is_seal) = (decisions.ledger, header.seal.is_some());
+        if is_seal {
+            self.changed.extend(self.active.take());
+        }
+        for peer in self.changed.iter() {
+            let link = &mut self.links[peer as usize];
+            if is_seal {
+                link.losing_bids = Default::default();
+                link.clearing_fee = 0;
+            }
+            if link.get_waiting_count() > 0 {
+                self.waiting_count -= link.get_waiting_count();
+                Gate::new(link, peer, self.policy, ledger).serve(
+                    decisions,
+                    is_seal,
+                    is_disk_full,
+                )?;
+                self.waiting_count += link.get_waiting_count();
+            }
+        }
+        self.shed_waiting(decisions)?;
+        for peer in self.changed.take() {
+            if is_seal {
+                self.seal_link(ledger, peer);
+            }
+            self.record_updates(ledger, peer, header);
+        }
+        self.sending.extend(self.due.take());
+        Ok(())
+    }
+
+    /// Halves the longest queue until the total fits, so that a flood displaces only itself.
+    fn shed_waiting(&mut self, decisions: &mut Decisions) -> io::Result<()> {
+        while self.waiting_count > self.waiting_count_max {
+            let links = (0..).zip(&mut self.links);
+            let (peer, link) = links
+                .max_by_key(|(_, link)| link.get_waiting_count())
+                .expect("a shard has at least one link");
+            self.waiting_count -= link.get_waiting_count();
+            Gate::new(link, peer, self.policy, decisions.ledger).shed_half(decisions)?;
+            self.waiting_count += link.get_waiting_count();
+        }
+        Ok(())
+    }
+
+    fn seal_link(&mut self, ledger: &Ledger, peer: ShardId) {
+        let link = &mut self.links[peer as usize];
+        let height = ledger.get_height();
+        link.update_offered_rate(height);
+        if link.next_send - link.acknowledged <= ledger.limits.quota {
+            link.fee_factor.decrease();
+        }
+        let can_release = link.window.send_limit < UNLIMITED_WINDOW && !link.is_halted;
+        if (can_release && link.release_surplus(&ledger.limits)) || link.is_due(height) {
+            self.due.insert(peer);
+        }
+    }
+
+    fn record_updates(&mut self, ledger: &Ledger, peer: ShardId, header: &mut Header) {
+        let (link, pair) = (&self.links[peer as usize], &ledger.outgoing[peer as usize]);
+        let Outlink { acknowledged, window, account_count, .. } = *link;
+        if (acknowledged, window) != (pair.acknowledged.sequence, pair.window) {
+            header.pair_updates.push((peer, PairUpdate::Outgoing { acknowledged, window }));
+        }
+        if account_count != pair.account_count {
+            header.pair_updates.push((peer, PairUpdate::PeerAccountCount(account_count)));
+        }
+        if link.next_send > pair.get_next_send() {
+            self.due.insert(peer);
+        }
+        if header.seal.is_none() || !link.is_idle() {
+            self.active.insert(peer);
+        }
+    }
+
+    pub fn complete_entry(&mut self, ledger: &Ledger, output: &mut Output) {
+        for peer in self.sending.take() {
+            let link = &mut self.links[peer as usize];
+            let receipt_limit = get_forward_limit(self.policy, link, ledger, peer);
+            link.transmit(ledger, peer, self.nonce, receipt_limit, output);
+            self.active.insert(peer);
+        }
+    }
+}
+
+/// Only NEP-539 holds saved receipts back. It forwards once per block when saturated.
+fn get_forward_limit(policy: Policy, link: &Outlink, ledger: &Ledger, peer: ShardId) -> u64 {
+    let Some(thresholds) = policy.get_near_thresholds() else { return u64::MAX };
+    let is_seal = ledger.get_stamp().height < ledger.get_height();
+    let turn = (ledger.get_height() + u64::from(peer)) % u64::from(ledger.config.shard_count);
+    let allowed_source = if is_seal { turn as ShardId } else { peer };
+    thresholds.get_forward_limit(link.backlog, ledger.limits.quota, ledger.shard, allowed_source)
+}

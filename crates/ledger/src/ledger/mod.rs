@@ -1,0 +1,243 @@
+//! The replicated state of one shard, and reads of it.
+
+mod apply;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
+use bursa_protocol::*;
+use serde::{Deserialize, Serialize};
+
+pub use self::apply::InvariantViolation;
+use crate::accounts::{Accounts, get_genesis_count};
+use crate::entry::{FORMAT_VERSION, take_version};
+use crate::limits::Limits;
+use crate::message::{Body, Delivery, PairMessage};
+use crate::pair::{Incoming, Outgoing, Window};
+use crate::receipt::mix;
+
+const RETAINED_BLOCK_COUNT: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Ledger {
+    pub(crate) config: LedgerConfig,
+    pub(crate) limits: Limits,
+    pub(crate) shard: ShardId,
+    pub(crate) accounts: Accounts,
+    /// Indexed by destination. The shard's own element is unused.
+    pub(crate) outgoing: Vec<Outgoing>,
+    /// Indexed by source. The shard's own element is unused.
+    pub(crate) incoming: Vec<Incoming>,
+    pub(crate) progress: Progress,
+    pub(crate) audit: AuditState,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    digest: u64,
+    stamp: Stamp,
+    /// The block that the next entry belongs to. Its `base_fee` is that of the last seal.
+    pub open_block: BlockSummary,
+    pub sealed_blocks: VecDeque<BlockSummary>,
+    pub credit_cursor: ShardId,
+    local_count: u64,
+    debit_count: u64,
+    credit_count: u64,
+    rejected_count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct AuditState {
+    pub epoch: u64,
+    /// `capture` is the shard's part of the cuts for `previous_epoch + 1..=epoch`.
+    previous_epoch: u64,
+    capture: Arc<AuditCapture>,
+    recovery_adjustment: i128,
+}
+
+impl Ledger {
+    pub fn new(config: LedgerConfig, shard: ShardId) -> Self {
+        assert!(shard < config.shard_count, "shard {shard} of {}", config.shard_count);
+        let limits = Limits::new(&config);
+        let window = Window { send_limit: limits.base_window, released: 0 };
+        let create_outgoing = |peer| Outgoing {
+            window,
+            account_count: get_genesis_count(&config, peer),
+            ..Outgoing::default()
+        };
+        let mut identity = Vec::new();
+        encode_value(&(config, shard), &mut identity);
+        Self {
+            config,
+            limits,
+            shard,
+            accounts: Accounts::new(&config, shard),
+            outgoing: (0..config.shard_count).map(create_outgoing).collect(),
+            incoming: vec![Incoming { window, ..Incoming::default() }; config.shard_count as usize],
+            progress: Progress {
+                digest: mix(0, crc32fast::hash(&identity).into()),
+                ..Progress::default()
+            },
+            audit: AuditState::default(),
+        }
+    }
+
+    pub fn encode_snapshot(&self, output: &mut Vec<u8>) {
+        encode_value(&(FORMAT_VERSION, self.config, self.shard), output);
+        self.accounts.encode(output);
+        encode_value(&(&self.outgoing, &self.incoming, &self.progress, &self.audit), output);
+    }
+
+    pub fn decode_snapshot(
+        config: LedgerConfig,
+        shard: ShardId,
+        mut input: &[u8],
+    ) -> Result<Self, DecodeError> {
+        take_version(&mut input)?;
+        let owner: (LedgerConfig, ShardId) = take_value(&mut input)?;
+        if owner != (config, shard) {
+            return Err(DecodeError(format!("snapshot of {owner:?}, not {:?}", (config, shard))));
+        }
+        let mut ledger = Self::new(config, shard);
+        ledger.accounts.restore(&mut input)?;
+        (ledger.outgoing, ledger.incoming, ledger.progress, ledger.audit) = decode_value(input)?;
+        let lengths = [ledger.outgoing.len(), ledger.incoming.len()];
+        if lengths != [config.shard_count as usize; 2] {
+            return Err(DecodeError(format!(
+                "{lengths:?} pairs for {} shards",
+                config.shard_count
+            )));
+        }
+        Ok(ledger)
+    }
+
+    /// Returns a running digest of every applied entry and of the balances that it left.
+    pub fn get_digest(&self) -> u64 {
+        self.progress.digest
+    }
+
+    /// Returns the stamp of the last entry.
+    pub fn get_stamp(&self) -> Stamp {
+        self.progress.stamp
+    }
+
+    /// Returns the height of the open block, which is the number of sealed blocks.
+    pub fn get_height(&self) -> u64 {
+        self.progress.open_block.height
+    }
+
+    pub fn get_summary(&self) -> ShardSummary {
+        let Progress { open_block, local_count, debit_count, credit_count, rejected_count, .. } =
+            self.progress;
+        let oldest_receipts = self.outgoing.iter().filter_map(|pair| pair.outbox.front());
+        let oldest_height = oldest_receipts.map(|saved| saved.height).min();
+        ShardSummary {
+            height: open_block.height,
+            backlog: open_block.backlog,
+            base_fee: open_block.base_fee,
+            receipt_quota: self.limits.quota,
+            delay_bound_blocks: self.limits.delay_bound_blocks,
+            account_count: self.accounts.get_count(),
+            fee_balance: self.accounts.fee_balance,
+            outbox_receipts: self.outgoing.iter().map(|pair| pair.outbox.len() as u64).sum(),
+            oldest_receipt_age_blocks: oldest_height.map_or(0, |saved| open_block.height - saved),
+            halted_pair_count: self.get_peers().filter(|&peer| self.is_halted(peer)).count() as u32,
+            local_count,
+            debit_count,
+            credit_count,
+            rejected_count,
+        }
+    }
+
+    /// Returns one status per other shard. `backlog` is zero, because receipts that are not
+    /// credited yet are held by the leader alone; [`crate::Leader::get_pairs`] includes it.
+    pub fn get_pairs(&self) -> Vec<PairStatus> {
+        self.get_peers().map(|peer| self.get_pair(peer)).collect()
+    }
+
+    pub(crate) fn get_pair(&self, peer: ShardId) -> PairStatus {
+        let (outgoing, incoming) = (&self.outgoing[peer as usize], &self.incoming[peer as usize]);
+        PairStatus {
+            peer,
+            next_send: outgoing.get_next_send(),
+            acknowledged: outgoing.acknowledged.sequence,
+            send_limit: outgoing.window.send_limit,
+            released: outgoing.window.released,
+            next_expected: incoming.credited.sequence,
+            backlog: 0,
+            granted_window: incoming.window.get_remaining(incoming.credited.sequence),
+            halted: self.is_halted(peer),
+        }
+    }
+
+    pub(crate) fn is_halted(&self, peer: ShardId) -> bool {
+        self.outgoing[peer as usize].halt.is_some() || self.incoming[peer as usize].is_halted
+    }
+
+    pub(crate) fn is_peer(&self, shard: ShardId) -> bool {
+        shard != self.shard && shard < self.config.shard_count
+    }
+
+    pub(crate) fn get_peers(&self) -> impl Iterator<Item = ShardId> {
+        (0..self.config.shard_count).filter(|&shard| shard != self.shard)
+    }
+
+    pub fn get_account(&self, account: AccountId) -> Option<Account> {
+        Some(Account {
+            id: account,
+            balance: self.accounts.get_balance(account)?,
+            frozen: self.accounts.is_frozen(account),
+            external_id: self.accounts.get_external_id(account).map(str::to_owned),
+            height: self.get_height(),
+        })
+    }
+
+    /// Returns the current result of the transfer that `record` settled.
+    ///
+    /// # Panics
+    /// Unless `record.kind.settles_id()`.
+    pub fn get_transfer_result(&self, record: &Record) -> TransferResult {
+        self.get_result(record, false)
+    }
+
+    pub(crate) fn get_result(&self, record: &Record, replayed: bool) -> TransferResult {
+        let Record { fee, sequence, .. } = *record;
+        match record.kind {
+            RecordKind::Local => TransferResult::Credited { fee, sequence: None, replayed },
+            RecordKind::Debit => {
+                let pair = &self.outgoing[get_shard(record.to, self.config.shard_count) as usize];
+                if sequence < pair.acknowledged.sequence {
+                    TransferResult::Credited { fee, sequence: Some(sequence), replayed }
+                } else {
+                    TransferResult::Saved { fee, sequence, replayed }
+                }
+            }
+            RecordKind::Rejected(reason) => TransferResult::Rejected { reason, replayed },
+            kind => panic!("a {kind:?} record settles no transfer id"),
+        }
+    }
+
+    pub(crate) fn get_audit_capture(&self, epoch: u64) -> Option<&AuditCapture> {
+        (self.audit.previous_epoch < epoch && epoch <= self.audit.epoch)
+            .then_some(&self.audit.capture)
+    }
+
+    /// Returns the committed, unacknowledged receipts with their destinations. A replica without
+    /// a leader sends them, so that a source that has lost its majority still delivers.
+    pub fn get_undelivered_messages(&self) -> Vec<(ShardId, PairMessage)> {
+        let mut messages = Vec::new();
+        for (peer, pair) in (0..).zip(&self.outgoing) {
+            if pair.halt.is_none() && !pair.outbox.is_empty() {
+                let range = pair.acknowledged.sequence..pair.get_next_send();
+                let deliveries = Delivery::split_outbox(pair, range).map(Body::Delivery);
+                messages.extend(deliveries.map(|body| (peer, self.create_message(body))));
+            }
+        }
+        messages
+    }
+
+    pub(crate) fn create_message(&self, body: Body) -> PairMessage {
+        PairMessage { audit_epoch: self.audit.epoch, body }
+    }
+}

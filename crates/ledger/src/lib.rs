@@ -1,0 +1,25 @@
+//! The deterministic state machine of a shard. Contains no I/O, clock or floating point.
+//!
+//! [`Ledger`] is the replicated state, which changes only by applying log entries. [`Leader`] is
+//! the volatile state of one leadership term. It turns requests and [`PairMessage`]s into the next
+//! entry, and releases replies and messages once that entry is applied. An entry holds decisions,
+//! so a follower only checks invariants.
+
+mod accounts;
+mod entry;
+mod leader;
+mod ledger;
+mod limits;
+mod message;
+mod pair;
+mod planted_bugs;
+mod policy;
+mod receipt;
+
+pub use leader::{IdIndex, Leader, LeaderOptions, Output, RequestId};
+pub use ledger::{InvariantViolation, Ledger};
+pub use limits::Limits;
+pub use message::PairMessage;
+#[cfg(feature = "planted-bugs")]
+pub use planted_bugs::{PlantedBug, set_planted_bug};
+pub use policy::Policy;

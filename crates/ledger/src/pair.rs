@@ -1,0 +1,108 @@
+//! The replicated state of the two ends of a receipt stream.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::receipt::{Position, Receipt};
+
+/// The source's end.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outgoing {
+    /// Counts resumes, so that a message from before one is recognized as stale.
+    pub generation: u32,
+    pub halt: Option<Halt>,
+    /// The destination has credited everything before this position.
+    pub acknowledged: Position,
+    pub outbox: VecDeque<SavedReceipt>,
+    pub window: Window,
+    /// A lower bound on the destination's account count.
+    pub account_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Halt {
+    /// Receipts below this sequence predate the rewind, so both ends agree on their contents.
+    pub common_end: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SavedReceipt {
+    pub receipt: Receipt,
+    /// The stream's checksum after this receipt.
+    pub checksum: u64,
+    pub height: u64,
+}
+
+/// The destination's end.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Incoming {
+    pub generation: u32,
+    pub is_halted: bool,
+    /// Its `sequence` is `next_expected`.
+    pub credited: Position,
+    pub window: Window,
+}
+
+/// Both counters are cumulative, so repeated and reordered copies merge by maximum.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Window {
+    /// Granted by the destination.
+    pub send_limit: u64,
+    /// Returned unused by the source.
+    pub released: u64,
+}
+
+impl Window {
+    /// Returns how many receipts the window allows from `sequence` on.
+    #[inline]
+    pub fn get_remaining(&self, sequence: u64) -> u64 {
+        self.send_limit.saturating_sub(self.released).saturating_sub(sequence)
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.send_limit = self.send_limit.max(other.send_limit);
+        self.released = self.released.max(other.released);
+    }
+}
+
+impl Outgoing {
+    #[inline]
+    pub fn get_next_send(&self) -> u64 {
+        self.acknowledged.sequence + self.outbox.len() as u64
+    }
+
+    /// Returns the checksum of the receipts before `sequence`, if the outbox spans it.
+    pub fn get_checksum(&self, sequence: u64) -> Option<u64> {
+        match sequence.checked_sub(self.acknowledged.sequence)? {
+            0 => Some(self.acknowledged.checksum),
+            count => self.outbox.get(count as usize - 1).map(|saved| saved.checksum),
+        }
+    }
+
+    #[inline]
+    pub fn push_receipt(&mut self, receipt: Receipt, height: u64) {
+        let previous = self.outbox.back().map_or(self.acknowledged.checksum, |last| last.checksum);
+        let checksum = receipt.extend_checksum(previous);
+        self.outbox.push_back(SavedReceipt { receipt, checksum, height });
+    }
+
+    /// Removes the receipts before `sequence`, which the outbox must span.
+    pub fn acknowledge(&mut self, sequence: u64) {
+        let position = &mut self.acknowledged;
+        for saved in self.outbox.drain(..(sequence - position.sequence) as usize) {
+            position.checksum = saved.checksum;
+            position.amount = position.amount.wrapping_add(saved.receipt.amount);
+        }
+        position.sequence = sequence;
+        trim_capacity(&mut self.outbox);
+    }
+}
+
+/// Frees the memory that a burst left in `queue`.
+pub fn trim_capacity<T>(queue: &mut VecDeque<T>) {
+    const RETAINED_CAPACITY: usize = 4096;
+    if queue.capacity() > RETAINED_CAPACITY.max(8 * queue.len()) {
+        queue.shrink_to(RETAINED_CAPACITY.max(2 * queue.len()));
+    }
+}
