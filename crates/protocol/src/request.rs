@@ -63,10 +63,12 @@ pub enum LedgerOperation {
     Audit { epoch: u64 },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HistoryQuery {
     /// Answered with `TransferStatus`.
     GetTransfer { from: AccountId, id: TransferId },
+    /// Answered with `TransferStatuses`, in request order.
+    GetTransfers { from: AccountId, ids: Vec<TransferId> },
     /// Answered with `Events`. No events means caught up.
     GetEvents { first_index: u64, limit: u32 },
     /// Starts at genesis without a `cursor`. Answered with `Statement`.
@@ -90,6 +92,7 @@ pub enum Response {
         capture: Option<AuditCapture>,
     },
     TransferStatus(Option<TransferStatus>),
+    TransferStatuses(Vec<Option<TransferStatus>>),
     Events(Vec<Event>),
     /// Absent for an unknown account.
     Statement(Option<StatementPage>),
