@@ -1,0 +1,271 @@
+//! Detects a rolled-back disk before the node votes or answers.
+//!
+//! Every node reports its durable [`Mark`] to its Raft peers, which persist it. At start a node
+//! asks for those marks, and a mark above its own proves that it has lost writes. It then raises
+//! its boot epoch and has the peers persist that, so that any earlier copy is behind from then on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bursa_protocol::NodeId;
+use bursa_protocol::wire::{decode_value, encode_value};
+use bursa_storage::{Disk, StorageError, read_file, write_file};
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::JobClass;
+use crate::host::Host;
+use crate::io::Outcome;
+use crate::message::{Mark, Message};
+use crate::wal_queue::Ticket;
+
+const NODE_FILE: &str = "node";
+
+/// Written once, so a change of its identity shows that the directory was copied into place.
+const IDENTITY_FILE: &str = "identity";
+
+/// How long each phase waits for peers, so that a restart succeeds with any majority.
+const PHASE_TIMEOUT: Duration = Duration::from_millis(1000);
+
+const MARK_WRITE_INTERVAL: Duration = Duration::from_millis(500);
+const LINEAGES_PER_PEER_MAX: usize = 4;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct NodeFile {
+    lineage: u64,
+    epoch: u64,
+    identity: u128,
+    /// The highest mark of each of a peer's recent lineages, oldest lineage first.
+    marks: BTreeMap<NodeId, Vec<Mark>>,
+}
+
+pub struct Boot {
+    phase: Phase,
+    file: NodeFile,
+    /// The disk's mark at start, which the peers' marks are compared with.
+    start_mark: Mark,
+    /// The lineage and epoch that are on disk.
+    durable: (u64, u64),
+    nonce: u64,
+    answered_peers: BTreeSet<NodeId>,
+    /// The file may be written once this is durable, since it erases the evidence against
+    /// replicas whose distrust is still on its way to the WAL.
+    required_ticket: Ticket,
+    /// Set while the file has unwritten changes.
+    write_at: Option<Duration>,
+    writing: Option<NodeFile>,
+    /// What the last write holds.
+    written_marks: BTreeMap<NodeId, Vec<Mark>>,
+}
+
+enum Phase {
+    Checking { deadline: Duration },
+    RaisingEpoch,
+    Announcing { deadline: Duration, waiting_peers: BTreeSet<NodeId> },
+    Running,
+}
+
+/// What the node file says about the rest of the disk.
+pub struct DiskOrigin {
+    file: Option<NodeFile>,
+    identity: u128,
+}
+
+impl DiskOrigin {
+    pub fn read(disk: &dyn Disk) -> Result<Self, StorageError> {
+        let file = match read_file(disk, NODE_FILE) {
+            Ok(payload) => decode_value(&payload).ok(),
+            Err(error) if error.is_not_found() || error.is_damage() => None,
+            Err(error) => return Err(error),
+        };
+        if !disk.list_files()?.iter().any(|name| name == IDENTITY_FILE) {
+            write_file(disk, IDENTITY_FILE, &[])?;
+        }
+        Ok(Self { file, identity: disk.get_file_identity(IDENTITY_FILE)? })
+    }
+
+    /// Writes the node file of a new state directory.
+    pub fn create(disk: &dyn Disk) -> Result<(), StorageError> {
+        let identity = Self::read(disk)?.identity;
+        write_node_file(disk, &NodeFile { identity, ..NodeFile::default() })
+    }
+
+    pub fn is_copied(&self) -> bool {
+        self.file.as_ref().is_none_or(|file| file.identity != self.identity)
+    }
+}
+
+fn write_node_file(disk: &dyn Disk, file: &NodeFile) -> Result<(), StorageError> {
+    let mut payload = Vec::new();
+    encode_value(file, &mut payload);
+    write_file(disk, NODE_FILE, &payload)
+}
+
+impl Boot {
+    /// `is_new_wal` says that WAL positions have started over.
+    pub fn new(origin: DiskOrigin, is_new_wal: bool, host: &mut Host) -> Self {
+        let is_new_lineage = is_new_wal || origin.file.is_none();
+        let mut file = NodeFile { identity: origin.identity, ..origin.file.unwrap_or_default() };
+        if is_new_lineage {
+            file.lineage = host.rng.random();
+        }
+        Self {
+            phase: Phase::Checking { deadline: host.get_time() + PHASE_TIMEOUT },
+            start_mark: Mark {
+                lineage: file.lineage,
+                epoch: file.epoch,
+                wal_position: host.wal.get_position(),
+            },
+            durable: (file.lineage, file.epoch),
+            nonce: host.rng.random(),
+            answered_peers: BTreeSet::new(),
+            required_ticket: 0,
+            write_at: None,
+            writing: None,
+            written_marks: file.marks.clone(),
+            file,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.phase, Phase::Running)
+    }
+
+    pub fn get_epoch(&self) -> u64 {
+        self.durable.1
+    }
+
+    /// Returns the mark to report to `peer`. A peer gets none before it has answered, so that
+    /// its answer, however late, is about earlier boots.
+    pub fn get_mark_for(&self, peer: NodeId, host: &Host) -> Option<Mark> {
+        let is_raised = matches!(self.phase, Phase::Announcing { .. } | Phase::Running);
+        let (lineage, epoch) = self.durable;
+        (is_raised && self.answered_peers.contains(&peer)).then(|| Mark {
+            lineage,
+            epoch,
+            wal_position: host.wal.get_position(),
+        })
+    }
+
+    pub fn send_query(&self, peer: NodeId, host: &mut Host) {
+        if !self.answered_peers.contains(&peer) {
+            host.send(
+                peer,
+                Message::MarkQuery { nonce: self.nonce, lineage: self.start_mark.lineage },
+            );
+        }
+    }
+
+    pub fn answer_query(&self, peer: NodeId, nonce: u64, lineage: u64, host: &mut Host) {
+        let mark = find_mark(&self.file.marks, peer, lineage);
+        host.send(peer, Message::MarkReply { nonce, mark });
+    }
+
+    /// Returns whether the reply proves that the disk was rolled back. The caller must then
+    /// distrust the replicas that it loaded, and call [`Self::start_new_lineage`].
+    pub fn receive_reply(&mut self, peer: NodeId, nonce: u64, mark: Option<Mark>) -> bool {
+        nonce == self.nonce && self.answered_peers.insert(peer) && mark > Some(self.start_mark)
+    }
+
+    pub fn start_new_lineage(&mut self, host: &mut Host) {
+        self.file.lineage = host.rng.random();
+        self.required_ticket = host.wal.get_last_ticket();
+        self.write_at = Some(host.get_time());
+    }
+
+    pub fn record_peer_mark(&mut self, peer: NodeId, mark: Mark, host: &Host) {
+        let marks = self.file.marks.entry(peer).or_default();
+        let is_new_epoch = match marks.iter_mut().find(|known| known.lineage == mark.lineage) {
+            Some(known) if *known >= mark => return,
+            Some(known) => std::mem::replace(known, mark).epoch < mark.epoch,
+            None => {
+                marks.drain(..marks.len().saturating_sub(LINEAGES_PER_PEER_MAX - 1));
+                marks.push(mark);
+                true
+            }
+        };
+        let time =
+            host.get_time() + if is_new_epoch { Duration::ZERO } else { MARK_WRITE_INTERVAL };
+        self.write_at = Some(self.write_at.map_or(time, |earlier| earlier.min(time)));
+    }
+
+    pub fn receive_persisted(&mut self, peer: NodeId, lineage: u64, epoch: u64) {
+        if let Phase::Announcing { waiting_peers, .. } = &mut self.phase
+            && (lineage, epoch) == self.durable
+        {
+            waiting_peers.remove(&peer);
+        }
+    }
+
+    /// Advances the phases and writes the node file. Returns whether the phase changed.
+    pub fn poll(&mut self, raft_peers: &BTreeSet<NodeId>, host: &mut Host) -> bool {
+        let now = host.get_time();
+        let is_down = |peer: &NodeId| host.peers.get(*peer).is_down;
+        let next_phase = match &self.phase {
+            Phase::Checking { deadline }
+                if now >= *deadline || raft_peers.difference(&self.answered_peers).all(is_down) =>
+            {
+                self.file.epoch += 1;
+                self.required_ticket = host.wal.get_last_ticket();
+                self.write_at = Some(now);
+                Some(Phase::RaisingEpoch)
+            }
+            Phase::RaisingEpoch if self.durable == (self.file.lineage, self.file.epoch) => {
+                Some(Phase::Announcing {
+                    deadline: now + PHASE_TIMEOUT,
+                    waiting_peers: self.answered_peers.clone(),
+                })
+            }
+            Phase::Announcing { deadline, waiting_peers }
+                if now >= *deadline || waiting_peers.iter().all(is_down) =>
+            {
+                Some(Phase::Running)
+            }
+            _ => None,
+        };
+        let has_changed = next_phase.is_some();
+        if let Some(phase) = next_phase {
+            self.phase = phase;
+        }
+        self.start_write(host);
+        has_changed
+    }
+
+    fn start_write(&mut self, host: &mut Host) {
+        let is_due = self.write_at.is_some_and(|time| host.get_time() >= time);
+        let is_checked = !matches!(self.phase, Phase::Checking { .. });
+        if is_due
+            && is_checked
+            && self.writing.is_none()
+            && host.wal.is_durable(self.required_ticket)
+        {
+            let (disk, file) = (host.store.disk.clone(), self.file.clone());
+            (self.writing, self.write_at) = (Some(file.clone()), None);
+            host.run_job(JobClass::Background, move || {
+                Outcome::NodeFileWritten(write_node_file(&*disk, &file))
+            });
+        }
+    }
+
+    pub fn complete_write(&mut self, is_written: bool, host: &mut Host) {
+        let file = self.writing.take().expect("a write was started");
+        if !is_written {
+            self.write_at = Some(host.get_time() + MARK_WRITE_INTERVAL);
+            return;
+        }
+        self.durable = (file.lineage, file.epoch);
+        for (&peer, marks) in &file.marks {
+            for &Mark { lineage, epoch, .. } in marks {
+                if find_mark(&self.written_marks, peer, lineage).is_none_or(|old| old.epoch < epoch)
+                {
+                    host.send(peer, Message::MarkPersisted { lineage, epoch });
+                }
+            }
+        }
+        self.written_marks = file.marks;
+    }
+}
+
+fn find_mark(marks: &BTreeMap<NodeId, Vec<Mark>>, peer: NodeId, lineage: u64) -> Option<Mark> {
+    marks.get(&peer)?.iter().find(|mark| mark.lineage == lineage).copied()
+}

@@ -1,0 +1,129 @@
+//! The boundary between a node and its driver.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bursa_ledger::RequestId;
+use bursa_protocol::{ClusterMap, NodeId, Request, Response, ShardId};
+use bursa_storage::{StorageError, Wal, WalRecord};
+
+use crate::Packet;
+use crate::raft_types::ReplicaId;
+use crate::replica::{FileOutcome, HistoryAnswer, SegmentRead};
+
+#[derive(Debug)]
+pub enum Input {
+    /// `peer` comes from the authenticated connection.
+    Packet {
+        peer: NodeId,
+        packet: Packet,
+    },
+    /// The peer closed or refused its control connection, which starts elections at once.
+    PeerDown(NodeId),
+    /// An authorized request. `id` is unique within the process.
+    Request {
+        id: RequestId,
+        request: Request,
+    },
+    Completion(Completion),
+    /// The share of recent time in which the driver was not waiting.
+    Load {
+        busy_percent: u8,
+    },
+}
+
+/// Effects carry no ordering duties: the node emits one only once what it reveals is durable.
+#[derive(Debug)]
+pub enum Effect {
+    /// Best effort. The packet may be lost, duplicated or reordered.
+    Send {
+        peer: NodeId,
+        lane: Lane,
+        packet: Packet,
+    },
+    /// A request gets responses until one `is_last()`.
+    Respond {
+        id: RequestId,
+        response: Response,
+    },
+    Run(Job),
+    MapChanged(Arc<ClusterMap>),
+}
+
+/// Each lane has its own connection, so that large entries cannot delay heartbeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    Control,
+    Data,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum JobClass {
+    /// On the commit path. At most one is outstanding.
+    Wal,
+    Background,
+    Read,
+}
+
+/// Blocking work. Jobs may run in any order, and each result must be fed back to the node.
+pub struct Job {
+    class: JobClass,
+    work: Box<dyn FnOnce() -> Outcome + Send>,
+}
+
+impl Job {
+    pub(crate) fn new(class: JobClass, work: impl FnOnce() -> Outcome + Send + 'static) -> Self {
+        Self { class, work: Box::new(work) }
+    }
+
+    pub fn get_class(&self) -> JobClass {
+        self.class
+    }
+
+    pub fn run(self) -> Completion {
+        Completion(Box::new((self.work)()))
+    }
+}
+
+/// The result of a [`Job`].
+pub struct Completion(pub(crate) Box<Outcome>);
+
+pub(crate) enum Outcome {
+    /// On failure, `result` returns the records for a retry.
+    WalWritten {
+        wal: Box<Wal>,
+        result: Result<(), (StorageError, Vec<WalRecord>)>,
+    },
+    NodeFileWritten(Result<(), StorageError>),
+    MapFileWritten {
+        version: u64,
+        result: Result<(), StorageError>,
+    },
+    FreeSpaceMeasured(std::io::Result<u64>),
+    FileJobDone {
+        shard: ShardId,
+        replica: ReplicaId,
+        outcome: FileOutcome,
+    },
+    SegmentRead {
+        shard: ShardId,
+        read: SegmentRead,
+    },
+    HistoryRead {
+        shard: ShardId,
+        request: RequestId,
+        result: Result<HistoryAnswer, StorageError>,
+    },
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_struct("Job").field("class", &self.class).finish_non_exhaustive()
+    }
+}
+
+impl fmt::Debug for Completion {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_struct("Completion").finish_non_exhaustive()
+    }
+}

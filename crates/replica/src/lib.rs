@@ -1,0 +1,29 @@
+//! The sans-IO core of a node: many Raft groups over one WAL, routing between shards, and
+//! recovery from lost, old or damaged disks.
+//!
+//! A driver feeds [`Input`]s to a [`Node`] and carries out the [`Effect`]s that it returns. The
+//! server and the simulator are two such drivers.
+
+mod boot;
+mod controller;
+mod host;
+mod io;
+mod log;
+mod message;
+mod node;
+mod options;
+mod outbox;
+mod pacer;
+mod peers;
+mod raft_types;
+mod replica;
+mod router;
+mod snapshot;
+mod state_machine;
+mod wal_queue;
+mod wal_record;
+
+pub use io::{Completion, Effect, Input, Job, JobClass, Lane};
+pub use message::{PACKET_BYTES_MAX, PEER_PROTOCOL_VERSION, Packet};
+pub use node::{Node, create_state};
+pub use options::{NodeConfig, NodeOptions, Routing};

@@ -1,0 +1,231 @@
+//! Everything that nodes send to each other.
+
+use std::sync::Arc;
+
+use bursa_ledger::PairMessage;
+use bursa_protocol::{ClusterMap, NodeId, ShardId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Lane;
+use crate::raft_types::{LogPosition, Membership, RaftMessage, RaftMessageKind, ReplicaId};
+
+/// Changes whenever the encoding of [`Packet`] does.
+pub const PEER_PROTOCOL_VERSION: u32 = 1;
+
+pub const PACKET_BYTES_MAX: usize = 128 << 20;
+
+/// The messages for one peer and lane from one poll.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Packet {
+    pub(crate) messages: Vec<Message>,
+}
+
+impl Packet {
+    /// Returns roughly the encoded size.
+    pub fn get_size_hint(&self) -> usize {
+        self.messages.iter().map(Message::get_size_hint).sum()
+    }
+
+    /// Moves the cross-shard messages into their own packet, so that a simulation can delay them
+    /// apart from Raft.
+    pub fn split_pair_messages(&mut self) -> Option<Packet> {
+        let is_pair = |message: &mut Message| {
+            matches!(message, Message::Routed { message: RoutedMessage::Pair(_), .. })
+        };
+        let messages: Vec<_> = self.messages.extract_if(.., is_pair).collect();
+        (!messages.is_empty()).then_some(Packet { messages })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// For the peer's replica of `shard`.
+    Shard {
+        shard: ShardId,
+        message: ShardMessage,
+    },
+    /// For node `target`, which is the receiver or one hop beyond it.
+    Routed {
+        target: NodeId,
+        message: RoutedMessage,
+    },
+    Health(Health),
+    /// Asks for the highest mark of `lineage` that the peer has seen. `nonce` names this boot.
+    MarkQuery {
+        nonce: u64,
+        lineage: u64,
+    },
+    MarkReply {
+        nonce: u64,
+        mark: Option<Mark>,
+    },
+    /// The peer has persisted a mark of this boot epoch.
+    MarkPersisted {
+        lineage: u64,
+        epoch: u64,
+    },
+    ClusterMap(Arc<ClusterMap>),
+}
+
+/// How far a node's disk has come. A disk behind its own earlier mark was rolled back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark {
+    /// Drawn anew whenever the node starts over. Only marks of one lineage are comparable.
+    pub lineage: u64,
+    pub epoch: u64,
+    pub wal_position: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Health {
+    /// Withheld until the peer has answered this boot's `MarkQuery`.
+    pub mark: Option<Mark>,
+    pub map_version: u64,
+    pub disk_full: bool,
+    /// The node is fit to take over leaderships.
+    pub can_lead: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ShardMessage {
+    Raft(RaftMessage),
+    Inquiry(Inquiry),
+    InquiryReply(InquiryReply),
+    SnapshotOffer(SnapshotOffer),
+    Fetch(Part),
+    Fetched { part: Part, data: Bytes },
+}
+
+/// Sent by a replica that is not a voter with a leader, to find out where it stands.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Inquiry {
+    pub replica: ReplicaId,
+    /// Repeated in the reply, which proves that the reply is fresh.
+    pub nonce: u64,
+    /// Asks the leader to admit this id as a learner and then promote it.
+    pub join_as: Option<ReplicaId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InquiryReply {
+    pub nonce: u64,
+    pub replica: ReplicaId,
+    pub term: u64,
+    pub last_entry: LogPosition,
+    pub applied_index: u64,
+    pub membership: Membership,
+    /// The log is complete as far as the replica knows, and holds no unapplied membership change.
+    pub is_comparable: bool,
+    /// The replica leads, and every voter knows that `membership` is committed.
+    pub is_membership_final: bool,
+}
+
+/// Tells a follower what to fetch in order to install the leader's snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotOffer {
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub term: u64,
+    pub last_entry: LogPosition,
+    pub membership: Membership,
+    pub state_length: u64,
+    pub segment_files: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    Segment {
+        file: String,
+        generation: u64,
+    },
+    /// A chunk of the state that `leader` offered at log index `index`.
+    State {
+        leader: ReplicaId,
+        index: u64,
+        offset: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RoutedMessage {
+    Pair(PairEnvelope),
+    Leader {
+        shard: ShardId,
+        hint: LeaderHint,
+    },
+    /// Asks for a hint with a term above `term`.
+    FindLeader {
+        shard: ShardId,
+        term: u64,
+        origin: NodeId,
+    },
+    Report(Report),
+    ReportReceived,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PairEnvelope {
+    pub source: ShardId,
+    pub destination: ShardId,
+    /// The sending node, with its term if it leads `source`, and otherwise with term 0.
+    pub origin: LeaderHint,
+    /// A node that does not lead `destination` has passed it on. That happens at most once.
+    pub is_forwarded: bool,
+    pub message: PairMessage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderHint {
+    pub node: NodeId,
+    pub term: u64,
+}
+
+/// A node's periodic message to the placement controller.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub node: NodeId,
+    pub map_version: u64,
+    pub shards: Vec<ShardReport>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShardReport {
+    pub shard: ShardId,
+    pub event_count: u64,
+    /// The voters equal the placement and are caught up.
+    pub is_settled: bool,
+}
+
+impl Message {
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            // Empty appends too, since they must not overtake the entries before them.
+            Self::Shard { message: ShardMessage::Raft(message), .. } => match message.kind {
+                RaftMessageKind::Append => Lane::Data,
+                _ => Lane::Control,
+            },
+            Self::Shard { message: ShardMessage::Fetched { .. }, .. }
+            | Self::Routed { .. }
+            | Self::ClusterMap(_) => Lane::Data,
+            _ => Lane::Control,
+        }
+    }
+
+    pub fn get_size_hint(&self) -> usize {
+        const HEADER_BYTES: usize = 48;
+        const RECEIPT_BYTES: usize = 28;
+        HEADER_BYTES
+            + match self {
+                Self::Shard { message: ShardMessage::Raft(message), .. } => {
+                    message.entries.iter().map(|entry| HEADER_BYTES + entry.data.len()).sum()
+                }
+                Self::Shard { message: ShardMessage::Fetched { data, .. }, .. } => data.len(),
+                Self::Routed { message: RoutedMessage::Pair(envelope), .. } => {
+                    envelope.message.get_receipt_count() * RECEIPT_BYTES
+                }
+                Self::ClusterMap(map) => map.nodes.len() * HEADER_BYTES,
+                _ => 0,
+            }
+    }
+}

@@ -1,0 +1,145 @@
+//! Dispatches what other nodes send.
+
+use std::time::Duration;
+
+use bursa_protocol::{CLUSTER_MAP_SHARD, NodeId, ShardId};
+
+use super::Node;
+use crate::Packet;
+use crate::message::{Health, Message, PairEnvelope, Report, RoutedMessage};
+
+const MAP_SEND_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Node {
+    pub(super) fn receive_packet(&mut self, peer: NodeId, packet: Packet) {
+        let now = self.host.get_time();
+        self.host.peers.get_mut(peer).record_packet(now);
+        for message in packet.messages {
+            self.receive_message(peer, message);
+        }
+    }
+
+    fn receive_message(&mut self, peer: NodeId, message: Message) {
+        let host = &mut self.host;
+        match message {
+            Message::Shard { shard, message } => {
+                if let Some(replica) =
+                    self.replicas.get_mut(&shard).filter(|_| self.boot.is_running())
+                {
+                    replica.receive(peer, message, host);
+                }
+            }
+            Message::Routed { target, message } if target == host.node => {
+                self.receive_routed_message(message)
+            }
+            Message::Routed { target, .. } => host.send(target, message),
+            Message::Health(health) => self.receive_health(peer, &health),
+            Message::MarkQuery { nonce, lineage } => {
+                self.boot.answer_query(peer, nonce, lineage, host)
+            }
+            Message::MarkReply { nonce, mark } => {
+                if self.boot.receive_reply(peer, nonce, mark) {
+                    self.replicas.values_mut().for_each(|replica| replica.handle_rollback(host));
+                    self.boot.start_new_lineage(host);
+                }
+            }
+            Message::MarkPersisted { lineage, epoch } => {
+                self.boot.receive_persisted(peer, lineage, epoch)
+            }
+            Message::ClusterMap(map) => host.adopt_map(&map),
+        }
+    }
+
+    fn receive_health(&mut self, peer: NodeId, health: &Health) {
+        let now = self.host.get_time();
+        self.host.peers.get_mut(peer).record_health(health, now);
+        if let Some(mark) = health.mark {
+            self.boot.record_peer_mark(peer, mark, &self.host);
+        }
+        self.send_map_if_newer(peer, health.map_version);
+    }
+
+    /// Passes a new map on at once, so that a token works everywhere as soon as it is created.
+    pub(super) fn push_map(&mut self) {
+        if self.pushed_map_version < self.host.map.version {
+            self.pushed_map_version = self.host.map.version;
+            for &peer in &self.raft_peers {
+                self.host.send(peer, Message::ClusterMap(self.host.map.clone()));
+            }
+        }
+    }
+
+    fn send_map_if_newer(&mut self, peer: NodeId, peer_version: u64) {
+        let (now, host) = (self.host.get_time(), &mut self.host);
+        if peer_version < host.map.version
+            && host.map.is_member(peer)
+            && now >= host.peers.get(peer).next_map_send
+        {
+            host.peers.get_mut(peer).next_map_send = now + MAP_SEND_INTERVAL;
+            host.send(peer, Message::ClusterMap(host.map.clone()));
+        }
+    }
+
+    pub(super) fn handle_peer_down(&mut self, peer: NodeId) {
+        self.host.peers.get_mut(peer).record_down(self.host.now.monotonic);
+        for replica in self.replicas.values_mut() {
+            replica.handle_peer_down(peer, &mut self.host);
+        }
+    }
+
+    pub(super) fn receive_routed_message(&mut self, message: RoutedMessage) {
+        let is_valid = |shard: ShardId| shard < self.host.map.ledger.shard_count;
+        match message {
+            RoutedMessage::Pair(envelope)
+                if is_valid(envelope.source)
+                    && is_valid(envelope.destination)
+                    && envelope.source != envelope.destination =>
+            {
+                self.receive_pair_envelope(envelope);
+            }
+            RoutedMessage::Leader { shard, hint } if is_valid(shard) => {
+                self.host.learn_leader(shard, hint)
+            }
+            RoutedMessage::FindLeader { shard, term, origin } if is_valid(shard) => {
+                let hint = self.host.router.get_leader(shard);
+                if hint.term > term {
+                    self.host.send_via(origin, origin, RoutedMessage::Leader { shard, hint });
+                }
+            }
+            RoutedMessage::Report(report) => self.receive_report(&report),
+            RoutedMessage::ReportReceived => self.host.router.record_answer(CLUSTER_MAP_SHARD),
+            _ => tracing::warn!("dropped a message that names an invalid shard"),
+        }
+    }
+
+    fn receive_pair_envelope(&mut self, mut envelope: PairEnvelope) {
+        let host = &mut self.host;
+        let PairEnvelope { source, destination, origin, .. } = envelope;
+        host.learn_leader(source, origin);
+        if origin.term > 0 {
+            host.router.record_answer(source);
+        }
+        if let Some(replica) =
+            self.replicas.get_mut(&destination).filter(|replica| replica.is_leading())
+        {
+            return replica.receive_pair_message(source, envelope.message, host);
+        }
+        let hint = host.router.get_leader(destination);
+        if hint.node != host.node && !envelope.is_forwarded {
+            envelope.is_forwarded = true;
+            host.send_routed(hint.node, RoutedMessage::Pair(envelope));
+            host.send_routed(origin.node, RoutedMessage::Leader { shard: destination, hint });
+        }
+    }
+
+    fn receive_report(&mut self, report: &Report) {
+        let now = self.host.get_time();
+        if self
+            .replicas
+            .get_mut(&CLUSTER_MAP_SHARD)
+            .is_some_and(|replica| replica.record_report(report, now))
+        {
+            self.host.send_routed(report.node, RoutedMessage::ReportReceived);
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! Creates a node's state, and loads it with the trust that the evidence on disk allows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::wire::decode_value;
+use bursa_protocol::{ClusterMap, LatencyHistogram, NodeCounters, NodeId, ShardId, Time};
+use bursa_storage::{
+    Disk, HistoryCache, StorageError, Wal, WalOptions, WalRecovery, parse_segment_name, read_file,
+    remove_temporary_files,
+};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use super::Node;
+use crate::boot::{Boot, DiskOrigin};
+use crate::host::Host;
+use crate::outbox::Outbox;
+use crate::pacer::Pacer;
+use crate::peers::Peers;
+use crate::raft_types::{FIRST_INCARNATION, LogPosition, Membership, create_replica_id, get_node};
+use crate::replica::{Replica, StoredReplica};
+use crate::router::Router;
+use crate::snapshot::{SnapshotHeader, parse_snapshot_name, read_snapshot, write_snapshot};
+use crate::state_machine::StateStore;
+use crate::wal_queue::WalQueue;
+use crate::wal_record::{DurableState, Replay, Trust, encode_state};
+use crate::{Effect, NodeConfig};
+
+pub const MAP_FILE: &str = "cluster-map";
+
+/// The log of a first voter starts after this position. An empty log is therefore behind it, and
+/// always gets a snapshot.
+const GENESIS: LogPosition = LogPosition { term: 1, index: 1 };
+
+/// Writes the state of a first voter of each shard that `map` places on `node`. Only `init` may
+/// call this: a node that recreated lost state would vote with an empty log.
+pub fn create_state(
+    disk: Arc<dyn Disk>,
+    node: NodeId,
+    map: &ClusterMap,
+) -> Result<(), StorageError> {
+    let get_first_id = |&node: &NodeId| create_replica_id(node, FIRST_INCARNATION);
+    let replica = get_first_id(&node);
+    let mut wal = Wal::create(disk.clone(), WalOptions::default())?;
+    let mut records = Vec::new();
+    for shard in map.get_assigned_shards(node) {
+        let membership = Membership::from_voters(
+            map.get_replica_nodes(shard).iter().map(get_first_id).collect(),
+        );
+        let header = SnapshotHeader {
+            replica,
+            last_entry: GENESIS,
+            membership,
+            wal_position: wal.get_position(),
+        };
+        write_snapshot(&*disk, shard, &header, |_| {})?;
+        let state = DurableState {
+            replica,
+            trust: Trust::Trusted,
+            term: GENESIS.term,
+            vote: 0,
+            commit_index: GENESIS.index,
+        };
+        records.push(encode_state(shard, state));
+    }
+    if !records.is_empty() {
+        wal.append(&records)?;
+    }
+    DiskOrigin::create(&*disk)
+}
+
+/// What the WAL holds of one shard.
+#[derive(Default)]
+struct WalEvidence {
+    replay: Replay,
+    last_damage_position: Option<u64>,
+}
+
+impl Node {
+    /// Loads the node from `disk`. An empty or damaged disk is not an error: the affected
+    /// replicas rejoin their groups under new ids.
+    pub fn open(config: NodeConfig, disk: Arc<dyn Disk>, now: Time) -> Result<Self, StorageError> {
+        let NodeConfig { node, initial_map, recover, seed, options } = config;
+        remove_temporary_files(&*disk)?;
+        let map = read_map(&*disk, initial_map)?;
+        let origin = DiskOrigin::read(&*disk)?;
+        let (wal, recovery) = open_wal(&disk, options.wal)?;
+        let is_new_wal = recovery.is_none();
+        let cache = Arc::new(HistoryCache::new(options.history_cache_bytes));
+        let pacer = Pacer::new(options.entry_interval, map.ledger.get_block_interval());
+        let mut host = Host {
+            node,
+            now,
+            store: StateStore {
+                disk,
+                cache,
+                history_options: options.history,
+                ledger_config: map.ledger,
+            },
+            wal: WalQueue::new(wal),
+            peers: Peers::default(),
+            router: Router::new(node, options.routing, &map),
+            outbox: Outbox::default(),
+            effects: vec![Effect::MapChanged(map.clone())],
+            loopback: Vec::new(),
+            leader_changes: Vec::new(),
+            busy_shards: BTreeSet::new(),
+            read_job_count: 0,
+            fetch_count: 0,
+            disk_free_bytes: None,
+            is_shutting_down: false,
+            counters: NodeCounters::default(),
+            save_latency: LatencyHistogram::default(),
+            credit_latency: LatencyHistogram::default(),
+            rng: SmallRng::seed_from_u64(seed),
+            records: Vec::new(),
+            options,
+            map,
+        };
+
+        let trust = match (recover, origin.is_copied()) {
+            (true, _) => Trust::Lost,
+            (false, true) => Trust::Suspect,
+            (false, false) => Trust::Trusted,
+        };
+        let replicas = load_replicas(recovery, trust, &mut host)?;
+        let mut node = Self {
+            boot: Boot::new(origin, is_new_wal, &mut host),
+            stored_map_version: host.map.version,
+            pushed_map_version: host.map.version,
+            host,
+            replicas,
+            pacer,
+            raft_peers: BTreeSet::new(),
+            next_tick: Duration::ZERO,
+            tick_count: 0,
+            is_writing_map: false,
+            is_measuring_disk: false,
+            fatal_error: None,
+        };
+        node.update_replica_set();
+        Ok(node)
+    }
+}
+
+fn read_map(
+    disk: &dyn Disk,
+    initial_map: Arc<ClusterMap>,
+) -> Result<Arc<ClusterMap>, StorageError> {
+    let stored_map: Option<Arc<ClusterMap>> = match read_file(disk, MAP_FILE) {
+        Ok(payload) => decode_value(&payload).ok(),
+        // It is a cache, which the peers refill.
+        Err(error) if error.is_not_found() || error.is_damage() => None,
+        Err(error) => return Err(error),
+    };
+    match stored_map {
+        Some(map) if map.cluster_id != initial_map.cluster_id => Err(io::Error::other(format!(
+            "the state directory belongs to cluster {}",
+            map.cluster_id
+        ))
+        .into()),
+        Some(map) if map.version > initial_map.version => Ok(map),
+        _ => Ok(initial_map),
+    }
+}
+
+/// Returns no recovery if the WAL was unusable and had to start over.
+fn open_wal(
+    disk: &Arc<dyn Disk>,
+    options: WalOptions,
+) -> Result<(Wal, Option<WalRecovery>), StorageError> {
+    match Wal::open(disk.clone(), options) {
+        Ok((wal, recovery)) => Ok((wal, Some(recovery))),
+        Err(error) if error.is_damage() => {
+            tracing::warn!(%error, "the WAL is missing or damaged, so every replica will be rebuilt from its peers");
+            Ok((Wal::create(disk.clone(), options)?, None))
+        }
+        Err(error) => Err(error),
+    }
+}
+
+fn load_replicas(
+    recovery: Option<WalRecovery>,
+    trust: Trust,
+    host: &mut Host,
+) -> Result<BTreeMap<ShardId, Replica>, StorageError> {
+    let (records, damaged) =
+        recovery.map(|recovery| (recovery.records, recovery.damaged)).unwrap_or_default();
+    let mut evidence = BTreeMap::<ShardId, WalEvidence>::new();
+    for (position, shard) in damaged {
+        let last_position = &mut evidence.entry(shard).or_default().last_damage_position;
+        *last_position = Some(position).max(*last_position);
+    }
+    for (position, record) in records {
+        let evidence = evidence.entry(record.group).or_default();
+        if evidence.replay.push(position, record).is_err() {
+            evidence.last_damage_position = Some(position).max(evidence.last_damage_position);
+        }
+    }
+
+    // A shard with segments alone gets an empty replica, which replaces or deletes them.
+    let files = host.store.disk.list_files()?;
+    let shards = files
+        .iter()
+        .filter_map(|file| parse_snapshot_name(file).or_else(|| parse_segment_name(file)));
+    let shards: BTreeSet<_> = shards.filter(|&shard| shard < host.map.ledger.shard_count).collect();
+    let mut replicas = BTreeMap::new();
+    for shard in shards {
+        let replica =
+            match load_replica(shard, evidence.remove(&shard).unwrap_or_default(), trust, host)? {
+                Some(stored) => Replica::new(shard, stored, host),
+                None => Replica::create_empty(shard, host.create_replica_id(), host),
+            };
+        replicas.insert(shard, replica);
+    }
+    Ok(replicas)
+}
+
+/// Returns `None` if the shard has no usable snapshot.
+fn load_replica(
+    shard: ShardId,
+    evidence: WalEvidence,
+    trust: Trust,
+    host: &Host,
+) -> Result<Option<StoredReplica>, StorageError> {
+    let (mut snapshot, machine) = match read_snapshot(&host.store, shard) {
+        Ok(loaded) => loaded,
+        Err(error) if error.is_not_found() || error.is_damage() => {
+            tracing::warn!(shard, %error, "the replica will be rebuilt from its peers");
+            return Ok(None);
+        }
+        Err(error) => return Err(error),
+    };
+    if get_node(snapshot.replica) != host.node {
+        let owner = get_node(snapshot.replica);
+        return Err(io::Error::other(format!(
+            "the state directory belongs to node {owner}, not {}",
+            host.node
+        ))
+        .into());
+    }
+
+    let own_state = evidence.replay.state.filter(|(_, state)| state.replica == snapshot.replica);
+    let entries = own_state.and_then(|_| evidence.replay.into_entries_after(snapshot.last_entry));
+    let (state_position, mut state) = own_state.unwrap_or((
+        host.wal.get_position(),
+        DurableState {
+            replica: snapshot.replica,
+            trust: Trust::Lost,
+            term: 0,
+            vote: 0,
+            commit_index: 0,
+        },
+    ));
+    snapshot.wal_position = snapshot.wal_position.min(state_position);
+    let is_damaged =
+        evidence.last_damage_position.is_some_and(|position| position >= snapshot.wal_position);
+    state.trust =
+        if is_damaged || entries.is_none() { Trust::Lost } else { state.trust.max(trust) };
+    if state.trust != Trust::Trusted {
+        tracing::warn!(shard, trust = ?state.trust, is_damaged, "the replica does not vote until its peers have confirmed or replaced it");
+    }
+    Ok(Some(StoredReplica {
+        state,
+        snapshot,
+        machine: Some(machine),
+        entries: entries.unwrap_or_default(),
+    }))
+}

@@ -1,0 +1,73 @@
+//! What a driver configures.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_ledger::LeaderOptions;
+use bursa_protocol::{ClusterMap, NodeId};
+use bursa_storage::{HistoryOptions, WalOptions};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub node: NodeId,
+    /// Used unless the disk holds a newer map.
+    pub initial_map: Arc<ClusterMap>,
+    /// Distrusts all local state, so that every replica is rebuilt from its peers.
+    pub recover: bool,
+    /// Must be fresh at every start, since new replica ids are drawn from it.
+    pub seed: u64,
+    pub options: NodeOptions,
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub leader: LeaderOptions,
+    pub wal: WalOptions,
+    pub history: HistoryOptions,
+    pub history_cache_bytes: usize,
+    /// A replica writes a snapshot once it needs WAL records this far behind the end. Bounds the
+    /// WAL's size and the restart time.
+    pub wal_bytes_max: u64,
+    /// Applied log entries kept in memory for lagging followers. A follower that is further
+    /// behind gets a snapshot.
+    pub log_cache_bytes: usize,
+    /// Below this much free space the node reports a full disk. The reserve lets saved transfers
+    /// be credited.
+    pub disk_reserve_bytes: u64,
+    /// The time between rounds of log entries. `None` adapts it to load and cluster size.
+    pub entry_interval: Option<Duration>,
+    pub routing: Routing,
+    /// The replicas of a node that is silent for this long are rebuilt elsewhere.
+    pub dead_node_timeout: Duration,
+}
+
+impl Default for NodeOptions {
+    fn default() -> Self {
+        Self {
+            leader: LeaderOptions::default(),
+            wal: WalOptions::default(),
+            history: HistoryOptions::default(),
+            history_cache_bytes: 256 << 20,
+            wal_bytes_max: 768 << 20,
+            log_cache_bytes: 96 << 20,
+            disk_reserve_bytes: 512 << 20,
+            entry_interval: None,
+            routing: Routing::Automatic,
+            dead_node_timeout: Duration::from_secs(300),
+        }
+    }
+}
+
+/// How messages travel between the leaders of different shards.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Routing {
+    /// Chooses by cluster size.
+    #[default]
+    Automatic,
+    /// One hop, with a connection to every node.
+    Direct,
+    /// Two hops over a grid, with connections to about `2 * sqrt(nodes)` nodes.
+    Relay,
+}

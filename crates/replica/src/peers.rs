@@ -1,0 +1,74 @@
+//! What this node has recently heard from other nodes.
+
+use std::time::Duration;
+
+use bursa_protocol::NodeId;
+
+use crate::message::Health;
+
+/// A peer that sent nothing for this long counts as unreachable.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
+
+/// Packets that a dead peer left on its other lane may arrive for this long.
+const DRAIN_TIME: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Peers {
+    /// Indexed by node, and grown on demand.
+    peers: Vec<Peer>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Peer {
+    pub last_received: Option<Duration>,
+    pub last_sent: Duration,
+    pub next_map_send: Duration,
+    /// Its connection closed, and it has shown no sign of life since.
+    pub is_down: bool,
+    down_at: Duration,
+    pub disk_full: bool,
+    can_lead_since: Option<Duration>,
+}
+
+impl Peers {
+    pub fn get(&self, node: NodeId) -> Peer {
+        self.peers.get(node as usize).copied().unwrap_or_default()
+    }
+
+    pub fn get_mut(&mut self, node: NodeId) -> &mut Peer {
+        let index = node as usize;
+        if index >= self.peers.len() {
+            self.peers.resize(index + 1, Peer::default());
+        }
+        &mut self.peers[index]
+    }
+}
+
+impl Peer {
+    pub fn record_down(&mut self, now: Duration) {
+        (self.is_down, self.down_at) = (true, now);
+    }
+
+    pub fn record_packet(&mut self, now: Duration) {
+        if !self.is_reachable(now) {
+            self.can_lead_since = None;
+        }
+        self.is_down &= now < self.down_at + DRAIN_TIME;
+        self.last_received = Some(now);
+    }
+
+    pub fn record_health(&mut self, health: &Health, now: Duration) {
+        self.is_down = false;
+        self.disk_full = health.disk_full;
+        self.can_lead_since = health.can_lead.then(|| self.can_lead_since.unwrap_or(now));
+    }
+
+    pub fn is_reachable(&self, now: Duration) -> bool {
+        !self.is_down && self.last_received.is_some_and(|time| now < time + SILENCE_TIMEOUT)
+    }
+
+    /// Whether the peer has been fit to lead for at least `duration`.
+    pub fn can_lead_for(&self, duration: Duration, now: Duration) -> bool {
+        self.is_reachable(now) && self.can_lead_since.is_some_and(|time| now >= time + duration)
+    }
+}

@@ -1,0 +1,356 @@
+//! Drives Raft: messages in, and entries out to the WAL, the peers and the state machine.
+
+use std::time::Duration;
+
+use bursa_protocol::NodeId;
+use raft::eraftpb::{self, MessageType};
+
+use super::{ELECTION_TICKS_MAX, ELECTION_TICKS_MIN, Replica};
+use crate::host::Host;
+use crate::log::StoredEntry;
+use crate::message::{LeaderHint, ShardMessage};
+use crate::raft_types::{
+    EntryKind, LogEntry, MembershipChange, RaftMessage, RaftMessageKind, get_node,
+};
+use crate::wal_queue::Ticket;
+use crate::wal_record::{DurableState, encode_entry, encode_state};
+
+/// Bounds the time of one poll, and so the delay of heartbeats, while a replica catches up.
+const APPLY_BYTES_PER_POLL: usize = 512 << 10;
+
+/// Applying pauses while this many segments wait for the disk.
+const UNWRITTEN_SEGMENTS_MAX: u64 = 8;
+
+/// A follower that is this far from having applied its log drops further appends.
+const UNAPPLIED_ENTRIES_MAX: u64 = 4096;
+
+/// Early campaigns are staggered by this much per rank in the placement, to avoid split votes.
+const EARLY_CAMPAIGN_STAGGER: Duration = Duration::from_millis(40);
+const EARLY_CAMPAIGN_ATTEMPTS: u32 = 6;
+
+/// A `Ready` whose messages may leave only once `ticket` is durable.
+pub struct PendingReady {
+    ticket: Ticket,
+    number: u64,
+    term: u64,
+    messages: Vec<eraftpb::Message>,
+}
+
+pub struct EarlyCampaign {
+    pub next_attempt: Duration,
+    attempts_left: u32,
+}
+
+impl Replica {
+    pub(super) fn receive_raft_message(&mut self, message: RaftMessage, host: &mut Host) {
+        if !self.admit_message(message.to, message.term, host)
+            || !self.check_raft_message(&message, host)
+        {
+            return;
+        }
+        let is_congested = host.wal.is_congested() || self.is_apply_lagging(host);
+        if is_congested && !message.entries.is_empty() {
+            return;
+        }
+        if let Some(leadership) = &mut self.leadership {
+            leadership.last_heard.insert(message.from, host.get_time());
+        }
+        self.step(message.into_raft(), host);
+    }
+
+    pub(super) fn step(&mut self, message: eraftpb::Message, host: &mut Host) {
+        let sender = message.from;
+        // The only errors are for messages from replicas that are no longer members.
+        let _ = self.raft.step(message);
+        if self.raft.raft.leader_id == sender {
+            self.last_leader_contact = host.get_time();
+            host.learn_leader(
+                self.shard,
+                LeaderHint { node: get_node(sender), term: self.get_term() },
+            );
+        }
+        self.update_leadership(host);
+    }
+
+    pub(super) fn tick_raft(&mut self, host: &mut Host) {
+        if self.is_raft_leader() {
+            self.last_leader_contact = host.get_time();
+        } else if self.can_campaign() {
+            // Replaces the library's unseeded draw. The term varies the order between rounds.
+            let ticks = ELECTION_TICKS_MIN + 2 * self.get_rank(host) + self.get_term() as usize % 2;
+            self.raft.raft.set_randomized_election_timeout(ticks.min(ELECTION_TICKS_MAX - 1));
+        } else {
+            // The leader's lease must still expire, or this replica would never vote.
+            self.raft.raft.election_elapsed += 1;
+            if self.raft.raft.election_elapsed >= ELECTION_TICKS_MIN {
+                self.raft.raft.leader_id = raft::INVALID_ID;
+            }
+            return;
+        }
+        self.raft.tick();
+        self.update_leadership(host);
+    }
+
+    fn can_campaign(&self) -> bool {
+        self.raft.raft.promotable()
+            && self.pending_readies.is_empty()
+            && !self.raft.has_ready()
+            && self.standing.is_complete()
+            && !self.files.has_damage()
+    }
+
+    /// Returns how many live nodes precede this one in the shard's placement.
+    fn get_rank(&self, host: &Host) -> usize {
+        let preceding =
+            host.map.get_replica_nodes(self.shard).iter().take_while(|&&node| node != host.node);
+        preceding.filter(|&&node| !host.peers.get(node).is_down).count()
+    }
+
+    /// Lets the preferred leader campaign without waiting for an election timeout.
+    pub fn start(&mut self, host: &mut Host) {
+        self.last_leader_contact = host.get_time();
+        if self.get_rank(host) == 0 {
+            self.schedule_early_campaign(host);
+        }
+    }
+
+    pub fn handle_peer_down(&mut self, peer: NodeId, host: &mut Host) {
+        if self.get_leader_node() == Some(peer) {
+            self.schedule_early_campaign(host);
+        } else if self.is_raft_leader() {
+            for member in self.membership.get_members().filter(|&member| get_node(member) == peer) {
+                self.raft.report_unreachable(member);
+            }
+        }
+    }
+
+    fn schedule_early_campaign(&mut self, host: &Host) {
+        // The initial delay lets the other follower notice the failure too.
+        let delay =
+            EARLY_CAMPAIGN_STAGGER / 8 + EARLY_CAMPAIGN_STAGGER * self.get_rank(host) as u32;
+        self.early_campaign = Some(EarlyCampaign {
+            next_attempt: host.get_time() + delay,
+            attempts_left: EARLY_CAMPAIGN_ATTEMPTS,
+        });
+    }
+
+    pub(super) fn poll_early_campaign(&mut self, host: &mut Host) {
+        let Some(mut campaign) = self.early_campaign.take() else { return };
+        match self.get_leader_node() {
+            Some(leader) if !host.peers.get(leader).is_down => return,
+            // Ends the lease, during which this replica would ignore vote requests.
+            Some(_) => self.raft.raft.become_follower(self.get_term(), raft::INVALID_ID),
+            None => {}
+        }
+        if host.get_time() >= campaign.next_attempt {
+            campaign.next_attempt = host.get_time() + EARLY_CAMPAIGN_STAGGER * 3;
+            campaign.attempts_left -= 1;
+            // A replica that has voted in this term leaves the candidate time to win.
+            let is_election_open = self.raft.raft.state == raft::StateRole::Candidate
+                || host.router.get_leader(self.shard).term < self.get_term()
+                    && self.raft.raft.vote != 0
+                    && self.raft.raft.election_elapsed < 2;
+            if self.can_campaign() && !is_election_open {
+                let _ = self.raft.campaign();
+                self.update_leadership(host);
+            }
+        }
+        self.early_campaign = Some(campaign).filter(|campaign| campaign.attempts_left > 0);
+    }
+
+    pub(super) fn process_ready(&mut self, host: &mut Host) {
+        self.release_durable_readies(host);
+        if !self.raft.has_ready() {
+            return;
+        }
+        let mut ready = self.raft.ready();
+        self.send_raft_messages(ready.take_messages(), host);
+        // A commit index alone is not worth a sync. It goes to disk with the next entries.
+        let ticket = if ready.must_sync() {
+            if !ready.snapshot().is_empty() {
+                self.raft.mut_store().reset(self.files.snapshot_position);
+            }
+            for entry in ready.take_entries() {
+                self.append_entry(entry.into(), host);
+            }
+            self.write_state(host)
+        } else {
+            self.pending_readies.back().map_or(0, |pending| pending.ticket)
+        };
+        if let Some(last) = ready.committed_entries().last() {
+            self.apply_limit = self.apply_limit.max(last.index);
+        }
+
+        // A heartbeat response reveals only the term. Were it to wait for the disk, slow
+        // followers would depose their leader.
+        let mut messages = ready.take_persisted_messages();
+        let term = self.get_term();
+        if term == self.durable_term {
+            let responses = messages
+                .extract_if(.., |message| message.msg_type == MessageType::MsgHeartbeatResponse);
+            self.send_raft_messages(responses.collect(), host);
+        }
+        let number = ready.number();
+        self.raft.advance_append_async(ready);
+        match self.pending_readies.back_mut() {
+            Some(pending) if pending.ticket == ticket && messages.is_empty() => {
+                (pending.number, pending.term) = (number, term)
+            }
+            _ => self.pending_readies.push_back(PendingReady { ticket, number, term, messages }),
+        }
+        self.release_durable_readies(host);
+    }
+
+    fn release_durable_readies(&mut self, host: &mut Host) {
+        while let Some(pending) =
+            self.pending_readies.pop_front_if(|pending| host.wal.is_durable(pending.ticket))
+        {
+            self.durable_term = pending.term;
+            self.raft.on_persist_ready(pending.number);
+            self.send_raft_messages(pending.messages, host);
+        }
+    }
+
+    fn append_entry(&mut self, entry: LogEntry, host: &mut Host) {
+        let stored = StoredEntry { entry: entry.clone(), wal_position: host.wal.get_position() };
+        let previous_term = self.raft.mut_store().append(stored);
+        host.wal.push(encode_entry(self.shard, &entry, previous_term));
+    }
+
+    /// Copies to the end of the WAL the unapplied entries that have lingered, as those of a group
+    /// without a majority do, so that they do not keep old WAL files alive.
+    pub(super) fn rewrite_unapplied_entries(&mut self, host: &mut Host) {
+        let first = self.get_log().get(self.applied_index + 1);
+        if first.is_some_and(|stored| {
+            stored.wal_position + host.options.wal_bytes_max / 2 < host.wal.get_position()
+        }) {
+            let entries: Vec<_> =
+                self.get_log().get_entries_after(self.applied_index).cloned().collect();
+            for entry in entries {
+                self.append_entry(entry, host);
+            }
+        }
+    }
+
+    pub(super) fn write_state(&mut self, host: &mut Host) -> Ticket {
+        let last_entry = self.get_log().get_last();
+        self.standing.record_log(last_entry);
+        let raft = &self.raft.raft;
+        // Raft may know of commits among entries that have not replaced the stored ones yet.
+        let committed = raft.raft_log.committed;
+        let is_stored =
+            |stored: &StoredEntry| raft.raft_log.match_term(committed, stored.entry.position.term);
+        let commit_index = match self.get_log().get(committed).is_some_and(is_stored) {
+            true => committed,
+            false => self.apply_limit,
+        };
+        let state = DurableState {
+            replica: raft.id,
+            trust: self.standing.get_trust(),
+            term: raft.term,
+            vote: raft.vote,
+            commit_index,
+        };
+        host.wal.push(encode_state(self.shard, state))
+    }
+
+    fn send_raft_messages(&mut self, messages: Vec<eraftpb::Message>, host: &mut Host) {
+        for message in messages {
+            let peer = get_node(message.to);
+            let message = match message.msg_type {
+                MessageType::MsgSnapshot => {
+                    self.create_snapshot_offer(&message, host).map(ShardMessage::SnapshotOffer)
+                }
+                _ => RaftMessage::from_raft(message).map(ShardMessage::Raft),
+            };
+            if let Some(message) = message {
+                host.send_to_replica(peer, self.shard, message);
+            }
+        }
+    }
+
+    /// Returns whether Raft may see `message`.
+    fn check_raft_message(&mut self, message: &RaftMessage, host: &mut Host) -> bool {
+        match message.kind {
+            // A leader announces only commits that this replica has acknowledged.
+            RaftMessageKind::Heartbeat
+                if message.term >= self.get_term()
+                    && message.commit.index > self.raft.raft.raft_log.last_index() =>
+            {
+                self.distrust("the leader counts on entries that the log lacks", host);
+                false
+            }
+            RaftMessageKind::TimeoutNow => self.standing.is_complete() && !self.files.has_damage(),
+            _ => !message.is_vote_request() || self.standing.can_vote_for(message.log),
+        }
+    }
+
+    fn is_history_congested(&self, host: &Host) -> bool {
+        let limit = UNWRITTEN_SEGMENTS_MAX * host.options.history.segment_length as u64;
+        self.machine.as_ref().is_some_and(|machine| machine.history.get_unwritten_count() > limit)
+    }
+
+    fn is_apply_lagging(&self, host: &Host) -> bool {
+        self.apply_limit > self.applied_index + UNAPPLIED_ENTRIES_MAX
+            || self.apply_limit > self.applied_index && self.is_history_congested(host)
+    }
+
+    pub(super) fn can_apply(&self, host: &Host) -> bool {
+        self.applied_index < self.apply_limit && !self.is_history_congested(host)
+    }
+
+    pub(super) fn apply_entries(&mut self, host: &mut Host) {
+        let mut applied_bytes = 0;
+        while self.standing.is_active()
+            && self.can_apply(host)
+            && applied_bytes < APPLY_BYTES_PER_POLL
+        {
+            let stored =
+                self.get_log().get(self.applied_index + 1).expect("unapplied entries are kept");
+            let entry = stored.entry.clone();
+            applied_bytes += entry.data.len();
+            if let Err(error) = self.apply_entry(&entry, host) {
+                return self.stop(&error, host);
+            }
+            self.raft.advance_apply_to(self.applied_index);
+            self.update_leadership(host);
+            self.complete_entry(host);
+        }
+    }
+
+    pub(super) fn apply_entry(&mut self, entry: &LogEntry, host: &mut Host) -> Result<(), String> {
+        let machine = self.machine.as_mut().ok_or("an entry arrived before any snapshot")?;
+        machine.apply(entry, &mut host.records)?;
+        if let Some(map) = &machine.map {
+            host.adopt_map(map);
+        }
+        self.applied_index = entry.position.index;
+        if entry.kind == EntryKind::Membership {
+            let change = MembershipChange::decode_conf_change(&entry.data)
+                .map_err(|error| error.to_string())?;
+            self.membership =
+                self.raft.apply_conf_change(&change).map_err(|error| error.to_string())?.into();
+            self.membership_index = self.applied_index;
+            // A restart should not take the replica back to the previous membership.
+            self.write_state(host);
+            if self.is_raft_leader() && !self.membership.is_voter(self.get_id()) {
+                // The library leaves it to the application to depose a removed leader.
+                self.raft.raft.become_follower(self.get_term(), raft::INVALID_ID);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_log_bytes(&self) -> usize {
+        self.get_log().get_size_bytes()
+    }
+
+    /// Trims the log toward `size_bytes`. What a live follower still needs stays up to a hard
+    /// limit, or a follower would need another snapshot as soon as it had installed one.
+    pub fn trim_log(&mut self, size_bytes: usize, host: &Host) {
+        let needed_index = self.get_oldest_needed_index().min(self.applied_index);
+        let log = self.raft.mut_store();
+        log.trim(needed_index, size_bytes);
+        log.trim(self.applied_index, 2 * host.options.log_cache_bytes);
+    }
+}

@@ -1,0 +1,203 @@
+//! Requests that a confirmed leader answers outside the ledger. History is read off the core
+//! thread.
+
+use std::sync::Arc;
+
+use bursa_ledger::RequestId;
+use bursa_protocol::{
+    AccountId, BATCH_LENGTH_MAX, ClusterMap, Event, HistoryQuery, LedgerConfig, PAGE_LENGTH_MAX,
+    RecordKind, RequestError, Response, ShardId, StatementCursor, StatementPage, TransferStatus,
+    get_fee_account, get_shard,
+};
+use bursa_storage::{HistoryView, StorageError};
+
+use super::Replica;
+use crate::JobClass;
+use crate::host::Host;
+use crate::io::Outcome;
+use crate::state_machine::StateMachine;
+
+const READ_JOBS_MAX: usize = 4096;
+
+pub enum Read {
+    History(HistoryQuery),
+    ShardStatus,
+    ClusterMap,
+    /// Waits like a read, so that its version is compared with the latest map.
+    MapUpdate(Arc<ClusterMap>),
+}
+
+pub enum HistoryAnswer {
+    Complete(Response),
+    /// The transfer's current result still has to come from the ledger.
+    Transfer(Option<Event>),
+    Transfers(Vec<Option<Event>>),
+}
+
+impl Replica {
+    pub(super) fn answer_read(&mut self, id: RequestId, read: Read, host: &mut Host) {
+        let result = match read {
+            Read::History(query) => self.start_history_read(id, query, host),
+            Read::MapUpdate(map) => self.propose_map(&map, Some(id), host),
+            Read::ClusterMap => return host.respond(id, Response::ClusterMap(host.map.clone())),
+            Read::ShardStatus => {
+                return host
+                    .respond(id, Response::ShardStatus(Box::new(self.get_shard_status(host))));
+            }
+        };
+        if let Err(error) = result {
+            host.fail_request(id, error);
+        }
+    }
+
+    fn start_history_read(
+        &self,
+        request: RequestId,
+        query: HistoryQuery,
+        host: &mut Host,
+    ) -> Result<(), RequestError> {
+        let (machine, shard, config) =
+            (self.machine.as_ref().expect("a leader has state"), self.shard, host.map.ledger);
+        validate_query(&query, shard, &config).map_err(RequestError::Invalid)?;
+        if let HistoryQuery::GetStatement { account, .. } = query
+            && machine.ledger.get_account(account).is_none()
+        {
+            host.respond(request, Response::Statement(None));
+            return Ok(());
+        }
+        if host.read_job_count >= READ_JOBS_MAX {
+            return Err(RequestError::Overloaded);
+        }
+        let view = machine.history.get_view();
+        host.read_job_count += 1;
+        host.run_job(JobClass::Read, move || Outcome::HistoryRead {
+            shard,
+            request,
+            result: read_history(&view, shard, &config, query),
+        });
+        Ok(())
+    }
+}
+
+fn validate_query(
+    query: &HistoryQuery,
+    shard: ShardId,
+    config: &LedgerConfig,
+) -> Result<(), String> {
+    use HistoryQuery::*;
+    match *query {
+        GetTransfer { from: account, .. }
+        | GetTransfers { from: account, .. }
+        | GetStatement { account, .. }
+            if get_shard(account, config.shard_count) != shard =>
+        {
+            Err(format!("account {account} is not on shard {shard}"))
+        }
+        GetEvents { limit, .. } | GetStatement { limit, .. }
+            if !(1..=PAGE_LENGTH_MAX).contains(&limit) =>
+        {
+            Err(format!("limit is {limit}, but must be from 1 to {PAGE_LENGTH_MAX}"))
+        }
+        GetTransfers { ref ids, .. } if ids.len() > BATCH_LENGTH_MAX => {
+            Err(format!("there are {} ids, but at most {BATCH_LENGTH_MAX} are allowed", ids.len()))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn read_history(
+    view: &HistoryView,
+    shard: ShardId,
+    config: &LedgerConfig,
+    query: HistoryQuery,
+) -> Result<HistoryAnswer, StorageError> {
+    Ok(match query {
+        HistoryQuery::GetTransfer { from, id } => {
+            HistoryAnswer::Transfer(view.find_event(from, id)?)
+        }
+        HistoryQuery::GetTransfers { from, ids } => HistoryAnswer::Transfers(
+            ids.into_iter().map(|id| view.find_event(from, id)).collect::<Result<_, _>>()?,
+        ),
+        HistoryQuery::GetEvents { first_index, limit } => {
+            HistoryAnswer::Complete(Response::Events(view.get_events(first_index, limit as usize)?))
+        }
+        HistoryQuery::GetStatement { account, cursor, limit } => {
+            let genesis =
+                StatementCursor { event_index: 0, balance: config.get_genesis_balance(account) };
+            let page =
+                read_statement(view, shard, account, cursor.unwrap_or(genesis), limit as usize)?;
+            HistoryAnswer::Complete(Response::Statement(Some(page)))
+        }
+    })
+}
+
+/// `replica` is absent if it was deleted while the job ran.
+pub fn complete_history_read(
+    replica: Option<&mut Replica>,
+    request: RequestId,
+    result: Result<HistoryAnswer, StorageError>,
+    host: &mut Host,
+) {
+    host.read_job_count -= 1;
+    // A leader's ledger has only advanced since the read was confirmed.
+    let machine = replica
+        .as_ref()
+        .filter(|replica| replica.is_leading())
+        .and_then(|replica| replica.get_machine());
+    let get_status = |machine: &StateMachine, event: Option<Event>| {
+        event.map(|event| TransferStatus {
+            event,
+            result: machine.ledger.get_transfer_result(&event.record),
+        })
+    };
+    let response = match (result, machine) {
+        (Ok(HistoryAnswer::Complete(response)), _) => response,
+        (Ok(HistoryAnswer::Transfer(event)), Some(machine)) => {
+            Response::TransferStatus(get_status(machine, event))
+        }
+        (Ok(HistoryAnswer::Transfers(events)), Some(machine)) => Response::TransferStatuses(
+            events.into_iter().map(|event| get_status(machine, event)).collect(),
+        ),
+        (Ok(_), None) => Response::Failed(RequestError::NotLeader { leader: None }),
+        (Err(error), _) => {
+            if let Some(replica) = replica {
+                replica.record_read_error(&error, host);
+            }
+            Response::Failed(RequestError::Unavailable(error.to_string()))
+        }
+    };
+    host.respond(request, response);
+}
+
+fn read_statement(
+    view: &HistoryView,
+    shard: ShardId,
+    account: AccountId,
+    cursor: StatementCursor,
+    limit: usize,
+) -> Result<StatementPage, StorageError> {
+    let events = view.get_account_events(account, cursor.event_index, limit)?;
+    // The arithmetic wraps because the cursor's balance comes from the client.
+    let balance =
+        events.iter().map(|event| &event.record).fold(cursor.balance, |mut balance, record| {
+            if record.get_debited_account() == Some(account) {
+                balance = balance.wrapping_sub(record.amount + record.fee);
+            }
+            if record.get_credited_account() == Some(account) {
+                balance = balance.wrapping_add(record.amount);
+            }
+            if record.kind == RecordKind::Debit && account == get_fee_account(shard) {
+                balance = balance.wrapping_add(record.fee);
+            }
+            balance
+        });
+    let event_index = match events.last() {
+        Some(last) if events.len() == limit => last.index + 1,
+        _ => view.get_event_count().max(cursor.event_index),
+    };
+    Ok(StatementPage {
+        opening_balance: cursor.balance,
+        events,
+        next_cursor: StatementCursor { event_index, balance },
+    })
+}

@@ -1,0 +1,82 @@
+//! How a replica describes itself.
+
+use bursa_protocol::{ReplicaStatus, Role, ShardStatus};
+use raft::StateRole;
+
+use super::Replica;
+use crate::host::Host;
+use crate::message::ShardReport;
+
+/// A replica that is within this many entries of the commit index has caught up.
+const READY_LAG_ENTRIES: u64 = 64;
+
+impl Replica {
+    pub fn get_status(&self) -> ReplicaStatus {
+        let machine = self.machine.as_ref();
+        let pairs = machine.filter(|_| self.is_leading()).map(|machine| machine.ledger.get_pairs());
+        let in_flight =
+            pairs.into_iter().flatten().map(|pair| (pair.peer, pair.next_send - pair.acknowledged));
+        ReplicaStatus {
+            shard: self.shard,
+            role: self.get_role(),
+            leader: self.get_leader_node(),
+            term: self.get_term(),
+            applied_index: self.applied_index,
+            state_digest: machine.map_or(0, |machine| machine.ledger.get_digest()),
+            event_count: machine.map_or(0, |machine| machine.history.get_event_count()),
+            summary: machine.map(|machine| machine.ledger.get_summary()),
+            members: self.get_member_statuses(),
+            in_flight: in_flight.filter(|&(_, count)| count > 0).collect(),
+        }
+    }
+
+    fn get_role(&self) -> Role {
+        match self.raft.raft.state {
+            _ if self.standing.is_stopped() => Role::Stopped,
+            _ if !self.standing.is_active() || self.machine.is_none() => Role::Recovering,
+            _ if !self.membership.is_voter(self.get_id()) => Role::Learner,
+            StateRole::Leader => Role::Leader,
+            StateRole::Follower => Role::Follower,
+            StateRole::PreCandidate | StateRole::Candidate => Role::Candidate,
+        }
+    }
+
+    /// Whether the replica is busy fetching or applying what it missed.
+    pub fn is_catching_up(&self) -> bool {
+        self.download.is_some()
+            || self.standing.is_active()
+                && self.applied_index + READY_LAG_ENTRIES < self.apply_limit
+    }
+
+    /// Whether the replica is a voter that has applied an entry of its current leader.
+    pub fn is_ready(&self) -> bool {
+        matches!(self.get_role(), Role::Leader | Role::Follower)
+            && self.standing.is_complete()
+            && self.get_leader_node().is_some()
+            && self.raft.raft.apply_to_current_term()
+            && !self.is_catching_up()
+    }
+
+    pub(super) fn get_shard_status(&self, host: &Host) -> ShardStatus {
+        let machine = self.machine.as_ref().expect("a leader has state");
+        ShardStatus {
+            shard: self.shard,
+            leader: host.node,
+            term: self.get_term(),
+            event_count: machine.history.get_event_count(),
+            summary: machine.ledger.get_summary(),
+            members: self.get_member_statuses(),
+            pairs: self.get_leader().expect("a read was confirmed").get_pairs(&machine.ledger),
+        }
+    }
+
+    /// Returns the leader's report to the placement controller.
+    pub fn get_report(&self, host: &Host) -> Option<ShardReport> {
+        let machine = self.machine.as_ref().filter(|_| self.is_leading())?;
+        Some(ShardReport {
+            shard: self.shard,
+            event_count: machine.history.get_event_count(),
+            is_settled: self.is_settled(host),
+        })
+    }
+}

@@ -1,0 +1,116 @@
+//! The replicated state of one shard: its ledger, its history and, on one shard, the cluster map.
+
+use std::io;
+use std::sync::Arc;
+
+use bursa_ledger::{IdIndex, Ledger};
+use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
+use bursa_protocol::{ClusterMap, LedgerConfig, Record, ShardId, Transfer};
+use bursa_storage::{Disk, History, HistoryCache, HistoryOptions, HistoryView, StorageError};
+
+use crate::raft_types::{EntryKind, LogEntry};
+
+pub struct StateMachine {
+    pub ledger: Ledger,
+    pub history: History,
+    /// The last map that the shard's log committed.
+    pub map: Option<Arc<ClusterMap>>,
+}
+
+/// What opening a state machine needs, in a form that a job can own.
+#[derive(Clone)]
+pub struct StateStore {
+    pub disk: Arc<dyn Disk>,
+    pub cache: Arc<HistoryCache>,
+    pub history_options: HistoryOptions,
+    pub ledger_config: LedgerConfig,
+}
+
+/// A copy of the state that is encoded off the core thread.
+pub struct StateCopy {
+    ledger: Ledger,
+    pub history: HistoryView,
+    map: Option<Arc<ClusterMap>>,
+}
+
+impl StateMachine {
+    /// Decodes the output of [`StateCopy::encode`]. No bytes stand for the genesis state.
+    pub fn open(
+        store: &StateStore,
+        shard: ShardId,
+        mut encoded: &[u8],
+    ) -> Result<Self, StorageError> {
+        let open_history = |snapshot| {
+            History::open(
+                store.disk.clone(),
+                store.cache.clone(),
+                shard,
+                store.history_options,
+                snapshot,
+            )
+        };
+        if encoded.is_empty() {
+            let ledger = Ledger::new(store.ledger_config, shard);
+            return Ok(Self { ledger, history: open_history(None)?, map: None });
+        }
+        let to_damage = |error: DecodeError| crate::snapshot::create_damage_error(shard, &error);
+        let (map, history): (_, &[u8]) = take_value(&mut encoded).map_err(to_damage)?;
+        let ledger =
+            Ledger::decode_snapshot(store.ledger_config, shard, encoded).map_err(to_damage)?;
+        Ok(Self { ledger, history: open_history(Some(history))?, map })
+    }
+
+    /// Applies anything but a membership change. `records` is scratch space.
+    pub fn apply(&mut self, entry: &LogEntry, records: &mut Vec<Record>) -> Result<(), String> {
+        match entry.kind {
+            EntryKind::Ledger if !entry.data.is_empty() => {
+                records.clear();
+                let stamp =
+                    self.ledger.apply(&entry.data, records).map_err(|error| error.to_string())?;
+                self.history.append(stamp, records);
+            }
+            EntryKind::ClusterMap => {
+                self.map = Some(decode_value(&entry.data).map_err(|error| error.to_string())?);
+            }
+            EntryKind::Ledger | EntryKind::Membership => {}
+        }
+        Ok(())
+    }
+
+    pub fn copy_state(&self) -> StateCopy {
+        StateCopy {
+            ledger: self.ledger.clone(),
+            history: self.history.get_view(),
+            map: self.map.clone(),
+        }
+    }
+}
+
+impl StateCopy {
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        let mut history = Vec::new();
+        self.history.encode_snapshot(&mut history);
+        encode_value(&(&self.map, bytes::Bytes::from(history)), output);
+        self.ledger.encode_snapshot(output);
+    }
+}
+
+/// Lets the ledger look ids up in the history, and keeps the cause of a failure for repair.
+pub struct HistoryIdIndex<'a> {
+    pub history: &'a mut History,
+    pub error: Option<StorageError>,
+}
+
+impl IdIndex for HistoryIdIndex<'_> {
+    fn find_settled(
+        &mut self,
+        transfers: &[Transfer],
+        found: &mut Vec<(usize, Record)>,
+    ) -> io::Result<()> {
+        self.history.find_settled(transfers, found).map_err(|error| {
+            let message = error.to_string();
+            self.error = Some(error);
+            io::Error::other(message)
+        })
+    }
+}

@@ -1,0 +1,135 @@
+//! Group commit: the records of all replicas gather here while the previous append runs.
+
+use std::mem;
+use std::time::Duration;
+
+use bursa_storage::{StorageError, Wal, WalRecord};
+
+use crate::io::Outcome;
+use crate::{Job, JobClass};
+
+/// An append that takes longer than this makes the node give up its leaderships.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Above this, followers drop appends, and their leaders resend them later.
+const PENDING_BYTES_MAX: usize = 64 << 20;
+
+/// Counts appends. A record is durable once the append that holds it is.
+pub type Ticket = u64;
+
+pub struct WalQueue {
+    /// Absent while a job holds it.
+    wal: Option<Box<Wal>>,
+    pending: Vec<WalRecord>,
+    pending_bytes: usize,
+    pending_ticket: Ticket,
+    durable_ticket: Ticket,
+    durable_position: u64,
+    /// When the oldest unfinished append was first tried.
+    busy_since: Option<Duration>,
+    /// Set while the last append failed for lack of space.
+    retry_at: Option<Duration>,
+}
+
+impl WalQueue {
+    pub fn new(wal: Wal) -> Self {
+        Self {
+            durable_position: wal.get_position(),
+            wal: Some(Box::new(wal)),
+            pending: Vec::new(),
+            pending_bytes: 0,
+            pending_ticket: 1,
+            durable_ticket: 0,
+            busy_since: None,
+            retry_at: None,
+        }
+    }
+
+    pub fn push(&mut self, record: WalRecord) -> Ticket {
+        self.pending_bytes += record.header.len() + record.body.len();
+        self.pending.push(record);
+        self.pending_ticket
+    }
+
+    /// Returns the ticket that covers every record pushed so far.
+    pub fn get_last_ticket(&self) -> Ticket {
+        self.pending_ticket - Ticket::from(self.pending.is_empty())
+    }
+
+    pub fn is_durable(&self, ticket: Ticket) -> bool {
+        ticket <= self.durable_ticket
+    }
+
+    /// Returns the durable end, which is also a lower bound on the position of any new record.
+    pub fn get_position(&self) -> u64 {
+        self.durable_position
+    }
+
+    pub fn is_stalled(&self, now: Duration) -> bool {
+        self.busy_since.is_some_and(|since| now >= since + STALL_TIMEOUT)
+    }
+
+    pub fn is_out_of_space(&self) -> bool {
+        self.retry_at.is_some()
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.is_out_of_space() || self.pending_bytes > PENDING_BYTES_MAX
+    }
+
+    /// Starts an append if one is needed and none is running. The WAL is then released up to
+    /// `get_needed_position()`, which may rely on the pending records being durable.
+    pub fn start_append(
+        &mut self,
+        now: Duration,
+        get_needed_position: impl FnOnce() -> u64,
+    ) -> Option<Job> {
+        if self.pending.is_empty() || self.retry_at.is_some_and(|time| now < time) {
+            return None;
+        }
+        let mut wal = self.wal.take()?;
+        let records = mem::take(&mut self.pending);
+        let needed_position = get_needed_position().min(self.durable_position);
+        self.pending_bytes = 0;
+        self.pending_ticket += 1;
+        self.busy_since.get_or_insert(now);
+        Some(Job::new(JobClass::Wal, move || {
+            let result = match wal.append(&records) {
+                Ok(()) => match wal.release(needed_position) {
+                    // The next append releases again.
+                    Err(error) if error.is_disk_full() => Ok(()),
+                    result => result.map_err(|error| (error, Vec::new())),
+                },
+                Err(error) => Err((error, records)),
+            };
+            Outcome::WalWritten { wal, result }
+        }))
+    }
+
+    /// Returns the number of bytes written. An error is fatal, since after a failed sync nothing
+    /// is known about the disk.
+    pub fn complete_append(
+        &mut self,
+        wal: Box<Wal>,
+        result: Result<(), (StorageError, Vec<WalRecord>)>,
+        now: Duration,
+    ) -> Result<u64, StorageError> {
+        let start = self.durable_position;
+        match result {
+            Ok(()) => {
+                self.durable_ticket = self.pending_ticket - 1;
+                self.durable_position = wal.get_position();
+                (self.busy_since, self.retry_at) = (None, None);
+            }
+            Err((error, records)) if error.is_disk_full() => {
+                self.pending.splice(..0, records);
+                self.retry_at = Some(now + DISK_FULL_RETRY_DELAY);
+            }
+            Err((error, _)) => return Err(error),
+        }
+        self.wal = Some(wal);
+        Ok(self.durable_position - start)
+    }
+}
