@@ -1,0 +1,50 @@
+//! The threads that run the core's blocking disk jobs.
+
+use std::io;
+use std::sync::Arc;
+
+use bursa_replica::{Input, Job, JobClass};
+use crossbeam_channel::Sender;
+
+use super::{Event, Inbox};
+use crate::process::spawn_thread;
+
+/// Each class has its own threads, so that no job delays one of another class. The core bounds
+/// the WAL and background queues, and the memory budget for reads bounds the third.
+pub struct JobPools {
+    wal: Sender<Job>,
+    background: Sender<Job>,
+    read: Sender<Job>,
+}
+
+impl JobPools {
+    pub fn start(core_count: usize, inbox: &Arc<Inbox>) -> io::Result<Self> {
+        Ok(Self {
+            wal: start_pool("wal", 1, inbox)?,
+            background: start_pool("background", (core_count / 8).clamp(3, 4), inbox)?,
+            read: start_pool("read", (core_count / 4).clamp(1, 8), inbox)?,
+        })
+    }
+
+    pub fn submit_job(&self, job: Job) {
+        let pool = match job.get_class() {
+            JobClass::Wal => &self.wal,
+            JobClass::Background => &self.background,
+            JobClass::Read => &self.read,
+        };
+        pool.send(job).expect("job threads outlive their pool");
+    }
+}
+
+fn start_pool(name: &str, thread_count: usize, inbox: &Arc<Inbox>) -> io::Result<Sender<Job>> {
+    let (sender, jobs) = crossbeam_channel::unbounded::<Job>();
+    for _ in 0..thread_count {
+        let (jobs, inbox) = (jobs.clone(), Arc::clone(inbox));
+        spawn_thread(name, move || {
+            for job in jobs {
+                inbox.push_event(Event::Input(Input::Completion(job.run())));
+            }
+        })?;
+    }
+    Ok(sender)
+}

@@ -1,0 +1,178 @@
+//! The thread that drives the node's core, with its input queues and its disk threads.
+
+mod inbox;
+mod jobs;
+mod request;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use bursa_protocol::{ClusterMap, Response, Time};
+use bursa_replica::{Effect, Input, Node};
+use bursa_storage::StorageError;
+use foldhash::HashMap;
+use tokio::sync::watch;
+
+use self::inbox::Batch;
+pub use self::inbox::{Event, Inbox};
+pub use self::jobs::JobPools;
+pub use self::request::{QueuedRequest, Reply, RequestCost, Responder};
+use crate::peer::Links;
+
+const LOAD_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// At shutdown, leaderships that are not handed over by then are left to elections.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub struct Driver {
+    node: Node,
+    clock: Clock,
+    inbox: Arc<Inbox>,
+    jobs: JobPools,
+    links: Links,
+    map: watch::Sender<Arc<ClusterMap>>,
+    responders: HashMap<u64, Responder>,
+    next_request_id: u64,
+    handover: Option<Handover>,
+}
+
+struct Handover {
+    deadline: Duration,
+    /// Dropped when the handover ends.
+    _completion: tokio::sync::oneshot::Sender<()>,
+}
+
+impl Driver {
+    pub fn new(
+        node: Node,
+        clock: Clock,
+        inbox: Arc<Inbox>,
+        jobs: JobPools,
+        links: Links,
+        map: watch::Sender<Arc<ClusterMap>>,
+    ) -> Self {
+        let responders = HashMap::default();
+        Self {
+            node,
+            clock,
+            inbox,
+            jobs,
+            links,
+            map,
+            responders,
+            next_request_id: 0,
+            handover: None,
+        }
+    }
+
+    /// Returns only after a fatal disk error.
+    pub fn run(mut self) -> StorageError {
+        let mut batch = Batch::default();
+        let mut effects = Vec::new();
+        let mut load = LoadMeter::new();
+        loop {
+            let now = self.clock.get_time();
+            if let Err(error) = self.node.poll(now, &mut effects) {
+                return error;
+            }
+            // Disk jobs go first, since they take longest.
+            for effect in effects.extract_if(.., |effect| matches!(effect, Effect::Run(_))) {
+                self.execute_effect(effect);
+            }
+            effects.drain(..).for_each(|effect| self.execute_effect(effect));
+            let is_leading = || self.node.is_leading();
+            self.handover.take_if(|handover| now.monotonic >= handover.deadline || !is_leading());
+
+            let deadline = self.clock.origin + self.node.get_deadline();
+            load.measure_wait(|| self.inbox.take_batch(deadline, &mut batch));
+            let now = self.clock.get_time();
+            self.handle_batch(&mut batch, now);
+            if let Some(busy_percent) = load.take_report() {
+                self.node.handle(Input::Load { busy_percent }, now);
+            }
+        }
+    }
+
+    fn handle_batch(&mut self, batch: &mut Batch, now: Time) {
+        for event in batch.events.drain(..) {
+            match event {
+                Event::Input(input) | Event::Packet(input, _) => self.node.handle(input, now),
+                Event::Shutdown(completion) => {
+                    self.node.begin_shutdown();
+                    let deadline = now.monotonic + HANDOVER_TIMEOUT;
+                    self.handover = Some(Handover { deadline, _completion: completion });
+                }
+            }
+        }
+        for QueuedRequest { request, responder, .. } in batch.requests.drain(..) {
+            self.next_request_id += 1;
+            self.responders.insert(self.next_request_id, responder);
+            self.node.handle(Input::Request { id: self.next_request_id, request }, now);
+        }
+    }
+
+    fn execute_effect(&mut self, effect: Effect) {
+        match effect {
+            Effect::Send { peer, lane, packet } => self.links.send_packet(peer, lane, packet),
+            Effect::Respond { id, response } => self.send_response(id, response),
+            Effect::Run(job) => self.jobs.submit_job(job),
+            Effect::MapChanged(map) => {
+                tracing::debug!(version = map.version, "cluster map changed");
+                self.map.send_replace(map);
+            }
+        }
+    }
+
+    fn send_response(&mut self, id: u64, response: Response) {
+        const REASON: &str = "the core answers only open requests";
+        if response.is_last() {
+            self.responders.remove(&id).expect(REASON).send_last(response);
+        } else {
+            self.responders.get(&id).expect(REASON).send_update(response);
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Clock {
+    origin: Instant,
+}
+
+impl Clock {
+    pub fn start() -> Self {
+        Self { origin: Instant::now() }
+    }
+
+    pub fn get_time(&self) -> Time {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Time { monotonic: self.origin.elapsed(), unix_ms: unix_time.as_millis() as u64 }
+    }
+}
+
+/// Measures the share of time in which the thread is not waiting for input.
+struct LoadMeter {
+    started_at: Instant,
+    wait_time: Duration,
+}
+
+impl LoadMeter {
+    fn new() -> Self {
+        Self { started_at: Instant::now(), wait_time: Duration::ZERO }
+    }
+
+    fn measure_wait(&mut self, wait: impl FnOnce()) {
+        let started_at = Instant::now();
+        wait();
+        self.wait_time += started_at.elapsed();
+    }
+
+    /// Returns the busy percentage, once per interval.
+    fn take_report(&mut self) -> Option<u8> {
+        let elapsed = self.started_at.elapsed();
+        (elapsed >= LOAD_REPORT_INTERVAL).then(|| {
+            let wait_share =
+                std::mem::replace(self, Self::new()).wait_time.div_duration_f32(elapsed);
+            (100.0 * (1.0 - wait_share)) as u8
+        })
+    }
+}

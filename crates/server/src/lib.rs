@@ -1,0 +1,22 @@
+//! Runs a node: the threads, sockets and TLS around the sans-IO core of `bursa-replica`. Also
+//! creates clusters, and runs one on the local machine.
+
+mod clients;
+mod driver;
+mod frames;
+mod local_cluster;
+mod peer;
+mod process;
+mod setup;
+mod socket;
+mod supervisor;
+mod tls;
+mod usage;
+
+pub use bursa_replica::Routing;
+pub use local_cluster::{ClusterUsage, LocalCluster, find_free_base_port};
+pub use process::run_node;
+pub use setup::{
+    Host, InitOptions, NodeProvisioner, Tuning, get_client_config_path, get_node_directory,
+    holds_cluster, init_cluster, write_tuning,
+};

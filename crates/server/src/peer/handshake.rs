@@ -1,0 +1,137 @@
+//! Opens a peer connection: TCP, then TLS, then a greeting and a one-byte verdict.
+//!
+//! The greeting is three little-endian `u32` values: protocol version, node id and purpose.
+
+use std::io;
+use std::time::Duration;
+
+use bursa_protocol::{NodeId, NodeInfo};
+use bursa_replica::{Lane, PEER_PROTOCOL_VERSION};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::timeout;
+use tokio_rustls::{client, server};
+
+use super::partition::PeerSocket;
+use super::{Network, is_removed};
+use crate::socket::{READ_BUFFER_BYTES, configure_stream};
+use crate::tls::{TLS_BUFFER_BYTES_MAX, get_server_name, verify_identity};
+
+/// A new attempt sends its SYN sooner than the kernel would repeat the old one.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// After a longer outage, a new connection resumes sooner than TCP's retransmission backoff.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A gateway connection may exert backpressure for a while, and its client has its own watchdog.
+const GATEWAY_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+
+const ACCEPTED: u8 = 0;
+const UNSUPPORTED_VERSION: u8 = 1;
+const WRONG_IDENTITY: u8 = 2;
+const NODE_REMOVED: u8 = 3;
+
+pub type OutgoingStream = client::TlsStream<BufReader<PeerSocket>>;
+pub type IncomingStream = server::TlsStream<BufReader<PeerSocket>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Purpose {
+    Packets(Lane),
+    Gateway,
+}
+
+impl Purpose {
+    /// Indexed by wire code.
+    const ALL: [Self; 3] = [Self::Packets(Lane::Control), Self::Packets(Lane::Data), Self::Gateway];
+
+    fn get_code(self) -> u32 {
+        Self::ALL.iter().position(|&purpose| purpose == self).expect("ALL is complete") as u32
+    }
+
+    fn get_silence_timeout(self) -> Duration {
+        if self == Self::Gateway { GATEWAY_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT }
+    }
+}
+
+impl Network {
+    /// The error kind `ConnectionRefused` means that no process listens on the peer's port, and
+    /// `PermissionDenied` that the peer refused this node.
+    pub async fn dial_peer(
+        &self,
+        peer: NodeId,
+        info: &NodeInfo,
+        purpose: Purpose,
+    ) -> io::Result<OutgoingStream> {
+        let socket = connect_socket(info).await?;
+        configure_stream(&socket, purpose.get_silence_timeout())?;
+        timeout(HANDSHAKE_TIMEOUT, async {
+            let connector = &self.tls.peer_connector;
+            let mut stream =
+                connector.connect(get_server_name(peer), self.wrap_socket(socket)).await?;
+            stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
+            let greeting = [PEER_PROTOCOL_VERSION, self.node, purpose.get_code()];
+            stream.write_all(greeting.map(u32::to_le_bytes).as_flattened()).await?;
+            stream.flush().await?;
+            check_verdict(stream.read_u8().await?, self.node).map(|()| stream)
+        })
+        .await?
+    }
+
+    pub(super) async fn accept_peer(
+        &self,
+        socket: TcpStream,
+    ) -> io::Result<(NodeId, Purpose, IncomingStream)> {
+        configure_stream(&socket, GATEWAY_SILENCE_TIMEOUT)?;
+        timeout(HANDSHAKE_TIMEOUT, async {
+            let mut stream = self.tls.peer_acceptor.accept(self.wrap_socket(socket)).await?;
+            stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
+            let version = stream.read_u32_le().await?;
+            let peer = stream.read_u32_le().await?;
+            let purpose = Purpose::ALL.get(stream.read_u32_le().await? as usize).copied();
+            let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+            let verdict = if version != PEER_PROTOCOL_VERSION || purpose.is_none() {
+                UNSUPPORTED_VERSION
+            } else if certificate.is_none_or(|der| verify_identity(der, peer).is_err()) {
+                WRONG_IDENTITY
+            } else if is_removed(&self.map.borrow(), peer) {
+                NODE_REMOVED
+            } else {
+                ACCEPTED
+            };
+            stream.write_u8(verdict).await?;
+            stream.flush().await?;
+            check_verdict(verdict, peer)?;
+            Ok((peer, purpose.expect("the verdict covers the purpose"), stream))
+        })
+        .await?
+    }
+
+    fn wrap_socket(&self, socket: TcpStream) -> BufReader<PeerSocket> {
+        BufReader::with_capacity(READ_BUFFER_BYTES, PeerSocket::new(socket, &self.partition))
+    }
+}
+
+/// The timeout is per address, and leaves out name resolution.
+async fn connect_socket(info: &NodeInfo) -> io::Result<TcpStream> {
+    let mut last_error = io::Error::from(io::ErrorKind::AddrNotAvailable);
+    for address in lookup_host((info.host.as_str(), info.peer_port)).await? {
+        match timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await {
+            Ok(Ok(socket)) => return Ok(socket),
+            Ok(Err(error)) => last_error = error,
+            Err(elapsed) => last_error = elapsed.into(),
+        }
+    }
+    Err(last_error)
+}
+
+fn check_verdict(verdict: u8, dialer: NodeId) -> io::Result<()> {
+    let cause = match verdict {
+        ACCEPTED => return Ok(()),
+        UNSUPPORTED_VERSION => "uses another version of the peer protocol",
+        WRONG_IDENTITY => "presented the certificate of another node",
+        NODE_REMOVED => "was removed from the cluster",
+        _ => "was refused with an unknown code",
+    };
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, format!("node {dialer} {cause}")))
+}

@@ -1,0 +1,94 @@
+//! Accepts peer connections, and feeds their packets to the core.
+
+use std::io;
+use std::sync::Arc;
+
+use bursa_protocol::NodeId;
+use bursa_replica::{Input, Lane, PACKET_BYTES_MAX};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::handshake::IncomingStream;
+use super::{Network, Purpose, is_removed};
+use crate::clients::{Principal, Sessions};
+use crate::driver::Event;
+use crate::frames::FrameReader;
+use crate::socket::accept_connection;
+
+/// Connections that have not authenticated yet. Further ones wait in the listen backlog.
+const HANDSHAKE_COUNT_MAX: usize = 1024;
+
+/// The memory of a queued packet beyond its encoded size.
+const PACKET_OVERHEAD_BYTES: usize = 256;
+
+/// Gateway connections are served on `client_runtime`, so that they cannot delay packets.
+pub async fn serve_peers(
+    listener: TcpListener,
+    network: Arc<Network>,
+    sessions: Arc<Sessions>,
+    client_runtime: Handle,
+) {
+    let handshakes = Arc::new(Semaphore::new(HANDSHAKE_COUNT_MAX));
+    let acceptor = Arc::new(Acceptor { network, sessions, client_runtime });
+    while let Ok(permit) = Arc::clone(&handshakes).acquire_owned().await {
+        let (socket, address) = accept_connection(&listener).await;
+        let acceptor = Arc::clone(&acceptor);
+        tokio::spawn(async move {
+            match acceptor.serve_connection(socket, permit).await {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    tracing::warn!(%address, %error, "invalid data on the peer port");
+                }
+                Err(error) => tracing::debug!(%address, %error, "incoming peer connection ended"),
+                Ok(()) => {}
+            }
+        });
+    }
+}
+
+struct Acceptor {
+    network: Arc<Network>,
+    sessions: Arc<Sessions>,
+    client_runtime: Handle,
+}
+
+impl Acceptor {
+    async fn serve_connection(
+        &self,
+        socket: TcpStream,
+        handshake_permit: OwnedSemaphorePermit,
+    ) -> io::Result<()> {
+        let (peer, purpose, stream) = self.network.accept_peer(socket).await?;
+        drop(handshake_permit);
+        self.network.get_arrival_signal(peer).notify_waiters();
+        match purpose {
+            Purpose::Packets(lane) => self.receive_packets(peer, lane, stream).await,
+            Purpose::Gateway => {
+                let session =
+                    Arc::clone(&self.sessions).serve_stream(Principal::Node(peer), stream);
+                self.client_runtime.spawn(session);
+                Ok(())
+            }
+        }
+    }
+
+    async fn receive_packets(
+        &self,
+        peer: NodeId,
+        lane: Lane,
+        stream: IncomingStream,
+    ) -> io::Result<()> {
+        let (budget, budget_bytes) = self.network.get_receive_budget(lane);
+        let mut reader = FrameReader::new(stream, PACKET_BYTES_MAX);
+        loop {
+            let (packet, length) = reader.read_frame().await?;
+            if is_removed(&self.network.map.borrow(), peer) {
+                return Ok(());
+            }
+            let bytes = budget_bytes.min(length + PACKET_OVERHEAD_BYTES) as u32;
+            let permit = Arc::clone(budget).acquire_many_owned(bytes).await;
+            let permit = permit.expect("the semaphore is never closed");
+            self.network.inbox.push_event(Event::Packet(Input::Packet { peer, packet }, permit));
+        }
+    }
+}

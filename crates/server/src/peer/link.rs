@@ -1,0 +1,191 @@
+//! Sends packets, through one queue and one lazily opened connection per peer and lane.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bursa_protocol::NodeId;
+use bursa_replica::{Input, Lane, Packet};
+use foldhash::HashMap;
+use tokio::io::AsyncReadExt;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, interval_at, sleep};
+
+use super::handshake::OutgoingStream;
+use super::{Network, Purpose};
+use crate::driver::Event;
+use crate::frames::FrameWriter;
+
+/// A link drops new packets while it holds this much.
+const QUEUED_CONTROL_BYTES_MAX: usize = 1 << 20;
+const QUEUED_DATA_BYTES_MAX: usize = 64 << 20;
+
+const REDIAL_DELAY_MIN: Duration = Duration::from_millis(2);
+const REDIAL_DELAY_MAX: Duration = Duration::from_millis(500);
+
+/// A connection that sends nothing for a whole interval is closed, so that the number of
+/// connections follows the traffic.
+const IDLE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The sending ends of all links. Owned by the core thread.
+pub struct Links {
+    network: Arc<Network>,
+    runtime: Handle,
+    senders: HashMap<(NodeId, Lane), PacketSender>,
+}
+
+struct PacketSender {
+    packets: mpsc::UnboundedSender<(Packet, usize)>,
+    queued_bytes: Arc<AtomicUsize>,
+}
+
+impl Links {
+    pub fn new(network: Arc<Network>, runtime: Handle) -> Self {
+        Self { network, runtime, senders: HashMap::default() }
+    }
+
+    pub fn send_packet(&mut self, peer: NodeId, lane: Lane, packet: Packet) {
+        let sender = self.senders.entry((peer, lane)).or_insert_with(|| {
+            let (sender, packets) = mpsc::unbounded_channel();
+            let queued_bytes = Arc::<AtomicUsize>::default();
+            let network = Arc::clone(&self.network);
+            let link = Link { network, peer, lane, packets, queued_bytes: queued_bytes.clone() };
+            self.runtime.spawn(link.run());
+            PacketSender { packets: sender, queued_bytes }
+        });
+        let bytes_max = match lane {
+            Lane::Control => QUEUED_CONTROL_BYTES_MAX,
+            Lane::Data => QUEUED_DATA_BYTES_MAX,
+        };
+        if sender.queued_bytes.load(Ordering::Relaxed) < bytes_max {
+            let bytes = packet.get_size_hint();
+            sender.queued_bytes.fetch_add(bytes, Ordering::Relaxed);
+            // The link ends only with the runtime.
+            let _ = sender.packets.send((packet, bytes));
+        }
+    }
+}
+
+struct Link {
+    network: Arc<Network>,
+    peer: NodeId,
+    lane: Lane,
+    packets: mpsc::UnboundedReceiver<(Packet, usize)>,
+    queued_bytes: Arc<AtomicUsize>,
+}
+
+impl Link {
+    async fn run(mut self) {
+        while let Some(packet) = self.receive_packet().await {
+            let mut first_packet = Some(packet);
+            while let Some(stream) = self.connect_with_backoff(&mut first_packet).await {
+                let Err(error) = self.write_packets(stream, first_packet.take()).await else {
+                    break;
+                };
+                tracing::debug!(peer = self.peer, lane = ?self.lane, %error, "peer connection lost");
+            }
+        }
+    }
+
+    /// Dials at once, and again whenever there is a new packet and the backoff has passed.
+    ///
+    /// A refused attempt, unlike a closed connection, proves that the peer's process is gone.
+    async fn connect_with_backoff(
+        &mut self,
+        packet: &mut Option<Packet>,
+    ) -> Option<OutgoingStream> {
+        let (peer, lane) = (self.peer, self.lane);
+        let arrival_signal = self.network.get_arrival_signal(peer);
+        let mut delay = REDIAL_DELAY_MIN;
+        let mut last_error_kind = None;
+        loop {
+            let arrival = arrival_signal.notified();
+            let error = match self.dial_peer().await {
+                Ok(stream) => {
+                    if last_error_kind.is_some() && lane == Lane::Control {
+                        tracing::info!(peer, "connected to peer");
+                    }
+                    return Some(stream);
+                }
+                Err(error) => error,
+            };
+            if last_error_kind.replace(error.kind()) != Some(error.kind()) {
+                self.report_failure(&error);
+            }
+            *packet = None;
+            while self.take_packet().is_some() {}
+            tokio::select! {
+                biased;
+                // The peer was up in between, so a further refusal is news.
+                () = arrival => last_error_kind = None,
+                () = sleep(delay.mul_f32(rand::random_range(0.5..1.0))) => {}
+            }
+            delay = (delay * 2).min(REDIAL_DELAY_MAX);
+            *packet = Some(self.receive_packet().await?);
+        }
+    }
+
+    async fn dial_peer(&self) -> io::Result<OutgoingStream> {
+        let map = Arc::clone(&self.network.map.borrow());
+        if !map.is_member(self.peer) {
+            return Err(io::Error::new(io::ErrorKind::NotFound, "it is not in the cluster map"));
+        }
+        let info = &map.nodes[self.peer as usize];
+        self.network.dial_peer(self.peer, info, Purpose::Packets(self.lane)).await
+    }
+
+    fn report_failure(&self, error: &io::Error) {
+        if self.lane == Lane::Control {
+            if error.kind() == io::ErrorKind::ConnectionRefused {
+                self.network.inbox.push_event(Event::Input(Input::PeerDown(self.peer)));
+            }
+            tracing::warn!(peer = self.peer, %error, "cannot connect to peer");
+        }
+    }
+
+    /// Returns `Ok` when the connection is no longer needed.
+    async fn write_packets(
+        &mut self,
+        stream: OutgoingStream,
+        mut packet: Option<Packet>,
+    ) -> io::Result<()> {
+        let (mut reader, writer) = tokio::io::split(stream);
+        let mut writer = FrameWriter::new(writer);
+        let mut idle_checks = interval_at(Instant::now() + IDLE_INTERVAL, IDLE_INTERVAL);
+        idle_checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut is_idle = true;
+        loop {
+            if let Some(packet) = packet.take() {
+                writer.write_frames(packet, || self.take_packet()).await?;
+                is_idle = false;
+            }
+            tokio::select! {
+                biased;
+                next = self.receive_packet() => match next {
+                    None => return Ok(()),
+                    next => packet = next,
+                },
+                // The peer sends nothing, so a read ends only when the connection does.
+                result = reader.read_u8() => return result.and(Err(io::ErrorKind::InvalidData.into())),
+                _ = idle_checks.tick() => if std::mem::replace(&mut is_idle, true) {
+                    return Ok(());
+                },
+            }
+        }
+    }
+
+    async fn receive_packet(&mut self) -> Option<Packet> {
+        self.packets.recv().await.map(|entry| self.release_packet(entry))
+    }
+
+    fn take_packet(&mut self) -> Option<Packet> {
+        self.packets.try_recv().ok().map(|entry| self.release_packet(entry))
+    }
+
+    fn release_packet(&self, (packet, bytes): (Packet, usize)) -> Packet {
+        self.queued_bytes.fetch_sub(bytes, Ordering::Relaxed);
+        packet
+    }
+}

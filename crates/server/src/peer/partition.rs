@@ -1,0 +1,124 @@
+//! Simulates a network partition for a supervised node, without root or a proxy.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, Waker, ready};
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+/// Beyond this, the sockets of a long partition are closed instead of held.
+const HELD_SOCKET_COUNT_MAX: usize = 512;
+
+/// While active, no peer socket reads, writes or closes, so peers observe only silence.
+#[derive(Default)]
+pub struct Partition {
+    is_active: AtomicBool,
+    held: Mutex<Held>,
+}
+
+#[derive(Default)]
+struct Held {
+    wakers: Vec<Waker>,
+    sockets: Vec<TcpStream>,
+}
+
+impl Partition {
+    pub fn start(&self) {
+        self.is_active.store(true, Ordering::Relaxed);
+    }
+
+    pub fn heal(&self) {
+        self.is_active.store(false, Ordering::Relaxed);
+        let held = std::mem::take(&mut *self.held.lock());
+        held.wakers.into_iter().for_each(Waker::wake);
+    }
+
+    fn is_active(&self) -> bool {
+        self.is_active.load(Ordering::Relaxed)
+    }
+
+    fn poll_healed(&self, context: &Context) -> Poll<()> {
+        if self.is_active() {
+            let mut held = self.held.lock();
+            // `heal` may have taken the wakers before the lock was acquired.
+            if self.is_active() {
+                if !held.wakers.iter().any(|waker| waker.will_wake(context.waker())) {
+                    held.wakers.push(context.waker().clone());
+                }
+                return Poll::Pending;
+            }
+        }
+        Poll::Ready(())
+    }
+}
+
+/// A TCP stream that obeys a [`Partition`].
+pub struct PeerSocket {
+    /// Taken when dropped.
+    socket: Option<TcpStream>,
+    partition: Arc<Partition>,
+}
+
+impl PeerSocket {
+    pub fn new(socket: TcpStream, partition: &Arc<Partition>) -> Self {
+        Self { socket: Some(socket), partition: Arc::clone(partition) }
+    }
+
+    fn poll_socket(self: Pin<&mut Self>, context: &Context) -> Poll<Pin<&mut TcpStream>> {
+        ready!(self.partition.poll_healed(context));
+        Poll::Ready(Pin::new(self.get_mut().socket.as_mut().expect("it is not dropped")))
+    }
+}
+
+impl Drop for PeerSocket {
+    fn drop(&mut self) {
+        let mut held = self.partition.held.lock();
+        if self.partition.is_active() && held.sockets.len() < HELD_SOCKET_COUNT_MAX {
+            held.sockets.extend(self.socket.take());
+        }
+    }
+}
+
+impl AsyncRead for PeerSocket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        ready!(self.poll_socket(context)).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for PeerSocket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        ready!(self.poll_socket(context)).poll_write(context, buffer)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffers: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        ready!(self.poll_socket(context)).poll_write_vectored(context, buffers)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.poll_socket(context)).poll_flush(context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.poll_socket(context)).poll_shutdown(context)
+    }
+}

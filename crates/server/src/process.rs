@@ -1,0 +1,200 @@
+//! Starts the threads of a node process, and shuts it down.
+
+use std::io::{self, IsTerminal};
+use std::num::NonZero;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use bursa_api::ApiState;
+use bursa_replica::{Node, NodeConfig};
+use bursa_storage::StorageError;
+use tokio::net::TcpListener;
+use tokio::runtime::{self, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{oneshot, watch};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+use crate::clients::{HttpServer, Sessions, start_gateway};
+use crate::driver::{Clock, Driver, Event, Inbox, JobPools};
+use crate::peer::{Links, Network, Partition, serve_peers};
+use crate::setup::{LogFormat, NodeDirectory, get_state_directory};
+use crate::socket::bind_listener;
+use crate::supervisor::{self, SUPERVISED_VARIABLE};
+use crate::tls::Tls;
+use crate::usage::UsageMonitor;
+
+const LOG_FILTER_VARIABLE: &str = "BURSA_LOG";
+
+/// Lets the last replies and handover messages leave before the process exits.
+const EXIT_DELAY: Duration = Duration::from_millis(50);
+
+/// Runs the node of `node_directory` until SIGTERM, SIGINT or a fatal disk error.
+///
+/// It takes over the process: it installs the logger and a panic hook, and its threads and its
+/// lock last until the process exits, which the caller must do next.
+pub fn run_node(node_directory: &Path, recover: bool) -> anyhow::Result<()> {
+    let directory = NodeDirectory::load(node_directory)?;
+    let tls = Tls::new(directory.settings.node, &directory.credentials)?;
+    std::mem::forget(directory.acquire_lock()?);
+    install_logger(directory.settings.log_format)?;
+    install_panic_hook();
+
+    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let (tuning, info) = (&directory.settings.tuning, directory.get_node_info());
+    let peer_threads = tuning.peer_threads.unwrap_or(1);
+    let client_threads = tuning.client_threads.unwrap_or((core_count as u64).div_ceil(4).min(16));
+    let peers = Port::open("peer", peer_threads, &directory, info.peer_port)?;
+    let clients = Port::open("client", client_threads, &directory, info.client_port)?;
+    let client_runtime = clients.runtime;
+    let usage = Arc::new(UsageMonitor::new(get_state_directory(node_directory)));
+    let process = Process { directory, tls, usage, core_count };
+    let node = process.start_node(peers, clients, recover)?;
+    client_runtime.block_on(node.wait_for_shutdown())
+}
+
+/// A listener with the runtime that serves it. Peers and clients have separate threads, so that
+/// no client load can delay a heartbeat.
+struct Port {
+    runtime: &'static Runtime,
+    listener: TcpListener,
+}
+
+impl Port {
+    fn open(
+        name: &str,
+        thread_count: u64,
+        directory: &NodeDirectory,
+        port: u16,
+    ) -> anyhow::Result<Self> {
+        let mut builder = runtime::Builder::new_multi_thread();
+        builder.thread_name(name).worker_threads(thread_count as usize).enable_all();
+        let runtime = Box::leak(Box::new(builder.build()?));
+        let _context = runtime.enter();
+        let listener = bind_listener((directory.settings.listen_address, port).into())?;
+        Ok(Self { runtime, listener })
+    }
+}
+
+struct Process {
+    directory: NodeDirectory,
+    tls: Tls,
+    usage: Arc<UsageMonitor>,
+    core_count: usize,
+}
+
+struct RunningNode {
+    inbox: Arc<Inbox>,
+    http: HttpServer,
+    failure: oneshot::Receiver<StorageError>,
+}
+
+impl Process {
+    fn start_node(self, peers: Port, clients: Port, recover: bool) -> anyhow::Result<RunningNode> {
+        let partition = Arc::new(Partition::default());
+        if std::env::var_os(SUPERVISED_VARIABLE).is_some() {
+            let partition = Arc::clone(&partition);
+            spawn_thread("supervisor", move || supervisor::run_commands(&partition))?;
+        }
+        let clock = Clock::start();
+        let core = self.open_core(clock, recover)?;
+        let node = self.directory.settings.node;
+        let client_tls =
+            self.directory.settings.client_tls.then(|| self.tls.client_acceptor.clone());
+        let (map_sender, map) = watch::channel(Arc::clone(core.get_map()));
+        let inbox = Arc::new(Inbox::new());
+        let network = Arc::new(Network::new(node, self.tls, map.clone(), inbox.clone(), partition));
+        let sessions = Arc::new(Sessions::new(inbox.clone(), map.clone(), self.usage.clone()));
+        spawn_thread("usage", move || self.usage.run_scans())?;
+
+        let jobs = JobPools::start(self.core_count, &inbox)?;
+        let links = Links::new(network.clone(), peers.runtime.handle().clone());
+        let driver = Driver::new(core, clock, inbox.clone(), jobs, links, map_sender);
+        let (failure_sender, failure) = oneshot::channel();
+        spawn_thread("core", move || drop(failure_sender.send(driver.run())))?;
+
+        tracing::info!(
+            node,
+            client_address = %clients.listener.local_addr()?,
+            peer_address = %peers.listener.local_addr()?,
+            "node started"
+        );
+        let client_runtime = clients.runtime.handle().clone();
+        peers.runtime.spawn(serve_peers(
+            peers.listener,
+            network.clone(),
+            sessions.clone(),
+            client_runtime,
+        ));
+        let _context = clients.runtime.enter();
+        let api = ApiState { client: start_gateway(node, network, sessions.clone(), map), node };
+        let http = HttpServer::start(clients.listener, client_tls, api, sessions);
+        Ok(RunningNode { inbox, http, failure })
+    }
+
+    fn open_core(&self, clock: Clock, recover: bool) -> anyhow::Result<Node> {
+        let config = NodeConfig {
+            node: self.directory.settings.node,
+            initial_map: Arc::clone(&self.directory.initial_map),
+            recover,
+            seed: rand::random(),
+            options: self.directory.settings.tuning.get_node_options(),
+        };
+        Node::open(config, self.directory.open_disk()?, clock.get_time())
+            .context("cannot open the state directory")
+    }
+}
+
+impl RunningNode {
+    async fn wait_for_shutdown(self) -> anyhow::Result<()> {
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            error = self.failure => return Err(error?).context("the disk failed"),
+            _ = terminate.recv() => {}
+            result = tokio::signal::ctrl_c() => result?,
+        }
+        tracing::info!("handing leaderships over");
+        let (completion, handover) = oneshot::channel();
+        self.inbox.push_event(Event::Shutdown(completion));
+        // The core signals completion by dropping the sender.
+        let _ = handover.await;
+        self.http.drain_requests().await;
+        tokio::time::sleep(EXIT_DELAY).await;
+        tracing::info!("node stopped");
+        Ok(())
+    }
+}
+
+pub fn spawn_thread(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    std::thread::Builder::new().name(name.into()).spawn(work).map(drop)
+}
+
+fn install_logger(format: LogFormat) -> anyhow::Result<()> {
+    let filter = EnvFilter::builder()
+        .with_default_directive(LevelFilter::INFO.into())
+        .with_env_var(LOG_FILTER_VARIABLE)
+        .from_env()
+        .with_context(|| format!("{LOG_FILTER_VARIABLE} is invalid"))?;
+    let builder = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        // Reporting a failed write, as on a full disk, would panic.
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => builder.try_init(),
+        LogFormat::Json => builder.json().flatten_event(true).try_init(),
+    }
+    .map_err(anyhow::Error::from_boxed)
+}
+
+/// A node that has lost a thread would hold on to its leaderships without serving them.
+fn install_panic_hook() {
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |info| {
+        report_panic(info);
+        std::process::abort();
+    }));
+}

@@ -1,0 +1,135 @@
+//! Creates a cluster.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use bursa_client::{ClientConfig, generate_token, get_token_digest};
+use bursa_protocol::{ClusterMap, LedgerConfig, NODE_COUNT_MAX, NodeInfo, Scope, TokenInfo};
+use rayon::prelude::*;
+
+use super::certificates::Authority;
+use super::host::{format_endpoint, get_machine_name, is_loopback};
+use super::*;
+
+/// More digits leave no room for a major unit below the supply cap.
+const CURRENCY_DECIMALS_MAX: u8 = 18;
+
+/// Node directories written at once. The work is mostly waiting for fsync.
+const WRITER_THREADS_MAX: usize = 32;
+
+#[derive(Clone, Debug)]
+pub struct InitOptions {
+    pub data_directory: PathBuf,
+    /// One per node.
+    pub hosts: Vec<Host>,
+    /// The nodes of each host take consecutive pairs of ports from here.
+    pub base_port: u16,
+    pub ledger: LedgerConfig,
+    pub currency_decimals: u8,
+    /// Serves clients over TLS even on loopback.
+    pub tls: bool,
+}
+
+/// Whether `data_directory` holds any part of a cluster.
+pub fn holds_cluster(data_directory: &Path) -> bool {
+    let is_cluster_file = |name: &str| {
+        [CA_KEY_FILE, CA_CERTIFICATE_FILE, "client.toml", "node.toml"].contains(&name)
+            || name.strip_prefix("node-").is_some_and(|index| index.parse::<NodeId>().is_ok())
+    };
+    let mut entries = fs::read_dir(data_directory).into_iter().flatten().flatten();
+    entries.any(|entry| entry.file_name().to_str().is_some_and(is_cluster_file))
+}
+
+/// Writes the CA, the client configuration and one directory per node, or else nothing.
+pub fn init_cluster(options: &InitOptions) -> anyhow::Result<()> {
+    let directory = &options.data_directory;
+    let token = generate_token();
+    let map = Arc::new(create_map(options, &token)?);
+    ensure!(!holds_cluster(directory), "{} already holds a cluster", directory.display());
+    fs::create_dir_all(directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+
+    // Of two concurrent calls, only one can create the key.
+    let authority = Authority::generate(map.cluster_id)?;
+    create_file(&directory.join(CA_KEY_FILE), &authority.get_key_pem(), SECRET_MODE)?;
+    let client_tls = options.tls || !is_loopback(&map.nodes[0].host);
+    write_cluster(directory, &map, &authority, token, client_tls)
+        .inspect_err(|_| remove_partial_cluster(directory, &map))
+}
+
+fn create_map(options: &InitOptions, token: &str) -> anyhow::Result<ClusterMap> {
+    let InitOptions { ledger, currency_decimals, .. } = *options;
+    ledger.validate()?;
+    ensure!(
+        currency_decimals <= CURRENCY_DECIMALS_MAX,
+        "currency_decimals is {currency_decimals}, but must be at most {CURRENCY_DECIMALS_MAX}"
+    );
+    let nodes = create_nodes(&options.hosts, options.base_port)?;
+    let digest = get_token_digest(token);
+    Ok(ClusterMap {
+        cluster_id: uuid::Uuid::new_v4(),
+        version: 1,
+        ledger,
+        currency_decimals,
+        placement: bursa_placement::create_placement(ledger.shard_count, &nodes),
+        nodes,
+        tokens: vec![TokenInfo { name: "admin".into(), scope: Scope::Admin, digest }],
+    })
+}
+
+fn create_nodes(hosts: &[Host], base_port: u16) -> anyhow::Result<Vec<NodeInfo>> {
+    ensure!(
+        (1..=NODE_COUNT_MAX).contains(&hosts.len()),
+        "the node count is {}, but must be from 1 to {NODE_COUNT_MAX}",
+        hosts.len()
+    );
+    let mut node_counts = foldhash::HashMap::<&str, usize>::default();
+    let mut nodes = Vec::new();
+    for host in hosts {
+        host.check_reachability(&hosts[0].name)?;
+        let node_count = node_counts.entry(get_machine_name(&host.name)).or_default();
+        nodes.push(host.create_node_info(usize::from(base_port) + 2 * *node_count)?);
+        *node_count += 1;
+    }
+    Ok(nodes)
+}
+
+fn write_cluster(
+    directory: &Path,
+    map: &Arc<ClusterMap>,
+    authority: &Authority,
+    token: String,
+    client_tls: bool,
+) -> anyhow::Result<()> {
+    create_file(&directory.join(CA_CERTIFICATE_FILE), &authority.certificate_pem, PUBLIC_MODE)?;
+    let write_node = |node| {
+        let path = get_node_directory(directory, node);
+        let disk = NodeDirectory::create(path, node, map, authority, client_tls)?.open_disk()?;
+        bursa_replica::create_state(disk, node, map)
+            .with_context(|| format!("cannot create the state of node {node}"))
+    };
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(map.nodes.len().min(WRITER_THREADS_MAX))
+        .build()?
+        .install(|| (0..map.nodes.len() as NodeId).into_par_iter().try_for_each(write_node))?;
+
+    let config = ClientConfig {
+        endpoints: map.nodes.iter().map(|info| format_endpoint(info, client_tls)).collect(),
+        token,
+        ca_file: client_tls.then(|| CA_CERTIFICATE_FILE.into()),
+    };
+    create_file(&get_client_config_path(directory), &toml::to_string(&config)?, SECRET_MODE)?;
+    sync_directory(directory)
+}
+
+/// Best effort: the caller reports the error that made this necessary.
+fn remove_partial_cluster(directory: &Path, map: &ClusterMap) {
+    for (node, _) in map.get_members() {
+        let _ = fs::remove_dir_all(get_node_directory(directory, node));
+    }
+    let _ = fs::remove_file(get_client_config_path(directory));
+    let _ = fs::remove_file(directory.join(CA_CERTIFICATE_FILE));
+    let _ = fs::remove_file(directory.join(CA_KEY_FILE));
+}

@@ -1,0 +1,68 @@
+//! The files of a cluster's data directory and of its node directories.
+
+mod certificates;
+mod host;
+mod init;
+mod node_directory;
+mod provisioner;
+mod settings;
+
+use std::fs::{self, File, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use bursa_protocol::NodeId;
+
+pub use certificates::{Credentials, get_peer_name};
+pub use host::Host;
+pub use init::{InitOptions, holds_cluster, init_cluster};
+pub use node_directory::{NodeDirectory, get_state_directory};
+pub use provisioner::NodeProvisioner;
+pub use settings::{LogFormat, Tuning, write_tuning};
+
+/// The version of `node.toml` and `cluster.json`.
+const FORMAT: u32 = 1;
+
+const CA_CERTIFICATE_FILE: &str = "ca.pem";
+const CA_KEY_FILE: &str = "ca.key";
+
+const PUBLIC_MODE: u32 = 0o644;
+const SECRET_MODE: u32 = 0o600;
+
+pub fn get_client_config_path(data_directory: &Path) -> PathBuf {
+    data_directory.join("client.toml")
+}
+
+pub fn get_node_directory(data_directory: &Path, node: NodeId) -> PathBuf {
+    data_directory.join(format!("node-{node}"))
+}
+
+fn read_text(path: &Path) -> anyhow::Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Fails if `path` exists. The file is durable once its directory is synced.
+fn create_file(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+    let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
+    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+        .with_context(|| format!("cannot create {}", path.display()))
+}
+
+fn replace_file(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
+    let temporary_path = path.with_extension(format!("{:08x}.tmp", rand::random::<u32>()));
+    create_file(&temporary_path, text, mode)?;
+    fs::rename(&temporary_path, path).with_context(|| format!("cannot replace {}", path.display()))
+}
+
+fn sync_directory(path: &Path) -> anyhow::Result<()> {
+    File::open(path)
+        .and_then(|directory| directory.sync_all())
+        .with_context(|| format!("cannot sync {}", path.display()))
+}
+
+fn check_format(format: u32) -> anyhow::Result<()> {
+    anyhow::ensure!(format == FORMAT, "format is {format}, but this version reads format {FORMAT}");
+    Ok(())
+}

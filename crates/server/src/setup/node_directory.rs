@@ -1,0 +1,151 @@
+//! The self-contained directory from which one node runs.
+
+use std::fs::{DirBuilder, File, TryLockError};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use bursa_protocol::{ClusterMap, NodeId, NodeInfo};
+use bursa_storage::{Disk, OsDisk};
+use serde::{Deserialize, Serialize};
+
+use super::certificates::{Authority, Credentials};
+use super::host::get_loopback_address;
+use super::settings::{SETTINGS_FILE, Settings};
+use super::*;
+
+const MAP_FILE: &str = "cluster.json";
+const CERTIFICATE_FILE: &str = "node.pem";
+const KEY_FILE: &str = "node.key";
+const DIRECTORY_MODE: u32 = 0o700;
+
+pub struct NodeDirectory {
+    pub settings: Settings,
+    /// The map when the directory was created. The state directory holds later ones.
+    pub initial_map: Arc<ClusterMap>,
+    pub credentials: Credentials,
+    path: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+struct MapFile {
+    format: u32,
+    map: Arc<ClusterMap>,
+}
+
+pub fn get_state_directory(node_directory: &Path) -> PathBuf {
+    node_directory.join("state")
+}
+
+impl NodeDirectory {
+    /// Writes a new directory, without state.
+    pub(super) fn create(
+        path: PathBuf,
+        node: NodeId,
+        map: &Arc<ClusterMap>,
+        authority: &Authority,
+        client_tls: bool,
+    ) -> anyhow::Result<Self> {
+        let host = &map.nodes[node as usize].host;
+        let credentials = authority.issue_credentials(node, host)?;
+        let settings = Settings {
+            format: FORMAT,
+            node,
+            listen_address: get_listen_address(host),
+            client_tls,
+            log_format: LogFormat::default(),
+            tuning: Tuning::default(),
+        };
+        let map_file = MapFile { format: FORMAT, map: Arc::clone(map) };
+        create_directory(&path)?;
+        for (name, text, mode) in [
+            (CA_CERTIFICATE_FILE, &credentials.ca_certificate_pem, PUBLIC_MODE),
+            (CERTIFICATE_FILE, &credentials.certificate_pem, PUBLIC_MODE),
+            (KEY_FILE, &credentials.key_pem, SECRET_MODE),
+            (MAP_FILE, &serde_json::to_string(&map_file)?, SECRET_MODE),
+            (SETTINGS_FILE, &toml::to_string(&settings)?, PUBLIC_MODE),
+        ] {
+            create_file(&path.join(name), text, mode)?;
+        }
+        sync_directory(&path)?;
+        Ok(Self { settings, initial_map: map_file.map, credentials, path })
+    }
+
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        ensure!(
+            !get_client_config_path(path).exists() || path.join(SETTINGS_FILE).exists(),
+            "{} is a cluster's directory; pass one node's, such as {}",
+            path.display(),
+            get_node_directory(path, 0).display()
+        );
+        let settings = Settings::load(path)?;
+        let map_path = path.join(MAP_FILE);
+        let initial_map = parse_map(&read_text(&map_path)?, settings.node)
+            .with_context(|| format!("{} is invalid", map_path.display()))?;
+        let credentials = Credentials {
+            ca_certificate_pem: read_text(&path.join(CA_CERTIFICATE_FILE))?,
+            certificate_pem: read_text(&path.join(CERTIFICATE_FILE))?,
+            key_pem: read_text(&path.join(KEY_FILE))?,
+        };
+        Ok(Self { settings, initial_map, credentials, path: path.into() })
+    }
+
+    pub fn get_node_info(&self) -> &NodeInfo {
+        &self.initial_map.nodes[self.settings.node as usize]
+    }
+
+    /// Excludes other processes until the returned handle is closed. The lock is on the directory,
+    /// because an operator may replace any file in it.
+    pub fn acquire_lock(&self) -> anyhow::Result<File> {
+        let path = self.path.display();
+        let handle = File::open(&self.path).with_context(|| format!("cannot open {path}"))?;
+        match handle.try_lock() {
+            Ok(()) => Ok(handle),
+            Err(TryLockError::WouldBlock) => bail!("{path} is in use by another process"),
+            Err(TryLockError::Error(error)) => bail!("cannot lock {path}: {error}"),
+        }
+    }
+
+    /// Opens the state directory. A missing one is created empty.
+    pub fn open_disk(&self) -> anyhow::Result<Arc<dyn Disk>> {
+        let path = get_state_directory(&self.path);
+        if !path.exists() {
+            create_directory(&path)?;
+            sync_directory(&self.path)?;
+        }
+        let disk =
+            OsDisk::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
+        Ok(Arc::new(disk))
+    }
+}
+
+fn parse_map(text: &str, node: NodeId) -> anyhow::Result<Arc<ClusterMap>> {
+    let MapFile { format, map } = serde_json::from_str(text)?;
+    check_format(format)?;
+    map.ledger.validate()?;
+    map.validate_change(&map).map_err(anyhow::Error::msg)?;
+    ensure!(
+        map.placement.len() == map.ledger.shard_count as usize
+            && map.placement.iter().all(|nodes| !nodes.is_empty()),
+        "placement must list the nodes of each of the {} shards",
+        map.ledger.shard_count
+    );
+    ensure!(map.is_member(node), "it has no node {node}, which {SETTINGS_FILE} names");
+    Ok(map)
+}
+
+fn get_listen_address(host: &str) -> IpAddr {
+    get_loopback_address(host).unwrap_or(match host.parse() {
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    })
+}
+
+fn create_directory(path: &Path) -> anyhow::Result<()> {
+    DirBuilder::new()
+        .mode(DIRECTORY_MODE)
+        .create(path)
+        .with_context(|| format!("cannot create {}", path.display()))
+}

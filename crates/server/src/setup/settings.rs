@@ -1,0 +1,126 @@
+//! `node.toml`.
+
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use bursa_protocol::NodeId;
+use bursa_replica::{NodeOptions, Routing};
+use serde::{Deserialize, Serialize};
+
+use super::{PUBLIC_MODE, check_format, get_node_directory, read_text, replace_file};
+
+pub const SETTINGS_FILE: &str = "node.toml";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    pub format: u32,
+    pub node: NodeId,
+    /// For both ports. The port numbers are in the cluster map.
+    pub listen_address: IpAddr,
+    pub client_tls: bool,
+    #[serde(default)]
+    pub log_format: LogFormat,
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+/// Overrides of the defaults. docs/deploying.md describes each one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tuning {
+    pub seal_only: Option<bool>,
+    pub routing: Option<Routing>,
+    pub entry_interval_ms: Option<u64>,
+    pub dead_node_timeout_ms: Option<u64>,
+    pub history_cache_mib: Option<u64>,
+    pub log_cache_mib: Option<u64>,
+    pub wal_max_mib: Option<u64>,
+    pub disk_reserve_mib: Option<u64>,
+    pub client_threads: Option<u64>,
+    pub peer_threads: Option<u64>,
+}
+
+impl Settings {
+    pub fn load(node_directory: &Path) -> anyhow::Result<Self> {
+        let path = node_directory.join(SETTINGS_FILE);
+        Self::parse(&read_text(&path)?).with_context(|| format!("{} is invalid", path.display()))
+    }
+
+    fn parse(text: &str) -> anyhow::Result<Self> {
+        let settings: Self = toml::from_str(text)?;
+        check_format(settings.format)?;
+        settings.tuning.validate()?;
+        if !settings.client_tls && !settings.listen_address.is_loopback() {
+            bail!(
+                "client_tls must be true, since listen_address {} is not a loopback address",
+                settings.listen_address
+            );
+        }
+        Ok(settings)
+    }
+}
+
+impl Tuning {
+    fn validate(&self) -> anyhow::Result<()> {
+        const MIB_MAX: u64 = 1 << 30;
+        let fields: [(&str, Option<u64>, RangeInclusive<u64>); _] = [
+            ("entry_interval_ms", self.entry_interval_ms, 1..=1000),
+            ("dead_node_timeout_ms", self.dead_node_timeout_ms, 2000..=1 << 40),
+            ("history_cache_mib", self.history_cache_mib, 1..=MIB_MAX),
+            ("log_cache_mib", self.log_cache_mib, 0..=MIB_MAX),
+            ("wal_max_mib", self.wal_max_mib, 1..=MIB_MAX),
+            ("disk_reserve_mib", self.disk_reserve_mib, 0..=MIB_MAX),
+            ("client_threads", self.client_threads, 1..=256),
+            ("peer_threads", self.peer_threads, 1..=256),
+        ];
+        for (name, value, range) in fields {
+            if let Some(value) = value.filter(|value| !range.contains(value)) {
+                let (min, max) = range.into_inner();
+                bail!("tuning.{name} is {value}, but must be from {min} to {max}");
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_node_options(&self) -> NodeOptions {
+        let get_bytes = |mib: Option<u64>, default: u64| mib.map_or(default, |mib| mib << 20);
+        let get_size = |mib, default: usize| get_bytes(mib, default as u64) as usize;
+        let mut defaults = NodeOptions::default();
+        defaults.leader.seal_only = self.seal_only.unwrap_or(defaults.leader.seal_only);
+        NodeOptions {
+            routing: self.routing.unwrap_or(defaults.routing),
+            entry_interval: self.entry_interval_ms.map(Duration::from_millis),
+            dead_node_timeout: self
+                .dead_node_timeout_ms
+                .map_or(defaults.dead_node_timeout, Duration::from_millis),
+            history_cache_bytes: get_size(self.history_cache_mib, defaults.history_cache_bytes),
+            log_cache_bytes: get_size(self.log_cache_mib, defaults.log_cache_bytes),
+            wal_bytes_max: get_bytes(self.wal_max_mib, defaults.wal_bytes_max),
+            disk_reserve_bytes: get_bytes(self.disk_reserve_mib, defaults.disk_reserve_bytes),
+            ..defaults
+        }
+    }
+}
+
+/// Replaces the tuning of every node in `data_directory`. It applies from a node's next start.
+pub fn write_tuning(data_directory: &Path, tuning: &Tuning) -> anyhow::Result<()> {
+    tuning.validate()?;
+    let directories = (0..).map(|node| get_node_directory(data_directory, node));
+    for directory in directories.take_while(|directory| directory.exists()) {
+        let settings = Settings { tuning: tuning.clone(), ..Settings::load(&directory)? };
+        replace_file(&directory.join(SETTINGS_FILE), &toml::to_string(&settings)?, PUBLIC_MODE)?;
+    }
+    Ok(())
+}

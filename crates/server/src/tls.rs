@@ -1,0 +1,83 @@
+//! TLS configurations, built from a node's credentials.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use bursa_protocol::NodeId;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::setup::{Credentials, get_peer_name};
+
+/// Ciphertext that a connection buffers, and so the size of its largest write system call.
+pub const TLS_BUFFER_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Clone)]
+pub struct Tls {
+    pub client_acceptor: TlsAcceptor,
+    /// Requires a certificate from the cluster's CA.
+    pub peer_acceptor: TlsAcceptor,
+    pub peer_connector: TlsConnector,
+}
+
+impl Tls {
+    pub fn new(node: NodeId, credentials: &Credentials) -> anyhow::Result<Self> {
+        let ca_certificate =
+            CertificateDer::from_pem_slice(credentials.ca_certificate_pem.as_ref());
+        let mut roots = RootCertStore::empty();
+        roots.add(ca_certificate.context("ca.pem is malformed")?).context("ca.pem is invalid")?;
+        let roots = Arc::new(roots);
+        let certificate = CertificateDer::from_pem_slice(credentials.certificate_pem.as_ref())
+            .context("node.pem is malformed")?;
+        verify_identity(&certificate, node)
+            .with_context(|| format!("node.pem is not the certificate of node {node}"))?;
+        let key = PrivateKeyDer::from_pem_slice(credentials.key_pem.as_ref())
+            .context("node.key is malformed")?;
+
+        let provider = Arc::new(create_provider());
+        let create_acceptor = |verifier| -> anyhow::Result<TlsAcceptor> {
+            let mut config = ServerConfig::builder_with_provider(Arc::clone(&provider))
+                .with_safe_default_protocol_versions()?
+                .with_client_cert_verifier(verifier)
+                .with_single_cert(vec![certificate.clone()], key.clone_key())
+                .context("node.key does not match node.pem")?;
+            // Connections are long-lived, so resumption would only add a packet.
+            config.send_tls13_tickets = 0;
+            config.ignore_client_order = true;
+            Ok(Arc::new(config).into())
+        };
+        let peer_verifier =
+            WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), Arc::clone(&provider));
+        let client_acceptor = create_acceptor(WebPkiClientVerifier::no_client_auth())?;
+        let peer_acceptor = create_acceptor(peer_verifier.build()?)?;
+        let connector_config = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(vec![certificate], key)?;
+        let peer_connector = Arc::new(connector_config).into();
+        Ok(Self { client_acceptor, peer_acceptor, peer_connector })
+    }
+}
+
+pub fn get_server_name(node: NodeId) -> ServerName<'static> {
+    get_peer_name(node).try_into().expect("a peer name is a valid DNS name")
+}
+
+/// Checks that `certificate` was issued to `node`. Does not check its signature.
+pub fn verify_identity(certificate: &CertificateDer, node: NodeId) -> Result<(), rustls::Error> {
+    let certificate = ParsedCertificate::try_from(certificate)?;
+    rustls::client::verify_server_name(&certificate, &get_server_name(node))
+}
+
+fn create_provider() -> CryptoProvider {
+    #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
+    let mut provider = ring::default_provider();
+    // The fastest suite goes first.
+    let preferred = rustls::CipherSuite::TLS13_AES_128_GCM_SHA256;
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != preferred);
+    provider
+}

@@ -1,0 +1,67 @@
+//! Resource usage of processes and directories, from Linux's `/proc`.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use bursa_protocol::ProcessUsage;
+
+/// Scanning the state directory takes a system call per file.
+const SCAN_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The usage of this process.
+pub struct UsageMonitor {
+    started_at: Instant,
+    state_directory: PathBuf,
+    disk_bytes: AtomicU64,
+}
+
+impl UsageMonitor {
+    pub fn new(state_directory: PathBuf) -> Self {
+        Self { started_at: Instant::now(), state_directory, disk_bytes: AtomicU64::new(0) }
+    }
+
+    /// Runs on its own thread, so that a stalled disk does not delay status requests.
+    pub fn run_scans(&self) {
+        loop {
+            self.disk_bytes.store(measure_directory(&self.state_directory), Ordering::Relaxed);
+            std::thread::sleep(SCAN_INTERVAL);
+        }
+    }
+
+    pub fn get_usage(&self) -> ProcessUsage {
+        ProcessUsage {
+            uptime_ms: self.started_at.elapsed().as_millis() as u64,
+            disk_bytes: self.disk_bytes.load(Ordering::Relaxed),
+            ..measure_process(std::process::id()).unwrap_or_default()
+        }
+    }
+}
+
+/// Returns the CPU time and memory of a running process.
+pub fn measure_process(pid: u32) -> Option<ProcessUsage> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    // User and system time are the 12th and 13th fields after the parenthesized command name.
+    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    let tick_count: u64 = times.map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let get_bytes = |key: &str| {
+        let value = status.lines().find_map(|line| line.strip_prefix(key))?;
+        Some(value.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+    };
+    Some(ProcessUsage {
+        cpu_ms: tick_count * 1000 / rustix::param::clock_ticks_per_second(),
+        rss_bytes: get_bytes("VmRSS:")?,
+        peak_rss_bytes: get_bytes("VmHWM:")?,
+        ..ProcessUsage::default()
+    })
+}
+
+/// Returns the space allocated to the files directly in `directory`.
+pub fn measure_directory(directory: &Path) -> u64 {
+    const BLOCK_BYTES: u64 = 512;
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.metadata().ok()).map(|file| file.blocks() * BLOCK_BYTES).sum()
+}
