@@ -1,0 +1,106 @@
+//! Checks a record against each promise. Nothing here performs I/O.
+
+mod coverage;
+mod history;
+mod linearizability;
+mod outcomes;
+mod receipts;
+mod supply;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use crate::record::Record;
+use history::History;
+
+/// Bounds the report, since one lost log entry can contradict millions of later replies.
+const MAX_EXAMPLES_PER_PROMISE: usize = 5;
+
+pub fn check_record(record: &Record) -> Report {
+    let mut report = Report::default();
+    let history = History::new(record);
+    receipts::check_receipts(&history, &mut report);
+    outcomes::check_outcomes(&history, &mut report);
+    supply::check_supply(&history, &mut report);
+    linearizability::check_linearizability(&history, &mut report);
+    for reply in &record.malformed_replies {
+        report.add_violation(Promise::Api, format_args!("{reply}"));
+    }
+    report.coverage = coverage::count_cases(record);
+    report
+}
+
+/// The promises of docs/promises.md, and the conformance of replies to docs/api.md.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    P1,
+    P2,
+    P3,
+    P4,
+    P5,
+    Idempotence,
+    Finality,
+    Cancel,
+    Refusal,
+    Reads,
+    Audit,
+    Isolation,
+    Api,
+}
+
+#[derive(Debug, Default)]
+pub struct Report {
+    pub violations: BTreeMap<Promise, Violations>,
+    /// How often each case occurred. Every required case has an entry, even with count 0.
+    pub coverage: BTreeMap<&'static str, usize>,
+}
+
+#[derive(Debug, Default)]
+pub struct Violations {
+    pub count: usize,
+    pub examples: Vec<String>,
+}
+
+impl Report {
+    /// True if no promise was violated and every required case occurred.
+    pub fn is_success(&self) -> bool {
+        self.violations.is_empty() && self.coverage.values().all(|&count| count > 0)
+    }
+
+    fn add_violation(&mut self, promise: Promise, evidence: fmt::Arguments) {
+        let violations = self.violations.entry(promise).or_default();
+        violations.count += 1;
+        if violations.examples.len() < MAX_EXAMPLES_PER_PROMISE {
+            violations.examples.push(evidence.to_string());
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        for (case, &count) in &self.coverage {
+            let note = if count == 0 { "  NOT EXERCISED" } else { "" };
+            writeln!(formatter, "{count:>10}  {case}{note}")?;
+        }
+        for (promise, violations) in &self.violations {
+            writeln!(formatter, "{promise:?}: {} violations", violations.count)?;
+            for example in &violations.examples {
+                writeln!(formatter, "  - {example}")?;
+            }
+        }
+        write!(formatter, "{}", if self.is_success() { "PASS" } else { "FAIL" })
+    }
+}
+
+/// Adds a violation of the promise, with formatted evidence, unless the condition holds.
+macro_rules! require {
+    ($report:expr, $promise:ident, $condition:expr, $($evidence:tt)+) => {
+        let holds: bool = $condition;
+        if !holds {
+            $report.add_violation($crate::check::Promise::$promise, format_args!($($evidence)+));
+        }
+    };
+}
+use require;

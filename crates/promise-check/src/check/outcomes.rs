@@ -1,0 +1,138 @@
+//! Checks each reply to a write or lookup against the event logs, regardless of timing.
+
+use std::collections::HashMap;
+
+use super::history::{History, LocatedEvent, list_run_events};
+use super::{Promise, Report, require};
+use crate::record::{
+    Call, EventKind, Operation, Outcome, Refusal, Rejection, Transfer, TransferKey, UNKNOWN_ACCOUNT,
+};
+
+pub fn check_outcomes(history: &History, report: &mut Report) {
+    for operation in &history.record.operations {
+        if let Some((key, outcome)) = operation.call.get_outcome() {
+            check_decision(history, operation, key, outcome, report);
+        }
+        if let Call::Send { transfer, outcome } = operation.call {
+            check_send(history, operation, transfer, outcome, report);
+        }
+    }
+    for located in list_run_events(history.record) {
+        check_rejection_event(history, located, report);
+    }
+    check_status_regressions(history, report);
+}
+
+/// Every reply repeats the one decision that the log holds for its key.
+fn check_decision(
+    history: &History,
+    operation: &Operation,
+    key: TransferKey,
+    outcome: Outcome,
+    report: &mut Report,
+) {
+    let debit = history.find_event(EventKind::Debit, key).map(|debit| debit.event);
+    match outcome {
+        Outcome::Saved(acceptance) | Outcome::Credited(acceptance) => {
+            require!(report, P1, debit.is_some(), "accepted, but has no debit: {operation:?}");
+            let is_same =
+                debit.is_none_or(|d| (d.fee, d.sequence) == (acceptance.fee, acceptance.sequence));
+            require!(report, Idempotence, is_same, "{operation:?} differs from {debit:?}");
+        }
+        Outcome::Rejected { reason: Rejection::Cancelled } if debit.is_some() => {
+            report.add_violation(Promise::Cancel, format_args!("{operation:?}, but {debit:?}"));
+        }
+        Outcome::Rejected { reason } if reason != Rejection::IdConflict => {
+            let decision = history.find_decision(key);
+            let is_stored = decision.is_some_and(|decision| decision.event.reason == Some(reason));
+            require!(report, Finality, is_stored, "{operation:?}, but the log has {decision:?}");
+        }
+        _ => {}
+    }
+}
+
+fn check_send(
+    history: &History,
+    operation: &Operation,
+    transfer: Transfer,
+    outcome: Outcome,
+    report: &mut Report,
+) {
+    let debit = history.find_event(EventKind::Debit, transfer.key()).map(|debit| debit.event);
+    let has_moved = debit.is_some_and(|d| (d.to, d.amount) == (transfer.to, transfer.amount));
+    let writes = history.get_writes(transfer.key());
+    match outcome {
+        Outcome::Saved(acceptance) | Outcome::Credited(acceptance) => {
+            let is_conflict = debit.is_some() && !has_moved;
+            require!(report, Idempotence, !is_conflict, "{operation:?} conflicts with {debit:?}");
+            if !acceptance.replayed {
+                let original_count = writes.iter().filter(|write| is_original(write)).count();
+                require!(report, Idempotence, original_count == 1, "not `replayed`: {writes:?}");
+                let is_fee_allowed = acceptance.fee <= transfer.max_fee;
+                require!(report, P5, is_fee_allowed, "fee above max_fee: {operation:?}");
+            }
+        }
+        Outcome::Rejected { reason: Rejection::IdConflict } => {
+            require!(report, Finality, !has_moved, "rejected, but {debit:?}: {writes:?}");
+            let has_conflict = history.find_decision(transfer.key()).is_some_and(|decision| {
+                (decision.event.to, decision.event.amount) != (transfer.to, transfer.amount)
+            });
+            require!(report, Api, has_moved || has_conflict, "no first use: {writes:?}");
+        }
+        Outcome::RetryLater { reason } => {
+            let is_local = history.get_shard(transfer.from) == history.get_shard(transfer.to);
+            let is_allowed = !is_local || reason == Refusal::DiskFull;
+            require!(report, Isolation, is_allowed, "local transfer refused: {operation:?}");
+        }
+        Outcome::Rejected { .. } | Outcome::Unknown => {}
+    }
+}
+
+fn is_original(write: &Operation) -> bool {
+    matches!(write.call, Call::Send { outcome, .. }
+        if outcome.acceptance().is_some_and(|acceptance| !acceptance.replayed))
+}
+
+/// A stored rejection is the key's only decision, and its reason held at that point of the log.
+fn check_rejection_event(history: &History, located: LocatedEvent, report: &mut Report) {
+    let event = located.event;
+    let Some(reason) = event.reason else { return };
+    let decision = history.find_decision(event.key());
+    let is_only = decision.is_some_and(|decision| decision.index == located.index);
+    require!(report, Finality, is_only, "{located:?} and {decision:?}");
+
+    let states = &history.states[&event.from];
+    let state = states[states.partition_point(|state| state.position <= located.index) - 1];
+    let writes = history.get_writes(event.key());
+    let has_cause = writes.iter().any(|write| match write.call {
+        Call::Send { transfer, .. } => match reason {
+            Rejection::InsufficientFunds => state.balance < transfer.amount + transfer.max_fee,
+            Rejection::AccountFrozen => state.frozen,
+            Rejection::SameAccount => transfer.from == transfer.to,
+            Rejection::InvalidAmount => transfer.amount == 0,
+            Rejection::UnknownAccount => transfer.to == UNKNOWN_ACCOUNT,
+            Rejection::IdConflict | Rejection::Cancelled => false,
+        },
+        _ => reason == Rejection::Cancelled,
+    });
+    require!(report, Api, has_cause, "{located:?} has no cause in {state:?} and {writes:?}");
+}
+
+/// No call that begins after a reply of `credited` gets `saved` for the same key.
+fn check_status_regressions(history: &History, report: &mut Report) {
+    let mut replies: Vec<_> = (history.record.operations.iter())
+        .filter_map(|operation| operation.call.get_outcome().map(|reply| (operation, reply)))
+        .collect();
+    replies.sort_by_key(|(operation, _)| operation.end);
+    let mut first_credited = HashMap::<_, &Operation>::new();
+    for (operation, (key, outcome)) in replies {
+        match outcome {
+            Outcome::Credited(_) => _ = first_credited.entry(key).or_insert(operation),
+            Outcome::Saved(_) => {
+                let earlier = first_credited.get(&key).filter(|e| e.end < operation.start);
+                require!(report, Finality, earlier.is_none(), "{operation:?} after {earlier:?}");
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Checks the event logs: each movement was requested, and is credited once, in order and in time.
+
+use std::collections::{BTreeMap, HashMap};
+
+use super::history::{History, LocatedEvent, list_run_events};
+use super::{Report, require};
+use crate::record::{Call, EventKind};
+
+pub fn check_receipts(history: &History, report: &mut Report) {
+    for located in list_run_events(history.record) {
+        let expected_shard = history.get_shard(located.event.account());
+        require!(report, P1, expected_shard == located.shard, "wrong shard: {located:?}");
+        if located.event.balance_change() != 0 {
+            check_movement(history, located, report);
+        }
+    }
+    check_sequences(history, report);
+    check_credit_delay(history, report);
+}
+
+fn check_movement(history: &History, located: LocatedEvent, report: &mut Report) {
+    let (event, key) = (located.event, located.event.key());
+    let writes = history.get_writes(key);
+    let is_first = history.find_event(event.kind, key).is_some_and(|e| e.index == located.index);
+    if event.kind == EventKind::Credit {
+        require!(report, P1, is_first, "credited twice: {located:?}");
+        let has_debit = history.find_event(EventKind::Debit, key).is_some_and(|debit| {
+            let debit = debit.event;
+            (debit.to, debit.amount, debit.sequence) == (event.to, event.amount, event.sequence)
+        });
+        require!(report, P1, has_debit, "credit without an equal debit: {located:?}");
+        return;
+    }
+
+    require!(report, Idempotence, is_first, "applied twice: {located:?}; {writes:?}");
+    let has_cause = history.find_cause_time(event).is_some();
+    require!(report, Refusal, has_cause, "no attempt can have caused {located:?}: {writes:?}");
+    if event.kind == EventKind::Debit {
+        let has_credit = history.find_event(EventKind::Credit, key).is_some();
+        require!(report, P1, has_credit, "never credited: {located:?}");
+        let is_fee_allowed = writes.iter().any(|write| {
+            matches!(write.call, Call::Send { transfer, outcome }
+                if outcome.may_move_money() && (0..=transfer.max_fee).contains(&event.fee))
+        });
+        require!(report, P5, is_fee_allowed, "fee above max_fee: {located:?}; {writes:?}");
+        let is_local = history.get_shard(event.to) == located.shard;
+        require!(report, Isolation, !is_local || event.fee == 0, "local fee: {located:?}");
+    }
+}
+
+/// In each pair, debits and credits carry consecutive sequences. Local transfers carry none.
+fn check_sequences(history: &History, report: &mut Report) {
+    let mut next_sequences = HashMap::new();
+    for event in history.record.events.iter().flatten() {
+        if matches!(event.kind, EventKind::Debit | EventKind::Credit) {
+            let (source, destination) =
+                (history.get_shard(event.from), history.get_shard(event.to));
+            let next = next_sequences.entry((event.kind, source, destination)).or_insert(0);
+            let expected = (source != destination).then_some(*next);
+            require!(report, P2, event.sequence == expected, "expected {expected:?}: {event:?}");
+            *next = event.sequence.map_or(*next, |sequence| sequence + 1);
+        }
+    }
+}
+
+/// Arrival is not observable, but a pair's backlog had arrived by the height at which it was
+/// reported, so its last receipt is due within the bound from there. No block exceeds the quota.
+fn check_credit_delay(history: &History, report: &mut Report) {
+    let mut credit_heights = HashMap::<_, Vec<u64>>::new();
+    let mut block_sizes = BTreeMap::<_, usize>::new();
+    for (shard, log) in history.record.events.iter().enumerate() {
+        for event in log.iter().filter(|e| e.kind == EventKind::Credit && e.sequence.is_some()) {
+            let pair = (history.get_shard(event.from), shard);
+            credit_heights.entry(pair).or_default().push(event.height);
+            *block_sizes.entry((shard, event.height)).or_default() += 1;
+        }
+    }
+
+    let mut quota = usize::MAX;
+    for operation in &history.record.operations {
+        let Call::ReadShard { shard, ref status } = operation.call else { continue };
+        quota = status.receipt_quota;
+        for pair in &status.pairs {
+            require!(report, P4, !pair.halted, "a pair is halted: {operation:?}");
+            if pair.backlog > 0 {
+                let heights = credit_heights.get(&(pair.peer, shard));
+                let height = heights.and_then(|h| h.get(pair.next_expected + pair.backlog - 1));
+                let deadline = status.height + status.delay_bound_blocks;
+                let evidence = format_args!("{pair:?} of shard {shard} drained at {height:?}");
+                require!(
+                    report,
+                    P4,
+                    height.is_some_and(|&h| h <= deadline),
+                    "{evidence}, due at {deadline}"
+                );
+            }
+        }
+    }
+    for ((shard, height), count) in block_sizes {
+        let evidence = format_args!("shard {shard} credited {count} at height {height}");
+        require!(report, P4, count <= quota, "{evidence}, above receipt_quota {quota}");
+    }
+}

@@ -1,0 +1,112 @@
+//! JSON over HTTP to one chosen node. Nothing is retried here, so that every attempt is recorded.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use ureq::Agent;
+use ureq::http::{Method, Request};
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_IDLE_CONNECTIONS: usize = 1024;
+
+pub struct HttpClient {
+    agent: Agent,
+    endpoints: Vec<String>,
+    authorization: String,
+}
+
+#[derive(Debug)]
+pub enum RequestError {
+    /// No reply, or a status that asks for a retry.
+    Unavailable,
+    NotFound,
+    /// A status or body that the API does not document for the request.
+    Malformed(String),
+}
+
+#[derive(Deserialize)]
+struct ClientConfig {
+    endpoints: Vec<String>,
+    token: String,
+    ca_file: Option<PathBuf>,
+}
+
+impl HttpClient {
+    pub fn from_config_file(path: &Path) -> Result<Self> {
+        let text =
+            fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let config: ClientConfig = toml::from_str(&text)?;
+        ensure!(!config.endpoints.is_empty(), "`endpoints` is empty in {}", path.display());
+
+        #[allow(deprecated, reason = "it is the only provider that the workspace builds")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut certificates = Vec::new();
+        if let Some(ca_file) = config.ca_file {
+            let pem = fs::read(path.with_file_name(ca_file)).context("cannot read `ca_file`")?;
+            certificates.push(Certificate::from_pem(&pem)?);
+        }
+        let tls_config = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(provider)
+            .root_certs(RootCerts::new_with_certs(&certificates));
+        let agent_config = Agent::config_builder()
+            .tls_config(tls_config.build())
+            .proxy(None)
+            .max_redirects(0)
+            .http_status_as_error(false)
+            .timeout_global(Some(PROBE_TIMEOUT))
+            .max_idle_connections(MAX_IDLE_CONNECTIONS)
+            .max_idle_connections_per_host(MAX_IDLE_CONNECTIONS);
+        Ok(Self {
+            agent: agent_config.build().new_agent(),
+            endpoints: config.endpoints,
+            authorization: format!("Bearer {}", config.token),
+        })
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.endpoints.len()
+    }
+
+    pub fn is_ready(&self, node_index: usize) -> bool {
+        let response = self.agent.get(self.build_url(node_index, "/readyz")).call();
+        response.is_ok_and(|response| response.status().is_success())
+    }
+
+    /// Sends a POST if there is a `body`, and a GET otherwise.
+    pub fn send_request<T: DeserializeOwned>(
+        &self,
+        node_index: usize,
+        path: &str,
+        body: Option<&str>,
+        timeout: Duration,
+    ) -> Result<T, RequestError> {
+        let url = self.build_url(node_index, path);
+        let request = Request::builder()
+            .method(if body.is_some() { Method::POST } else { Method::GET })
+            .uri(&url)
+            .header("authorization", &self.authorization)
+            .body(body.unwrap_or_default())
+            .map_err(|error| RequestError::Malformed(format!("{url}: {error}")))?;
+        let request = self.agent.configure_request(request).timeout_global(Some(timeout)).build();
+        let response = self.agent.run(request);
+        let mut response = response.map_err(|_| RequestError::Unavailable)?;
+        let text = response.body_mut().read_to_string().map_err(|_| RequestError::Unavailable)?;
+        match response.status().as_u16() {
+            200 => serde_json::from_str(&text)
+                .map_err(|error| RequestError::Malformed(format!("{url}: {error}: {text:.300}"))),
+            404 => Err(RequestError::NotFound),
+            503 => Err(RequestError::Unavailable),
+            status => Err(RequestError::Malformed(format!("{url}: status {status}: {text:.300}"))),
+        }
+    }
+
+    fn build_url(&self, node_index: usize, path: &str) -> String {
+        format!("{}{path}", self.endpoints[node_index].trim_end_matches('/'))
+    }
+}

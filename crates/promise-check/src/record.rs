@@ -1,0 +1,313 @@
+//! What clients sent and received, and the event logs that the cluster served afterwards.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+use uuid::Uuid;
+
+pub type AccountId = u64;
+pub type ShardIndex = usize;
+/// Minor units. Signed, so that a negative balance is a violation and not a parse error.
+pub type Amount = i64;
+/// Microseconds since the start of the run, on the checker's monotonic clock.
+pub type Micros = u64;
+
+pub const RECORD_FORMAT: u32 = 1;
+/// The payer of a mint and the payee of a burn. It lives on shard 0.
+pub const ISSUER: AccountId = 18_446_462_598_732_840_960;
+/// A payee that is assumed not to exist.
+pub const UNKNOWN_ACCOUNT: AccountId = u32::MAX as AccountId;
+
+/// Everything that the checks read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub format: u32,
+    /// The accounts that the run created, all with balance 0.
+    pub accounts: BTreeSet<AccountId>,
+    pub operations: Vec<Operation>,
+    /// Each shard's complete event log, read after the last transfer was credited.
+    pub events: Vec<Vec<Event>>,
+    pub initial_audit: Audit,
+    pub final_audit: Audit,
+    /// Replies that do not match the documented API.
+    pub malformed_replies: Vec<String>,
+}
+
+impl Record {
+    pub fn read_json(path: &Path) -> Result<Self> {
+        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let record: Self = serde_json::from_slice(&bytes).context("not a record")?;
+        ensure!(record.format == RECORD_FORMAT, "unsupported record format {}", record.format);
+        Ok(record)
+    }
+
+    pub fn write_json(&self, path: &Path) -> Result<()> {
+        let file =
+            File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let mut writer = BufWriter::new(file);
+        serde_json::to_writer(&mut writer, self)?;
+        Ok(writer.flush()?)
+    }
+}
+
+pub fn compute_shard(account: AccountId, shard_count: usize) -> ShardIndex {
+    // The fee accounts follow the issuer, one for each shard.
+    match account.checked_sub(ISSUER) {
+        Some(offset) => offset.saturating_sub(1) as ShardIndex,
+        None => (account % shard_count as u64) as ShardIndex,
+    }
+}
+
+/// One call and its reply. The transfers of a batch are separate operations with equal times.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Operation {
+    pub start: Micros,
+    pub end: Micros,
+    pub node_index: usize,
+    pub call: Call,
+}
+
+/// A write is always recorded, and a read only if it was answered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Call {
+    /// Includes mints and burns.
+    Send {
+        transfer: Transfer,
+        outcome: Outcome,
+    },
+    Cancel {
+        key: TransferKey,
+        outcome: Outcome,
+    },
+    SetFrozen {
+        account: AccountId,
+        frozen: bool,
+        confirmed: bool,
+    },
+    /// `outcome` is `None` for a 404.
+    Lookup {
+        key: TransferKey,
+        outcome: Option<Outcome>,
+    },
+    ReadAccount(Account),
+    /// All pages of a statement.
+    ReadStatement {
+        account: AccountId,
+        entries: Vec<StatementEntry>,
+    },
+    /// The page that starts at index `offset` of the shard's log.
+    ReadEvents {
+        shard: ShardIndex,
+        offset: usize,
+        events: Vec<Event>,
+    },
+    ReadShard {
+        shard: ShardIndex,
+        status: ShardStatus,
+    },
+    ReadAudit(Audit),
+}
+
+impl Call {
+    pub fn get_outcome(&self) -> Option<(TransferKey, Outcome)> {
+        match *self {
+            Self::Send { transfer, outcome } => Some((transfer.key(), outcome)),
+            Self::Cancel { key, outcome } | Self::Lookup { key, outcome: Some(outcome) } => {
+                Some((key, outcome))
+            }
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    pub id: Uuid,
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: Amount,
+    pub max_fee: Amount,
+}
+
+impl Transfer {
+    pub fn key(&self) -> TransferKey {
+        TransferKey { account: self.from, id: self.id }
+    }
+}
+
+/// An id with its scope, the payer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TransferKey {
+    pub account: AccountId,
+    pub id: Uuid,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum Outcome {
+    Saved(Acceptance),
+    Credited(Acceptance),
+    Rejected {
+        reason: Rejection,
+    },
+    RetryLater {
+        reason: Refusal,
+    },
+    /// The status `unknown`, or no reply.
+    Unknown,
+}
+
+impl Outcome {
+    pub fn acceptance(&self) -> Option<Acceptance> {
+        match *self {
+            Self::Saved(acceptance) | Self::Credited(acceptance) => Some(acceptance),
+            _ => None,
+        }
+    }
+
+    pub fn is_final(&self) -> bool {
+        !matches!(self, Self::RetryLater { .. } | Self::Unknown)
+    }
+
+    /// Whether the attempt that ended so can have moved money.
+    pub fn may_move_money(&self) -> bool {
+        !matches!(self, Self::RetryLater { .. } | Self::Rejected { .. })
+    }
+}
+
+#[serde_as]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    #[serde_as(as = "DisplayFromStr")]
+    pub fee: Amount,
+    pub sequence: Option<u64>,
+    pub replayed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rejection {
+    InsufficientFunds,
+    UnknownAccount,
+    SameAccount,
+    AccountFrozen,
+    InvalidAmount,
+    IdConflict,
+    Cancelled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    FeeTooLow,
+    Congested,
+    DestinationUnavailable,
+    DiskFull,
+}
+
+#[serde_as]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Account {
+    pub id: AccountId,
+    #[serde_as(as = "DisplayFromStr")]
+    pub balance: Amount,
+    pub frozen: bool,
+    pub height: u64,
+}
+
+#[serde_as]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    pub kind: EventKind,
+    pub height: u64,
+    pub id: Uuid,
+    pub from: AccountId,
+    pub to: AccountId,
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: Amount,
+    #[serde_as(as = "DisplayFromStr")]
+    pub fee: Amount,
+    pub sequence: Option<u64>,
+    pub reason: Option<Rejection>,
+}
+
+impl Event {
+    /// The account on whose shard the event belongs.
+    pub fn account(&self) -> AccountId {
+        match self.kind {
+            EventKind::Credit | EventKind::AccountCreated => self.to,
+            _ => self.from,
+        }
+    }
+
+    pub fn key(&self) -> TransferKey {
+        TransferKey { account: self.from, id: self.id }
+    }
+
+    pub fn balance_change(&self) -> Amount {
+        match self.kind {
+            EventKind::Credit => self.amount,
+            EventKind::Debit => -self.amount - self.fee,
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EventKind {
+    Debit,
+    Credit,
+    Rejected,
+    AccountCreated,
+    Frozen,
+    Unfrozen,
+    PairResumed,
+}
+
+#[serde_as]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatementEntry {
+    pub id: Uuid,
+    /// The running balance after the entry.
+    #[serde_as(as = "DisplayFromStr")]
+    pub balance: Amount,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub height: u64,
+    pub backlog: usize,
+    pub receipt_quota: usize,
+    pub delay_bound_blocks: u64,
+    pub pairs: Vec<PairStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PairStatus {
+    pub peer: ShardIndex,
+    pub next_send: usize,
+    pub next_expected: usize,
+    /// Receipts from `peer` that have arrived and are not credited yet.
+    pub backlog: usize,
+    pub halted: bool,
+}
+
+#[serde_as]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Audit {
+    #[serde_as(as = "DisplayFromStr")]
+    pub supply: Amount,
+    #[serde_as(as = "DisplayFromStr")]
+    pub balances: Amount,
+    #[serde_as(as = "DisplayFromStr")]
+    pub fees: Amount,
+    #[serde_as(as = "DisplayFromStr")]
+    pub in_flight: Amount,
+    pub ok: bool,
+}

@@ -1,0 +1,273 @@
+//! One client's calls to the API, each recorded with its start, end and reply.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use uuid::Uuid;
+
+use crate::http::{HttpClient, RequestError};
+use crate::record::{
+    Account, AccountId, Audit, Call, Event, ISSUER, Micros, Operation, Outcome, ShardIndex,
+    StatementEntry, Transfer, TransferKey,
+};
+
+/// How long a cluster with all the nodes that it needs may fail a request. Only a hang exceeds it.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+/// Above the 10 s for which a node retries internally.
+pub const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(12);
+const PAGE_LIMIT: usize = 4096;
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+pub struct Session<'a> {
+    pub http: &'a HttpClient,
+    /// The node that receives the next call.
+    pub node_index: usize,
+    pub request_timeout: Duration,
+    pub operations: Vec<Operation>,
+    pub malformed_replies: Vec<String>,
+    epoch: Instant,
+}
+
+/// How far a reader has come in a shard's event log.
+#[derive(Default)]
+pub struct EventCursor {
+    offset: usize,
+    token: String,
+}
+
+#[derive(Deserialize)]
+pub struct ClusterSettings {
+    pub shard_count: usize,
+    pub receipt_quota: usize,
+}
+
+#[derive(Deserialize)]
+struct CreatedAccount {
+    id: AccountId,
+}
+
+#[derive(Deserialize)]
+struct TransferResults {
+    results: Vec<TransferResult>,
+}
+
+#[derive(Deserialize)]
+struct TransferResult {
+    id: Uuid,
+    #[serde(flatten)]
+    outcome: Outcome,
+}
+
+#[derive(Deserialize)]
+struct Page<T> {
+    #[serde(alias = "events", alias = "lines")]
+    entries: Vec<T>,
+    next_cursor: String,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(http: &'a HttpClient) -> Self {
+        let epoch = Instant::now();
+        Self {
+            http,
+            node_index: 0,
+            request_timeout: DEFAULT_REQUEST_TIMEOUT,
+            operations: Vec::new(),
+            malformed_replies: Vec::new(),
+            epoch,
+        }
+    }
+
+    /// An empty session on the same clock, for another thread.
+    pub fn fork(&self) -> Self {
+        Self { epoch: self.epoch, ..Self::new(self.http) }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.operations.extend(other.operations);
+        self.malformed_replies.extend(other.malformed_replies);
+    }
+
+    pub fn log_message(&self, message: &str) {
+        eprintln!("{:8.3} s  {message}", self.epoch.elapsed().as_secs_f64());
+    }
+
+    /// Repeats `attempt`, each time on the next node, until it returns a value.
+    pub fn retry_until<T>(
+        &mut self,
+        goal: &str,
+        mut attempt: impl FnMut(&mut Self) -> Option<T>,
+    ) -> Result<T> {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        loop {
+            if let Some(value) = attempt(self) {
+                return Ok(value);
+            }
+            if Instant::now() > deadline {
+                let reply = self.malformed_replies.last();
+                bail!("not within {RECOVERY_TIMEOUT:?}: {goal} (last malformed reply: {reply:?})");
+            }
+            self.node_index = (self.node_index + 1) % self.http.node_count();
+            thread::sleep(RETRY_INTERVAL);
+        }
+    }
+
+    pub fn read_settings(&mut self) -> Option<ClusterSettings> {
+        self.request("/v1/cluster", None)
+    }
+
+    pub fn create_account(&mut self, external_id: &str) -> Option<AccountId> {
+        let body = json!({ "external_id": external_id }).to_string();
+        self.request("/v1/accounts", Some(&body)).map(|account: CreatedAccount| account.id)
+    }
+
+    pub fn send_transfers(&mut self, transfers: &[Transfer], wait: &str) -> Vec<Outcome> {
+        let (start, path) = (self.get_time(), format!("/v1/transfers?wait={wait}"));
+        let reply: Option<TransferResults> =
+            self.request(&path, Some(&json!({ "transfers": transfers }).to_string()));
+        let mut outcomes = vec![Outcome::Unknown; transfers.len()];
+        if let Some(TransferResults { results }) = reply {
+            if results.iter().map(|result| result.id).eq(transfers.iter().map(|t| t.id)) {
+                outcomes = results.into_iter().map(|result| result.outcome).collect();
+            } else {
+                self.malformed_replies.push(format!("{path}: result ids differ from the request"));
+            }
+        }
+        let calls = transfers.iter().zip(&outcomes);
+        self.record_calls(
+            start,
+            calls.map(|(&transfer, &outcome)| Call::Send { transfer, outcome }),
+        );
+        outcomes
+    }
+
+    pub fn cancel_transfer(&mut self, key: TransferKey) -> Outcome {
+        let start = self.get_time();
+        let path = format!("/v1/accounts/{}/transfers/{}/cancel", key.account, key.id);
+        let outcome = self.request(&path, Some("")).unwrap_or(Outcome::Unknown);
+        self.record_calls(start, [Call::Cancel { key, outcome }]);
+        outcome
+    }
+
+    /// Sends a transfer from or to the issuer.
+    pub fn change_supply(&mut self, transfer: Transfer, wait: &str) -> Outcome {
+        let Transfer { id, from, to, amount, max_fee } = transfer;
+        let (action, field, account) =
+            if from == ISSUER { ("mint", "to", to) } else { ("burn", "from", from) };
+        let body =
+            json!({ "id": id, field: account, "amount": amount, "max_fee": max_fee }).to_string();
+        let (start, path) = (self.get_time(), format!("/v1/{action}?wait={wait}"));
+        let outcome = self.request(&path, Some(&body)).unwrap_or(Outcome::Unknown);
+        self.record_calls(start, [Call::Send { transfer, outcome }]);
+        outcome
+    }
+
+    pub fn set_frozen(&mut self, account: AccountId, frozen: bool) -> bool {
+        let (start, action) = (self.get_time(), if frozen { "freeze" } else { "unfreeze" });
+        let path = format!("/v1/accounts/{account}/{action}");
+        let confirmed = self.request::<Value>(&path, Some("")).is_some();
+        self.record_calls(start, [Call::SetFrozen { account, frozen, confirmed }]);
+        confirmed
+    }
+
+    pub fn look_up_transfer(&mut self, key: TransferKey) -> Option<()> {
+        let start = self.get_time();
+        let path = format!("/v1/accounts/{}/transfers/{}", key.account, key.id);
+        let outcome = self.request_optional(&path, None)?;
+        self.record_calls(start, [Call::Lookup { key, outcome }]);
+        Some(())
+    }
+
+    pub fn read_account(&mut self, account: AccountId) -> Option<Account> {
+        let start = self.get_time();
+        let account = self.request(&format!("/v1/accounts/{account}"), None)?;
+        self.record_calls(start, [Call::ReadAccount(account)]);
+        Some(account)
+    }
+
+    pub fn read_statement(&mut self, account: AccountId) -> Option<()> {
+        let (start, path) = (self.get_time(), format!("/v1/accounts/{account}/statement"));
+        let (mut entries, mut token) = (Vec::new(), String::new());
+        loop {
+            let page: Page<StatementEntry> = self.request_page(&path, &token)?;
+            if page.entries.is_empty() {
+                self.record_calls(start, [Call::ReadStatement { account, entries }]);
+                return Some(());
+            }
+            entries.extend(page.entries);
+            token = page.next_cursor;
+        }
+    }
+
+    /// Reads one page and advances `cursor`.
+    pub fn read_events(
+        &mut self,
+        shard: ShardIndex,
+        cursor: &mut EventCursor,
+    ) -> Option<Vec<Event>> {
+        let (start, path) = (self.get_time(), format!("/v1/shards/{shard}/events"));
+        let page: Page<Event> = self.request_page(&path, &cursor.token)?;
+        let (offset, events) = (cursor.offset, page.entries.clone());
+        self.record_calls(start, [Call::ReadEvents { shard, offset, events }]);
+        *cursor = EventCursor { offset: offset + page.entries.len(), token: page.next_cursor };
+        Some(page.entries)
+    }
+
+    pub fn read_shard(&mut self, shard: ShardIndex) -> Option<()> {
+        let start = self.get_time();
+        let status = self.request(&format!("/v1/shards/{shard}"), None)?;
+        self.record_calls(start, [Call::ReadShard { shard, status }]);
+        Some(())
+    }
+
+    pub fn read_audit(&mut self) -> Option<Audit> {
+        let start = self.get_time();
+        let audit = self.request("/v1/audit", None)?;
+        self.record_calls(start, [Call::ReadAudit(audit)]);
+        Some(audit)
+    }
+
+    fn request_page<T: DeserializeOwned>(&mut self, path: &str, token: &str) -> Option<Page<T>> {
+        self.request(&format!("{path}?limit={PAGE_LIMIT}&cursor={token}"), None)
+    }
+
+    /// Returns `None` if there is no usable reply.
+    fn request<T: DeserializeOwned>(&mut self, path: &str, body: Option<&str>) -> Option<T> {
+        let reply = self.request_optional(path, body)?;
+        if reply.is_none() {
+            self.malformed_replies.push(format!("{path}: 404 from node {}", self.node_index));
+        }
+        reply
+    }
+
+    /// Like `request`, for a route that may answer 404.
+    fn request_optional<T: DeserializeOwned>(
+        &mut self,
+        path: &str,
+        body: Option<&str>,
+    ) -> Option<Option<T>> {
+        match self.http.send_request(self.node_index, path, body, self.request_timeout) {
+            Ok(reply) => Some(Some(reply)),
+            Err(RequestError::NotFound) => Some(None),
+            Err(RequestError::Unavailable) => None,
+            Err(RequestError::Malformed(description)) => {
+                self.malformed_replies.push(description);
+                None
+            }
+        }
+    }
+
+    fn get_time(&self) -> Micros {
+        self.epoch.elapsed().as_micros() as Micros
+    }
+
+    fn record_calls(&mut self, start: Micros, calls: impl IntoIterator<Item = Call>) {
+        let (end, node_index) = (self.get_time(), self.node_index);
+        let operations = calls.into_iter().map(|call| Operation { start, end, node_index, call });
+        self.operations.extend(operations);
+    }
+}
