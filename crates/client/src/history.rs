@@ -20,6 +20,22 @@ impl Client {
         match_response!(response, Response::TransferStatus(status) => status)
     }
 
+    /// The bulk form of [`Self::get_transfer`]. Returns one element per id, in order.
+    pub async fn get_transfers(
+        &self,
+        from: AccountId,
+        ids: Vec<TransferId>,
+    ) -> Result<Vec<Option<TransferStatus>>, ClientError> {
+        let run_batch = |shard, ids: Vec<TransferId>| async move {
+            let count = ids.len();
+            let operation = Operation::History(HistoryQuery::GetTransfers { from, ids });
+            let response = self.execute(shard, operation).await?;
+            match_response!(response, Response::TransferStatuses(found) if found.len() == count => found)
+        };
+        let shard = self.get_shard(from);
+        Self::run_by_shard(ids, |_| shard, run_batch).await
+    }
+
     /// Returns events in apply order. No events means caught up.
     pub async fn get_events(
         &self,

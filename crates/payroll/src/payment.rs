@@ -1,0 +1,126 @@
+//! Sends the pending rows, at a separate pace for each destination shard.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bursa_client::{Client, ClientError};
+use bursa_protocol::{
+    AccountId, Amount, BATCH_LENGTH_MAX, ShardId, Transfer, TransferResult, Wait,
+};
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::{Entry, Payroll, RowState};
+
+/// Unanswered rows over all destinations. This leaves the payer's shard room for other payers.
+const IN_FLIGHT_ROWS_MAX: usize = 1 << 16;
+
+/// The window with which a refusing destination is probed.
+const WINDOW_MIN: usize = 16;
+
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(20);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug)]
+pub struct PaymentOptions {
+    /// The highest fee for each row.
+    pub max_fee: Amount,
+    /// A destination that settles no row for this long is left for a later run.
+    pub stall_timeout: Duration,
+}
+
+/// The rows that still have to be sent to one shard, each with its payee.
+type Queue<'a> = VecDeque<(AccountId, &'a mut Entry)>;
+
+struct Sender<'a, F> {
+    client: &'a Client,
+    payer: AccountId,
+    options: PaymentOptions,
+    window_max: usize,
+    on_progress: F,
+}
+
+impl Payroll {
+    /// Pays the pending rows. `on_progress` receives the number of rows that have just settled.
+    pub async fn pay_rows(
+        &mut self,
+        options: PaymentOptions,
+        on_progress: impl Fn(usize),
+    ) -> Result<(), ClientError> {
+        let mut queues = BTreeMap::<ShardId, Queue>::new();
+        for entry in &mut self.entries {
+            if let (RowState::Pending, Some(account)) = (entry.state, entry.account) {
+                queues
+                    .entry(self.client.get_shard(account))
+                    .or_default()
+                    .push_back((account, entry));
+            }
+        }
+        let window_max =
+            (IN_FLIGHT_ROWS_MAX / queues.len().max(1)).clamp(WINDOW_MIN, BATCH_LENGTH_MAX);
+        let sender =
+            Sender { client: &self.client, payer: self.payer.id, options, window_max, on_progress };
+        try_join_all(queues.into_values().map(|queue| sender.drain_queue(queue))).await?;
+        Ok(())
+    }
+}
+
+impl<F: Fn(usize)> Sender<'_, F> {
+    /// Offers twice what the destination last took, so that refusals stay proportional to progress.
+    async fn drain_queue(&self, mut queue: Queue<'_>) -> Result<(), ClientError> {
+        let mut window = self.window_max;
+        let mut last_progress = Instant::now();
+        while !queue.is_empty() {
+            let (settled_count, retry_delay) = self.send_window(&mut queue, window).await?;
+            (self.on_progress)(settled_count);
+            window = (2 * settled_count).clamp(WINDOW_MIN, self.window_max);
+            if settled_count > 0 {
+                last_progress = Instant::now();
+            } else if last_progress.elapsed() >= self.options.stall_timeout {
+                break;
+            } else {
+                sleep(retry_delay.clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the first `window` rows, and leaves those that did not settle at the queue's front.
+    /// Returns the number that settled, and the delay that the ledger asked for.
+    async fn send_window(
+        &self,
+        queue: &mut Queue<'_>,
+        window: usize,
+    ) -> Result<(usize, Duration), ClientError> {
+        let rows: Vec<_> = queue.drain(..window.min(queue.len())).collect();
+        let transfers = rows.iter().map(|(to, entry)| Transfer {
+            id: entry.id,
+            from: self.payer,
+            to: *to,
+            amount: entry.row.amount,
+            max_fee: self.options.max_fee,
+        });
+        let results = self.client.transfer(transfers.collect(), Wait::Credited).await?;
+
+        let (mut settled_count, mut retry_delay_ms) = (0, 0);
+        for ((to, entry), result) in rows.into_iter().zip(results).rev() {
+            // An attempt with an unknown outcome may still land after a later one was refused.
+            let stays_unknown = matches!(
+                (entry.state, result),
+                (RowState::Sent(TransferResult::Unknown { .. }), TransferResult::RetryLater { .. })
+            );
+            if !stays_unknown {
+                entry.state = RowState::Sent(result);
+            }
+            match result {
+                TransferResult::RetryLater { retry_after_ms, .. } => {
+                    retry_delay_ms = retry_delay_ms.max(retry_after_ms);
+                    queue.push_front((to, entry));
+                }
+                TransferResult::Unknown { .. } => queue.push_front((to, entry)),
+                _ => settled_count += 1,
+            }
+        }
+        Ok((settled_count, Duration::from_millis(retry_delay_ms.into())))
+    }
+}

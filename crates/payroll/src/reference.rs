@@ -1,0 +1,125 @@
+//! A row's identity. Changing anything here makes existing batches payable again.
+
+use std::sync::LazyLock;
+
+use bursa_protocol::TransferId;
+use regex::Regex;
+use ring::digest::{Context, SHA256};
+use unicode_normalization::UnicodeNormalization;
+
+use crate::spreadsheet::{check_identifier, compile_pattern};
+
+const ID_DOMAIN: &[u8] = b"bursa payroll id, format 1";
+
+/// Returns the text that identifies a row, which saving the file in a spreadsheet cannot change.
+///
+/// Rewrites that keep the value, such as `007` to `7`, give the same key. The results of rewrites
+/// that lose it, such as `1-2` to `2-Jan`, are refused.
+pub fn create_row_key(reference: &str) -> Result<String, &'static str> {
+    let text = reference.trim_start_matches('\'');
+    check_identifier(text)?;
+    if is_date(text) {
+        return Err("looks like a date, which a spreadsheet rewrites when it saves the file; \
+                    use a reference with a letter prefix");
+    }
+    if text.is_ascii() {
+        return Ok(normalize_number(text).unwrap_or_else(|| text.into()));
+    }
+    Ok(text.nfc().collect())
+}
+
+/// Returns `None` if `text` is not a number.
+fn normalize_number(text: &str) -> Option<String> {
+    let text = text.strip_prefix('+').unwrap_or(text);
+    let (integer, fraction) = text.split_once(['.', ',']).unwrap_or((text, ""));
+    if integer.is_empty()
+        || !integer.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit())
+    {
+        return None;
+    }
+    let integer = match integer.trim_start_matches('0') {
+        "" => "0",
+        digits => digits,
+    };
+    Some(match fraction.trim_end_matches('0') {
+        "" => integer.into(),
+        fraction => format!("{integer}.{fraction}"),
+    })
+}
+
+fn is_date(text: &str) -> bool {
+    static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+        let day = "(0?[1-9]|[12][0-9]|3[01])";
+        let year = "(19|20)?[0-9]{2}";
+        let month = "(?i-u:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)";
+        let forms = [
+            format!("{year}[-/.]{day}[-/.]{day}"),
+            format!("{day}[-/.]{day}[-/.]{year}"),
+            format!("{day}[-/ ]{month}([-/ ]{year})?"),
+            format!("{month}[-/ ]{year}"),
+        ];
+        compile_pattern(&format!("^({})$", forms.join("|")))
+    });
+    text.contains(['-', '/', '.', ' ']) && PATTERN.is_match(text)
+}
+
+/// Returns the id of a row's transfer. `generation` counts the row's committed rejections.
+pub fn derive_transfer_id(batch: &str, key: &str, generation: u32) -> TransferId {
+    let mut context = Context::new(&SHA256);
+    context.update(ID_DOMAIN);
+    context.update(&generation.to_le_bytes());
+    context.update(&(batch.len() as u64).to_le_bytes());
+    context.update(batch.as_bytes());
+    context.update(key.as_bytes());
+    let bytes = *context.finish().as_ref().first_chunk().expect("a SHA-256 digest has 32 bytes");
+    uuid::Builder::from_custom_bytes(bytes).into_uuid()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spreadsheet_rewrite_keeps_the_key() {
+        let rewrites = [
+            ("00123", "123"),
+            ("123", "123.00"),
+            ("1.10", "1,1"),
+            ("+4912", "4912"),
+            ("000", "0"),
+            ("'007", "7"),
+            ("=A1", "'=A1"),
+            ("Jose\u{301}", "José"),
+        ];
+        for (before, after) in rewrites {
+            assert_eq!(create_row_key(before).unwrap(), create_row_key(after).unwrap());
+        }
+    }
+
+    #[test]
+    fn the_result_of_a_lossy_rewrite_is_refused() {
+        let references =
+            ["1.23457E+15", "1,2E+15", "2-Jan", "Jan-26", "1/5/2026", "05.01.26", "#NAME?", "#N/A"];
+        for reference in references {
+            assert!(create_row_key(reference).is_err(), "{reference:?}");
+        }
+    }
+
+    #[test]
+    fn other_references_are_their_own_key() {
+        for reference in ["E-007", "100", "2026-01-001", "12E45", "#17", "March-1", "may-1017"] {
+            assert_eq!(create_row_key(reference).as_deref(), Ok(reference));
+        }
+    }
+
+    #[test]
+    fn ids_are_stable_and_depend_on_every_input() {
+        let id = derive_transfer_id("2027-01", "E1", 0);
+        assert_eq!(id.to_string(), "04b0ef4a-329c-827d-8718-419200b7aca4");
+        for (batch, key, generation) in
+            [("2027-0", "1E1", 0), ("2027-01", "E2", 0), ("2027-01", "E1", 1)]
+        {
+            assert_ne!(derive_transfer_id(batch, key, generation), id);
+        }
+    }
+}
