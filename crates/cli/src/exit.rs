@@ -43,7 +43,11 @@ impl Exit {
         if let Some(error) = error.downcast_ref() {
             return Self::from_client_error(error);
         }
-        match error.downcast_ref().map(io::Error::kind) {
+        let io_error = match error.downcast_ref().map(csv::Error::kind) {
+            Some(csv::ErrorKind::Io(error)) => Some(error),
+            _ => error.downcast_ref(),
+        };
+        match io_error.map(io::Error::kind) {
             Some(io::ErrorKind::BrokenPipe) => Self::BrokenPipe,
             _ if error.is::<NotFound>() => Self::Failed,
             _ => Self::BadInput,

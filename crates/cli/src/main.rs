@@ -4,6 +4,7 @@ mod account_argument;
 mod commands;
 mod context;
 mod exit;
+mod input_file;
 mod overview;
 mod submission;
 mod table;

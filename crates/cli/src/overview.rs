@@ -95,11 +95,16 @@ impl Overview {
         self.get_led_shard_count() == self.leaders.len() && self.get_halted_pair_count() == 0
     }
 
+    /// Whether the cluster is available and every node is ready.
+    pub fn is_healthy(&self) -> bool {
+        self.is_available() && self.get_ready_node_count() == self.nodes.len()
+    }
+
     pub fn get_health_name(&self) -> &'static str {
         match self.is_available() {
             false => "unavailable",
-            true if self.get_ready_node_count() < self.nodes.len() => "degraded",
-            true => "healthy",
+            true if self.is_healthy() => "healthy",
+            true => "degraded",
         }
     }
 }

@@ -1,15 +1,19 @@
 //! One module per command, each with its `Arguments` and a `run` function.
 
+mod account;
 mod audit;
 mod balance;
 mod burn;
 mod cancel;
 mod fees;
 mod mint;
+mod payroll;
 mod queues;
 mod quote;
+mod statement;
 mod status;
 mod token;
+mod top;
 mod trace;
 mod transfer;
 
@@ -27,6 +31,12 @@ pub enum Command {
     Quote(quote::Arguments),
     /// Show an account's balance
     Balance(balance::Arguments),
+    /// List the changes to an account's balance
+    Statement(statement::Arguments),
+    /// Create, freeze or unfreeze accounts
+    Account(account::Arguments),
+    /// Pay the rows of a CSV file, each exactly once
+    Payroll(payroll::Arguments),
     /// Add money to the supply
     Mint(mint::Arguments),
     /// Remove money from the supply
@@ -35,6 +45,8 @@ pub enum Command {
     Fees(fees::Arguments),
     /// Show the health of nodes and shards
     Status(status::Arguments),
+    /// Watch throughput, nodes and shards live
+    Top(top::Arguments),
     /// Show the receipt queues into one shard
     Queues(queues::Arguments),
     /// Check that balances, fees and receipts in flight sum to the supply
@@ -51,10 +63,14 @@ impl Command {
             Self::Trace(arguments) => run_async(trace::run(arguments)),
             Self::Quote(arguments) => run_async(quote::run(arguments)),
             Self::Balance(arguments) => run_async(balance::run(arguments)),
+            Self::Statement(arguments) => run_async(statement::run(arguments)),
+            Self::Account(arguments) => run_async(account::run(arguments)),
+            Self::Payroll(arguments) => run_async(payroll::run(arguments)),
             Self::Mint(arguments) => run_async(mint::run(arguments)),
             Self::Burn(arguments) => run_async(burn::run(arguments)),
             Self::Fees(arguments) => run_async(fees::run(arguments)),
             Self::Status(arguments) => run_async(status::run(arguments)),
+            Self::Top(arguments) => run_async(top::run(arguments)),
             Self::Queues(arguments) => run_async(queues::run(arguments)),
             Self::Audit(arguments) => run_async(audit::run(arguments)),
             Self::Token(arguments) => run_async(token::run(arguments)),

@@ -1,7 +1,9 @@
+use std::time::{Duration, Instant};
+
 use bursa_protocol::ShardId;
 use serde_json::{Value, json};
 
-use crate::context::{ClientOptions, Context};
+use crate::context::{ClientOptions, Context, parse_duration};
 use crate::exit::Exit;
 use crate::overview::{NodeOverview, Overview, ShardLeader, format_mebibytes};
 use crate::table::{format_fields, format_table};
@@ -9,19 +11,24 @@ use crate::table::{format_fields, format_table};
 /// Longer tables are cut off unless `--all` is given.
 const ROW_COUNT_MAX: usize = 16;
 
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 1 if a shard has no leader or a pair is halted.")]
 pub struct Arguments {
     /// List every node and shard. By default, large clusters list those that need attention
     #[arg(long)]
     all: bool,
+    /// Wait up to this long for a healthy cluster, and exit with 1 if it is not
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    wait: Option<Duration>,
     #[command(flatten)]
     client: ClientOptions,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let context = arguments.client.connect().await?;
-    let overview = Overview::fetch(&context.client).await?;
+    let (context, overview) =
+        poll_overview(&arguments.client, arguments.wait.unwrap_or_default()).await?;
     let json = json!({
         "cluster_id": overview.map.cluster_id,
         "map_version": overview.map.version,
@@ -34,7 +41,33 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         let nodes = format_nodes(&overview, row_limit);
         [format_summary(&overview), nodes, format_shards(&context, &overview, row_limit)].join("\n")
     })?;
-    Ok(Exit::from_check(overview.is_available()))
+    let is_ok =
+        if arguments.wait.is_some() { overview.is_healthy() } else { overview.is_available() };
+    Ok(Exit::from_check(is_ok))
+}
+
+/// Returns the first healthy overview, or the last result once `timeout` has passed.
+async fn poll_overview(
+    options: &ClientOptions,
+    timeout: Duration,
+) -> anyhow::Result<(Context, Overview)> {
+    let started_at = Instant::now();
+    loop {
+        let is_last_poll = started_at.elapsed() >= timeout;
+        match options.connect().await {
+            Ok(context) => {
+                let overview = Overview::fetch(&context.client).await?;
+                if is_last_poll || overview.is_healthy() {
+                    return Ok((context, overview));
+                }
+            }
+            Err(error) if is_last_poll || Exit::from_error(&error) == Exit::BadInput => {
+                return Err(error);
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 fn create_node_json(node: &NodeOverview) -> Value {

@@ -1,0 +1,108 @@
+use std::io;
+use std::path::{Path, PathBuf};
+
+use bursa_payroll::spreadsheet::{escape_cell, read_external_ids};
+use bursa_protocol::{AccountId, CreatedAccount};
+use serde::Serialize;
+
+use super::balance::create_account_json;
+use crate::account_argument::{AccountArgument, create_not_found, format_account};
+use crate::context::{ClientOptions, Context};
+use crate::exit::Exit;
+use crate::input_file::{print_problems, read_input_file};
+
+/// Accounts per call, so that the client's timeout does not limit the size of a file.
+const CALL_ACCOUNT_COUNT: usize = 1 << 18;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Create an account for each external id that has none, and print the ids as CSV
+    Create {
+        /// Your own key for the account
+        #[arg(value_name = "EXTERNAL_ID", required_unless_present = "file")]
+        external_ids: Vec<String>,
+        /// A CSV file with an external_id column
+        #[arg(long, conflicts_with = "external_ids")]
+        file: Option<PathBuf>,
+    },
+    /// Block debits from an account. It can still be credited
+    Freeze { account: AccountArgument },
+    /// Allow debits from an account again
+    Unfreeze { account: AccountArgument },
+}
+
+#[derive(Serialize)]
+struct CreationReport<'a> {
+    accounts: Vec<AccountReport<'a>>,
+}
+
+#[derive(Serialize)]
+struct AccountReport<'a> {
+    external_id: &'a str,
+    id: AccountId,
+    replayed: bool,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    let context = arguments.client.connect().await?;
+    match arguments.action {
+        Action::Create { file: Some(path), .. } => create_from_file(&context, &path).await,
+        Action::Create { external_ids, .. } => create_accounts(&context, &external_ids).await,
+        Action::Freeze { account } => set_frozen(&context, &account, true).await,
+        Action::Unfreeze { account } => set_frozen(&context, &account, false).await,
+    }
+}
+
+async fn create_from_file(context: &Context, path: &Path) -> anyhow::Result<Exit> {
+    match read_external_ids(&read_input_file(path)?) {
+        Ok(external_ids) => create_accounts(context, &external_ids).await,
+        Err(problems) => {
+            print_problems(context, &problems)?;
+            Ok(Exit::BadInput)
+        }
+    }
+}
+
+async fn create_accounts(context: &Context, external_ids: &[String]) -> anyhow::Result<Exit> {
+    let mut accounts = Vec::with_capacity(external_ids.len());
+    for external_ids in external_ids.chunks(CALL_ACCOUNT_COUNT) {
+        let created = context.client.create_accounts(external_ids.to_vec()).await?;
+        for (external_id, CreatedAccount { id, replayed }) in external_ids.iter().zip(created) {
+            accounts.push(AccountReport { external_id, id, replayed });
+        }
+    }
+    if context.is_json {
+        context.print_result(&CreationReport { accounts }, String::new)?;
+        return Ok(Exit::Done);
+    }
+    let mut writer = csv::Writer::from_writer(io::stdout().lock());
+    writer.write_record(["external_id", "account", "status"])?;
+    for AccountReport { external_id, id, replayed } in accounts {
+        let status = if replayed { "exists" } else { "created" };
+        writer.serialize((escape_cell(external_id), id, status))?;
+    }
+    writer.flush()?;
+    Ok(Exit::Done)
+}
+
+async fn set_frozen(
+    context: &Context,
+    account: &AccountArgument,
+    frozen: bool,
+) -> anyhow::Result<Exit> {
+    let id = account.resolve_id(&context.client).await?;
+    let account =
+        context.client.set_frozen(id, frozen).await?.ok_or_else(|| create_not_found(id))?;
+    let state = if account.frozen { "frozen" } else { "not frozen" };
+    let text = format!("account {} is {state}", format_account(id));
+    context.print_result(&create_account_json(&account), || text)?;
+    Ok(Exit::Done)
+}

@@ -1,0 +1,182 @@
+//! Draws the latest sample.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+
+use bursa_client::Currency;
+use indicatif::HumanCount;
+use ratatui::Frame;
+use ratatui::layout::{Constraint, Layout, Rect};
+use ratatui::style::{Color, Stylize};
+use ratatui::text::Line;
+use ratatui::widgets::{Block, RenderDirection, Row, Sparkline, Table};
+
+use super::sample::{Sample, ShardRates};
+use crate::overview::{ShardLeader, format_mebibytes};
+
+const HISTORY_LENGTH_MAX: usize = 512;
+const NODE_ROW_COUNT_MAX: usize = 8;
+
+/// A table's two border lines and its header.
+const TABLE_FRAME_HEIGHT: usize = 3;
+
+/// Each order has a name and a key; the highest key comes first.
+type ShardOrder = (&'static str, fn(&ShardLeader, ShardRates) -> u64);
+const SHARD_ORDERS: [ShardOrder; 4] = [
+    ("load", |_, rates| rates.saved + rates.credited),
+    ("backlog", |leader, _| leader.summary.backlog),
+    ("outbox", |leader, _| leader.summary.outbox_receipts),
+    ("index", |_, _| 0),
+];
+
+pub struct View {
+    currency: Currency,
+    sample: Option<Sample>,
+    /// Credited transfers per second, newest first.
+    history: VecDeque<u64>,
+    order_index: usize,
+    first_shard_row: usize,
+}
+
+impl View {
+    pub fn new(currency: Currency) -> Self {
+        Self {
+            currency,
+            sample: None,
+            history: VecDeque::new(),
+            order_index: 0,
+            first_shard_row: 0,
+        }
+    }
+
+    pub fn add_sample(&mut self, sample: Sample) {
+        self.history.push_front(sample.shard_rates.iter().map(|rates| rates.credited).sum());
+        self.history.truncate(HISTORY_LENGTH_MAX);
+        self.sample = Some(sample);
+    }
+
+    pub fn select_next_order(&mut self) {
+        self.order_index = (self.order_index + 1) % SHARD_ORDERS.len();
+        self.first_shard_row = 0;
+    }
+
+    pub fn scroll_shards(&mut self, row_count: isize) {
+        let last_row = self.sample.as_ref().map_or(0, |sample| sample.shard_rates.len() - 1);
+        self.first_shard_row = self.first_shard_row.saturating_add_signed(row_count).min(last_row);
+    }
+
+    pub fn draw_frame(&self, frame: &mut Frame) {
+        let Some(sample) = &self.sample else {
+            return frame.render_widget("Waiting for the nodes...", frame.area());
+        };
+        let node_height = sample.overview.nodes.len().min(NODE_ROW_COUNT_MAX) + TABLE_FRAME_HEIGHT;
+        let [summary, history, nodes, shards, help] = frame.area().layout(&Layout::vertical([
+            Constraint::Length(1),
+            Constraint::Length(5),
+            Constraint::Length(node_height as u16),
+            Constraint::Fill(1),
+            Constraint::Length(1),
+        ]));
+        frame.render_widget(create_summary(sample), summary);
+        self.draw_history(frame, history);
+        frame.render_widget(create_node_table(sample), nodes);
+        frame.render_widget(self.create_shard_table(sample, shards.height.into()), shards);
+        frame.render_widget(" q quit   s sort   ↑ ↓ PgUp PgDn scroll".dim(), help);
+    }
+
+    fn draw_history(&self, frame: &mut Frame, area: Rect) {
+        let rates = self.history.iter().copied().take(area.width.into());
+        let (latest, peak) = (self.history[0], rates.clone().max().unwrap_or(0));
+        let title = format!(" {} credited/s, peak {} ", HumanCount(latest), HumanCount(peak));
+        let sparkline = Sparkline::default().data(rates).direction(RenderDirection::RightToLeft);
+        frame.render_widget(sparkline.cyan().block(Block::bordered().title(title).reset()), area);
+    }
+
+    /// Shards without a leader come first.
+    fn create_shard_table(&self, sample: &Sample, row_count: usize) -> Table<'static> {
+        let (order_name, get_key) = SHARD_ORDERS[self.order_index];
+        let mut shards: Vec<_> = sample.overview.get_shards().zip(&sample.shard_rates).collect();
+        shards.sort_by_key(|&((_, leader), &rates)| {
+            leader.map(|leader| Reverse(get_key(leader, rates)))
+        });
+        let visible = shards.into_iter().skip(self.first_shard_row).take(row_count);
+        let rows = visible.map(|((shard, leader), rates)| {
+            let Some(ShardLeader { node, summary, .. }) = leader else {
+                return create_row([shard.to_string(), "none".into()]).red();
+            };
+            let row = create_row([
+                shard.to_string(),
+                node.to_string(),
+                HumanCount(rates.saved).to_string(),
+                HumanCount(rates.credited).to_string(),
+                HumanCount(summary.backlog).to_string(),
+                HumanCount(summary.outbox_receipts).to_string(),
+                self.currency.format_amount(summary.base_fee),
+            ]);
+            match (summary.halted_pair_count, summary.base_fee) {
+                (1.., _) => row.red(),
+                (_, 1..) => row.yellow(),
+                _ => row,
+            }
+        });
+        let header = ["shard", "leader", "saved/s", "credited/s", "backlog", "outbox", "base fee"];
+        create_table(format!(" Shards by {order_name} "), header, rows)
+    }
+}
+
+fn create_summary(Sample { overview, .. }: &Sample) -> Line<'static> {
+    let color = match overview.is_available() {
+        false => Color::Red,
+        true if overview.is_healthy() => Color::Green,
+        true => Color::Yellow,
+    };
+    let details = format!(
+        "   nodes {}/{}   leaders {}/{}   in flight {}   halted pairs {}",
+        overview.get_ready_node_count(),
+        overview.nodes.len(),
+        overview.get_led_shard_count(),
+        overview.leaders.len(),
+        HumanCount(overview.sum_summaries(|summary| summary.outbox_receipts)),
+        overview.get_halted_pair_count(),
+    );
+    Line::from_iter([" ".into(), overview.get_health_name().bold().fg(color), details.into()])
+}
+
+/// Nodes that are not ready come first, then the busiest.
+fn create_node_table(sample: &Sample) -> Table<'static> {
+    let mut nodes: Vec<_> = sample.overview.nodes.iter().collect();
+    if nodes.len() > NODE_ROW_COUNT_MAX {
+        nodes.sort_by_key(|node| (node.is_ready(), Reverse(sample.cpu_percents.get(&node.id))));
+    }
+    let rows = nodes.into_iter().take(NODE_ROW_COUNT_MAX).map(|node| {
+        let mut cells = vec![node.id.to_string(), node.get_state_name().into()];
+        if let Ok(status) = &node.status {
+            cells.extend([
+                node.get_led_replicas().count().to_string(),
+                status.replicas.len().to_string(),
+                format!("{}%", sample.cpu_percents.get(&node.id).unwrap_or(&0)),
+                format_mebibytes(status.process.rss_bytes),
+                format_mebibytes(status.process.disk_bytes),
+            ]);
+        }
+        if node.is_ready() { create_row(cells) } else { create_row(cells).red() }
+    });
+    let header = ["node", "state", "leaders", "replicas", "cpu", "memory", "disk"];
+    create_table(" Nodes ".into(), header, rows)
+}
+
+fn create_table<const N: usize>(
+    title: String,
+    header: [&str; N],
+    rows: impl Iterator<Item = Row<'static>>,
+) -> Table<'static> {
+    let mut widths = [Constraint::Max(15); N];
+    widths[0] = Constraint::Length(6);
+    Table::new(rows, widths)
+        .header(create_row(header.map(str::to_uppercase)).bold())
+        .block(Block::bordered().title(title))
+}
+
+fn create_row(cells: impl IntoIterator<Item = String>) -> Row<'static> {
+    Row::new(cells.into_iter().map(|cell| Line::from(cell).right_aligned()))
+}
