@@ -189,9 +189,12 @@ impl Workload {
 
     fn validate_stream(&self, stream: &Stream) -> Result<(), WorkloadError> {
         let block_count_max = self.get_block_count_max();
+        require_range("the length of name", stream.name.len(), 1..=64)?;
+        // The name goes to terminals and CSV files, which must not interpret it.
         require(
-            (1..=64).contains(&stream.name.len()) && !stream.name.contains(char::is_control),
-            "name must have 1 to 64 bytes and no control characters",
+            stream.name.starts_with(char::is_alphanumeric)
+                && !stream.name.contains(char::is_control),
+            "name must start with a letter or digit, and have no control characters",
         )?;
         require_range("start_block", stream.start_block, 0..=block_count_max - 1)?;
         require_range("end_block", stream.end_block, stream.start_block + 1..=block_count_max)?;

@@ -1,0 +1,210 @@
+//! The file format, the generator's distributions and the resend rules.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::{RetryReason, TransferResult, TransferUpdates, UnknownReason};
+use bursa_workload::{Plan, PlanOptions, Row, Source, Status, Workload};
+
+const WORKLOAD: &str = r#"
+seed = 7
+shard_count = 4
+account_count = 1002
+initial_balance = 100
+block_interval_ms = 100
+
+[[stream]]
+name = "retail"
+start_block = 2
+end_block = 12
+transfers_per_block = 10_000
+source = { shards = "all", zipf = 0.9 }
+destination = { shards = "all", zipf = 0.0 }
+amount = { min = 1, max = 9_999 }
+max_fee = { min = 3, max = 5 }
+# stream options
+
+[[fault]]
+at_block = 5
+action = "kill"
+target = { leader_of_shard = 3 }
+duration_blocks = 4
+"#;
+
+const OPTIONS: &str = "# stream options";
+const SOURCE: &str = r#"source = { shards = "all", zipf = 0.9 }"#;
+const DESTINATION: &str = r#"destination = { shards = "all", zipf = 0.0 }"#;
+
+fn create_plan(replacements: &[(&str, &str)], options: PlanOptions) -> Result<Arc<Plan>, String> {
+    let text = replacements.iter().fold(WORKLOAD.to_owned(), |text, (old, new)| {
+        assert!(text.contains(old), "{old}");
+        text.replace(old, new)
+    });
+    let plan = Workload::parse(&text).and_then(|workload| Plan::new(&workload, options));
+    plan.map(Arc::new).map_err(|error| error.to_string())
+}
+
+fn generate_rows(replacements: &[(&str, &str)], options: PlanOptions) -> Vec<Row> {
+    let plan = create_plan(replacements, options).unwrap();
+    (0..4).flat_map(|shard| Vec::from_iter(Source::new(plan.clone(), shard).get_rows())).collect()
+}
+
+#[track_caller]
+fn assert_fraction(rows: &[Row], expected: f64, predicate: impl Fn(&Row) -> bool) {
+    let fraction = rows.iter().filter(|row| predicate(row)).count() as f64 / rows.len() as f64;
+    assert!((fraction - expected).abs() < 0.006, "{fraction} is not {expected}");
+}
+
+fn get_zipf_weight(ranks: impl Iterator<Item = u32>) -> f64 {
+    ranks.map(|rank| f64::from(rank).powf(-0.9)).sum()
+}
+
+#[test]
+fn bundled_workloads_have_their_stated_size() {
+    for (text, expected_count) in [
+        (include_str!("../../../workloads/normal.toml"), 9_000_000),
+        (include_str!("../../../workloads/payday.toml"), 9_000_000),
+        (include_str!("../../../workloads/scale.toml"), 9_000_000),
+        (include_str!("../../../workloads/flood.toml"), 931_760),
+    ] {
+        let plan = Plan::new(&Workload::parse(text).unwrap(), PlanOptions::default()).unwrap();
+        assert_eq!((0..64).map(|it| plan.get_transfer_count(it)).sum::<u64>(), expected_count);
+    }
+}
+
+#[test]
+fn errors_name_the_field() {
+    let one_account = "{ shards = [1], accounts_per_shard = 1 }";
+    let self_transfers = format!("source = {one_account}\ndestination = {one_account}");
+    for (old, new, expected) in [
+        ("seed = 7", "", "missing field `seed`"),
+        ("seed = 7", "seed = 7\nsede = 1", "unknown field `sede`"),
+        ("shard_count = 4", "shard_count = 0", "shard_count is 0"),
+        ("shard_count = 4", "shard_count = -1", "shard_count = -1"),
+        ("account_count = 1002", "account_count = 3", "account_count must be"),
+        ("block_interval_ms = 100", "block_interval_ms = 0", "block_interval_ms is 0"),
+        ("\"retail\"", "\"=1+1\"", "name must start"),
+        ("end_block = 12", "end_block = 2", "stream \"retail\": end_block is 2"),
+        ("10_000", "9_000_000_000_000_000", "transfers_per_block gives"),
+        ("zipf = 0.9", "zipf = nan", "source.zipf is NaN"),
+        (SOURCE, "source = { shards = [0, 4] }", "source.shards[1] is 4"),
+        (SOURCE, "source = { shards = [1, 1] }", "source.shards[1] repeats"),
+        (SOURCE, "source = { shards = [] }", "source.shards is empty"),
+        (SOURCE, "source = { shards = \"some\" }", "shards must be \"all\" or a list"),
+        ("zipf = 0.0", "accounts_per_shard = 0", "destination.accounts_per_shard"),
+        (&format!("{SOURCE}\n{DESTINATION}"), &self_transfers, "from an account to itself"),
+        (DESTINATION, "destination = { shards = [1] }\ncross_shard_fraction = 0.5", "\"all\""),
+        ("min = 1,", "min = 0,", "amount.min is 0"),
+        ("max = 5 ", "max = 2 ", "max_fee.max is 2"),
+        (OPTIONS, "cross_shard_fraction = 1.5", "cross_shard_fraction is 1.5"),
+        (OPTIONS, "resubmit_fraction = -0.1", "resubmit_fraction is -0.1"),
+        (OPTIONS, "burst = { on_blocks = 0, off_blocks = 1 }", "burst.on_blocks is 0"),
+        (OPTIONS, "retry_refused = { attempts = 999 }", "retry_refused.attempts is 999"),
+        ("at_block = 5", "at_block = 12", "fault 1: at_block is 12"),
+        ("\"kill\"", "\"melt\"", "unknown variant `melt`"),
+        ("leader_of_shard = 3", "leader_of_shard = 4", "target.leader_of_shard is 4"),
+    ] {
+        let error = create_plan(&[(old, new)], PlanOptions::default()).unwrap_err();
+        assert!(error.contains(expected), "{error:?} lacks {expected:?}");
+    }
+    let options = PlanOptions { scale: 0.0, ..PlanOptions::default() };
+    assert!(create_plan(&[], options).unwrap_err().contains("scale is 0"));
+}
+
+#[test]
+fn draws_follow_their_distributions() {
+    let rows = generate_rows(&[(OPTIONS, "cross_shard_fraction = 0.35")], PlanOptions::default());
+    assert_eq!(rows.len(), 100_000);
+    let total_weight = get_zipf_weight(1..=1002);
+    for account in [0, 1, 7] {
+        let expected = get_zipf_weight([account + 1].into_iter()) / total_weight;
+        assert_fraction(&rows, expected, |row| row.transfer.from == account.into());
+    }
+    assert_fraction(&rows, get_zipf_weight(501..=1002) / total_weight, |it| {
+        it.transfer.from >= 500
+    });
+    assert_fraction(&rows, 0.35, |row| row.transfer.from % 4 != row.transfer.to % 4);
+    assert_fraction(&rows, 0.5, |row| row.transfer.amount < 100);
+    assert_fraction(&rows, 1.0 / 3.0, |row| row.transfer.max_fee == 5);
+    assert!(rows.iter().all(|row| row.transfer.from != row.transfer.to));
+    assert_eq!(rows.iter().map(|row| row.transfer.to).max(), Some(1001));
+}
+
+#[test]
+fn selections_limit_the_accounts() {
+    let replacements = [
+        (SOURCE, "source = { shards = [3, 1], zipf = 0.9, zipf_per_shard = true }"),
+        (DESTINATION, "destination = { shards = [2, 0], zipf = 0.9, accounts_per_shard = 2 }"),
+    ];
+    let rows = generate_rows(&replacements, PlanOptions::default());
+    assert_fraction(&rows, 0.5, |row| row.transfer.from % 4 == 3);
+    assert_fraction(&rows, 0.5 / get_zipf_weight(1..=250), |row| row.transfer.from == 3);
+    assert_fraction(&rows, 1.0 / get_zipf_weight(1..=4), |row| row.transfer.to == 0);
+    assert_eq!(BTreeSet::from_iter(rows.iter().map(|it| it.transfer.to)), [0, 2, 4, 6].into());
+}
+
+#[test]
+fn ramp_burst_and_scale_shape_the_schedule() {
+    let shape = "transfers_per_block_end = 1000\nburst = { on_blocks = 2, off_blocks = 2 }";
+    let rows = generate_rows(&[(OPTIONS, shape)], PlanOptions { scale: 0.5, ..Default::default() });
+    let expected_counts = [0, 0, 5000, 4500, 0, 0, 3000, 2500, 0, 0, 1000, 500, 0];
+    for (block, expected_count) in (0..).zip(expected_counts) {
+        let count = rows.iter().filter(|row| row.scheduled.as_millis() / 100 == block).count();
+        assert!(count.abs_diff(expected_count) <= 8, "block {block} has {count}");
+    }
+}
+
+#[test]
+fn seed_fixes_the_transfers_and_start_time_changes_only_the_ids() {
+    let generate = |seed, start_unix_ms| {
+        let options = PlanOptions { scale: 0.05, start_unix_ms, random_ids: true };
+        let rows = generate_rows(&[("seed = 7", seed)], options).into_iter().map(|it| it.transfer);
+        rows.map(|it| (it.id, (it.from, it.to, it.amount))).collect::<(BTreeSet<_>, Vec<_>)>()
+    };
+    let (first, later) = (generate("seed = 7", 0), generate("seed = 7", 1));
+    assert_eq!(first, generate("seed = 7", 0));
+    assert_eq!(first.0.len(), 5000);
+    assert!(first.0.is_disjoint(&later.0));
+    assert_eq!(first.1, later.1);
+    assert_ne!(first.1, generate("seed = 8", 0).1);
+}
+
+/// Answers the sends of a single transfer in turn, where `None` drops the request. Returns the
+/// times of the sends and the final status.
+fn answer_sends(options: &str, answers: &[Option<TransferResult>]) -> (Vec<Duration>, Status) {
+    let replacements = [(OPTIONS, options), (SOURCE, "source = { shards = [0] }")];
+    let plan = create_plan(&replacements, PlanOptions { scale: 1e-5, ..Default::default() });
+    let mut source = Source::new(plan.unwrap(), 0);
+    let mut send_times = Vec::new();
+    for answer in answers {
+        let now = source.get_next_due().unwrap();
+        assert!(source.take_batch(now - Duration::from_micros(1), 1).is_none());
+        let (mut batch, _) = source.take_batch(now, 1).unwrap();
+        let results = answer.iter().map(|&result| (0, result)).collect();
+        source.record_updates(&mut batch, &TransferUpdates { results, ..Default::default() }, now);
+        source.finish_batch(batch, now);
+        send_times.push(now);
+    }
+    assert!(source.is_done());
+    (send_times, source.get_rows().next().unwrap().outcome.get_status())
+}
+
+#[test]
+fn resends_follow_the_retry_rules() {
+    let reason = RetryReason::Congested;
+    let refused = Some(TransferResult::RetryLater { reason, current_fee: 1, retry_after_ms: 1 });
+    let unknown = Some(TransferResult::Unknown { reason: UnknownReason::NoLeader });
+    let saved = Some(TransferResult::Saved { fee: 0, sequence: 4, replayed: false });
+    let credited = Some(TransferResult::Credited { fee: 0, sequence: Some(4), replayed: true });
+
+    assert_eq!(answer_sends("", &[refused]).1, Status::Refused(reason));
+    assert_eq!(answer_sends("", &[unknown, None, saved, credited]).1, Status::Credited);
+    assert_eq!(answer_sends("resubmit_fraction = 1.0", &[credited; 2]).1, Status::Credited);
+    let retry = "retry_refused = { attempts = 2, backoff_blocks = 3 }";
+    let (times, status) = answer_sends(retry, &[refused; 3]);
+    assert_eq!(
+        (times[2] - times[0], status),
+        (Duration::from_millis(600), Status::Refused(reason))
+    );
+}
