@@ -2,6 +2,7 @@
 
 mod auth;
 mod cache;
+mod dashboard;
 mod extract;
 mod json;
 mod monitor;
@@ -48,7 +49,7 @@ pub fn create_router(state: ApiState) -> Router {
         body_budget: Arc::new(Semaphore::new(extract::PENDING_BODY_BYTES_MAX)),
         openapi_json: openapi::complete_document(document).into(),
     });
-    router
+    dashboard::add_routes(router)
         .fallback(async || Problem::not_found("path", "no such route; /openapi.json lists them"))
         .method_not_allowed_fallback(async |method: Method| {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("{method} is not allowed here"))

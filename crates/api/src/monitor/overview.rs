@@ -24,6 +24,8 @@ const RATE_INTERVAL_MAX: Duration = Duration::from_secs(30);
 pub(crate) struct Overview {
     /// When the nodes were polled.
     unix_ms: u64,
+    /// The version of the cluster map whose members were polled.
+    map_version: u64,
     /// Local and cross-shard transfers credited.
     credited_per_second: Option<f64>,
     /// Attempts answered with `retry_later`.
@@ -126,6 +128,7 @@ impl Overview {
         let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Self {
             unix_ms: since_epoch.saturating_sub(time.elapsed()).as_millis() as u64,
+            map_version: map.version,
             credited_per_second: interval
                 .map(|_| shards.iter().filter_map(|shard| shard.credited_per_second).sum()),
             refused_per_second: interval.map(|interval| {

@@ -4,9 +4,12 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use bursa_client::{Client, ClientError};
-use bursa_protocol::{AccountId, Event, StatementCursor, StatementPage, get_fee_account};
-use futures::{StreamExt, stream};
+use bursa_client::{
+    LineKind, StatementLine, create_statement_lines, decode_statement_cursor,
+    encode_statement_cursor,
+};
+use bursa_protocol::{AccountId, Event, StatementPage};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
@@ -18,9 +21,7 @@ use crate::extract::{Path, Query};
 use crate::json::Decimal;
 use crate::{Gateway, Problem};
 
-const EXPORT_PAGE_LENGTH: u32 = 8192;
-
-/// The fields of [`StatementLine`], in order.
+/// The fields of [`LineView`], in order.
 const CSV_HEADER: &str = "kind,height,unix_ms,id,from,to,amount,fee,balance\n";
 
 #[derive(Deserialize, IntoParams)]
@@ -40,13 +41,17 @@ pub(super) struct Statement {
     opening_balance: Decimal,
     closing_balance: Decimal,
     /// Oldest first. An empty page means caught up.
-    lines: Vec<StatementLine>,
+    lines: Vec<LineView>,
     next_cursor: String,
 }
 
 /// No field holds users' text, so the CSV form cannot contain a spreadsheet formula.
 #[derive(Serialize, ToSchema)]
-struct StatementLine {
+#[schema(as = StatementLine)]
+struct LineView {
+    /// A `debit` subtracts `amount + fee`. A `credit` adds `amount`, and so does a `fee`, which
+    /// only a shard's fee account has.
+    #[schema(value_type = String, pattern = "^(debit|credit|fee)$")]
     kind: LineKind,
     height: u64,
     unix_ms: u64,
@@ -59,63 +64,21 @@ struct StatementLine {
     balance: Decimal,
 }
 
-/// A `debit` subtracts `amount + fee`. A `credit` adds `amount`, and so does a `fee`, which only
-/// a shard's fee account has.
-#[derive(Clone, Copy, Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-enum LineKind {
-    Debit,
-    Credit,
-    Fee,
-}
-
-fn create_lines(client: &Client, account: AccountId, page: &StatementPage) -> Vec<StatementLine> {
-    let is_fee_account = account == get_fee_account(client.get_shard(account));
-    let mut balance = i128::from(page.opening_balance);
-    let mut lines = Vec::with_capacity(page.events.len());
-    for &Event { stamp, record, .. } in &page.events {
-        let mut push_line = |kind, amount: u64, fee: u64| {
-            balance += match kind {
-                LineKind::Debit => -i128::from(amount) - i128::from(fee),
-                LineKind::Credit | LineKind::Fee => amount.into(),
-            };
-            lines.push(StatementLine {
-                kind,
-                height: stamp.height,
-                unix_ms: stamp.unix_ms,
-                id: record.id,
-                from: record.from,
-                to: record.to,
-                amount: amount.into(),
-                fee: fee.into(),
-                balance: Decimal(balance),
-            });
-        };
-        if record.get_debited_account() == Some(account) {
-            push_line(LineKind::Debit, record.amount, record.fee);
+fn create_views(account: AccountId, page: &StatementPage) -> impl Iterator<Item = LineView> {
+    create_statement_lines(account, page).into_iter().map(|line| {
+        let StatementLine { kind, event: Event { stamp, record, .. }, amount, fee, balance } = line;
+        LineView {
+            kind,
+            height: stamp.height,
+            unix_ms: stamp.unix_ms,
+            id: record.id,
+            from: record.from,
+            to: record.to,
+            amount: amount.into(),
+            fee: fee.into(),
+            balance: balance.into(),
         }
-        if record.get_credited_account() == Some(account) {
-            push_line(LineKind::Credit, record.amount, 0);
-        }
-        if is_fee_account && record.fee > 0 {
-            push_line(LineKind::Fee, record.fee, 0);
-        }
-    }
-    lines
-}
-
-/// A cursor carries the running balance, so a mistyped one, or one of another account, would give
-/// wrong balances. The checksum turns both into errors.
-fn encode_cursor(account: AccountId, cursor: StatementCursor) -> String {
-    let StatementCursor { event_index, balance } = cursor;
-    let fields = [account, event_index, balance].map(u64::to_le_bytes);
-    format!("{event_index:x}-{balance:x}-{:08x}", crc32fast::hash(fields.as_flattened()))
-}
-
-fn decode_cursor(account: AccountId, text: &str) -> Option<StatementCursor> {
-    let mut fields = text.split('-').map(|field| u64::from_str_radix(field, 16).ok());
-    let cursor = StatementCursor { event_index: fields.next()??, balance: fields.next()?? };
-    (encode_cursor(account, cursor) == text).then_some(cursor)
+    })
 }
 
 /// Get a page of an account's debits, credits and fees, with the running balance
@@ -128,15 +91,15 @@ pub(super) async fn get_statement(
     Path(AccountPath { id }): Path<AccountPath>,
     Query(query): Query<PageQuery>,
 ) -> Result<axum::Json<Statement>, Problem> {
-    let cursor = parse_cursor(query.cursor.as_deref(), |text| decode_cursor(id, text))?;
+    let cursor = parse_cursor(query.cursor.as_deref(), |text| decode_statement_cursor(id, text))?;
     let page = gateway.client.get_statement(id, cursor, validate_limit(query.limit)?).await?;
     let page = require_account(id, page)?;
     Ok(axum::Json(Statement {
         account: id,
         opening_balance: page.opening_balance.into(),
         closing_balance: page.next_cursor.balance.into(),
-        lines: create_lines(&gateway.client, id, &page),
-        next_cursor: encode_cursor(id, page.next_cursor),
+        lines: create_views(id, &page).collect(),
+        next_cursor: encode_statement_cursor(id, page.next_cursor),
     }))
 }
 
@@ -151,50 +114,21 @@ pub(super) async fn export_statement(
     State(gateway): State<Gateway>,
     Path(AccountPath { id }): Path<AccountPath>,
 ) -> Result<Response, Problem> {
-    // A busy account never catches up, so the export ends after the block that is open now.
-    let last_height = require_account(id, gateway.client.get_account(id).await?)?.height;
-    let pages = stream::try_unfold(None, move |cursor| {
-        export_page(gateway.client.clone(), id, cursor, last_height)
-    });
+    require_account(id, gateway.client.get_account(id).await?)?;
+    let pages = gateway.client.stream_statement(id, None).await?;
+    let rows = pages.map_ok(move |page| encode_rows(id, &page));
     let header = stream::iter([Ok(CSV_HEADER.into())]);
     let headers = [
         (CONTENT_TYPE, "text/csv; charset=utf-8".to_owned()),
         (CONTENT_DISPOSITION, format!("attachment; filename=\"statement-{id}.csv\"")),
     ];
-    Ok((headers, Body::from_stream(header.chain(pages))).into_response())
+    Ok((headers, Body::from_stream(header.chain(rows))).into_response())
 }
 
-/// Returns the rows of the page at `cursor` with the next cursor, or `None` at the end.
-async fn export_page(
-    client: Client,
-    account: AccountId,
-    cursor: Option<StatementCursor>,
-    last_height: u64,
-) -> Result<Option<(Vec<u8>, Option<StatementCursor>)>, ClientError> {
-    let page = client.get_statement(account, cursor, EXPORT_PAGE_LENGTH).await?;
-    let is_included = |event: &Event| event.stamp.height <= last_height + 1;
-    let Some(page) = page.filter(|page| page.events.first().is_some_and(is_included)) else {
-        return Ok(None);
-    };
+fn encode_rows(account: AccountId, page: &StatementPage) -> Vec<u8> {
     let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
-    for line in create_lines(&client, account, &page) {
+    for line in create_views(account, page) {
         writer.serialize(line).expect("writing to a Vec cannot fail");
     }
-    let rows = writer.into_inner().expect("writing to a Vec cannot fail");
-    Ok(Some((rows, Some(page.next_cursor))))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn cursor_is_valid_only_unchanged_and_for_its_account() {
-        let cursor = StatementCursor { event_index: 0x12, balance: 0x345 };
-        let text = encode_cursor(7, cursor);
-        assert_eq!(decode_cursor(7, &text), Some(cursor));
-        assert_eq!(decode_cursor(8, &text), None);
-        assert_eq!(decode_cursor(7, &text.replacen("345", "346", 1)), None);
-        assert_eq!(decode_cursor(7, "12"), None);
-    }
+    writer.into_inner().expect("writing to a Vec cannot fail")
 }

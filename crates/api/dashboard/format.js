@@ -1,0 +1,35 @@
+// Formatting of numbers for display. A missing value is shown as a dash.
+
+const MISSING = "–";
+const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+export function formatInteger(value) {
+  return value == null ? MISSING : integerFormat.format(value);
+}
+
+export function formatCompact(value) {
+  return value == null ? MISSING : compactFormat.format(value);
+}
+
+export function formatCount(count, noun) {
+  return `${formatInteger(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+export function formatDuration(milliseconds) {
+  if (milliseconds == null) return MISSING;
+  return milliseconds < 1000 ? `${formatCompact(milliseconds)} ms` : `${formatCompact(milliseconds / 1000)} s`;
+}
+
+export function formatBytes(bytes) {
+  const units = ["B", "KiB", "MiB", "GiB", "TiB"];
+  const exponent = Math.min(units.length - 1, Math.floor(Math.log2(Math.max(1, bytes)) / 10));
+  const value = bytes / 1024 ** exponent;
+  return `${value.toFixed(value < 10 ? 1 : 0)} ${units[exponent]}`;
+}
+
+/** Formats a decimal string of minor units as major units, exactly. */
+export function formatMoney(minorUnits, decimals) {
+  const format = new Intl.NumberFormat("en", { minimumFractionDigits: decimals });
+  return format.format(`${minorUnits}e-${decimals}`);
+}

@@ -1,0 +1,48 @@
+# Run with: promtool test rules deploy/alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a healthy cluster raises no alert
+    interval: 1m
+    input_series:
+      - { series: 'bursa_shards{instance="a"}', values: 1x30 }
+      - { series: 'bursa_replica_is_leader{instance="a",shard="0"}', values: 1x30 }
+      - { series: 'bursa_replica_is_leader{instance="b",shard="0"}', values: 0x30 }
+      - { series: 'bursa_shard_oldest_receipt_age_blocks{instance="a",shard="0"}', values: 9x30 }
+      - { series: 'bursa_shard_delay_bound_blocks{instance="a",shard="0"}', values: 8x30 }
+      - { series: 'bursa_audit_ok{instance="a"}', values: 1x30 }
+      - { series: 'bursa_audit_age_seconds{instance="a"}', values: 15x30 }
+      - { series: 'bursa_cluster_mismatched_shards{instance="a"}', values: 0x30 }
+      - { series: 'bursa_disk_free_bytes{instance="a"}', values: 1000000-1x30 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 25m, exp_samples: [] }
+
+  - name: each fault raises its alert
+    interval: 1m
+    input_series:
+      - { series: 'bursa_shards{instance="a"}', values: 2x30 }
+      - { series: 'bursa_replica_is_leader{instance="a",shard="0"}', values: 1x30 }
+      - { series: 'bursa_shard_oldest_receipt_age_blocks{instance="a",shard="0"}', values: 17x30 }
+      - { series: 'bursa_shard_delay_bound_blocks{instance="a",shard="0"}', values: 8x30 }
+      - { series: 'bursa_shard_halted_pairs{instance="a",shard="0"}', values: 1x30 }
+      - { series: 'bursa_audit_ok{instance="a"}', values: 0x30 }
+      - { series: 'bursa_audit_age_seconds{instance="a"}', values: 0+60x30 }
+      - { series: 'bursa_cluster_mismatched_shards{instance="a"}', values: 1 0x29 }
+      - { series: 'bursa_disk_free_bytes{instance="a"}', values: 1000000-1000x30 }
+      - { series: 'bursa_disk_full{instance="a"}', values: 1x30 }
+      - { series: 'bursa_disk_stalled{instance="a"}', values: 1x30 }
+      - { series: 'up{instance="b",job="bursa"}', values: 0x30 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - { labels: '{alertname="BursaAuditMismatch"}', value: 1 }
+          - { labels: '{alertname="BursaAuditMissing"}', value: 1 }
+          - { labels: '{alertname="BursaReplicaMismatch"}', value: 1 }
+          - { labels: '{alertname="BursaShardLeaderless"}', value: 1 }
+          - { labels: '{alertname="BursaReceiptOverdue"}', value: 1 }
+          - { labels: '{alertname="BursaPairHalted"}', value: 1 }
+          - { labels: '{alertname="BursaDiskFull"}', value: 1 }
+          - { labels: '{alertname="BursaDiskFilling"}', value: 1 }
+          - { labels: '{alertname="BursaDiskStalled"}', value: 1 }
+          - { labels: '{alertname="BursaNodeUnavailable"}', value: 1 }

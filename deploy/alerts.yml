@@ -1,0 +1,76 @@
+# Example Prometheus alert rules for one cluster whose nodes are scraped as the job `bursa`.
+# docs/monitoring.md describes the metrics and what to do about each alert.
+groups:
+  - name: bursa
+    rules:
+      - alert: BursaAuditMismatch
+        expr: bursa_audit_ok == 0
+        labels: { severity: critical }
+        annotations:
+          summary: Balances, fees and receipts in flight do not sum to the supply.
+
+      - alert: BursaAuditMissing
+        expr: absent(bursa_audit_age_seconds < 300)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: No audit has completed recently.
+
+      # Digests are comparable only when a poll finds two replicas at one log index, so a mismatch
+      # is not visible in every scrape.
+      - alert: BursaReplicaMismatch
+        expr: max_over_time(bursa_cluster_mismatched_shards[1h]) > 0 or bursa_replica_stopped == 1
+        labels: { severity: critical }
+        annotations:
+          summary: A replica differs from its peers or has stopped on a broken invariant.
+
+      # Counting leaders also finds a shard that has no replica left to report it.
+      - alert: BursaShardLeaderless
+        expr: max(bursa_shards) - sum(max by (shard) (bursa_replica_is_leader)) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} shard(s) have no leader."
+
+      # The bound covers arrival to credit. Doubling it allows for delivery and the acknowledgement.
+      - alert: BursaReceiptOverdue
+        expr: >
+          max by (shard) (bursa_shard_oldest_receipt_age_blocks)
+          > 2 * scalar(max(bursa_shard_delay_bound_blocks))
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "A receipt from shard {{ $labels.shard }} is unacknowledged after {{ $value }} blocks."
+
+      - alert: BursaPairHalted
+        expr: max by (shard) (bursa_shard_halted_pairs) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Shard {{ $labels.shard }} has halted a pair."
+
+      - alert: BursaDiskFull
+        expr: bursa_disk_full == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is below its disk reserve and refuses new transfers."
+
+      - alert: BursaDiskFilling
+        expr: predict_linear(bursa_disk_free_bytes[1h], 24 * 3600) < 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "At the current rate, the disk of {{ $labels.instance }} is full within a day."
+
+      - alert: BursaDiskStalled
+        expr: bursa_disk_stalled == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "A WAL write on {{ $labels.instance }} does not complete."
+
+      - alert: BursaNodeUnavailable
+        expr: up{job="bursa"} == 0 or bursa_node_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down, behind, or has a shard with no leader."
