@@ -1,0 +1,360 @@
+//! The phases of a run: baseline, load, settlement and check.
+
+use std::cmp::Reverse;
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use bursa_client::Client;
+use bursa_protocol::{Audit, BlockSummary, ShardId};
+use bursa_workload::{
+    Baseline, FaultWindow, HandoverLimit, OperationLog, Plan, PlanOptions, Promise, Source,
+    SourceTally, Tally, Workload, format_count,
+};
+use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::task::{JoinSet, block_in_place};
+
+use crate::check::{check_shard, collect_blocks, fetch_baseline, wait_until_settled};
+use crate::clock::{Clock, get_unix_time};
+use crate::faults::{FaultInjector, validate_targets};
+use crate::load::Sender;
+use crate::progress::{print_progress, print_status};
+use crate::usage::NodeSample;
+use crate::{Cluster, Part, get_core_count, history};
+
+/// The most transfers that one process logs, at 24 bytes each.
+const TRANSFER_COUNT_MAX: u64 = 1 << 31;
+
+/// Shared by the shards in proportion to their load, at about 120 bytes each.
+const IN_FLIGHT_COUNT_MAX: u64 = 1 << 25;
+
+/// Without `start_unix_ms`, the time from the end of the preparation to the first transfer.
+const START_DELAY: Duration = Duration::from_millis(200);
+const START_DELAY_MAX: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// Shards retain a limited number of block summaries, so they are collected this often.
+const COLLECTION_INTERVAL_BLOCKS: u64 = 1024;
+
+/// A shard counts as settled after this long without an event. An abandoned request may sit in a
+/// queue for a while, so the period is longer if there may be one.
+const QUIET_PERIOD: Duration = Duration::from_millis(100);
+const QUIET_PERIOD_AFTER_DEADLINE: Duration = Duration::from_secs(5);
+
+/// The latest arrival of a receipt after its debit, and after the end of a fault.
+const HANDOVER_MS_MAX: u64 = 2000;
+const FAULT_RECOVERY_MS_MAX: u64 = 10_000;
+
+/// Reads outside the load are not measured, so they may wait for a slow or recovering cluster.
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub scale: f64,
+    pub random_ids: bool,
+    pub part: Part,
+    /// Absent to start as soon as the baseline is read.
+    pub start_unix_ms: Option<u64>,
+    pub send_interval: Duration,
+    /// How long after the last block open transfers are still resent and awaited.
+    pub drain_timeout: Duration,
+    pub history_file: Option<PathBuf>,
+}
+
+pub struct Benchmark<'a> {
+    cluster: &'a mut Cluster,
+    reader: Client,
+    options: Options,
+    plan: Arc<Plan>,
+    clock: Clock,
+    shards: Vec<ShardRun>,
+    history: Option<csv::Writer<File>>,
+    /// Evidence that was found outside the checker.
+    violations: Vec<(Promise, String)>,
+}
+
+pub struct Results {
+    pub tally: Tally,
+    /// Taken by the part that owns shard 0.
+    pub audit: Option<Audit>,
+}
+
+struct ShardRun {
+    shard: ShardId,
+    baseline: Baseline,
+    first_term: u64,
+    source: Arc<Mutex<Source>>,
+    blocks: Vec<BlockSummary>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            scale: 1.0,
+            random_ids: false,
+            part: Part::WHOLE,
+            start_unix_ms: None,
+            send_interval: Duration::from_millis(2),
+            drain_timeout: Duration::from_secs(20),
+            history_file: None,
+        }
+    }
+}
+
+impl Options {
+    /// Checks everything that does not need a running cluster.
+    pub fn validate(&self, workload: &Workload, node_count: usize) -> anyhow::Result<()> {
+        validate_targets(&workload.faults, node_count)?;
+        let transfer_count = self.count_transfers(&self.create_plan(workload, 0)?);
+        ensure!(
+            transfer_count <= TRANSFER_COUNT_MAX,
+            "scale {} gives {transfer_count} transfers, but one part can log {TRANSFER_COUNT_MAX}",
+            self.scale
+        );
+        Ok(())
+    }
+
+    fn create_plan(&self, workload: &Workload, start_unix_ms: u64) -> anyhow::Result<Plan> {
+        let Self { scale, random_ids, .. } = *self;
+        Ok(Plan::new(workload, PlanOptions { scale, start_unix_ms, random_ids })?)
+    }
+
+    fn get_shards(&self, workload: &Workload) -> Vec<ShardId> {
+        (0..workload.shard_count).filter(|&shard| self.part.owns(shard)).collect()
+    }
+
+    fn count_transfers(&self, plan: &Plan) -> u64 {
+        self.get_shards(plan.get_workload()).iter().map(|&it| plan.get_transfer_count(it)).sum()
+    }
+
+    fn get_start_unix_ms(&self) -> anyhow::Result<u64> {
+        let now = get_unix_time();
+        let start = self.start_unix_ms.map_or(now + START_DELAY, Duration::from_millis);
+        ensure!(
+            (now..now + START_DELAY_MAX).contains(&start),
+            "the start time is {}, but must be in the 24 hours after the baseline was read, at {}",
+            start.as_millis(),
+            now.as_millis()
+        );
+        Ok(start.as_millis() as u64)
+    }
+}
+
+impl<'a> Benchmark<'a> {
+    /// Reads the baseline, and changes nothing. An error means bad input or an unusable cluster.
+    pub async fn prepare(
+        cluster: &'a mut Cluster,
+        workload: &Workload,
+        options: Options,
+    ) -> anyhow::Result<Self> {
+        check_compatibility(&cluster.client, workload)?;
+        options.validate(workload, cluster.client.get_map().nodes.len())?;
+        let history = options.history_file.as_ref().map(|path| {
+            csv::Writer::from_path(path)
+                .with_context(|| format!("cannot create {}", path.display()))
+        });
+        let history = history.transpose()?;
+
+        let reader = cluster.client.with_timeout(READ_TIMEOUT);
+        let shards = options.get_shards(workload);
+        if let Some(status) = wait_until_settled(&reader, &shards, QUIET_PERIOD).await? {
+            bail!(
+                "shard {} is busy; the check needs a cluster with no other clients",
+                status.shard
+            );
+        }
+        let baselines = try_join_all(shards.iter().map(|&it| fetch_baseline(&reader, it))).await?;
+        let start_unix_ms = options.get_start_unix_ms()?;
+        let clock = Clock::new(start_unix_ms);
+        let plan = Arc::new(options.create_plan(workload, start_unix_ms)?);
+        let create_run = |(shard, (baseline, first_term))| {
+            let source = Arc::new(Mutex::new(Source::new(Arc::clone(&plan), shard)));
+            ShardRun { shard, baseline, first_term, source, blocks: Vec::new() }
+        };
+        let shards = shards.into_iter().zip(baselines).map(create_run).collect();
+        Ok(Self { cluster, reader, options, plan, clock, shards, history, violations: Vec::new() })
+    }
+
+    /// An error means that the cluster failed so badly that the run could not be checked.
+    pub async fn run(mut self) -> anyhow::Result<Results> {
+        print_status(format_args!(
+            "Sending {} transfers over {} s",
+            format_count(self.options.count_transfers(&self.plan)),
+            self.plan.get_workload().get_duration().as_secs_f64()
+        ));
+        let first_sample = NodeSample::fetch(self.cluster, self.options.part).await;
+        let windows = self.run_load().await?;
+        let last_sample = NodeSample::fetch(self.cluster, self.options.part).await;
+        let mut usage = last_sample.get_usage_since(&first_sample);
+        usage.elections = self.count_elections().await?;
+
+        print_status("Checking every transfer against the shards' histories");
+        self.settle().await?;
+        let mut tally = self.check_shards(&windows).await?;
+        tally.usage = usage;
+        let audit = self.check_cluster().await?;
+        for (promise, evidence) in &self.violations {
+            tally.add_violation(*promise, evidence);
+        }
+        Ok(Results { tally, audit })
+    }
+
+    async fn run_load(&mut self) -> anyhow::Result<Vec<FaultWindow>> {
+        let mut senders = self.spawn_senders();
+        let await_senders = async {
+            while let Some(result) = senders.join_next().await {
+                self.violations.extend(result??.map(|evidence| (Promise::P1, evidence)));
+            }
+            Ok(())
+        };
+        let (workload, client) = (self.plan.get_workload(), &self.cluster.client);
+        let nodes = self.cluster.nodes.as_mut();
+        let injector = FaultInjector::new(client.clone(), self.clock, workload, nodes);
+        let sources: Vec<_> = self.shards.iter().map(|run| Arc::clone(&run.source)).collect();
+        let collect_all_blocks = async {
+            loop {
+                tokio::time::sleep(workload.get_block_time(COLLECTION_INTERVAL_BLOCKS)).await;
+                // A shard that is down now is read in the next round.
+                join_all(self.shards.iter_mut().map(|run| {
+                    collect_blocks(client, run.shard, run.baseline.height, &mut run.blocks)
+                }))
+                .await;
+            }
+        };
+        tokio::select! {
+            result = async { tokio::try_join!(injector.run(), await_senders) } => Ok(result?.0),
+            never = print_progress(&sources, self.clock, workload.get_duration()) => never,
+            never = collect_all_blocks => never,
+        }
+    }
+
+    fn spawn_senders(&self) -> JoinSet<Result<Option<String>, bursa_client::ClientError>> {
+        let total_count = self.options.count_transfers(&self.plan).max(1);
+        let create_task = |run: &ShardRun| {
+            let share = IN_FLIGHT_COUNT_MAX * self.plan.get_transfer_count(run.shard);
+            let sender = Sender {
+                client: self.cluster.client.clone(),
+                clock: self.clock,
+                source: Arc::clone(&run.source),
+                send_interval: self.options.send_interval,
+                in_flight_count_max: share.div_ceil(total_count) as usize,
+            };
+            sender.run(self.get_deadline())
+        };
+        self.shards.iter().map(create_task).collect()
+    }
+
+    /// Returns the time after which no part sends anything.
+    fn get_deadline(&self) -> Duration {
+        self.plan.get_workload().get_duration() + self.options.drain_timeout
+    }
+
+    async fn count_elections(&self) -> anyhow::Result<u64> {
+        let counts = self.shards.iter().map(async |run| {
+            let status = self.reader.get_shard_status(run.shard).await?;
+            anyhow::Ok(status.term.saturating_sub(run.first_term))
+        });
+        Ok(try_join_all(counts).await?.into_iter().sum())
+    }
+
+    /// Waits until the histories of this part's shards are complete.
+    async fn settle(&mut self) -> anyhow::Result<()> {
+        let mut is_drained = self.shards.iter().all(|run| run.source.lock().is_done());
+        if self.options.part != Part::WHOLE {
+            // Parts cannot signal each other, so each assumes that the others used all their time.
+            self.clock.sleep_until(self.get_deadline()).await;
+            is_drained = false;
+        }
+        let quiet_period = if is_drained { QUIET_PERIOD } else { QUIET_PERIOD_AFTER_DEADLINE };
+        let shards = self.options.get_shards(self.plan.get_workload());
+        if let Some(status) = wait_until_settled(&self.reader, &shards, quiet_period).await? {
+            let evidence = format!("shard {} does not settle: {:?}", status.shard, status.summary);
+            self.violations.push((Promise::P4, evidence));
+        }
+        Ok(())
+    }
+
+    async fn check_shards(&mut self, windows: &[FaultWindow]) -> anyhow::Result<Tally> {
+        let mut shards = std::mem::take(&mut self.shards);
+        if let Some(writer) = &mut self.history {
+            for run in &shards {
+                history::write_rows(writer, self.plan.get_workload(), &run.source.lock())
+                    .context("cannot write the history")?;
+                // Lets a signal interrupt a long export.
+                tokio::task::yield_now().await;
+            }
+        }
+        // The longest checks start first.
+        shards.sort_by_key(|run| Reverse(self.plan.get_transfer_count(run.shard)));
+        let operations = Arc::new(OperationLog::new(self.reader.get_map().ledger));
+        let spawn_check = |run: ShardRun| {
+            let (client, operations) = (self.reader.clone(), Arc::clone(&operations));
+            let windows = windows.to_vec();
+            tokio::spawn(async move {
+                let source =
+                    Arc::into_inner(run.source).expect("the sender has ended").into_inner();
+                let check = check_shard(&client, &source, &operations, run.baseline, run.blocks)
+                    .await
+                    .with_context(|| format!("cannot check shard {}", run.shard))?;
+                anyhow::Ok((check, block_in_place(|| SourceTally::new(&source, &windows))))
+            })
+        };
+        let checks = stream::iter(shards).map(spawn_check).buffer_unordered(get_core_count());
+        let checks = checks.map(|result| result?).try_collect().await?;
+        Ok(Tally::new(&self.plan, self.get_handover_limit(windows).as_ref(), checks))
+    }
+
+    /// Absent for an existing cluster, whose clocks and faults are unknown.
+    fn get_handover_limit(&self, windows: &[FaultWindow]) -> Option<HandoverLimit> {
+        let get_outage = |window: &FaultWindow| {
+            let start_ms = self.plan.get_options().start_unix_ms + window.start.as_millis() as u64;
+            let duration = self.plan.get_workload().get_block_time(window.fault.duration_blocks);
+            start_ms..start_ms + duration.as_millis() as u64 + FAULT_RECOVERY_MS_MAX
+        };
+        let outages = windows.iter().map(get_outage).collect();
+        self.cluster.nodes.as_ref().map(|_| HandoverLimit { duration_ms: HANDOVER_MS_MAX, outages })
+    }
+
+    /// Checks the nodes and the cluster's own audit, which it returns.
+    async fn check_cluster(&mut self) -> anyhow::Result<Option<Audit>> {
+        if let Some(nodes) = &mut self.cluster.nodes {
+            nodes.check_nodes()?;
+        }
+        let failures =
+            NodeSample::fetch(self.cluster, self.options.part).await.find_replica_failures();
+        self.violations.extend(failures.into_iter().map(|evidence| (Promise::P1, evidence)));
+        if !self.options.part.owns(0) {
+            return Ok(None);
+        }
+        let audit = self.reader.audit().await?;
+        if !audit.is_ok() {
+            self.violations.push((Promise::P3, format!("the audit fails: {audit:?}")));
+        }
+        Ok(Some(audit))
+    }
+}
+
+fn check_compatibility(client: &Client, workload: &Workload) -> anyhow::Result<()> {
+    let ledger = client.get_map().ledger;
+    let fields = [
+        ("shard_count", workload.shard_count.into(), ledger.shard_count.into()),
+        ("block_interval_ms", workload.block_interval_ms.into(), ledger.block_interval_ms.into()),
+        // The cluster may have more accounts than the workload uses.
+        ("account_count", workload.account_count, ledger.account_count.min(workload.account_count)),
+        (
+            "receipt_quota",
+            workload.receipt_quota.unwrap_or(ledger.receipt_quota),
+            ledger.receipt_quota,
+        ),
+    ];
+    for (field, expected, actual) in fields {
+        ensure!(
+            expected == actual,
+            "{field} is {expected} in the workload, but {actual} in the cluster"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,144 @@
+//! Injects a workload's faults on schedule, and records which shards each one affected.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bursa_client::Client;
+use bursa_protocol::{NodeId, Role, ShardId};
+use bursa_server::LocalCluster;
+use bursa_workload::{Fault, FaultAction, FaultTarget, FaultWindow, Workload};
+use tokio::task::block_in_place;
+
+use crate::clock::Clock;
+use crate::progress::print_status;
+
+/// How often the node processes are checked for an unplanned exit.
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A fault's target is looked up this long before it starts. Another program's schedule is less
+/// exact, so an external fault gets more.
+const LOCAL_LOOKUP_LEAD: Duration = Duration::from_millis(50);
+const EXTERNAL_LOOKUP_LEAD: Duration = Duration::from_secs(3);
+
+pub struct FaultInjector<'a> {
+    client: Client,
+    clock: Clock,
+    workload: &'a Workload,
+    /// Without them, another program injects the faults, and they are only recorded.
+    nodes: Option<&'a mut LocalCluster>,
+    /// In start order.
+    pending: VecDeque<Fault>,
+    /// Each faulted node's action and recovery time.
+    active: BTreeMap<NodeId, (FaultAction, Duration)>,
+    windows: Vec<FaultWindow>,
+}
+
+pub fn validate_targets(faults: &[Fault], node_count: usize) -> anyhow::Result<()> {
+    for (number, fault) in (1..).zip(faults) {
+        if let FaultTarget::Node(node) = fault.target {
+            ensure!(
+                (node as usize) < node_count,
+                "fault {number}: target.node is {node}, but the cluster has {node_count} nodes"
+            );
+        }
+    }
+    Ok(())
+}
+
+impl<'a> FaultInjector<'a> {
+    pub fn new(
+        client: Client,
+        clock: Clock,
+        workload: &'a Workload,
+        nodes: Option<&'a mut LocalCluster>,
+    ) -> Self {
+        let mut pending = workload.faults.clone();
+        pending.sort_by_key(|fault| fault.at_block);
+        let (active, windows) = Default::default();
+        Self { client, clock, workload, nodes, pending: pending.into(), active, windows }
+    }
+
+    /// Runs until the nominal end of the load, and then ends the faults that are still active.
+    pub async fn run(mut self) -> anyhow::Result<Vec<FaultWindow>> {
+        let end = self.workload.get_duration();
+        let lead = if self.nodes.is_some() { LOCAL_LOOKUP_LEAD } else { EXTERNAL_LOOKUP_LEAD };
+        while self.clock.get_time() < end || !self.pending.is_empty() {
+            let next_lookup = self.pending.front().map_or(end, |fault| {
+                self.workload.get_block_time(fault.at_block).saturating_sub(lead)
+            });
+            let recoveries = self.active.values().map(|&(_, time)| time);
+            let next_watch = self.clock.get_time() + WATCH_INTERVAL;
+            self.clock.sleep_until(recoveries.fold(next_lookup.min(next_watch), Ord::min)).await;
+
+            let now = self.clock.get_time();
+            self.recover_nodes(|_, time| time <= now)?;
+            if let Some(fault) = self.pending.pop_front_if(|_| next_lookup <= now) {
+                let at_block = fault.at_block;
+                let result = self.inject_fault(fault).await;
+                result.with_context(|| format!("cannot inject the fault at block {at_block}"))?;
+            }
+            if let Some(nodes) = &mut self.nodes {
+                nodes.check_nodes()?;
+            }
+        }
+        self.recover_nodes(|_, _| true)?;
+        Ok(self.windows)
+    }
+
+    async fn inject_fault(&mut self, fault: Fault) -> anyhow::Result<()> {
+        let node = match fault.target {
+            FaultTarget::Node(node) => node,
+            FaultTarget::LeaderOfShard(shard) => self.client.get_shard_status(shard).await?.leader,
+        };
+        let shards = self.fetch_led_shards(node).await;
+        let mut start = self.workload.get_block_time(fault.at_block);
+        if self.nodes.is_some() {
+            self.clock.sleep_until(start).await;
+            self.recover_nodes(|active_node, _| active_node == node)?;
+            start = self.clock.get_time();
+        }
+        if let Some(nodes) = &mut self.nodes {
+            block_in_place(|| match fault.action {
+                FaultAction::Kill => nodes.kill_node(node),
+                FaultAction::Pause => nodes.pause_node(node),
+                FaultAction::Partition => nodes.partition_node(node),
+                FaultAction::Wipe => nodes.wipe_node(node),
+            })?;
+            let (action, shard_count) = (fault.action, shards.len());
+            print_status(format_args!(
+                "        {action} node {node}, which leads {shard_count} shards"
+            ));
+            let recovery = start + self.workload.get_block_time(fault.duration_blocks);
+            self.active.insert(node, (action, recovery));
+        }
+        self.windows.push(FaultWindow { fault, node, start, shards });
+        Ok(())
+    }
+
+    /// A node that does not answer leads nothing, so no transfer is excused on its account.
+    async fn fetch_led_shards(&self, node: NodeId) -> BTreeSet<ShardId> {
+        let client = self.client.with_timeout(Duration::from_secs(1));
+        let replicas = client.get_node_status(node).await.map(|status| status.replicas);
+        let replicas = replicas.into_iter().flatten();
+        replicas.filter(|replica| replica.role == Role::Leader).map(|it| it.shard).collect()
+    }
+
+    /// Ends the faults for whose node and recovery time `is_selected` holds.
+    fn recover_nodes(
+        &mut self,
+        is_selected: impl Fn(NodeId, Duration) -> bool,
+    ) -> anyhow::Result<()> {
+        let Some(nodes) = &mut self.nodes else { return Ok(()) };
+        for (node, (action, _)) in self.active.extract_if(.., |&node, it| is_selected(node, it.1)) {
+            let (verb, result) = match action {
+                FaultAction::Kill | FaultAction::Wipe => ("restart", nodes.start_node(node)),
+                FaultAction::Pause => ("resume", nodes.resume_node(node)),
+                FaultAction::Partition => ("reconnect", nodes.heal_node(node)),
+            };
+            result.with_context(|| format!("cannot {verb} node {node}"))?;
+            print_status(format_args!("        {verb} node {node}"));
+        }
+        Ok(())
+    }
+}

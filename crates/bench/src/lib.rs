@@ -1,0 +1,22 @@
+//! Runs a workload against real nodes, injects its faults and checks the result.
+//!
+//! `bursa-workload` decides what to send and what is correct. This crate adds the clock, the
+//! connections and the node processes.
+
+mod benchmark;
+mod check;
+mod clock;
+mod cluster;
+mod faults;
+mod history;
+mod load;
+mod part;
+mod progress;
+mod runtime;
+mod usage;
+
+pub use benchmark::{Benchmark, Options, Results};
+pub use cluster::{Cluster, LocalOptions};
+pub use part::{Merger, Part, encode_tally};
+pub use progress::print_status;
+pub use runtime::{get_core_count, run_until_interrupted};
