@@ -47,4 +47,9 @@ impl Limits {
             wait_timeout_blocks: failover_blocks.max(round_trip_blocks + 4),
         }
     }
+
+    /// An idle source keeps this much window beyond the base, which saves sparse pairs a message.
+    pub(crate) fn get_release_threshold(&self) -> u64 {
+        self.base_window / 4
+    }
 }

@@ -114,6 +114,8 @@ impl Leader {
         let transfers_max = options.intake_transfers_max + options.waiting_transfers_max;
         assert!(transfers_max + OPERATION_WEIGHT_MAX <= SECTION_LENGTH_MAX, "{options:?}");
         assert!((1..=SECTION_LENGTH_MAX).contains(&options.entry_credits_max), "{options:?}");
+        // A shard that was rebuilt from an old replica can repeat a nonce that its peers have seen.
+        let nonce = nonce << 16 | u64::from(now.monotonic.subsec_micros() as u16);
         Self {
             config: ledger.config,
             shard: ledger.shard,

@@ -34,6 +34,8 @@ pub struct Outlink {
     /// The number of the last delivery sent, and of the last one that the destination confirmed.
     pub sent_number: u64,
     pub confirmed_number: u64,
+    /// Probes repeat until this delivery is confirmed. They do not raise it, or they would never end.
+    required_number: u64,
     /// A gap reported for deliveries up to this number has been retransmitted already.
     retransmitted_number: u64,
     /// The delivery that is being timed, and the height at which it was sent.
@@ -94,6 +96,12 @@ impl Outlink {
 
     pub fn get_silence_blocks(&self, height: u64) -> u64 {
         self.silent_since.map_or(0, |since| height.saturating_sub(since))
+    }
+
+    /// Returns the number of the next delivery, which the destination must confirm.
+    pub fn require_confirmation(&mut self) -> u64 {
+        self.required_number = self.sent_number + 1;
+        self.required_number
     }
 
     pub fn get_waiting_count(&self) -> usize {
@@ -190,7 +198,7 @@ impl Outlink {
     /// Hands back window that the demand does not justify. Returns whether there was any.
     pub fn release_surplus(&mut self, limits: &Limits) -> bool {
         let needed = limits.base_window + self.get_extra_window(limits);
-        let hysteresis = limits.base_window / 4 + self.get_extra_window(limits);
+        let hysteresis = limits.get_release_threshold() + self.get_extra_window(limits);
         let remaining = self.get_remaining_window();
         if remaining > needed + hysteresis {
             self.window.released += remaining - needed;
@@ -201,10 +209,17 @@ impl Outlink {
     /// Whether the destination owes an answer.
     pub fn is_unanswered(&self) -> bool {
         self.acknowledged < self.next_send
-            || self.confirmed_number < self.sent_number
+            || self.confirmed_number < self.required_number
             || self.confirmed_released < self.window.released
             || self.get_waiting_count() > 0
             || self.is_halted
+    }
+
+    /// Forgets lost deliveries once none needs an answer, so that idleness is not taken for silence.
+    pub fn stop_timers(&mut self) {
+        if !self.is_unanswered() {
+            (self.silent_since, self.timed_delivery) = (None, None);
+        }
     }
 
     /// Whether the link needs no work at the next seal.

@@ -67,7 +67,7 @@ impl Receiver {
         for peer in ledger.get_peers() {
             receiver.update_shared_window(peer);
             // The previous leader's backlog is gone. Unprompted feedback pulls it again.
-            if ledger.get_height() > 0 {
+            if ledger.has_history() {
                 receiver.due.insert(peer);
                 receiver.requesting.insert(peer);
             }
@@ -170,6 +170,13 @@ impl Receiver {
         self.remaining_quota = self.limits.quota;
         if was_congested || self.congestion.base_fee.is_some() {
             self.due.extend(ledger.get_peers());
+        } else if self.shared_window > 0 {
+            // A source that missed its last grant would never release it.
+            let surplus_max = self.limits.get_release_threshold();
+            let has_surplus =
+                |link: &Inlink| link.shared_window > surplus_max && !is_demand_live(link, ledger);
+            self.due
+                .extend(ledger.get_peers().filter(|&peer| has_surplus(&self.links[peer as usize])));
         }
         Seal { base_fee: self.congestion.base_fee.unwrap_or(0) }
     }

@@ -41,14 +41,7 @@ pub struct Sender {
 
 impl Sender {
     pub fn new(ledger: &Ledger, options: &LeaderOptions, nonce: u64) -> Self {
-        let mut due = ShardSet::default();
-        if ledger.get_height() > 0 {
-            // Any pair may show that this shard was rewound, including one that looks idle.
-            due.extend(ledger.get_peers());
-        } else {
-            due.extend(ledger.get_peers().filter(|&peer| ledger.get_pair(peer).next_send > 0));
-        }
-        Self {
+        let mut sender = Self {
             policy: options.policy,
             waiting_count_max: options.waiting_transfers_max,
             nonce,
@@ -56,10 +49,17 @@ impl Sender {
             feedback: BTreeMap::new(),
             active: ShardSet::default(),
             changed: ShardSet::default(),
-            due,
+            due: ShardSet::default(),
             sending: ShardSet::default(),
             waiting_count: 0,
+        };
+        // After genesis, any pair may show that this shard was rewound, even one that looks idle.
+        if ledger.has_history() {
+            for peer in ledger.get_peers() {
+                sender.send_probe(peer);
+            }
         }
+        sender
     }
 
     pub fn has_work(&self) -> bool {
@@ -82,7 +82,7 @@ impl Sender {
     /// Probes `peer`, and returns the number to pass to [`Self::is_confirmed`].
     pub fn send_probe(&mut self, peer: ShardId) -> u64 {
         self.due.insert(peer);
-        self.links[peer as usize].sent_number + 1
+        self.links[peer as usize].require_confirmation()
     }
 
     pub fn is_confirmed(&self, peer: ShardId, probe_number: u64) -> bool {
@@ -111,9 +111,11 @@ impl Sender {
             let (link, pair) = (&mut self.links[peer as usize], &ledger.outgoing[peer as usize]);
             if let Some(transition) = link.check_generation(pair, &feedback) {
                 header.pair_updates.push((peer, transition));
-                self.due.insert(peer);
-            } else if feedback.generation == pair.generation
-                && !link.is_halted
+                self.send_probe(peer);
+            } else if feedback.generation < pair.generation {
+                // The feedback is stale, or the destination missed a resume or was rewound past it.
+                self.send_probe(peer);
+            } else if !link.is_halted
                 && link.accept_feedback(&feedback, self.nonce, ledger.get_height())
             {
                 self.due.insert(peer);
@@ -199,6 +201,7 @@ impl Sender {
         let link = &mut self.links[peer as usize];
         let height = ledger.get_height();
         link.update_offered_rate(height);
+        link.stop_timers();
         if link.next_send - link.acknowledged <= ledger.limits.quota {
             link.fee_factor.decrease();
         }

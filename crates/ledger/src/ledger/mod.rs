@@ -127,6 +127,11 @@ impl Ledger {
         self.progress.open_block.height
     }
 
+    /// Whether a block was sealed or a receipt saved since genesis.
+    pub(crate) fn has_history(&self) -> bool {
+        self.get_height() > 0 || self.progress.debit_count > 0
+    }
+
     pub fn get_summary(&self) -> ShardSummary {
         let Progress { open_block, local_count, debit_count, credit_count, rejected_count, .. } =
             self.progress;

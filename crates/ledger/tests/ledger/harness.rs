@@ -1,0 +1,339 @@
+//! Several shards on virtual time. An entry commits one tick after it is built.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::io;
+use std::time::Duration;
+
+use bursa_ledger::*;
+use bursa_protocol::wire::{decode_value, encode_value};
+use bursa_protocol::*;
+use rand::prelude::*;
+
+pub const BALANCE: Amount = 1_000_000;
+pub const TICKS_PER_BLOCK: u64 = 10;
+const BLOCK_INTERVAL_MS: u32 = 500;
+
+pub struct Cluster {
+    pub config: LedgerConfig,
+    pub shards: Vec<Shard>,
+    pub network: Network,
+    options: LeaderOptions,
+    tick: u64,
+    next_nonce: u64,
+    responses: Vec<Vec<Response>>,
+}
+
+#[derive(Clone)]
+pub struct Shard {
+    pub ledger: Ledger,
+    pub history: History,
+    pub leader: Option<Leader>,
+    entry_in_flight: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Default)]
+pub struct History {
+    pub records: Vec<Record>,
+    pub settled: HashMap<(AccountId, TransferId), Record>,
+}
+
+pub struct Network {
+    pub random: StdRng,
+    pub loss_rate: f64,
+    pub duplicate_rate: f64,
+    pub delay_ticks_max: u64,
+    /// Messages from the first shard to the second are dropped.
+    pub blocked: BTreeSet<(ShardId, ShardId)>,
+    /// Every message so far, as `(from, to, encoding)`.
+    pub sent: Vec<(ShardId, ShardId, Vec<u8>)>,
+    /// Indexes into `sent`, by delivery tick.
+    queue: BTreeMap<u64, Vec<usize>>,
+}
+
+/// Returns a config with 100 accounts per shard.
+pub fn create_config(shard_count: u32, receipt_quota: u64) -> LedgerConfig {
+    LedgerConfig {
+        account_count: 100 * u64::from(shard_count),
+        initial_balance: BALANCE,
+        receipt_quota,
+        ..LedgerConfig::new(shard_count, BLOCK_INTERVAL_MS)
+    }
+}
+
+pub fn create_transfer(id: u64, from: AccountId, to: AccountId, amount: Amount) -> Transfer {
+    Transfer { id: TransferId::from_u64_pair(7, id), from, to, amount, max_fee: 0 }
+}
+
+impl IdIndex for History {
+    fn find_settled(
+        &mut self,
+        transfers: &[Transfer],
+        found: &mut Vec<(usize, Record)>,
+    ) -> io::Result<()> {
+        let find = |(index, transfer): (usize, &Transfer)| {
+            Some((index, *self.settled.get(&(transfer.from, transfer.id))?))
+        };
+        found.extend(transfers.iter().enumerate().filter_map(find));
+        Ok(())
+    }
+}
+
+impl Shard {
+    fn commit_entry(&mut self) -> bool {
+        let Some(entry) = self.entry_in_flight.take() else { return false };
+        let History { records, settled } = &mut self.history;
+        let first = records.len();
+        self.ledger.apply(&entry, records).unwrap();
+        for record in records[first..].iter().filter(|record| record.kind.settles_id()) {
+            let previous = settled.insert((record.from, record.id), *record);
+            assert_eq!(previous, None, "{record:?} settles its id a second time");
+        }
+        true
+    }
+}
+
+impl Network {
+    fn send(&mut self, tick: u64, from: ShardId, to: ShardId, message: &PairMessage) {
+        let mut encoding = Vec::new();
+        encode_value(message, &mut encoding);
+        self.sent.push((from, to, encoding));
+        let is_lost = self.blocked.contains(&(from, to)) || self.random.random_bool(self.loss_rate);
+        let copy_count = u32::from(!is_lost)
+            + u32::from(!is_lost && self.random.random_bool(self.duplicate_rate));
+        for _ in 0..copy_count {
+            let delay = self.random.random_range(1..=self.delay_ticks_max);
+            self.queue.entry(tick + delay).or_default().push(self.sent.len() - 1);
+        }
+    }
+}
+
+impl Cluster {
+    pub fn new(shard_count: u32, receipt_quota: u64) -> Self {
+        Self::with_options(create_config(shard_count, receipt_quota), LeaderOptions::default())
+    }
+
+    pub fn with_options(config: LedgerConfig, options: LeaderOptions) -> Self {
+        let create_shard = |shard| Shard {
+            ledger: Ledger::new(config, shard),
+            history: History::default(),
+            leader: None,
+            entry_in_flight: None,
+        };
+        let mut cluster = Self {
+            config,
+            shards: (0..config.shard_count).map(create_shard).collect(),
+            network: Network {
+                random: StdRng::seed_from_u64(0),
+                loss_rate: 0.0,
+                duplicate_rate: 0.0,
+                delay_ticks_max: 1,
+                blocked: BTreeSet::new(),
+                sent: Vec::new(),
+                queue: BTreeMap::new(),
+            },
+            options,
+            tick: 0,
+            next_nonce: 1,
+            responses: Vec::new(),
+        };
+        (0..config.shard_count).for_each(|shard| cluster.start_leader(shard));
+        cluster
+    }
+
+    pub fn get_time(&self) -> Time {
+        let unix_ms = self.tick * u64::from(BLOCK_INTERVAL_MS) / TICKS_PER_BLOCK;
+        Time { monotonic: Duration::from_millis(unix_ms), unix_ms }
+    }
+
+    pub fn get_ledger(&self, shard: ShardId) -> &Ledger {
+        &self.shards[shard as usize].ledger
+    }
+
+    pub fn get_balance(&self, account: AccountId) -> Amount {
+        let ledger = self.get_ledger(get_shard(account, self.config.shard_count));
+        ledger.get_account(account).unwrap().balance
+    }
+
+    /// The entry in flight is committed without any reply, or else lost.
+    pub fn stop_leader(&mut self, shard: ShardId, is_entry_committed: bool) {
+        let shard = &mut self.shards[shard as usize];
+        if is_entry_committed {
+            shard.commit_entry();
+        }
+        (shard.leader, shard.entry_in_flight) = (None, None);
+    }
+
+    /// The new leader starts from a snapshot, so every failover tests the snapshot format too.
+    pub fn start_leader(&mut self, index: ShardId) {
+        self.stop_leader(index, false);
+        let now = self.get_time();
+        let shard = &mut self.shards[index as usize];
+        let mut snapshot = Vec::new();
+        shard.ledger.encode_snapshot(&mut snapshot);
+        let restored = Ledger::decode_snapshot(self.config, index, &snapshot).unwrap();
+        assert!(restored == shard.ledger, "shard {index} differs after a snapshot");
+        shard.leader = Some(Leader::new(&restored, self.options, self.next_nonce, now));
+        self.next_nonce += 1;
+    }
+
+    pub fn run_tick(&mut self) {
+        self.tick += 1;
+        for index in self.network.queue.remove(&self.tick).unwrap_or_default() {
+            self.deliver_message(index);
+        }
+        let now = self.get_time();
+        for index in 0..self.config.shard_count {
+            let shard = &mut self.shards[index as usize];
+            let mut output = Output::default();
+            let is_committed = shard.commit_entry();
+            if let Some(leader) = &mut shard.leader {
+                if is_committed {
+                    leader.complete_entry(&shard.ledger, now, &mut output);
+                }
+                if leader.has_work(now) {
+                    let entry = leader.build_entry(&shard.ledger, &mut shard.history, now);
+                    shard.entry_in_flight = Some(entry.unwrap());
+                }
+            } else if self.tick.is_multiple_of(2 * TICKS_PER_BLOCK) {
+                output.messages = shard.ledger.get_undelivered_messages();
+            }
+            self.route_output(index, output);
+        }
+    }
+
+    pub fn run_blocks(&mut self, block_count: u64) {
+        (0..block_count * TICKS_PER_BLOCK).for_each(|_| self.run_tick());
+    }
+
+    /// Delivers `network.sent[index]` now, whether or not it was delivered before.
+    pub fn deliver_message(&mut self, index: usize) {
+        let (now, mut output) = (self.get_time(), Output::default());
+        let (from, to, ref encoding) = self.network.sent[index];
+        let Shard { ledger, leader: Some(leader), .. } = &mut self.shards[to as usize] else {
+            return;
+        };
+        leader.receive(ledger, from, decode_value(encoding).unwrap(), now, &mut output);
+        self.route_output(to, output);
+    }
+
+    fn route_output(&mut self, shard: ShardId, output: Output) {
+        for (request, response) in output.responses {
+            assert!(!self.is_finished(request), "{response:?} follows the last response");
+            self.responses[request as usize].push(response);
+        }
+        for (to, message) in output.messages {
+            self.network.send(self.tick, shard, to, &message);
+        }
+    }
+
+    /// A request to a shard without a leader is never answered.
+    pub fn submit(&mut self, shard: ShardId, operation: LedgerOperation) -> RequestId {
+        let (request, now) = (self.responses.len() as RequestId, self.get_time());
+        self.responses.push(Vec::new());
+        let mut output = Output::default();
+        if let Some(leader) = &mut self.shards[shard as usize].leader {
+            leader.submit(request, operation, now, &mut output);
+        }
+        self.route_output(shard, output);
+        request
+    }
+
+    /// All payers must be on one shard.
+    pub fn submit_transfers(&mut self, transfers: &[Transfer], wait: Wait) -> RequestId {
+        let shard = get_shard(transfers[0].from, self.config.shard_count);
+        self.submit(shard, LedgerOperation::Transfer { transfers: transfers.to_vec(), wait })
+    }
+
+    pub fn is_finished(&self, request: RequestId) -> bool {
+        self.responses[request as usize].last().is_some_and(Response::is_last)
+    }
+
+    /// Returns the last response.
+    pub fn wait_for_request(&mut self, request: RequestId) -> Response {
+        let deadline = self.tick + 100 * TICKS_PER_BLOCK;
+        while !self.is_finished(request) {
+            assert!(self.tick < deadline, "request {request} timed out");
+            self.run_tick();
+        }
+        self.responses[request as usize].last().unwrap().clone()
+    }
+
+    pub fn execute(&mut self, shard: ShardId, operation: LedgerOperation) -> Response {
+        let request = self.submit(shard, operation);
+        self.wait_for_request(request)
+    }
+
+    pub fn execute_transfers(&mut self, transfers: &[Transfer], wait: Wait) -> Vec<TransferResult> {
+        let request = self.submit_transfers(transfers, wait);
+        self.wait_for_results(request)
+    }
+
+    pub fn wait_for_results(&mut self, request: RequestId) -> Vec<TransferResult> {
+        self.wait_for_request(request);
+        self.get_results(request).into_values().collect()
+    }
+
+    /// Returns the latest result of each transfer that has one, by index.
+    pub fn get_results(&self, request: RequestId) -> BTreeMap<u32, TransferResult> {
+        let mut results = BTreeMap::new();
+        for response in &self.responses[request as usize] {
+            let Response::Transfers(updates) = response else { continue };
+            for &(index, result) in &updates.results {
+                assert_eq!(results.insert(index, result), None, "index {index} has two results");
+            }
+            for &index in &updates.credited {
+                let TransferResult::Saved { fee, sequence, replayed } = results[&index] else {
+                    panic!("index {index} is credited after {:?}", results[&index]);
+                };
+                let sequence = Some(sequence);
+                results.insert(index, TransferResult::Credited { fee, sequence, replayed });
+            }
+        }
+        results
+    }
+
+    /// Audits one shard after another while the cluster keeps running.
+    pub fn run_audit(&mut self, epoch: u64) -> Audit {
+        let shards = 0..self.config.shard_count;
+        let get_capture = |shard| match self.execute(shard, LedgerOperation::Audit { epoch }) {
+            Response::Audit { capture: Some(capture), .. } => capture,
+            response => panic!("shard {shard} answered {response:?}"),
+        };
+        Audit::from_captures(&shards.map(get_capture).collect::<Vec<_>>())
+    }
+
+    pub fn get_halted_count(&self) -> u32 {
+        self.shards.iter().map(|shard| shard.ledger.get_summary().halted_pair_count).sum()
+    }
+
+    /// Asserts that each pair's credits equal its debits in order, and that no pair is halted.
+    pub fn assert_settled(&self) {
+        let get_streams = |kind| {
+            let mut streams: BTreeMap<_, Vec<Record>> = BTreeMap::new();
+            let records = self.shards.iter().flat_map(|shard| &shard.history.records);
+            for record in records.filter(|record| record.kind == kind) {
+                let pair =
+                    [record.from, record.to].map(|id| get_shard(id, self.config.shard_count));
+                let stream = streams.entry(pair).or_default();
+                assert_eq!(record.sequence, stream.len() as u64, "{record:?}");
+                stream.push(Record { kind: RecordKind::Credit, fee: 0, ..*record });
+            }
+            streams
+        };
+        assert!(get_streams(RecordKind::Debit) == get_streams(RecordKind::Credit));
+        assert_eq!(self.get_halted_count(), 0);
+        assert!(self.shards.iter().all(|shard| shard.ledger.get_summary().outbox_receipts == 0));
+    }
+}
+
+/// Returns each result's reason, or its status if it has none.
+pub fn get_outcomes(results: &[TransferResult]) -> Vec<&'static str> {
+    results
+        .iter()
+        .map(|result| result.get_reason_name().unwrap_or(result.get_status_name()))
+        .collect()
+}
+
+pub fn count_outcome(results: &[TransferResult], outcome: &str) -> usize {
+    get_outcomes(results).into_iter().filter(|&name| name == outcome).count()
+}
