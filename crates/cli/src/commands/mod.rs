@@ -11,6 +11,7 @@ mod payroll;
 mod queues;
 mod quote;
 mod statement;
+mod simulate;
 mod status;
 mod token;
 mod top;
@@ -53,6 +54,8 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Create, list or revoke API tokens
     Token(token::Arguments),
+    /// Run a workload, or random load and faults, in the deterministic simulator
+    Simulate(simulate::Arguments),
 }
 
 impl Command {
@@ -69,6 +72,7 @@ impl Command {
             Self::Mint(arguments) => run_async(mint::run(arguments)),
             Self::Burn(arguments) => run_async(burn::run(arguments)),
             Self::Fees(arguments) => run_async(fees::run(arguments)),
+            Self::Simulate(arguments) => simulate::run(arguments),
             Self::Status(arguments) => run_async(status::run(arguments)),
             Self::Top(arguments) => run_async(top::run(arguments)),
             Self::Queues(arguments) => run_async(queues::run(arguments)),

@@ -1,0 +1,117 @@
+//! Checks every replica after every step, and every response, against one model.
+//!
+//! The checker sees the whole cluster at once. An event counts as committed from the moment that
+//! any replica applies it, and a response must match the model at some moment between its request
+//! and its arrival.
+
+mod model;
+mod reads;
+mod replicas;
+mod transfers;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bursa_ledger::RequestId;
+use bursa_protocol::{
+    AccountId, AuditCapture, LedgerConfig, LedgerOperation, NodeId, Operation, RequestError,
+    Response, ShardId, TransferResult,
+};
+
+pub use self::model::{Model, TransferKey};
+use self::replicas::{ReplicaCursor, ShardTrace};
+use self::transfers::KeyHistory;
+use crate::counters::Counters;
+use crate::violation::{Verdict, violate};
+
+pub struct Checker {
+    pub model: Model,
+    pub counters: Counters,
+    open_requests: BTreeMap<RequestId, OpenRequest>,
+    keys: BTreeMap<TransferKey, KeyHistory>,
+    external_ids: BTreeMap<String, AccountId>,
+    /// By epoch and shard.
+    audit_captures: BTreeMap<u64, BTreeMap<ShardId, AuditCapture>>,
+    /// By node and shard.
+    cursors: Vec<Vec<ReplicaCursor>>,
+    traces: Vec<ShardTrace>,
+    damaged_files: BTreeSet<(NodeId, String)>,
+    /// The highest id of any request so far, which orders responses against later requests.
+    last_request: RequestId,
+}
+
+struct OpenRequest {
+    id: RequestId,
+    shard: ShardId,
+    operation: Operation,
+    /// The shard's version when the request was sent.
+    first_version: usize,
+    /// The first result of each transfer in the request.
+    results: Vec<Option<TransferResult>>,
+}
+
+impl Checker {
+    pub fn new(config: LedgerConfig) -> Self {
+        Self {
+            model: Model::new(config),
+            counters: Counters::default(),
+            open_requests: BTreeMap::new(),
+            keys: BTreeMap::new(),
+            external_ids: BTreeMap::new(),
+            audit_captures: BTreeMap::new(),
+            cursors: Vec::new(),
+            traces: (0..config.shard_count).map(|_| ShardTrace::default()).collect(),
+            damaged_files: BTreeSet::new(),
+            last_request: 0,
+        }
+    }
+
+    pub fn record_request(&mut self, id: RequestId, shard: ShardId, operation: Operation) {
+        let mut results = Vec::new();
+        match &operation {
+            Operation::Ledger(LedgerOperation::Transfer { transfers, .. }) => {
+                self.record_attempts(id, transfers);
+                results.resize(transfers.len(), None);
+            }
+            &Operation::Ledger(LedgerOperation::Cancel { from, id }) => {
+                self.record_cancel((from, id))
+            }
+            &Operation::Ledger(LedgerOperation::Audit { epoch }) => {
+                self.audit_captures.entry(epoch).or_default();
+            }
+            _ => {}
+        }
+        self.last_request = id;
+        let first_version = self.model.get_version(shard);
+        self.open_requests.insert(id, OpenRequest { id, shard, operation, first_version, results });
+    }
+
+    /// Returns the highest bound of P4 that a shard has published.
+    pub fn get_delay_bound_blocks(&self) -> u64 {
+        self.traces.iter().map(|trace| trace.delay_bound_blocks).max().unwrap_or(0)
+    }
+
+    pub fn get_unused_audit_epoch(&self) -> u64 {
+        self.audit_captures.last_key_value().map_or(1, |(epoch, _)| epoch + 1)
+    }
+
+    /// Ignores responses to requests that were not recorded.
+    pub fn check_response(&mut self, id: RequestId, response: &Response) -> Verdict {
+        let Some(mut request) = self.open_requests.remove(&id) else { return Ok(()) };
+        self.counters.add("checks/responses", 1);
+        match response {
+            Response::Failed(RequestError::Invalid(message))
+                if !matches!(request.operation, Operation::UpdateClusterMap(_)) =>
+            {
+                violate!("response", "valid {:?} failed with: {message}", request.operation)
+            }
+            Response::Failed(RequestError::Overloaded) => self.counters.add("paths/overloaded", 1),
+            Response::Failed(_) => {}
+            Response::Transfers(updates) => self.check_transfer_updates(&mut request, updates)?,
+            response => self.check_read(&request, response)?,
+        }
+        if !response.is_last() {
+            self.open_requests.insert(id, request);
+        }
+        Ok(())
+    }
+}

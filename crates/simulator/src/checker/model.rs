@@ -1,0 +1,233 @@
+//! An independent model of the ledger, built from the events that replicas apply.
+
+use std::collections::BTreeMap;
+
+use bursa_protocol::{
+    AccountId, Amount, Event, ISSUER_ACCOUNT, LedgerConfig, Record, RecordKind, RejectReason,
+    SUPPLY_MAX, ShardId, TransferId, get_fee_account, get_shard,
+};
+
+use crate::violation::{Verdict, require, violate};
+
+/// The scope of a transfer id.
+pub type TransferKey = (AccountId, TransferId);
+
+/// The one history of each shard, and the state after every prefix of it. A prefix is named by
+/// its length, which is called a version.
+pub struct Model {
+    pub config: LedgerConfig,
+    shards: Vec<ShardModel>,
+    /// The index of the event that settled each key, on the payer's shard.
+    settled: BTreeMap<TransferKey, usize>,
+    pairs: BTreeMap<(ShardId, ShardId), Pair>,
+}
+
+#[derive(Default)]
+struct ShardModel {
+    events: Vec<Event>,
+    /// Each account's states, with the version at which each begins.
+    accounts: BTreeMap<AccountId, Vec<(usize, AccountState)>>,
+    /// Ordinary accounts only.
+    account_count: u64,
+    /// Receipts credited at the height of the last event.
+    block_credit_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AccountState {
+    pub balance: Amount,
+    pub frozen: bool,
+}
+
+#[derive(Default)]
+pub struct Pair {
+    /// Indexed by sequence.
+    pub debits: Vec<Record>,
+    pub credited_count: u64,
+}
+
+impl Model {
+    pub fn new(config: LedgerConfig) -> Self {
+        let mut shards: Vec<_> = (0..config.shard_count).map(|_| ShardModel::default()).collect();
+        let system_accounts = (0..config.shard_count).map(get_fee_account).chain([ISSUER_ACCOUNT]);
+        for account in (0..config.account_count).chain(system_accounts) {
+            let shard = &mut shards[get_shard(account, config.shard_count) as usize];
+            let state =
+                AccountState { balance: config.get_genesis_balance(account), frozen: false };
+            shard.accounts.insert(account, vec![(0, state)]);
+            shard.account_count += u64::from(account < config.account_count);
+        }
+        Self { config, shards, settled: BTreeMap::new(), pairs: BTreeMap::new() }
+    }
+
+    pub fn get_shard(&self, account: AccountId) -> ShardId {
+        get_shard(account, self.config.shard_count)
+    }
+
+    pub fn get_events(&self, shard: ShardId) -> &[Event] {
+        &self.shards[shard as usize].events
+    }
+
+    pub fn get_version(&self, shard: ShardId) -> usize {
+        self.get_events(shard).len()
+    }
+
+    /// Returns every account that `shard` has now, system accounts included.
+    pub fn get_accounts(&self, shard: ShardId) -> impl Iterator<Item = AccountId> {
+        self.shards[shard as usize].accounts.keys().copied()
+    }
+
+    pub fn get_account_count(&self, shard: ShardId) -> u64 {
+        self.shards[shard as usize].account_count
+    }
+
+    /// Returns the state of `account` at `version` of its shard, if it existed.
+    pub fn get_account_at(&self, account: AccountId, version: usize) -> Option<AccountState> {
+        let states = self.shards[self.get_shard(account) as usize].accounts.get(&account)?;
+        states[..states.partition_point(|&(first, _)| first <= version)].last().map(|last| last.1)
+    }
+
+    pub fn get_account(&self, account: AccountId) -> Option<AccountState> {
+        self.get_account_at(account, usize::MAX)
+    }
+
+    pub fn get_settling_event(&self, key: TransferKey) -> Option<&Event> {
+        Some(&self.get_events(self.get_shard(key.0))[*self.settled.get(&key)?])
+    }
+
+    pub fn get_pair(&self, source: ShardId, destination: ShardId) -> Option<&Pair> {
+        self.pairs.get(&(source, destination))
+    }
+
+    /// Returns each pair that has carried a receipt, as ((source, destination), pair).
+    pub fn get_pairs(&self) -> impl Iterator<Item = (&(ShardId, ShardId), &Pair)> {
+        self.pairs.iter()
+    }
+
+    /// Whether the money of a settling `record` has reached its payee.
+    pub fn is_credited(&self, record: &Record) -> bool {
+        let pair = self.get_pair(self.get_shard(record.from), self.get_shard(record.to));
+        match record.kind {
+            RecordKind::Debit => pair.is_some_and(|pair| record.sequence < pair.credited_count),
+            kind => kind == RecordKind::Local,
+        }
+    }
+
+    /// Checks that the ledger's rules allow `event` as the next of `shard`, and applies it.
+    pub fn append_event(&mut self, shard: ShardId, event: Event) -> Verdict {
+        self.check_block(shard, &event)?;
+        let record = event.record;
+        if record.kind.settles_id() {
+            let index = self.get_version(shard);
+            require!(self.get_shard(record.from) == shard, "P1", "{record:?} is on shard {shard}");
+            let earlier = self.settled.insert((record.from, record.id), index);
+            require!(earlier.is_none(), "P1", "{record:?} settles an id for the second time");
+        }
+        match record.kind {
+            RecordKind::Local | RecordKind::Debit => self.apply_debit(shard, &record)?,
+            RecordKind::Credit => self.apply_credit(shard, &record)?,
+            RecordKind::Rejected(reason) => self.check_rejection(&record, reason)?,
+            RecordKind::AccountCreated => self.create_account(shard, record.to)?,
+            RecordKind::Frozen | RecordKind::Unfrozen => {
+                let frozen = record.kind == RecordKind::Frozen;
+                self.update_account(shard, record.from, |state| state.frozen = frozen)?;
+            }
+            RecordKind::PairResumed => {}
+        }
+        self.shards[shard as usize].events.push(event);
+        Ok(())
+    }
+
+    fn check_block(&mut self, shard: ShardId, event: &Event) -> Verdict {
+        let state = &mut self.shards[shard as usize];
+        let last_height = state.events.last().map_or(0, |last| last.stamp.height);
+        let is_next = event.index == state.events.len() as u64 && event.stamp.height >= last_height;
+        require!(is_next, "history", "{event:?} is out of order on shard {shard}");
+        if event.stamp.height > last_height {
+            state.block_credit_count = 0;
+        }
+        state.block_credit_count += u64::from(event.record.kind == RecordKind::Credit);
+        let quota = self.config.receipt_quota;
+        require!(state.block_credit_count <= quota, "quota", "{event:?} exceeds quota {quota}");
+        Ok(())
+    }
+
+    fn apply_debit(&mut self, shard: ShardId, record: &Record) -> Verdict {
+        let destination = self.get_shard(record.to);
+        let is_local = destination == shard;
+        let is_valid = record.from != record.to
+            && (1..=SUPPLY_MAX).contains(&record.amount)
+            && is_local == (record.kind == RecordKind::Local)
+            && self.get_account(record.to).is_some();
+        require!(is_valid, "P1", "{record:?} is not a valid transfer");
+        let fee_limit = if is_local { 0 } else { self.config.fee_ceiling };
+        require!(record.fee <= fee_limit, "P5", "the fee of {record:?} exceeds {fee_limit}");
+
+        let (payer, cost) = (self.get_account(record.from), record.amount + record.fee);
+        let can_pay = payer.is_some_and(|payer| !payer.frozen && payer.balance >= cost);
+        require!(can_pay, "P3", "{record:?} debits {payer:?}");
+        self.update_account(shard, record.from, |state| state.balance -= cost)?;
+        self.update_account(shard, get_fee_account(shard), |state| state.balance += record.fee)?;
+        if is_local {
+            return self.update_account(shard, record.to, |state| state.balance += record.amount);
+        }
+        let debits = &mut self.pairs.entry((shard, destination)).or_default().debits;
+        let expected = debits.len() as u64;
+        require!(record.sequence == expected, "P2", "{record:?} must have sequence {expected}");
+        debits.push(*record);
+        Ok(())
+    }
+
+    fn apply_credit(&mut self, shard: ShardId, record: &Record) -> Verdict {
+        let pair = self.pairs.entry((self.get_shard(record.from), shard)).or_default();
+        let expected = pair.credited_count;
+        require!(record.sequence == expected, "P2", "{record:?} must have sequence {expected}");
+        let debit = pair.debits.get(expected as usize);
+        let expected = debit.map(|&debit| Record { kind: RecordKind::Credit, fee: 0, ..debit });
+        require!(expected == Some(*record), "P1", "{record:?} does not match its debit {debit:?}");
+        pair.credited_count += 1;
+        self.update_account(shard, record.to, |state| state.balance += record.amount)
+    }
+
+    /// Checks the reasons that the state decides. The others depend on what clients sent.
+    fn check_rejection(&self, record: &Record, reason: RejectReason) -> Verdict {
+        let payer = self.get_account(record.from);
+        let is_justified = match reason {
+            RejectReason::Cancelled | RejectReason::UnknownAccount => true,
+            RejectReason::IdConflict => false,
+            RejectReason::InvalidAmount => !(1..=SUPPLY_MAX).contains(&record.amount),
+            RejectReason::SameAccount => record.from == record.to,
+            RejectReason::AccountFrozen => payer.is_some_and(|payer| payer.frozen),
+            RejectReason::InsufficientFunds => {
+                payer.is_some_and(|payer| payer.balance < record.amount)
+            }
+        };
+        require!(is_justified, "rejection", "{record:?} is not justified by payer {payer:?}");
+        Ok(())
+    }
+
+    fn create_account(&mut self, shard: ShardId, account: AccountId) -> Verdict {
+        let state = &mut self.shards[shard as usize];
+        let expected = state.account_count * u64::from(self.config.shard_count) + u64::from(shard);
+        require!(account == expected, "accounts", "created account {account}, not {expected}");
+        state.account_count += 1;
+        state.accounts.insert(account, vec![(state.events.len() + 1, AccountState::default())]);
+        Ok(())
+    }
+
+    fn update_account(
+        &mut self,
+        shard: ShardId,
+        account: AccountId,
+        update: impl FnOnce(&mut AccountState),
+    ) -> Verdict {
+        let ShardModel { events, accounts, .. } = &mut self.shards[shard as usize];
+        let Some(states) = accounts.get_mut(&account) else {
+            violate!("P3", "shard {shard} changed unknown account {account}");
+        };
+        let mut state = states[states.len() - 1].1;
+        update(&mut state);
+        states.push((events.len() + 1, state));
+        Ok(())
+    }
+}

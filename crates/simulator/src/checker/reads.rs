@@ -1,0 +1,252 @@
+//! Checks that each read, and each write other than a transfer, is linearizable.
+
+use std::ops::RangeInclusive;
+
+use bursa_protocol::{
+    Account, AccountId, Audit, AuditCapture, CreatedAccount, Event, HistoryQuery, LedgerOperation,
+    Operation, Response, ShardId, StatementCursor, StatementPage, get_fee_account,
+};
+
+use super::model::AccountState;
+use super::{Checker, OpenRequest};
+use crate::violation::{Verdict, require, violate};
+
+impl Checker {
+    pub(super) fn check_read(&mut self, request: &OpenRequest, response: &Response) -> Verdict {
+        let (shard, operation) = (request.shard, &request.operation);
+        let mut versions = request.first_version..=self.model.get_version(shard);
+        let is_linearizable = match (operation, response) {
+            (Operation::Ledger(operation), _) => {
+                self.is_ledger_response(request, operation, response, versions.clone())?
+            }
+            (Operation::History(query), _) => {
+                self.is_history_response(request, query, response, versions.clone())?
+            }
+            (Operation::GetShardStatus, Response::ShardStatus(status)) => {
+                versions.any(|version| version as u64 == status.event_count)
+            }
+            (Operation::GetClusterMap, Response::ClusterMap(_)) => true,
+            (Operation::UpdateClusterMap(proposed), Response::ClusterMap(map)) => {
+                map == proposed || map.version > proposed.version
+            }
+            _ => false,
+        };
+        require!(
+            is_linearizable,
+            "linearizability",
+            "{operation:?} got {response:?} during versions {versions:?} of shard {shard}"
+        );
+        self.counters.add("checks/linearizable reads", 1);
+        Ok(())
+    }
+
+    fn is_ledger_response(
+        &mut self,
+        request: &OpenRequest,
+        operation: &LedgerOperation,
+        response: &Response,
+        mut versions: RangeInclusive<usize>,
+    ) -> Verdict<bool> {
+        let shard = request.shard;
+        Ok(match (operation, response) {
+            (&LedgerOperation::Cancel { from, id }, &Response::Cancelled(result)) => {
+                self.check_final_result(request.id, (from, id), result)?;
+                true
+            }
+            (LedgerOperation::GetAccounts { accounts: ids }, Response::Accounts(accounts)) => {
+                let is_match = |version| {
+                    let expected =
+                        ids.iter().map(|&id| Some((id, self.model.get_account_at(id, version)?)));
+                    expected.eq(accounts.iter().map(|account| account.as_ref().map(get_state)))
+                };
+                versions.any(is_match)
+            }
+            (&LedgerOperation::SetFrozen { account: id, frozen }, Response::Accounts(accounts)) => {
+                match &accounts[..] {
+                    [Some(account)] => {
+                        account.id == id
+                            && account.frozen == frozen
+                            && self.is_account_during(account, versions)
+                    }
+                    [None] => self.model.get_account_at(id, request.first_version).is_none(),
+                    _ => false,
+                }
+            }
+            (
+                &LedgerOperation::GetBalances { first_index, limit },
+                Response::Balances(balances),
+            ) => {
+                let shard_count = u64::from(self.model.config.shard_count);
+                let ids = (first_index..first_index + u64::from(limit))
+                    .map(|index| index * shard_count + u64::from(shard));
+                versions.any(|version| {
+                    let expected =
+                        ids.clone().map_while(|id| self.model.get_account_at(id, version));
+                    expected.map(|state| state.balance).eq(balances.iter().copied())
+                })
+            }
+            (
+                LedgerOperation::CreateAccounts { external_ids },
+                Response::AccountsCreated(accounts),
+            ) => {
+                external_ids.len() == accounts.len()
+                    && external_ids.iter().zip(accounts).all(|(external_id, &created)| {
+                        self.is_creation(request, external_id, created)
+                    })
+            }
+            (LedgerOperation::FindAccounts { external_ids }, Response::Accounts(accounts)) => {
+                external_ids.len() == accounts.len()
+                    && external_ids.iter().zip(accounts).all(|(external_id, account)| match account
+                    {
+                        Some(account) => {
+                            self.bind_external_id(external_id, account.id)
+                                && self.is_account_during(account, versions.clone())
+                        }
+                        None => self.external_ids.get(external_id).is_none_or(|&id| {
+                            self.model.get_account_at(id, request.first_version).is_none()
+                        }),
+                    })
+            }
+            (LedgerOperation::GetBlocks { .. }, Response::Blocks(blocks)) => {
+                let bound = self.traces[shard as usize].delay_bound_blocks;
+                let late = blocks.iter().find(|block| block.max_delay_blocks > bound);
+                require!(
+                    late.is_none(),
+                    "P4",
+                    "{late:?} of shard {shard} exceeds the bound {bound}"
+                );
+                true
+            }
+            (&LedgerOperation::Audit { epoch }, Response::Audit { current_epoch, capture }) => {
+                if let Some(capture) = capture {
+                    self.check_audit_capture(epoch, shard, capture)?;
+                }
+                *current_epoch >= epoch
+            }
+            (LedgerOperation::GetQuote { .. }, Response::Quote(quote)) => {
+                quote.fee <= self.model.config.fee_ceiling
+            }
+            (LedgerOperation::ResumePair { .. }, Response::PairResumed(pair)) => !pair.halted,
+            _ => false,
+        })
+    }
+
+    fn is_account_during(&self, account: &Account, mut versions: RangeInclusive<usize>) -> bool {
+        versions.any(|version| {
+            self.model.get_account_at(account.id, version) == Some(get_state(account).1)
+        })
+    }
+
+    fn is_creation(
+        &mut self,
+        request: &OpenRequest,
+        external_id: &str,
+        created: CreatedAccount,
+    ) -> bool {
+        let existed = self.model.get_account_at(created.id, request.first_version).is_some();
+        self.model.get_account(created.id).is_some()
+            && (created.replayed || !existed)
+            && self.bind_external_id(external_id, created.id)
+    }
+
+    /// Returns whether the two belong to each other, and to nothing else.
+    fn bind_external_id(&mut self, external_id: &str, account: AccountId) -> bool {
+        *self.external_ids.entry(external_id.to_owned()).or_insert(account) == account
+            && self.external_ids.values().filter(|&&other| other == account).count() == 1
+    }
+
+    fn check_audit_capture(
+        &mut self,
+        epoch: u64,
+        shard: ShardId,
+        capture: &AuditCapture,
+    ) -> Verdict {
+        let captures = self.audit_captures.entry(epoch).or_default();
+        if let Some(earlier) = captures.insert(shard, capture.clone()) {
+            require!(
+                earlier == *capture,
+                "P3",
+                "epoch {epoch} captured {earlier:?} and {capture:?}"
+            );
+        } else if captures.len() == self.model.config.shard_count as usize {
+            let audit = Audit::from_captures(&captures.values().cloned().collect::<Vec<_>>());
+            require!(
+                audit.is_ok() && audit.recovery_adjustment == 0,
+                "P3",
+                "epoch {epoch} has {audit:?}"
+            );
+            self.counters.add("checks/audits", 1);
+            self.counters.add("paths/audits with money in flight", u64::from(audit.in_flight > 0));
+        }
+        Ok(())
+    }
+
+    fn is_history_response(
+        &mut self,
+        request: &OpenRequest,
+        query: &HistoryQuery,
+        response: &Response,
+        mut versions: RangeInclusive<usize>,
+    ) -> Verdict<bool> {
+        let events = self.model.get_events(request.shard);
+        Ok(match (query, response) {
+            (&HistoryQuery::GetTransfer { from, id }, Response::TransferStatus(status)) => {
+                let event = self.model.get_settling_event((from, id)).copied();
+                let Some(status) = status else {
+                    return Ok(
+                        event.is_none_or(|event| event.index as usize >= request.first_version)
+                    );
+                };
+                self.check_final_result(request.id, (from, id), status.result)?;
+                event == Some(status.event)
+            }
+            (&HistoryQuery::GetEvents { first_index, limit }, Response::Events(page)) => versions
+                .any(|version| {
+                    events[..version]
+                        .iter()
+                        .skip(first_index as usize)
+                        .take(limit as usize)
+                        .eq(page)
+                }),
+            (&HistoryQuery::GetStatement { account, .. }, Response::Statement(None)) => {
+                self.model.get_account_at(account, request.first_version).is_none()
+            }
+            (
+                &HistoryQuery::GetStatement { account, cursor, limit },
+                Response::Statement(Some(page)),
+            ) => {
+                let balance = self.model.config.get_genesis_balance(account);
+                let cursor = cursor.unwrap_or(StatementCursor { event_index: 0, balance });
+                versions.any(|version| {
+                    self.is_statement(account, cursor, limit as usize, &events[..version], page)
+                })
+            }
+            _ => violate!("response", "{query:?} got {response:?}"),
+        })
+    }
+
+    fn is_statement(
+        &self,
+        account: AccountId,
+        cursor: StatementCursor,
+        limit: usize,
+        events: &[Event],
+        page: &StatementPage,
+    ) -> bool {
+        let is_fee_account = account == get_fee_account(self.model.get_shard(account));
+        let is_line = |Event { record, .. }: &&Event| {
+            [record.get_debited_account(), record.get_credited_account()].contains(&Some(account))
+                || is_fee_account && record.fee > 0
+        };
+        let lines = events.iter().skip(cursor.event_index as usize).filter(is_line).take(limit);
+        let closing_state =
+            self.model.get_account_at(account, page.next_cursor.event_index as usize);
+        lines.eq(&page.events)
+            && page.opening_balance == cursor.balance
+            && closing_state.map_or(0, |state| state.balance) == page.next_cursor.balance
+    }
+}
+
+fn get_state(account: &Account) -> (AccountId, AccountState) {
+    (account.id, AccountState { balance: account.balance, frozen: account.frozen })
+}

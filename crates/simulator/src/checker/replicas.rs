@@ -1,0 +1,207 @@
+//! Follows what each replica applies, and compares the replicas with each other and the model.
+
+use std::collections::BTreeMap;
+
+use bursa_ledger::Ledger;
+use bursa_protocol::{Event, NodeId, RecordKind, ReplicaStatus, Role, ShardId, ShardSummary};
+use bursa_storage::HistoryView;
+
+use super::Checker;
+use super::model::AccountState;
+use crate::cluster::Cluster;
+use crate::violation::{Verdict, require, violate};
+
+/// How far one replica has been checked.
+#[derive(Clone, Copy, Default)]
+pub struct ReplicaCursor {
+    boot_count: u64,
+    digest: Option<u64>,
+    event_count: usize,
+}
+
+/// What the replicas of one shard have shown so far.
+#[derive(Default)]
+pub struct ShardTrace {
+    pub delay_bound_blocks: u64,
+    /// The digest, event count and summary at each applied index.
+    states: BTreeMap<u64, (u64, u64, ShardSummary)>,
+    /// By source and sequence: the height at which a receipt was first seen in the backlog.
+    arrival_heights: BTreeMap<ShardId, Vec<u64>>,
+    leaders_by_term: BTreeMap<u64, NodeId>,
+}
+
+impl Checker {
+    /// Checks the replicas of `node` whose ledgers changed since the last call.
+    pub fn observe_node(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
+        let Some(process) = cluster.get_node(node) else { return Ok(()) };
+        let (shard_count, boot_count) =
+            (self.model.config.shard_count, cluster.get_boot_count(node));
+        if self.cursors.len() <= node as usize {
+            self.cursors
+                .resize(node as usize + 1, vec![ReplicaCursor::default(); shard_count as usize]);
+        }
+        let mut status = None;
+        for shard in 0..shard_count {
+            let (ledger, cursor) =
+                (process.get_ledger(shard), &mut self.cursors[node as usize][shard as usize]);
+            let digest = ledger.map(Ledger::get_digest);
+            if (cursor.boot_count, cursor.digest) == (boot_count, digest) {
+                continue;
+            }
+            let previous =
+                std::mem::replace(cursor, ReplicaCursor { boot_count, digest, event_count: 0 });
+            let (Some(ledger), Some(history)) = (ledger, process.get_history(shard)) else {
+                continue;
+            };
+            let status =
+                status.get_or_insert_with(|| cluster.get_node_status(node).expect("it runs"));
+            let replica = status
+                .replicas
+                .iter()
+                .find(|replica| replica.shard == shard)
+                .expect("it has a ledger");
+            let event_count = replica.event_count as usize;
+            cursor.event_count = event_count;
+
+            // Old segments are left to `check_full_history`, so as not to fill the node's cache.
+            let is_continuous = previous.boot_count == boot_count && previous.digest.is_some();
+            let checked_count =
+                if is_continuous { previous.event_count } else { self.model.get_version(shard) };
+            if checked_count < event_count {
+                self.check_events(node, shard, &history, checked_count)?;
+            }
+            if !is_continuous || previous.event_count != event_count {
+                self.check_accounts(node, shard, ledger, event_count)?;
+            }
+            self.check_replica_status(node, replica)?;
+            self.record_arrivals(shard, ledger);
+        }
+        Ok(())
+    }
+
+    /// Checks what can change without a new entry: the role, and who leads each term.
+    pub fn check_replica_status(&mut self, node: NodeId, replica: &ReplicaStatus) -> Verdict {
+        let &ReplicaStatus { shard, role, term, applied_index, .. } = replica;
+        let trace = &mut self.traces[shard as usize];
+        require!(
+            role != Role::Stopped,
+            "invariant",
+            "node {node} stopped its replica of shard {shard}"
+        );
+        if role == Role::Leader {
+            let leader = *trace.leaders_by_term.entry(term).or_insert(node);
+            require!(
+                leader == node,
+                "replica equality",
+                "nodes {leader} and {node} lead shard {shard} in term {term}"
+            );
+        }
+        let Some(summary) = replica.summary else { return Ok(()) };
+        require!(summary.halted_pair_count == 0, "healthy pair", "shard {shard} halted a pair");
+        trace.delay_bound_blocks = summary.delay_bound_blocks;
+        let state = (replica.state_digest, replica.event_count, summary);
+        let expected = *trace.states.entry(applied_index).or_insert(state);
+        require!(
+            state == expected,
+            "replica equality",
+            "at index {applied_index} of shard {shard}, node {node} has {state:?}, but another replica had {expected:?}"
+        );
+        Ok(())
+    }
+
+    /// Compares every event of every running replica with the model.
+    pub fn check_full_history(&mut self, cluster: &Cluster) -> Verdict {
+        for node in cluster.get_node_ids() {
+            for shard in 0..self.model.config.shard_count {
+                if let Some(history) =
+                    cluster.get_node(node).and_then(|node| node.get_history(shard))
+                {
+                    self.check_events(node, shard, &history, 0)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets the checker accept that `node` cannot read its segment `file`.
+    pub fn record_damaged_file(&mut self, node: NodeId, file: String) {
+        self.damaged_files.insert((node, file));
+    }
+
+    fn check_events(
+        &mut self,
+        node: NodeId,
+        shard: ShardId,
+        history: &HistoryView,
+        first_index: usize,
+    ) -> Verdict {
+        let events = match history.get_events(first_index as u64, usize::MAX >> 1) {
+            Ok(events) => events,
+            Err(bursa_storage::StorageError::Damaged { file, .. })
+                if self.damaged_files.contains(&(node, file.clone())) =>
+            {
+                return Ok(());
+            }
+            Err(error) => violate!("history", "node {node} cannot read shard {shard}: {error}"),
+        };
+        for (index, event) in (first_index..).zip(events) {
+            match self.model.get_events(shard).get(index) {
+                Some(&expected) => require!(
+                    event == expected,
+                    "replica equality",
+                    "node {node} has {event:?} on shard {shard}, but another replica had {expected:?}"
+                ),
+                None => self.append_event(shard, event)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn append_event(&mut self, shard: ShardId, event: Event) -> Verdict {
+        self.model.append_event(shard, event)?;
+        self.counters.add("checks/events", 1);
+        let (record, trace) = (event.record, &self.traces[shard as usize]);
+        if record.kind == RecordKind::Credit
+            && let Some(heights) = trace.arrival_heights.get(&self.model.get_shard(record.from))
+            && let Some(&arrival) = heights.get(record.sequence as usize)
+        {
+            let (delay, bound) = (event.stamp.height + 1 - arrival, trace.delay_bound_blocks);
+            require!(
+                delay <= bound,
+                "P4",
+                "{event:?} took {delay} blocks, but the bound is {bound}"
+            );
+            self.counters.add("paths/receipts that waited for quota", u64::from(delay > 1));
+        }
+        if record.kind.settles_id() { self.check_origin(&record) } else { Ok(()) }
+    }
+
+    fn check_accounts(
+        &self,
+        node: NodeId,
+        shard: ShardId,
+        ledger: &Ledger,
+        version: usize,
+    ) -> Verdict {
+        for id in self.model.get_accounts(shard) {
+            let state = ledger
+                .get_account(id)
+                .map(|account| AccountState { balance: account.balance, frozen: account.frozen });
+            let expected = self.model.get_account_at(id, version);
+            require!(
+                state == expected,
+                "P3",
+                "after {version} events, node {node} has {state:?} in account {id}, not {expected:?}"
+            );
+        }
+        Ok(())
+    }
+
+    fn record_arrivals(&mut self, shard: ShardId, ledger: &Ledger) {
+        for pair in ledger.get_pairs() {
+            let heights = self.traces[shard as usize].arrival_heights.entry(pair.peer).or_default();
+            let arrived_count = (pair.next_expected + pair.backlog) as usize;
+            heights.resize(arrived_count.max(heights.len()), ledger.get_stamp().height);
+        }
+    }
+}

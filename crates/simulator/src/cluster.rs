@@ -1,0 +1,377 @@
+//! Production nodes on simulated machines, driven by one seeded event loop.
+
+mod faults;
+mod machine;
+mod network;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_ledger::RequestId;
+use bursa_placement::create_placement;
+use bursa_protocol::wire::{decode_value, encode_value};
+use bursa_protocol::{
+    ClusterMap, LedgerConfig, NodeId, NodeInfo, NodeState, NodeStatus, Request, RequestError,
+    Response, Scope, Time, TokenInfo,
+};
+use bursa_replica::{Effect, Input, Job, JobClass, Lane, Node, NodeOptions, Packet, create_state};
+use bursa_storage::{Disk, MemoryDisk};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+pub use self::faults::Stop;
+use self::machine::Machine;
+use self::network::Delivery;
+pub use self::network::{Network, PacketFaults};
+use crate::counters::Counters;
+use crate::queue::EventQueue;
+
+/// The wall-clock time at which every simulation starts.
+pub const START_UNIX_MS: u64 = 1_800_000_000_000;
+
+/// Inputs that arrive within this time of each other share a poll, as on a busy server.
+const POLL_DELAY: Duration = Duration::from_micros(50);
+
+/// Gives a starting node its disk. Tests plant bugs by replacing it.
+pub type MountDisk = fn(&MemoryDisk, NodeId, &ClusterMap) -> Arc<dyn Disk>;
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    pub seed: u64,
+    pub ledger: LedgerConfig,
+    pub node_count: u32,
+    pub node: NodeOptions,
+    /// One way, between any two machines.
+    pub network_latency: RangeInclusive<Duration>,
+    pub wal_latency: RangeInclusive<Duration>,
+    /// The duration of every job that is not a WAL append.
+    pub job_latency: RangeInclusive<Duration>,
+    /// Passes every packet through the wire encoding.
+    pub encodes_packets: bool,
+    pub mount_disk: MountDisk,
+}
+
+impl ClusterOptions {
+    /// Returns production options on a data-centre network with fast disks.
+    pub fn new(ledger: LedgerConfig, node_count: u32, seed: u64) -> Self {
+        Self {
+            seed,
+            ledger,
+            node_count,
+            node: NodeOptions::default(),
+            network_latency: Duration::from_micros(100)..=Duration::from_micros(300),
+            wal_latency: Duration::from_micros(500)..=Duration::from_micros(1500),
+            job_latency: Duration::from_millis(1)..=Duration::from_millis(5),
+            encodes_packets: false,
+            mount_disk: |disk, _, _| Arc::new(disk.clone()),
+        }
+    }
+}
+
+pub struct Cluster {
+    pub network: Network,
+    pub counters: Counters,
+    options: ClusterOptions,
+    machines: Vec<Machine>,
+    /// The newest map that any node has adopted.
+    map: Arc<ClusterMap>,
+    now: Duration,
+    events: EventQueue<Event>,
+    next_request: RequestId,
+    rng: StdRng,
+}
+
+enum Event {
+    /// `boot` is the receiver's boot count when the input was sent.
+    Input {
+        node: NodeId,
+        boot: u64,
+        input: Input,
+    },
+    Job {
+        node: NodeId,
+        boot: u64,
+        job: Job,
+    },
+    Poll {
+        node: NodeId,
+    },
+    Output(Step),
+}
+
+/// What an observer of the cluster can react to.
+#[derive(Debug)]
+pub enum Step {
+    /// The node's state may have changed.
+    Polled(NodeId),
+    /// A response has reached the client.
+    Response(RequestId, Response),
+    /// The node exited with an error that no injected fault explains.
+    Exited(NodeId, String),
+}
+
+impl Cluster {
+    /// Creates the state of every node, as `bursa init` does, and starts them.
+    pub fn new(options: ClusterOptions) -> Self {
+        let map = Arc::new(create_map(&options));
+        let mut cluster = Self {
+            network: Network::new(options.network_latency.clone()),
+            counters: Counters::default(),
+            machines: Vec::new(),
+            now: Duration::ZERO,
+            events: EventQueue::default(),
+            next_request: 0,
+            rng: StdRng::seed_from_u64(options.seed),
+            map,
+            options,
+        };
+        for node in 0..cluster.options.node_count {
+            let machine = Machine::new(cluster.map.clone());
+            create_state(Arc::new(machine.disk.clone()), node, &cluster.map)
+                .expect("a new disk has no faults");
+            cluster.machines.push(machine);
+            cluster.start_node(node);
+        }
+        cluster
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.now
+    }
+
+    pub fn get_options(&self) -> &ClusterOptions {
+        &self.options
+    }
+
+    pub fn get_map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
+    pub fn get_node_ids(&self) -> std::ops::Range<NodeId> {
+        0..self.machines.len() as NodeId
+    }
+
+    /// Returns the node if its process exists, paused or not.
+    pub fn get_node(&self, node: NodeId) -> Option<&Node> {
+        Some(&self.machines[node as usize].process.as_ref()?.node)
+    }
+
+    pub fn get_node_status(&self, node: NodeId) -> Option<NodeStatus> {
+        Some(self.get_node(node)?.get_status(self.get_local_time(node)))
+    }
+
+    pub fn get_boot_count(&self, node: NodeId) -> u64 {
+        self.machines[node as usize].boot_count
+    }
+
+    pub fn get_disk(&self, node: NodeId) -> &MemoryDisk {
+        &self.machines[node as usize].disk
+    }
+
+    /// Sends a client's request, which no partition stops. It may never be answered.
+    pub fn send_request(&mut self, node: NodeId, request: Request) -> RequestId {
+        let id = self.next_request;
+        self.next_request += 1;
+        let arrival = self.now + self.network.draw_latency(&mut self.rng);
+        self.schedule_input(arrival, node, Input::Request { id, request });
+        id
+    }
+
+    /// Runs until something is observable. Returns `None` once the time has reached `limit`.
+    pub fn step(&mut self, limit: Duration) -> Option<Step> {
+        while let Some((time, event)) = self.events.pop_due(limit) {
+            self.now = time;
+            if let Some(step) = self.handle_event(event) {
+                return Some(step);
+            }
+        }
+        self.now = self.now.max(limit);
+        None
+    }
+
+    fn handle_event(&mut self, event: Event) -> Option<Step> {
+        let node = match event {
+            Event::Output(step) => return Some(step),
+            Event::Input { node, .. } | Event::Job { node, .. } | Event::Poll { node } => node,
+        };
+        let _span = self.enter_span(node);
+        // A map may name a node whose machine does not exist yet.
+        let machine = self.machines.get_mut(node as usize)?;
+        let (event, current_boot) = (machine.defer_if_blocked(event)?, machine.boot_count);
+        match event {
+            Event::Input { boot, input, .. } => self.deliver_input(node, boot, input),
+            Event::Job { boot, job, .. } if boot == current_boot => self.run_job(node, job),
+            Event::Poll { .. } => return self.poll_node(node),
+            _ => {}
+        }
+        None
+    }
+
+    fn deliver_input(&mut self, node: NodeId, boot: u64, input: Input) {
+        let now = self.get_local_time(node);
+        let machine = &mut self.machines[node as usize];
+        // A sender's queue can hold a packet until it has reconnected to the next process.
+        let is_deliverable = boot == machine.boot_count || matches!(input, Input::Packet { .. });
+        let Some(process) = machine.process.as_mut().filter(|_| is_deliverable) else {
+            if machine.is_powered {
+                self.refuse_input(node, input);
+            }
+            return;
+        };
+        if let Input::Request { id, .. } = input {
+            process.open_requests.insert(id);
+        }
+        process.node.handle(input, now);
+        self.schedule_poll(node, Duration::ZERO);
+    }
+
+    fn refuse_input(&mut self, node: NodeId, input: Input) {
+        match input {
+            Input::Packet { peer, .. } => self.report_peer_down(peer, node),
+            Input::Request { id, .. } => self.fail_request(id),
+            _ => {}
+        }
+    }
+
+    fn fail_request(&mut self, id: RequestId) {
+        let error = RequestError::Unavailable("the connection was closed".into());
+        self.send_response(id, Response::Failed(error));
+    }
+
+    /// The job's writes happen now, and the node learns of them a little later.
+    fn run_job(&mut self, node: NodeId, job: Job) {
+        if self.get_node(node).is_some() {
+            let completion = job.run();
+            self.schedule_input(self.now + POLL_DELAY, node, Input::Completion(completion));
+            self.stop_if_write_failed(node);
+        }
+    }
+
+    fn poll_node(&mut self, node: NodeId) -> Option<Step> {
+        let now = self.get_local_time(node);
+        let process = self.machines[node as usize].process.as_mut()?;
+        process.next_poll.take_if(|time| *time <= self.now)?;
+        let mut effects = Vec::new();
+        if let Err(error) = process.node.poll(now, &mut effects) {
+            self.handle_node_error(node, &error);
+            return None;
+        }
+        let delay = process.node.get_deadline().saturating_sub(now.monotonic);
+        self.schedule_poll(node, delay);
+        for effect in effects {
+            self.perform_effect(node, effect);
+        }
+        Some(Step::Polled(node))
+    }
+
+    fn perform_effect(&mut self, node: NodeId, effect: Effect) {
+        match effect {
+            Effect::Send { peer, lane, packet } => self.send_packet(node, peer, lane, packet),
+            Effect::Respond { id, response } => {
+                let process = self.machines[node as usize].process.as_mut().expect("it was polled");
+                assert!(process.open_requests.contains(&id), "request {id} has already ended");
+                if response.is_last() {
+                    process.open_requests.remove(&id);
+                }
+                self.send_response(id, response);
+            }
+            Effect::Run(job) => {
+                let latency = match job.get_class() {
+                    JobClass::Wal => &self.options.wal_latency,
+                    JobClass::Background | JobClass::Read => &self.options.job_latency,
+                };
+                let time = self.now + self.rng.random_range(latency.clone());
+                self.events.push(time, Event::Job { node, boot: self.get_boot_count(node), job });
+            }
+            Effect::MapChanged(map) if map.version > self.map.version => self.map = map,
+            Effect::MapChanged(map) => {
+                let is_consistent = map.version < self.map.version || map == self.map;
+                assert!(is_consistent, "two cluster maps have version {}", map.version);
+            }
+        }
+    }
+
+    /// The latency is constant, so that the responses to one request stay in order.
+    fn send_response(&mut self, id: RequestId, response: Response) {
+        let arrival = self.now + *self.options.network_latency.start();
+        self.events.push(arrival, Event::Output(Step::Response(id, response)));
+    }
+
+    fn send_packet(&mut self, sender: NodeId, receiver: NodeId, lane: Lane, mut packet: Packet) {
+        self.counters.add("network/packets", 1);
+        self.counters.add("network/bytes", packet.get_size_hint() as u64);
+        if self.options.encodes_packets {
+            let mut bytes = Vec::new();
+            encode_value(&packet, &mut bytes);
+            packet = decode_value(&bytes).expect("an encoded packet decodes");
+        }
+        let mut deliveries = [None, None];
+        match self.network.draw_delivery((sender, receiver, lane), self.now, &mut self.rng) {
+            Delivery::Lost => self.counters.add("network/lost packets", 1),
+            Delivery::InOrder(time) => deliveries[0] = Some((time, packet)),
+            Delivery::Reordered(time) => {
+                self.counters.add("network/reordered packets", 1);
+                deliveries[0] = Some((time, packet));
+            }
+            Delivery::Duplicated(first, second) => {
+                self.counters.add("network/duplicated packets", 1);
+                deliveries = [Some((first, packet.clone())), Some((second, packet))];
+            }
+        }
+        let Network { pair_message_delay, drops_pair_messages, .. } = self.network;
+        for (time, mut packet) in deliveries.into_iter().flatten() {
+            if (drops_pair_messages || !pair_message_delay.is_zero())
+                && let Some(packet) = packet.split_pair_messages()
+                && !drops_pair_messages
+            {
+                let input = Input::Packet { peer: sender, packet };
+                self.schedule_input(time + pair_message_delay, receiver, input);
+            }
+            self.schedule_input(time, receiver, Input::Packet { peer: sender, packet });
+        }
+    }
+
+    fn schedule_input(&mut self, time: Duration, node: NodeId, input: Input) {
+        let boot = self.machines.get(node as usize).map_or(0, |machine| machine.boot_count);
+        self.events.push(time, Event::Input { node, boot, input });
+    }
+
+    /// Does nothing if an earlier poll is scheduled.
+    fn schedule_poll(&mut self, node: NodeId, delay: Duration) {
+        let time = self.now + delay.max(POLL_DELAY);
+        if let Some(process) = &mut self.machines[node as usize].process
+            && process.next_poll.is_none_or(|scheduled| time < scheduled)
+        {
+            process.next_poll = Some(time);
+            self.events.push(time, Event::Poll { node });
+        }
+    }
+
+    /// Labels the node's log lines with the node and the simulated time.
+    fn enter_span(&self, node: NodeId) -> tracing::span::EnteredSpan {
+        tracing::info_span!("at", time = ?self.now, node).entered()
+    }
+
+    fn get_local_time(&self, node: NodeId) -> Time {
+        self.machines[node as usize].get_local_time(self.now)
+    }
+}
+
+pub fn create_node_info(node: NodeId) -> NodeInfo {
+    let host = format!("node-{node}");
+    NodeInfo { host, client_port: 0, peer_port: 0, zone: None, state: NodeState::Active }
+}
+
+fn create_map(options: &ClusterOptions) -> ClusterMap {
+    let nodes: Vec<_> = (0..options.node_count).map(create_node_info).collect();
+    ClusterMap {
+        cluster_id: uuid::Uuid::from_u64_pair(0, options.seed),
+        version: 1,
+        ledger: options.ledger,
+        currency_decimals: 2,
+        placement: create_placement(options.ledger.shard_count, &nodes),
+        nodes,
+        tokens: vec![TokenInfo { name: "admin".into(), scope: Scope::Admin, digest: [0; 32] }],
+    }
+}

@@ -1,0 +1,85 @@
+//! A simulated machine: a disk, two clocks and at most one node process.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_ledger::RequestId;
+use bursa_protocol::{ClusterMap, Time};
+use bursa_replica::{JobClass, Node};
+use bursa_storage::MemoryDisk;
+
+use super::{Event, START_UNIX_MS, Stop};
+
+pub struct Machine {
+    pub disk: MemoryDisk,
+    /// The map in the node's configuration.
+    pub initial_map: Arc<ClusterMap>,
+    pub process: Option<Process>,
+    pub boot_count: u64,
+    /// Without a process, a powered machine refuses connections and an unpowered one is silent.
+    pub is_powered: bool,
+    pub is_disk_stalled: bool,
+    /// How the process ends at an injected write failure. If absent, it sees the error.
+    pub stop_at_write_failure: Option<Stop>,
+    pub monotonic_offset: Duration,
+    pub wall_clock_offset_ms: i64,
+}
+
+pub struct Process {
+    pub node: Node,
+    pub next_poll: Option<Duration>,
+    pub open_requests: BTreeSet<RequestId>,
+    pub is_paused: bool,
+    /// Events that wait for the end of a pause or of a disk stall.
+    pub deferred_events: Vec<Event>,
+}
+
+impl Machine {
+    pub fn new(initial_map: Arc<ClusterMap>) -> Self {
+        Self {
+            disk: MemoryDisk::new(),
+            initial_map,
+            process: None,
+            boot_count: 0,
+            is_powered: true,
+            is_disk_stalled: false,
+            stop_at_write_failure: None,
+            monotonic_offset: Duration::ZERO,
+            wall_clock_offset_ms: 0,
+        }
+    }
+
+    pub fn get_local_time(&self, now: Duration) -> Time {
+        let unix_ms = START_UNIX_MS + now.as_millis() as u64;
+        Time {
+            monotonic: now + self.monotonic_offset,
+            unix_ms: unix_ms.saturating_add_signed(self.wall_clock_offset_ms),
+        }
+    }
+
+    /// Returns `event` if the process can handle it now.
+    pub fn defer_if_blocked(&mut self, event: Event) -> Option<Event> {
+        let is_write =
+            matches!(&event, Event::Job { job, .. } if job.get_class() != JobClass::Read);
+        match &mut self.process {
+            Some(process) if process.is_paused || is_write && self.is_disk_stalled => {
+                process.deferred_events.push(event);
+                None
+            }
+            _ => Some(event),
+        }
+    }
+}
+
+impl Process {
+    pub fn new(node: Node) -> Self {
+        Self {
+            node,
+            next_poll: None,
+            open_requests: BTreeSet::new(),
+            is_paused: false,
+            deferred_events: Vec::new(),
+        }
+    }
+}

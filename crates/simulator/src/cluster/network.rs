@@ -1,0 +1,113 @@
+//! Decides whether and when a packet arrives.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bursa_protocol::NodeId;
+use bursa_replica::Lane;
+use rand::Rng;
+use rand::rngs::StdRng;
+
+/// The longest extra delay of a reordered or duplicated packet.
+const REORDER_DELAY_MAX: Duration = Duration::from_secs(2);
+
+pub struct Network {
+    latency: RangeInclusive<Duration>,
+    pub faults: PacketFaults,
+    /// Added to the latency of messages between shards, but not to that of Raft.
+    pub pair_message_delay: Duration,
+    /// Drops the messages between shards, but not those of Raft.
+    pub drops_pair_messages: bool,
+    /// Directed, as (sender, receiver).
+    blocked_links: BTreeSet<(NodeId, NodeId)>,
+    /// The last arrival on each connection, which delivers in order.
+    last_arrivals: BTreeMap<(NodeId, NodeId, Lane), Duration>,
+}
+
+/// Probabilities per packet.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PacketFaults {
+    pub loss: f64,
+    pub duplication: f64,
+    pub reordering: f64,
+}
+
+pub enum Delivery {
+    Lost,
+    InOrder(Duration),
+    Reordered(Duration),
+    Duplicated(Duration, Duration),
+}
+
+impl Network {
+    pub(super) fn new(latency: RangeInclusive<Duration>) -> Self {
+        Self {
+            latency,
+            faults: PacketFaults::default(),
+            pair_message_delay: Duration::ZERO,
+            drops_pair_messages: false,
+            blocked_links: BTreeSet::new(),
+            last_arrivals: BTreeMap::new(),
+        }
+    }
+
+    pub fn set_blocked(&mut self, sender: NodeId, receiver: NodeId, is_blocked: bool) {
+        if is_blocked {
+            self.blocked_links.insert((sender, receiver));
+        } else {
+            self.blocked_links.remove(&(sender, receiver));
+        }
+    }
+
+    pub fn is_blocked(&self, sender: NodeId, receiver: NodeId) -> bool {
+        self.blocked_links.contains(&(sender, receiver))
+    }
+
+    pub fn heal(&mut self) {
+        self.blocked_links.clear();
+        self.faults = PacketFaults::default();
+        self.drops_pair_messages = false;
+    }
+
+    /// Returns the number of directed node pairs that have exchanged a packet.
+    pub fn get_link_count(&self) -> usize {
+        let links = self.last_arrivals.keys().map(|&(sender, receiver, _)| (sender, receiver));
+        links.collect::<BTreeSet<_>>().len()
+    }
+
+    pub(super) fn has_control_connection(&self, sender: NodeId, receiver: NodeId) -> bool {
+        self.last_arrivals.contains_key(&(sender, receiver, Lane::Control))
+    }
+
+    pub(super) fn draw_latency(&self, rng: &mut StdRng) -> Duration {
+        rng.random_range(self.latency.clone())
+    }
+
+    pub(super) fn draw_delivery(
+        &mut self,
+        connection @ (sender, receiver, _): (NodeId, NodeId, Lane),
+        now: Duration,
+        rng: &mut StdRng,
+    ) -> Delivery {
+        if self.is_blocked(sender, receiver) || rng.random_bool(self.faults.loss) {
+            return Delivery::Lost;
+        }
+        let arrival = now + self.draw_latency(rng);
+        if rng.random_bool(self.faults.reordering) {
+            return Delivery::Reordered(arrival + draw_reorder_delay(rng));
+        }
+        let last_arrival = self.last_arrivals.entry(connection).or_default();
+        *last_arrival = arrival.max(*last_arrival);
+        if rng.random_bool(self.faults.duplication) {
+            return Delivery::Duplicated(*last_arrival, arrival + draw_reorder_delay(rng));
+        }
+        Delivery::InOrder(*last_arrival)
+    }
+}
+
+/// Roughly log-uniform, so that a packet is overtaken by its neighbours or by whole elections.
+fn draw_reorder_delay(rng: &mut StdRng) -> Duration {
+    let limit = REORDER_DELAY_MAX / (1 << rng.random_range(0..12));
+    rng.random_range(Duration::ZERO..limit)
+}

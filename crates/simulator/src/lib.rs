@@ -1,0 +1,26 @@
+//! Runs production nodes on simulated disks and a simulated network, in one seeded event loop.
+//!
+//! [`run_seed`] draws a configuration, load and faults, and checks every promise throughout.
+//! [`run_workload`] runs a workload file. A [`Harness`] runs a scripted scenario.
+
+mod checker;
+mod client;
+mod cluster;
+mod counters;
+mod harness;
+mod queue;
+mod seed;
+mod violation;
+mod workload;
+
+pub use bursa_ledger::Policy;
+pub use bursa_replica::Routing;
+pub use checker::{Checker, Model};
+pub use cluster::{
+    Cluster, ClusterOptions, MountDisk, Network, PacketFaults, Step, Stop, create_node_info,
+};
+pub use counters::Counters;
+pub use harness::{Call, Harness, create_transfer_operation};
+pub use seed::{SeedReport, SweepReport, run_seed, run_seed_on_disks, run_seeds};
+pub use violation::{Verdict, Violation};
+pub use workload::{NetworkReport, SimulationError, WorkloadOptions, WorkloadReport, run_workload};

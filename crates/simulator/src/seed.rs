@@ -1,0 +1,198 @@
+//! Seed mode: one number draws the configuration, the load and the faults of a checked run.
+//!
+//! A run has three phases. Faults and load come first. Then a majority is healed and must make
+//! progress. Last, every node returns, and all replicas must converge.
+
+mod config;
+mod faults;
+mod load;
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use bursa_protocol::{LedgerConfig, NodeId};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use self::faults::FaultState;
+use self::load::Load;
+use crate::cluster::{ClusterOptions, MountDisk};
+use crate::counters::Counters;
+use crate::harness::Harness;
+use crate::violation::{Verdict, Violation};
+
+/// The time that a healed majority has to elect leaders and find its peers, on top of the
+/// published delay bound.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The time that all replicas have to be rebuilt, moved and caught up.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct SeedReport {
+    pub seed: u64,
+    pub ledger: LedgerConfig,
+    pub node_count: u32,
+    pub violation: Option<Violation>,
+    pub simulated_ms: u64,
+    /// Covers every shard's history. Equal in every run of one seed on one build.
+    pub history_digest: u64,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct SweepReport {
+    pub seed_count: u64,
+    pub fault_count: u64,
+    pub simulated_ms: u64,
+    /// In seed order.
+    pub failures: Vec<(u64, Violation)>,
+    pub counters: Counters,
+}
+
+struct SeedRun {
+    harness: Harness,
+    load: Load,
+    faults: FaultState,
+    rng: StdRng,
+}
+
+pub fn run_seed(seed: u64) -> SeedReport {
+    run_seed_on_disks(seed, None)
+}
+
+/// Like [`run_seed`], but `mount_disk` may replace the disks in order to plant a bug.
+pub fn run_seed_on_disks(seed: u64, mount_disk: Option<MountDisk>) -> SeedReport {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut options = config::draw_cluster_options(&mut rng);
+    options.mount_disk = mount_disk.unwrap_or(options.mount_disk);
+    tracing::info!(?options, "drew the configuration");
+    let ClusterOptions { ledger, node_count, .. } = options;
+    let mut run = SeedRun {
+        harness: Harness::new(options),
+        load: Load::new(ledger, rng.random()),
+        faults: FaultState::new(&mut rng),
+        rng,
+    };
+    // Production code asserts its invariants, so a panic is a finding like any other.
+    let verdict = catch_unwind(AssertUnwindSafe(|| run.run_phases())).unwrap_or_else(|payload| {
+        let text = payload.downcast_ref::<&str>().map(|text| text.to_string());
+        let evidence = text.or_else(|| payload.downcast_ref::<String>().cloned());
+        Err(Violation { promise: "panic", evidence: evidence.unwrap_or_default() })
+    });
+
+    if verdict.is_err() {
+        run.harness.log_replicas();
+    }
+
+    let mut hasher = DefaultHasher::new();
+    for event in
+        (0..ledger.shard_count).flat_map(|shard| run.harness.checker.model.get_events(shard))
+    {
+        (event.stamp, event.record).hash(&mut hasher);
+    }
+    SeedReport {
+        seed,
+        ledger,
+        node_count,
+        simulated_ms: run.harness.get_time().as_millis() as u64,
+        history_digest: hasher.finish(),
+        counters: if verdict.is_ok() { run.harness.into_counters() } else { Counters::default() },
+        violation: verdict.err(),
+    }
+}
+
+/// Runs `seeds` on the current thread pool, and calls `on_report` as each one ends.
+pub fn run_seeds(seeds: Range<u64>, on_report: impl Fn(&SeedReport) + Sync) -> SweepReport {
+    let reports = seeds.into_par_iter().map(run_seed).inspect(|report| on_report(report));
+    reports.map(SweepReport::from).reduce(SweepReport::default, SweepReport::merge)
+}
+
+impl SeedRun {
+    fn run_phases(&mut self) -> Verdict {
+        let end = self.rng.random_range(Duration::from_secs(3)..Duration::from_secs(15));
+        while self.harness.get_time() < end {
+            let gap = self.faults.draw_gap(&mut self.rng);
+            self.run_with_load(gap)?;
+            self.inject_fault()?;
+        }
+        self.run_with_load(Duration::from_millis(200))?;
+
+        let absent_node = self.heal_majority();
+        self.verify_progress(absent_node)?;
+
+        self.start_all_nodes();
+        // The nodes that remain must recognize every id, whichever of them leads now.
+        let timeout = self.get_progress_timeout();
+        self.harness.execute_all(
+            self.load.create_replays(&self.harness),
+            timeout,
+            crate::Call::is_settled,
+        )?;
+        self.harness.verify_convergence(CONVERGENCE_TIMEOUT)
+    }
+
+    fn run_with_load(&mut self, duration: Duration) -> Verdict {
+        let end = self.harness.get_time() + duration;
+        while self.harness.get_time() < end {
+            let limit = end.min(self.load.get_next_time()).min(self.faults.get_next_repair_time());
+            if let Some(call) = self.harness.run_until_completion(limit)? {
+                self.load.complete_call(call, self.harness.get_time());
+            }
+            self.load.send_due_operations(&mut self.harness);
+            self.perform_due_repairs();
+        }
+        self.harness.check_roles()
+    }
+
+    /// Every saved receipt must be credited, and every pair must carry a new transfer.
+    fn verify_progress(&mut self, absent_node: Option<NodeId>) -> Verdict {
+        tracing::info!(time = ?self.harness.get_time(), ?absent_node, "healed");
+        let timeout = self.get_progress_timeout();
+        self.harness.wait_until_resolved("P4", timeout, Harness::find_uncredited_receipt)?;
+        self.harness.execute_all(self.load.create_probes(), timeout, crate::Call::is_settled)?;
+        Ok(())
+    }
+
+    fn get_progress_timeout(&self) -> Duration {
+        let bound_blocks = self.harness.checker.get_delay_bound_blocks() as u32;
+        let block_interval = self.harness.checker.model.config.get_block_interval();
+        RECOVERY_TIMEOUT + block_interval * bound_blocks
+    }
+}
+
+impl From<SeedReport> for SweepReport {
+    fn from(report: SeedReport) -> Self {
+        Self {
+            seed_count: 1,
+            fault_count: report.counters.get_group_total("faults"),
+            simulated_ms: report.simulated_ms,
+            failures: report
+                .violation
+                .map(|violation| (report.seed, violation))
+                .into_iter()
+                .collect(),
+            counters: report.counters,
+        }
+    }
+}
+
+impl SweepReport {
+    fn merge(mut self, later: Self) -> Self {
+        self.seed_count += later.seed_count;
+        self.fault_count += later.fault_count;
+        self.simulated_ms += later.simulated_ms;
+        self.failures.extend(later.failures);
+        self.counters.merge(&later.counters);
+        self
+    }
+}
+
+/// Returns one of `choices`, uniformly.
+fn pick<T: Copy>(rng: &mut StdRng, choices: &[T]) -> T {
+    choices[rng.random_range(0..choices.len())]
+}

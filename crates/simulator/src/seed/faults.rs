@@ -1,0 +1,447 @@
+//! Draws faults, and repairs each after a while.
+//!
+//! Crashes, pauses and network faults overlap freely. Faults that destroy state stay within the
+//! fault model: they hit one node at a time, until every shard has all its replicas again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, NodeState, Operation, REPLICA_COUNT};
+use bursa_storage::{Disk, DiskImage, parse_segment_name, read_file};
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+
+use super::config::DISK_RESERVE_BYTES;
+use super::{SeedRun, pick};
+use crate::cluster::{PacketFaults, Stop, create_node_info};
+use crate::queue::EventQueue;
+use crate::violation::Verdict;
+
+const NODE_COUNT_MAX: usize = 8;
+
+/// Long enough for peers to persist a node's mark, and for a starting node to ask them for it.
+const MARK_EXCHANGE_TIME: Duration = Duration::from_millis(1200);
+
+/// Injects a fault at or around a node. Returns false if the cluster's state rules it out.
+type Fault = fn(&mut SeedRun, NodeId) -> Verdict<bool>;
+
+const FAULTS: &[(&str, Fault)] = &[
+    ("faults/kill", |run, node| Ok(run.stop_and_restart(node, Stop::Kill))),
+    ("faults/power loss", |run, node| Ok(run.stop_and_restart(node, Stop::PowerLoss))),
+    ("faults/power loss of all nodes", SeedRun::cut_all_power),
+    ("faults/crash at a write", SeedRun::crash_at_write),
+    ("faults/crash during recovery", SeedRun::crash_during_recovery),
+    ("faults/write error", SeedRun::fail_writes),
+    ("faults/graceful restart", SeedRun::restart_gracefully),
+    ("faults/pause", SeedRun::pause_node),
+    ("faults/partition", |run, node| Ok(run.partition_network(node, false))),
+    ("faults/one-way partition", |run, node| Ok(run.partition_network(node, true))),
+    ("faults/packet loss, duplication, reordering", SeedRun::degrade_network),
+    ("faults/loss of all cross-shard messages", SeedRun::drop_pair_messages),
+    ("faults/connection reset", SeedRun::reset_connections),
+    ("faults/clock jump", SeedRun::jump_clocks),
+    ("faults/full disk", SeedRun::fill_disk),
+    ("faults/stalled disk", SeedRun::stall_disk),
+    ("faults/wiped disk", SeedRun::wipe_disk),
+    ("faults/old files copied into place", SeedRun::restore_backup),
+    ("faults/block-level rollback", SeedRun::roll_back_disk),
+    ("faults/bit flip", SeedRun::flip_bit),
+    ("faults/start with --recover", SeedRun::restart_with_recover),
+    ("faults/added node", SeedRun::add_node),
+    ("faults/drained node", SeedRun::drain_node),
+    ("faults/moved replica", SeedRun::move_replica),
+];
+
+pub struct FaultState {
+    /// Each run uses a subset of the faults, so that rare combinations occur often.
+    enabled: Vec<(&'static str, Fault)>,
+    mean_gap: Duration,
+    repairs: EventQueue<Repair>,
+    /// The node that may be without some of its state.
+    victim: Option<NodeId>,
+    /// Files of the victim whose damage it may not have noticed.
+    damaged_files: Vec<String>,
+    backup: Option<(NodeId, DiskImage)>,
+}
+
+#[derive(Debug)]
+enum Repair {
+    Start(NodeId),
+    /// Ends a write failure, whether or not the process has reached it.
+    ClearWriteFailure(NodeId),
+    Resume(NodeId),
+    UnblockLinks(Vec<(NodeId, NodeId)>),
+    StopPacketFaults,
+    DeliverPairMessages,
+    FreeDisk(NodeId),
+    UnstallDisk(NodeId),
+}
+
+impl FaultState {
+    pub fn new(rng: &mut StdRng) -> Self {
+        let count = pick(rng, &[2, 4, 8, FAULTS.len()]);
+        Self {
+            enabled: FAULTS.choose_multiple(rng, count).copied().collect(),
+            mean_gap: Duration::from_millis(pick(rng, &[150, 400, 800, 1500])),
+            repairs: EventQueue::default(),
+            victim: None,
+            damaged_files: Vec::new(),
+            backup: None,
+        }
+    }
+
+    /// Some faults follow at once, so that they hit the recovery from the last one.
+    pub fn draw_gap(&self, rng: &mut StdRng) -> Duration {
+        let limit = 2 * self.mean_gap / pick(rng, &[1, 1, 1, 20]);
+        rng.random_range(Duration::ZERO..limit)
+    }
+
+    pub fn get_next_repair_time(&self) -> Duration {
+        self.repairs.get_next_time().unwrap_or(Duration::MAX)
+    }
+}
+
+impl SeedRun {
+    pub(super) fn inject_fault(&mut self) -> Verdict {
+        let (name, inject) = pick(&mut self.rng, &self.faults.enabled);
+        let cluster = &mut self.harness.cluster;
+        cluster.add_missing_machines();
+        let shard = self.rng.random_range(0..cluster.get_map().ledger.shard_count);
+        let leader = cluster.find_leader(shard).filter(|_| self.rng.random());
+        let node = leader.unwrap_or_else(|| self.rng.random_range(cluster.get_node_ids()));
+        if inject(self, node)? {
+            tracing::info!(time = ?self.harness.get_time(), name, node, "injected");
+            self.harness.cluster.counters.add(name, 1);
+        }
+        Ok(())
+    }
+
+    pub(super) fn perform_due_repairs(&mut self) {
+        while let Some((_, repair)) = self.faults.repairs.pop_due(self.harness.get_time()) {
+            self.perform_repair(repair);
+        }
+    }
+
+    /// Ends every fault, but may keep one node down for good, and returns that node.
+    pub(super) fn heal_majority(&mut self) -> Option<NodeId> {
+        self.perform_all_repairs();
+        let cluster = &mut self.harness.cluster;
+        let node =
+            self.faults.victim.unwrap_or_else(|| self.rng.random_range(cluster.get_node_ids()));
+        let has_redundancy = cluster.get_options().node_count as usize >= REPLICA_COUNT;
+        let absent_node = (has_redundancy && self.rng.random()).then_some(node)?;
+        cluster.stop_node(absent_node, pick(&mut self.rng, &[Stop::Kill, Stop::PowerLoss]));
+        Some(absent_node)
+    }
+
+    pub(super) fn start_all_nodes(&mut self) {
+        let cluster = &mut self.harness.cluster;
+        cluster.add_missing_machines();
+        cluster.get_node_ids().for_each(|node| cluster.start_node(node));
+    }
+
+    fn perform_all_repairs(&mut self) {
+        while let Some((_, repair)) = self.faults.repairs.pop_due(Duration::MAX) {
+            self.perform_repair(repair);
+        }
+        self.start_all_nodes();
+    }
+
+    fn perform_repair(&mut self, repair: Repair) {
+        tracing::info!(time = ?self.harness.get_time(), ?repair, "repairing");
+        let cluster = &mut self.harness.cluster;
+        match repair {
+            Repair::Start(node) => cluster.start_node(node),
+            Repair::ClearWriteFailure(node) => {
+                // The error may be on its way to the node, which would then exit.
+                if cluster.get_disk(node).has_failed() {
+                    cluster.stop_node(node, Stop::Kill);
+                }
+                cluster.get_disk(node).clear_failure();
+                cluster.start_node(node);
+            }
+            Repair::Resume(node) => cluster.set_paused(node, false),
+            Repair::UnblockLinks(links) => {
+                links.into_iter().for_each(|(sender, receiver)| {
+                    cluster.network.set_blocked(sender, receiver, false)
+                });
+            }
+            Repair::StopPacketFaults => cluster.network.faults = PacketFaults::default(),
+            Repair::DeliverPairMessages => cluster.network.drops_pair_messages = false,
+            Repair::FreeDisk(node) => {
+                cluster.get_disk(node).set_capacity(None);
+                cluster.start_node(node);
+            }
+            Repair::UnstallDisk(node) => cluster.set_disk_stalled(node, false),
+        }
+    }
+
+    fn schedule_repair(&mut self, repair: Repair) -> bool {
+        let limit = Duration::from_millis(pick(&mut self.rng, &[50, 500, 2_000, 2_000, 6_000]));
+        let time = self.harness.get_time() + self.rng.random_range(Duration::ZERO..limit);
+        self.faults.repairs.push(time, repair);
+        true
+    }
+
+    fn draw_stop(&mut self) -> Stop {
+        pick(&mut self.rng, &[Stop::Kill, Stop::PowerLoss])
+    }
+
+    fn stop_and_restart(&mut self, node: NodeId, stop: Stop) -> bool {
+        self.harness.cluster.stop_node(node, stop);
+        self.schedule_repair(Repair::Start(node))
+    }
+
+    fn cut_all_power(&mut self, _: NodeId) -> Verdict<bool> {
+        Ok(self
+            .harness
+            .cluster
+            .get_node_ids()
+            .all(|node| self.stop_and_restart(node, Stop::PowerLoss)))
+    }
+
+    fn crash_at_write(&mut self, node: NodeId) -> Verdict<bool> {
+        let (write_count, stop) = (self.rng.random_range(0..60), self.draw_stop());
+        self.harness.cluster.fail_writes_after(node, write_count, Some(stop));
+        Ok(self.schedule_repair(Repair::ClearWriteFailure(node)))
+    }
+
+    fn crash_during_recovery(&mut self, node: NodeId) -> Verdict<bool> {
+        let (first_stop, second_stop) = (self.draw_stop(), self.draw_stop());
+        let cluster = &mut self.harness.cluster;
+        cluster.stop_node(node, first_stop);
+        cluster.fail_writes_after(node, self.rng.random_range(0..25), Some(second_stop));
+        cluster.start_node(node);
+        Ok(self.schedule_repair(Repair::ClearWriteFailure(node)))
+    }
+
+    fn fail_writes(&mut self, node: NodeId) -> Verdict<bool> {
+        self.harness.cluster.fail_writes_after(node, self.rng.random_range(0..30), None);
+        Ok(self.schedule_repair(Repair::ClearWriteFailure(node)))
+    }
+
+    fn restart_gracefully(&mut self, node: NodeId) -> Verdict<bool> {
+        self.harness.cluster.begin_shutdown(node);
+        let handover_time = self.rng.random_range(Duration::ZERO..Duration::from_millis(200));
+        self.run_with_load(handover_time)?;
+        Ok(self.stop_and_restart(node, Stop::Kill))
+    }
+
+    fn pause_node(&mut self, node: NodeId) -> Verdict<bool> {
+        self.harness.cluster.set_paused(node, true);
+        Ok(self.schedule_repair(Repair::Resume(node)))
+    }
+
+    /// Cuts `node`, and possibly others, off from all or some of the rest.
+    fn partition_network(&mut self, node: NodeId, is_one_way: bool) -> bool {
+        let (rng, cluster) = (&mut self.rng, &mut self.harness.cluster);
+        let (inside_fraction, cut_fraction) = (pick(rng, &[0.0, 0.4]), pick(rng, &[1.0, 1.0, 0.5]));
+        let (inside, outside): (Vec<_>, Vec<_>) = cluster
+            .get_node_ids()
+            .partition(|&other| other == node || rng.random_bool(inside_fraction));
+        let is_outbound = rng.random();
+        let mut links = Vec::new();
+        for (a, b) in inside.iter().flat_map(|&a| outside.iter().map(move |&b| (a, b))) {
+            if rng.random_bool(cut_fraction) {
+                links.extend((!is_one_way || is_outbound).then_some((a, b)));
+                links.extend((!is_one_way || !is_outbound).then_some((b, a)));
+            }
+        }
+        links
+            .iter()
+            .for_each(|&(sender, receiver)| cluster.network.set_blocked(sender, receiver, true));
+        !links.is_empty() && self.schedule_repair(Repair::UnblockLinks(links))
+    }
+
+    fn degrade_network(&mut self, _: NodeId) -> Verdict<bool> {
+        let [loss, duplication, reordering] =
+            [(); 3].map(|()| pick(&mut self.rng, &[0.0, 0.02, 0.1, 0.4]));
+        self.harness.cluster.network.faults = PacketFaults { loss, duplication, reordering };
+        Ok(self.schedule_repair(Repair::StopPacketFaults))
+    }
+
+    fn drop_pair_messages(&mut self, _: NodeId) -> Verdict<bool> {
+        self.harness.cluster.network.drops_pair_messages = true;
+        Ok(self.schedule_repair(Repair::DeliverPairMessages))
+    }
+
+    /// Makes some peers believe that `node` is down, although it runs.
+    fn reset_connections(&mut self, node: NodeId) -> Verdict<bool> {
+        let cluster = &mut self.harness.cluster;
+        for peer in
+            cluster.get_node_ids().filter(|&peer| peer != node && self.rng.random_ratio(2, 3))
+        {
+            cluster.report_peer_down(peer, node);
+        }
+        Ok(true)
+    }
+
+    fn jump_clocks(&mut self, node: NodeId) -> Verdict<bool> {
+        let limit_ms = pick(&mut self.rng, &[1_000, 100_000_000, 2_000_000_000_000]);
+        let monotonic = Duration::from_millis(pick(&mut self.rng, &[0, 300, 5_000, 3_600_000]));
+        self.harness.cluster.jump_clocks(
+            node,
+            self.rng.random_range(-limit_ms..limit_ms),
+            monotonic,
+        );
+        Ok(true)
+    }
+
+    /// Leaves one node, or all, less than the reserve or no space at all.
+    fn fill_disk(&mut self, node: NodeId) -> Verdict<bool> {
+        let nodes = if self.rng.random_ratio(1, 3) {
+            self.harness.cluster.get_node_ids()
+        } else {
+            node..node + 1
+        };
+        for node in nodes {
+            let free_bytes = pick(&mut self.rng, &[0, 16 << 10, DISK_RESERVE_BYTES / 2]);
+            let disk = self.harness.cluster.get_disk(node);
+            disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
+            self.schedule_repair(Repair::FreeDisk(node));
+        }
+        Ok(true)
+    }
+
+    fn stall_disk(&mut self, node: NodeId) -> Verdict<bool> {
+        self.harness.cluster.set_disk_stalled(node, true);
+        Ok(self.schedule_repair(Repair::UnstallDisk(node)))
+    }
+
+    /// Returns the node whose state may be destroyed now: `node`, or else the last victim.
+    fn choose_victim(&mut self, node: NodeId) -> Option<NodeId> {
+        if (self.harness.cluster.get_options().node_count as usize) < REPLICA_COUNT {
+            return None;
+        }
+        if let Some(victim) = self.faults.victim {
+            let disk = self.harness.cluster.get_disk(victim);
+            let is_damaged =
+                |file: &String| read_file(disk, file).is_err_and(|error| !error.is_not_found());
+            self.faults.damaged_files.retain(is_damaged);
+        }
+        if self.faults.damaged_files.is_empty() && self.harness.find_unsettled_shard().is_none() {
+            self.faults.victim = Some(node);
+        }
+        self.faults.victim
+    }
+
+    fn wipe_disk(&mut self, node: NodeId) -> Verdict<bool> {
+        let Some(node) = self.choose_victim(node) else { return Ok(false) };
+        let stop = self.draw_stop();
+        self.stop_and_restart(node, stop);
+        self.harness.cluster.get_disk(node).wipe();
+        Ok(true)
+    }
+
+    /// The first call takes a backup, and the next one copies it into place.
+    fn restore_backup(&mut self, node: NodeId) -> Verdict<bool> {
+        let Some((node, image)) = self.faults.backup.take() else {
+            let image = self.harness.cluster.get_disk(node).get_image();
+            self.faults.backup = self.faults.damaged_files.is_empty().then_some((node, image));
+            return Ok(false);
+        };
+        if self.choose_victim(node) != Some(node) {
+            self.faults.backup = Some((node, image));
+            return Ok(false);
+        }
+        self.stop_and_restart(node, Stop::Kill);
+        self.harness.cluster.get_disk(node).copy_image(image);
+        Ok(true)
+    }
+
+    /// Files keep their identities, so only the peers' marks reveal this. No other fault may keep
+    /// the marks from being persisted or from being reported.
+    fn roll_back_disk(&mut self, node: NodeId) -> Verdict<bool> {
+        self.perform_all_repairs();
+        let has_replicas =
+            self.harness.cluster.get_map().get_assigned_shards(node).next().is_some();
+        if !has_replicas
+            || self.harness.find_unsettled_shard().is_some()
+            || self.choose_victim(node) != Some(node)
+            || !self.faults.damaged_files.is_empty()
+        {
+            return Ok(false);
+        }
+        let image = self.harness.cluster.get_disk(node).get_image();
+        self.run_with_load(
+            MARK_EXCHANGE_TIME + self.harness.checker.model.config.get_block_interval(),
+        )?;
+        let cluster = &mut self.harness.cluster;
+        cluster.stop_node(node, Stop::Kill);
+        cluster.get_disk(node).restore_image(image);
+        cluster.start_node(node);
+        self.run_with_load(MARK_EXCHANGE_TIME)?;
+        Ok(true)
+    }
+
+    /// Damage to a segment waits for a read. Other files are read at start, so the node restarts.
+    fn flip_bit(&mut self, node: NodeId) -> Verdict<bool> {
+        let Some(node) = self.choose_victim(node) else { return Ok(false) };
+        let disk = self.harness.cluster.get_disk(node).clone();
+        let is_segment = self.rng.random_ratio(1, 3);
+        let files = disk.list_files().expect("a memory disk lists its files").into_iter();
+        let Some(file) = files
+            .filter(|file| parse_segment_name(file).is_some() == is_segment)
+            .choose(&mut self.rng)
+        else {
+            return Ok(false);
+        };
+        tracing::info!(node, file, "flipping a bit");
+        if is_segment {
+            self.harness.checker.record_damaged_file(node, file.clone());
+        } else {
+            self.stop_and_restart(node, Stop::Kill);
+        }
+        if read_file(&disk, &file).is_ok() {
+            self.faults.damaged_files.push(file.clone());
+        }
+        disk.flip_bit(&file, self.rng.random()).expect("the file was listed");
+        Ok(true)
+    }
+
+    fn restart_with_recover(&mut self, node: NodeId) -> Verdict<bool> {
+        let Some(node) = self.choose_victim(node) else { return Ok(false) };
+        self.harness.cluster.stop_node(node, Stop::Kill);
+        self.harness.cluster.recover_node(node);
+        Ok(true)
+    }
+
+    fn add_node(&mut self, _: NodeId) -> Verdict<bool> {
+        Ok(self.update_map(|map, _| {
+            map.nodes.push(create_node_info(map.nodes.len() as NodeId));
+            map.nodes.len() <= NODE_COUNT_MAX
+        }))
+    }
+
+    fn drain_node(&mut self, node: NodeId) -> Verdict<bool> {
+        Ok(self.update_map(|map, _| {
+            map.nodes[node as usize].state = NodeState::Draining;
+            map.nodes.iter().filter(|node| node.state == NodeState::Active).count() >= REPLICA_COUNT
+        }))
+    }
+
+    /// Moves one replica and the leadership, even if an earlier move is still in progress.
+    fn move_replica(&mut self, node: NodeId) -> Verdict<bool> {
+        Ok(self.update_map(|map, rng| {
+            let shard = rng.random_range(0..map.placement.len());
+            let nodes = &mut map.placement[shard];
+            nodes.shuffle(rng);
+            if !nodes.contains(&node) {
+                nodes[0] = node;
+            }
+            true
+        }))
+    }
+
+    /// Proposes the changed map if `change` returns true.
+    fn update_map(&mut self, change: impl FnOnce(&mut ClusterMap, &mut StdRng) -> bool) -> bool {
+        let mut map = ClusterMap::clone(self.harness.cluster.get_map());
+        map.version += 1;
+        let is_valid = change(&mut map, &mut self.rng);
+        if is_valid {
+            self.harness.send(CLUSTER_MAP_SHARD, Operation::UpdateClusterMap(Arc::new(map)));
+        }
+        is_valid
+    }
+}
