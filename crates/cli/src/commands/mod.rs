@@ -6,7 +6,9 @@ mod balance;
 mod burn;
 mod cancel;
 mod fees;
+mod init;
 mod mint;
+mod node;
 mod payroll;
 mod queues;
 mod quote;
@@ -17,11 +19,18 @@ mod token;
 mod top;
 mod trace;
 mod transfer;
+mod up;
 
 use crate::exit::Exit;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Write the configuration and keys of a new cluster
+    Init(init::Arguments),
+    /// Run one node in the foreground
+    Node(node::Arguments),
+    /// Run a whole cluster on this machine, and create it first if needed
+    Up(up::Arguments),
     /// Move money between two accounts
     Transfer(transfer::Arguments),
     /// Settle a transfer whose outcome is unknown
@@ -61,6 +70,9 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<Exit> {
         match self {
+            Self::Init(arguments) => init::run(arguments),
+            Self::Node(arguments) => node::run(arguments),
+            Self::Up(arguments) => run_async(up::run(arguments)),
             Self::Transfer(arguments) => run_async(transfer::run(arguments)),
             Self::Cancel(arguments) => run_async(cancel::run(arguments)),
             Self::Trace(arguments) => run_async(trace::run(arguments)),

@@ -1,0 +1,128 @@
+use std::path::PathBuf;
+
+use anyhow::{Context as _, anyhow, ensure};
+use bursa_protocol::{Amount, LedgerConfig};
+use bursa_server::{Host, InitOptions, get_client_config_path, get_node_directory, init_cluster};
+
+use crate::context::print_line;
+use crate::exit::Exit;
+
+const DEFAULT_NODE_COUNT: u16 = 3;
+const DEFAULTS: LedgerConfig = LedgerConfig::new(64, 500);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Where to write client.toml and one directory per node
+    #[arg(long = "data-dir", value_name = "DIR", default_value = "bursa-data")]
+    pub data_directory: PathBuf,
+    /// The number of nodes [default: 3, or one per host]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: Option<u16>,
+    /// One HOST or HOST/ZONE per node, separated by commas, or @FILE with one per line
+    /// [default: 127.0.0.1]
+    #[arg(long)]
+    hosts: Option<String>,
+    /// The first port. Each node uses one for clients and one for its peers
+    #[arg(long, value_name = "PORT", default_value_t = 7400)]
+    base_port: u16,
+    /// Serve clients over TLS even if every host is a loopback address
+    #[arg(long)]
+    tls: bool,
+    /// The number of shards, which cannot change later
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULTS.shard_count)]
+    shards: u32,
+    /// Start with this many accounts, numbered from 0
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULTS.account_count)]
+    accounts: u64,
+    /// The balance of each initial account, in minor units
+    #[arg(long, value_name = "MINOR_UNITS", default_value_t = DEFAULTS.initial_balance)]
+    initial_balance: Amount,
+    /// Decimal places of the currency
+    #[arg(long, value_name = "COUNT", default_value_t = 2)]
+    #[arg(value_parser = clap::value_parser!(u8).range(..=18))]
+    currency_decimals: u8,
+    /// The length of a block, which is the unit of quota, fee and height
+    #[arg(long, value_name = "MS", default_value_t = DEFAULTS.block_interval_ms)]
+    block_interval_ms: u32,
+    /// Incoming receipts that a shard credits per block [default: 1000 per ms of the interval]
+    #[arg(long, value_name = "COUNT")]
+    receipt_quota: Option<u64>,
+    /// The longest round trip between shards at which a destination still uses its whole quota
+    #[arg(long, value_name = "BLOCKS", default_value_t = DEFAULTS.round_trip_limit_blocks)]
+    round_trip_limit_blocks: u32,
+    /// The highest congestion fee, in minor units
+    #[arg(long, value_name = "MINOR_UNITS", default_value_t = DEFAULTS.fee_ceiling)]
+    fee_ceiling: Amount,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    arguments.create_cluster()?;
+    let node_directory = get_node_directory(&arguments.data_directory, 0);
+    print_line(&format!(
+        "Start each node as in: bursa node --data-dir {}",
+        node_directory.display()
+    ))?;
+    Ok(Exit::Done)
+}
+
+impl Arguments {
+    pub fn create_cluster(&self) -> anyhow::Result<()> {
+        let options = InitOptions {
+            data_directory: self.data_directory.clone(),
+            hosts: self.get_hosts()?,
+            base_port: self.base_port,
+            ledger: self.get_ledger_config(),
+            currency_decimals: self.currency_decimals,
+            tls: self.tls,
+        };
+        init_cluster(&options)?;
+        Ok(print_line(&format!(
+            "Created {} nodes with {} shards. The admin token is in {}",
+            options.hosts.len(),
+            self.shards,
+            get_client_config_path(&self.data_directory).display()
+        ))?)
+    }
+
+    fn get_ledger_config(&self) -> LedgerConfig {
+        let defaults = LedgerConfig::new(self.shards, self.block_interval_ms);
+        LedgerConfig {
+            account_count: self.accounts,
+            initial_balance: self.initial_balance,
+            receipt_quota: self.receipt_quota.unwrap_or(defaults.receipt_quota),
+            round_trip_limit_blocks: self.round_trip_limit_blocks,
+            fee_ceiling: self.fee_ceiling,
+            ..defaults
+        }
+    }
+
+    fn get_hosts(&self) -> anyhow::Result<Vec<Host>> {
+        let Some(argument) = &self.hosts else {
+            return Ok(vec![Host::loopback(); self.nodes.unwrap_or(DEFAULT_NODE_COUNT).into()]);
+        };
+        let list = match argument.strip_prefix('@') {
+            Some(path) => std::fs::read_to_string(path)
+                .with_context(|| format!("cannot read the --hosts file {path}"))?,
+            None => argument.clone(),
+        };
+        let hosts = parse_hosts(&list)?;
+        ensure!(!hosts.is_empty(), "--hosts names no host");
+        if let Some(count) = self.nodes {
+            let host_count = hosts.len();
+            ensure!(
+                host_count == usize::from(count),
+                "--nodes is {count}, but --hosts names {host_count}"
+            );
+        }
+        Ok(hosts)
+    }
+}
+
+/// `#` starts a comment.
+fn parse_hosts(list: &str) -> anyhow::Result<Vec<Host>> {
+    let lines = list.trim_start_matches('\u{FEFF}').lines().flat_map(|line| line.split('#').next());
+    (lines.flat_map(|line| line.split(',')).map(str::trim))
+        .filter(|host| !host.is_empty())
+        .map(|host| host.parse().map_err(|error| anyhow!("--hosts: {error}")))
+        .collect()
+}
