@@ -16,6 +16,8 @@ pub enum Exit {
     BadInput = 2,
     RetryLater = 3,
     Unknown = 4,
+    /// What a shell reports for a process that `SIGINT` ended.
+    Interrupted = 130,
     /// What a shell reports for a process that `SIGPIPE` ended.
     BrokenPipe = 141,
 }

@@ -1,3 +1,5 @@
+use bursa_client::Currency;
+use bursa_protocol::Audit;
 use serde_json::json;
 
 use crate::context::ClientOptions;
@@ -21,18 +23,22 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         "recovery_adjustment": audit.recovery_adjustment.to_string(),
         "ok": audit.is_ok(),
     });
+    context.print_result(&json, || format_audit(&audit, context.currency))?;
+    Ok(Exit::from_check(audit.is_ok()))
+}
+
+pub fn format_audit(audit: &Audit, currency: Currency) -> String {
     let mut fields = vec![
-        ("supply", context.format_amount(audit.supply)),
-        ("balances", context.format_amount(audit.balances)),
-        ("fees", context.format_amount(audit.fees)),
-        ("in flight", context.format_amount(audit.in_flight)),
+        ("supply", currency.format_amount(audit.supply)),
+        ("balances", currency.format_amount(audit.balances)),
+        ("fees", currency.format_amount(audit.fees)),
+        ("in flight", currency.format_amount(audit.in_flight)),
     ];
     if audit.recovery_adjustment != 0 {
         let name =
             if audit.recovery_adjustment < 0 { "lost in recovery" } else { "created in recovery" };
-        fields.push((name, context.format_amount(audit.recovery_adjustment.unsigned_abs())));
+        fields.push((name, currency.format_amount(audit.recovery_adjustment.unsigned_abs())));
     }
     fields.push(("audit", if audit.is_ok() { "ok" } else { "MISMATCH" }.into()));
-    context.print_result(&json, || format_fields(fields))?;
-    Ok(Exit::from_check(audit.is_ok()))
+    format_fields(fields)
 }

@@ -3,8 +3,10 @@
 mod account;
 mod audit;
 mod balance;
+mod bench;
 mod burn;
 mod cancel;
+mod demo;
 mod fees;
 mod init;
 mod mint;
@@ -12,8 +14,8 @@ mod node;
 mod payroll;
 mod queues;
 mod quote;
-mod statement;
 mod simulate;
+mod statement;
 mod status;
 mod token;
 mod top;
@@ -63,6 +65,10 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Create, list or revoke API tokens
     Token(token::Arguments),
+    /// Settle a payday on a temporary local cluster, with a node killed at the peak
+    Demo(demo::Arguments),
+    /// Run a workload against real nodes and check every transfer
+    Bench(bench::Arguments),
     /// Run a workload, or random load and faults, in the deterministic simulator
     Simulate(simulate::Arguments),
 }
@@ -90,6 +96,8 @@ impl Command {
             Self::Queues(arguments) => run_async(queues::run(arguments)),
             Self::Audit(arguments) => run_async(audit::run(arguments)),
             Self::Token(arguments) => run_async(token::run(arguments)),
+            Self::Demo(arguments) => demo::run(arguments),
+            Self::Bench(arguments) => bench::run(arguments),
         }
     }
 }

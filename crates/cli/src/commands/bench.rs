@@ -1,0 +1,199 @@
+use std::fs::{self, File};
+use std::io::{self, BufReader};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+use bursa_bench::{
+    Benchmark, Cluster, LocalOptions, Merger, Options, Part, Results, encode_tally, print_status,
+    run_until_interrupted,
+};
+use bursa_server::{Routing, Tuning};
+use bursa_workload::{Report, Workload};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::value_parser;
+
+use crate::context::print_line;
+use crate::exit::Exit;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The workload file
+    #[arg(required_unless_present = "merge")]
+    workload: Option<PathBuf>,
+    /// Multiplies the rate of every stream
+    #[arg(long, default_value_t = 1.0)]
+    scale: f64,
+    /// Replaces the workload's seed
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Replaces the workload's shard_count
+    #[arg(long, value_name = "COUNT")]
+    shards: Option<u32>,
+    /// Use random transfer ids instead of time-ordered ones
+    #[arg(long)]
+    random_ids: bool,
+    /// How often each shard's due transfers are sent
+    #[arg(long, value_name = "MS", default_value_t = 2, value_parser = value_parser!(u64).range(1..=1000))]
+    send_interval_ms: u64,
+    /// How long after the last block open transfers are still resent and awaited
+    #[arg(long, value_name = "SECONDS", default_value_t = 20, value_parser = value_parser!(u64).range(1..=3600))]
+    drain_seconds: u64,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+    /// Write one CSV row per unique transfer
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    #[command(flatten)]
+    local: LocalArguments,
+    #[command(flatten)]
+    existing: ExistingArguments,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Local cluster")]
+#[group(conflicts_with = "config")]
+struct LocalArguments {
+    /// The number of node processes
+    #[arg(long, value_name = "COUNT", default_value_t = 6, value_parser = value_parser!(u16).range(1..=1000))]
+    nodes: u16,
+    /// Where to create the temporary data directory [default: the system's]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Keep a copy of the nodes' logs here
+    #[arg(long, value_name = "DIR")]
+    log_dir: Option<PathBuf>,
+    /// Commit each block as one log entry
+    #[arg(long)]
+    seal_only: bool,
+    /// A fixed time between log entries [default: adapts to the load]
+    #[arg(long, value_name = "MS")]
+    entry_interval_ms: Option<u64>,
+    /// How receipts travel between nodes
+    #[arg(long, value_parser = create_routing_parser())]
+    routing: Option<Routing>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Existing cluster")]
+struct ExistingArguments {
+    /// Load the cluster of this client configuration, which must have no other clients
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Another program injects the workload's faults on schedule; report on them
+    #[arg(long, requires = "config")]
+    external_faults: bool,
+    /// When to send the first transfer
+    #[arg(long, value_name = "UNIX_MS", requires = "config")]
+    start_at: Option<u64>,
+    /// Load and check only the shards whose index is I modulo N, and print a partial result
+    #[arg(long, value_name = "I/N", requires = "start_at")]
+    part: Option<Part>,
+    /// Shrink the partial result, at the cost of the per-block series and latency precision
+    #[arg(long, requires = "part")]
+    compact: bool,
+    /// Merge the output of all parts into one report; - is standard input
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["workload", "config", "history"])]
+    merge: Vec<PathBuf>,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    let Some(path) = &arguments.workload else {
+        return print_report(&merge_parts(&arguments.existing.merge)?, arguments.json);
+    };
+    let workload = load_workload(path, &arguments)
+        .with_context(|| format!("cannot load {}", path.display()))?;
+    Ok(run_until_interrupted(run_workload(workload, &arguments))?.unwrap_or(Exit::Interrupted))
+}
+
+/// Runs `benchmark`. A failure from here on is a failed check, not bad input.
+pub async fn run_benchmark(benchmark: Benchmark<'_>) -> Option<Results> {
+    benchmark.run().await.inspect_err(|error| print_status(format_args!("error: {error:#}"))).ok()
+}
+
+async fn run_workload(workload: Workload, arguments: &Arguments) -> anyhow::Result<Exit> {
+    let Arguments { local, existing, .. } = arguments;
+    let options = Options {
+        scale: arguments.scale,
+        random_ids: arguments.random_ids,
+        part: existing.part.unwrap_or(Part::WHOLE),
+        start_unix_ms: existing.start_at,
+        send_interval: Duration::from_millis(arguments.send_interval_ms),
+        drain_timeout: Duration::from_secs(arguments.drain_seconds),
+        history_file: arguments.history.clone(),
+    };
+    let mut cluster = match &existing.config {
+        Some(config_file) => Cluster::connect(config_file).await?,
+        None => {
+            options.validate(&workload, local.nodes.into())?;
+            print_status(format_args!("Starting {} nodes", local.nodes));
+            Cluster::start(workload.get_ledger_config(), &local.create_options()).await?
+        }
+    };
+    let benchmark = Benchmark::prepare(&mut cluster, &workload, options).await?;
+    let Some(Results { mut tally, .. }) = run_benchmark(benchmark).await else {
+        return Ok(Exit::Failed);
+    };
+    if existing.part.is_none() {
+        return print_report(&tally.into_report(), arguments.json);
+    }
+    if existing.compact {
+        tally.compact();
+    }
+    tally.get_violations().iter().for_each(print_status);
+    print_line(&encode_tally(&tally)?)?;
+    Ok(Exit::from_check(tally.get_violations().is_empty()))
+}
+
+impl LocalArguments {
+    fn create_options(&self) -> LocalOptions {
+        LocalOptions {
+            node_count: self.nodes.into(),
+            tls: true,
+            tuning: Tuning {
+                seal_only: self.seal_only.then_some(true),
+                entry_interval_ms: self.entry_interval_ms,
+                routing: self.routing,
+                ..Tuning::default()
+            },
+            parent_directory: self.data_dir.clone().unwrap_or_else(std::env::temp_dir),
+            log_directory: self.log_dir.clone(),
+        }
+    }
+}
+
+fn create_routing_parser() -> impl TypedValueParser<Value = Routing> {
+    PossibleValuesParser::new(["automatic", "direct", "relay"])
+        .try_map(|name| serde_json::from_value::<Routing>(name.into()))
+}
+
+fn load_workload(path: &Path, arguments: &Arguments) -> anyhow::Result<Workload> {
+    let mut workload = Workload::parse(&fs::read_to_string(path)?)?;
+    workload.seed = arguments.seed.unwrap_or(workload.seed);
+    workload.shard_count = arguments.shards.unwrap_or(workload.shard_count);
+    workload.validate()?;
+    let ExistingArguments { config, external_faults, .. } = &arguments.existing;
+    if config.is_some() && !external_faults && !workload.faults.is_empty() {
+        print_status("Skipping the workload's faults, since the cluster is not local");
+        workload.faults.clear();
+    }
+    Ok(workload)
+}
+
+fn merge_parts(paths: &[PathBuf]) -> anyhow::Result<Report> {
+    let mut merger = Merger::default();
+    for path in paths {
+        let mut add_file = || match path.to_str() {
+            Some("-") => merger.add_lines(io::stdin().lock()),
+            _ => merger.add_lines(BufReader::new(File::open(path)?)),
+        };
+        add_file().with_context(|| format!("cannot merge {}", path.display()))?;
+    }
+    merger.into_report()
+}
+
+fn print_report(report: &Report, is_json: bool) -> anyhow::Result<Exit> {
+    print_line(&if is_json { serde_json::to_string(report)? } else { format!("\n{report}") })?;
+    Ok(Exit::from_check(report.violations.is_empty()))
+}
