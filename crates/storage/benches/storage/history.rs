@@ -81,7 +81,7 @@ impl Shard {
 
 pub fn run_ids() {
     for (random_id_ratio, cache_mb, segment_count) in
-        [(0.0, 256, 200), (0.001, 256, 200), (1.0, 256, 200), (1.0, 150, 200)]
+        [(0.0, 256, 200), (0.001, 256, 200), (1.0, 256, 200), (1.0, 172, 200)]
     {
         let mut shard = Shard::new(Traffic::new(random_id_ratio, 0.0), cache_mb << 20);
         let (mut growing, mut steady, mut election) = <(Timer, Timer, Timer)>::default();
@@ -96,9 +96,14 @@ pub fn run_ids() {
         );
         shard.history.release_id_index();
         shard.evict_page_cache();
+        while !election.measure(|| shard.history.prepare_id_index()).unwrap() {}
         let records = shard.traffic.create_batch();
         assert_eq!(shard.count_settled(&records, &mut election), 0);
-        println!("  first batch of a new leader: {:.1?}", election.get_total());
+        println!(
+            "  new leader: {:.1?}; calls: {}",
+            election.get_total(),
+            election.format_latency()
+        );
         shard.print_write_cost();
     }
 }

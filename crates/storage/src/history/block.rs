@@ -2,12 +2,34 @@
 
 use bursa_protocol::columns::{Column, encode_column};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
-use bursa_protocol::{Event, Record, RecordKind, Stamp, TransferId};
+use bursa_protocol::{Event, Record, RecordKind, Stamp, TransferId, is_system_account};
 
-#[derive(Clone, Debug, Default)]
+use super::selector::Selector;
+
+#[derive(Clone, Debug)]
 pub struct Block {
-    pub first_index: u64,
     pub records: Vec<Record>,
+    positions: Positions,
+}
+
+/// A block that is decoded on demand, since most queries need one record of it.
+pub struct EncodedBlock<'a> {
+    length: usize,
+    kind: Column<'a>,
+    id_high: Column<'a>,
+    id_low: Column<'a>,
+    from: Column<'a>,
+    to: Column<'a>,
+    amount: Column<'a>,
+    fee: Column<'a>,
+    sequence: Column<'a>,
+    positions: Positions,
+}
+
+/// What turns a block's records into events.
+#[derive(Clone, Debug)]
+struct Positions {
+    first_index: u64,
     /// Each stamp, and the offset at which its records end. Neighbours differ, so the encoding
     /// does not depend on how the records were split into appends.
     stamps: Vec<(Stamp, usize)>,
@@ -15,38 +37,33 @@ pub struct Block {
 
 impl Block {
     pub fn new(first_index: u64, capacity: usize) -> Self {
-        Self { first_index, records: Vec::with_capacity(capacity), stamps: Vec::new() }
+        let positions = Positions { first_index, stamps: Vec::new() };
+        Self { records: Vec::with_capacity(capacity), positions }
     }
 
     pub fn append(&mut self, stamp: Stamp, records: &[Record]) {
         self.records.extend_from_slice(records);
-        self.stamps.pop_if(|(last, _)| *last == stamp);
-        self.stamps.push((stamp, self.records.len()));
+        self.positions.stamps.pop_if(|(last, _)| *last == stamp);
+        self.positions.stamps.push((stamp, self.records.len()));
     }
 
     /// Returns the records, grouped by stamp.
     pub fn get_runs(&self) -> impl Iterator<Item = (Stamp, &[Record])> {
         let mut start = 0;
-        self.stamps.iter().map(move |&(stamp, end)| {
+        self.positions.stamps.iter().map(move |&(stamp, end)| {
             (stamp, &self.records[std::mem::replace(&mut start, end)..end])
         })
     }
 
-    /// Returns the events at or after `first_index` whose records satisfy `is_match`.
-    pub fn find_events(
-        &self,
-        first_index: u64,
-        is_match: impl Fn(&Record) -> bool,
-    ) -> impl Iterator<Item = Event> {
-        let records = self.records.iter().enumerate();
-        records
-            .skip(first_index.saturating_sub(self.first_index) as usize)
-            .filter(move |(_, record)| is_match(record))
-            .map(|(offset, &record)| Event {
-                index: self.first_index + offset as u64,
-                stamp: self.stamps[self.stamps.partition_point(|&(_, end)| end <= offset)].0,
-                record,
-            })
+    pub fn get_event(&self, offset: usize) -> Event {
+        self.positions.get_event(offset, self.records[offset])
+    }
+
+    /// Returns the selected events at or after `first_index`.
+    pub fn find_events(&self, first_index: u64, selector: Selector) -> impl Iterator<Item = Event> {
+        (self.positions.get_offset(first_index)..self.records.len())
+            .filter(move |&offset| selector.is_match(&self.records[offset]))
+            .map(|offset| self.get_event(offset))
     }
 
     /// Appends the block to `output`, without its length and first index.
@@ -60,7 +77,79 @@ impl Block {
         encode_column(records.clone().map(|record| record.amount), output);
         encode_column(records.clone().map(|record| record.fee), output);
         encode_column(records.map(|record| record.sequence), output);
+        self.positions.encode(output);
+    }
+}
 
+impl<'a> EncodedBlock<'a> {
+    /// Validates a block of `length` events and advances `input` past it.
+    pub fn take(
+        input: &mut &'a [u8],
+        first_index: u64,
+        length: usize,
+    ) -> Result<Self, DecodeError> {
+        let block = Self {
+            length,
+            kind: Column::take(input, length)?,
+            id_high: Column::take(input, length)?,
+            id_low: Column::take(input, length)?,
+            from: Column::take(input, length)?,
+            to: Column::take(input, length)?,
+            amount: Column::take(input, length)?,
+            fee: Column::take(input, length)?,
+            sequence: Column::take(input, length)?,
+            positions: Positions::take(input, first_index, length)?,
+        };
+        let code_max = (0..length).map(|offset| block.kind.get(offset)).max().unwrap_or(0);
+        RecordKind::from_code(code_max)
+            .ok_or_else(|| DecodeError(format!("record kind {code_max}")))?;
+        Ok(block)
+    }
+
+    /// Returns the selected events at or after `first_index`.
+    pub fn find_events(&self, first_index: u64, selector: Selector) -> impl Iterator<Item = Event> {
+        (self.positions.get_offset(first_index)..self.length)
+            .filter(move |&offset| self.can_match(offset, selector))
+            .map(|offset| self.positions.get_event(offset, self.get_record(offset)))
+            .filter(move |event| selector.is_match(&event.record))
+    }
+
+    /// Rules out most records from one or two columns.
+    #[inline]
+    fn can_match(&self, offset: usize, selector: Selector) -> bool {
+        match selector {
+            Selector::Transfer { id, .. } => self.id_low.get(offset) == id.as_u64_pair().1,
+            Selector::Account { account, .. } if !is_system_account(account) => {
+                self.from.get(offset) == account || self.to.get(offset) == account
+            }
+            _ => true,
+        }
+    }
+
+    fn get_record(&self, offset: usize) -> Record {
+        Record {
+            kind: RecordKind::from_code(self.kind.get(offset)).expect("`take` checked the codes"),
+            id: TransferId::from_u64_pair(self.id_high.get(offset), self.id_low.get(offset)),
+            from: self.from.get(offset),
+            to: self.to.get(offset),
+            amount: self.amount.get(offset),
+            fee: self.fee.get(offset),
+            sequence: self.sequence.get(offset),
+        }
+    }
+}
+
+impl Positions {
+    fn get_offset(&self, index: u64) -> usize {
+        index.saturating_sub(self.first_index) as usize
+    }
+
+    fn get_event(&self, offset: usize, record: Record) -> Event {
+        let (stamp, _) = self.stamps[self.stamps.partition_point(|&(_, end)| end <= offset)];
+        Event { index: self.first_index + offset as u64, stamp, record }
+    }
+
+    fn encode(&self, output: &mut Vec<u8>) {
         let stamps = self.stamps.iter();
         encode_value(&stamps.len(), output);
         encode_column(stamps.clone().map(|(stamp, _)| stamp.height), output);
@@ -68,49 +157,21 @@ impl Block {
         encode_column(stamps.map(|&(_, end)| end as u64), output);
     }
 
-    /// Decodes a block of `length` events and advances `input` past it.
-    pub fn decode(input: &mut &[u8], first_index: u64, length: usize) -> Result<Self, DecodeError> {
-        let records = decode_records(input, length)?;
-        let stamps = decode_stamps(input, length)?;
-        Ok(Self { first_index, records, stamps })
+    fn take(input: &mut &[u8], first_index: u64, length: usize) -> Result<Self, DecodeError> {
+        let count: usize = take_value(input)?;
+        let invalid = || DecodeError(format!("{count} stamps do not cover {length} events"));
+        if count > length {
+            return Err(invalid());
+        }
+        let mut take = || Column::take(input, count);
+        let (height, unix_ms, end) = (take()?, take()?, take()?);
+        let get_stamp = |index| Stamp { height: height.get(index), unix_ms: unix_ms.get(index) };
+        let stamps: Vec<_> =
+            (0..count).map(|index| (get_stamp(index), end.get(index) as usize)).collect();
+        let last_end = stamps.iter().try_fold(0, |start, &(_, end)| (start < end).then_some(end));
+        if last_end != Some(length) {
+            return Err(invalid());
+        }
+        Ok(Self { first_index, stamps })
     }
-}
-
-fn decode_records(input: &mut &[u8], length: usize) -> Result<Vec<Record>, DecodeError> {
-    let mut take = || Column::take(input, length);
-    let (kind, id_high, id_low) = (take()?, take()?, take()?);
-    let (from, to, amount, fee, sequence) = (take()?, take()?, take()?, take()?, take()?);
-    let mut records = Vec::with_capacity(length);
-    for offset in 0..length {
-        let code = kind.get(offset);
-        records.push(Record {
-            kind: RecordKind::from_code(code)
-                .ok_or_else(|| DecodeError(format!("record kind {code}")))?,
-            id: TransferId::from_u64_pair(id_high.get(offset), id_low.get(offset)),
-            from: from.get(offset),
-            to: to.get(offset),
-            amount: amount.get(offset),
-            fee: fee.get(offset),
-            sequence: sequence.get(offset),
-        });
-    }
-    Ok(records)
-}
-
-fn decode_stamps(input: &mut &[u8], length: usize) -> Result<Vec<(Stamp, usize)>, DecodeError> {
-    let count: usize = take_value(input)?;
-    let invalid = || DecodeError(format!("{count} stamps do not cover a block of {length} events"));
-    if count > length {
-        return Err(invalid());
-    }
-    let mut take = || Column::take(input, count);
-    let (height, unix_ms, end) = (take()?, take()?, take()?);
-    let get_stamp = |index| Stamp { height: height.get(index), unix_ms: unix_ms.get(index) };
-    let stamps: Vec<_> =
-        (0..count).map(|index| (get_stamp(index), end.get(index) as usize)).collect();
-    let last_end = stamps.iter().try_fold(0, |start, &(_, end)| (start < end).then_some(end));
-    if last_end != Some(length) {
-        return Err(invalid());
-    }
-    Ok(stamps)
 }

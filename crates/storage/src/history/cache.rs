@@ -20,7 +20,7 @@ impl HistoryCache {
     }
 
     pub(super) fn get_free_bytes(&self) -> usize {
-        self.capacity_bytes.saturating_sub(self.get_used_bytes())
+        self.capacity_bytes - self.get_used_bytes()
     }
 
     /// Takes `bytes` of the capacity until the result is dropped, if they are free.

@@ -3,8 +3,8 @@
 use bursa_protocol::{AccountId, Record, ShardId, TransferId, get_fee_account};
 use serde::{Deserialize, Serialize};
 
-/// With 100 million ids in a shard, one new id in 2,700 has the hash of an old one.
-pub const ID_HASH_BITS: u32 = 38;
+/// With 100 million ids in a shard, one new id in 44,000 has the hash of an old one.
+pub const ID_HASH_BITS: u32 = 42;
 
 /// About one segment in 300 has another account with the same hash.
 pub const ACCOUNT_HASH_BITS: u32 = 26;
@@ -27,6 +27,21 @@ impl IdKey {
             hash: mix(mix(mix(from) ^ high) ^ low) >> (u64::BITS - ID_HASH_BITS),
             unix_ms: if id.get_version_num() == 7 { high >> 16 } else { NO_TIME },
         }
+    }
+}
+
+/// An id to look up, with its index in the batch.
+#[derive(Clone, Copy, Debug)]
+pub struct Probe {
+    pub key: IdKey,
+    pub index: usize,
+}
+
+impl Probe {
+    pub fn create_batch(ids: impl Iterator<Item = (AccountId, TransferId)>) -> Vec<Self> {
+        ids.enumerate()
+            .map(|(index, (from, id))| Self { key: IdKey::new(from, id), index })
+            .collect()
     }
 }
 
@@ -66,23 +81,31 @@ impl IdRange {
             | self.has_untimed & (key.unix_ms == NO_TIME)
     }
 
+    /// Returns the probes in this range, in their order.
+    pub fn select(&self, probes: &[Probe]) -> Vec<Probe> {
+        // A batch is mostly all inside or all outside, which counting finds without branching.
+        match probes.iter().filter(|probe| self.contains(probe.key)).count() {
+            0 => Vec::new(),
+            count if count == probes.len() => probes.to_vec(),
+            _ => probes.iter().copied().filter(|probe| self.contains(probe.key)).collect(),
+        }
+    }
+
     pub fn overlaps(&self, other: Self) -> bool {
         self.first_ms.max(other.first_ms) <= self.last_ms.min(other.last_ms)
             || self.has_untimed && other.has_untimed
     }
 }
 
+/// Returns the accounts of `shard` that `record` can change, each with whether it does.
 #[inline]
-pub fn is_settled_by(record: &Record, from: AccountId, id: TransferId) -> bool {
-    record.id == id && record.from == from && record.kind.settles_id()
-}
-
-/// Returns the accounts of `shard` whose balances `record` changes.
-#[inline]
-pub fn get_changed_accounts(record: &Record, shard: ShardId) -> [Option<AccountId>; 3] {
-    let debited = record.get_debited_account();
-    let fee_account = debited.filter(|_| record.fee > 0).map(|_| get_fee_account(shard));
-    [debited, record.get_credited_account(), fee_account]
+pub fn get_changed_accounts(record: &Record, shard: ShardId) -> [(AccountId, bool); 3] {
+    let is_debit = record.get_debited_account().is_some();
+    [
+        (record.from, is_debit),
+        (record.to, record.get_credited_account().is_some()),
+        (get_fee_account(shard), is_debit & (record.fee > 0)),
+    ]
 }
 
 /// Differs by `segment`, so a quiet account cannot collide with a busy one in all of them.

@@ -5,7 +5,9 @@ mod cache;
 mod ids;
 mod key;
 mod layout;
+mod lookup;
 mod segment;
+mod selector;
 mod snapshot;
 mod view;
 
@@ -19,6 +21,8 @@ use self::layout::Layout;
 pub use self::segment::{SegmentInfo, SegmentWriter, parse_segment_name};
 pub use self::view::HistoryView;
 use crate::{Disk, StorageError};
+
+const PREPARED_SEGMENTS_PER_CALL: usize = 4;
 
 /// Segment `k` holds exactly the events from `k * segment_length` up to the next segment, and its
 /// file is identical on every replica.
@@ -115,9 +119,22 @@ impl History {
         transfers: &[Transfer],
         found: &mut Vec<(usize, Record)>,
     ) -> Result<(), StorageError> {
-        self.id_index
-            .get_or_insert_with(|| IdIndex::new(&self.view, self.cache.clone()))
-            .find_settled(&self.view, transfers, found)
+        let id_index = self.id_index.get_or_insert_with(|| IdIndex::new(&self.view, &self.cache));
+        let events = id_index.find_settled(&self.view, transfers)?;
+        found.extend(events.into_iter().map(|(index, event)| (index, event.record)));
+        Ok(())
+    }
+
+    /// Does a few milliseconds of the loading that `find_settled` would do at the first random id,
+    /// and returns whether it is finished. Lets a new leader spread out that work.
+    pub fn prepare_id_index(&mut self) -> Result<bool, StorageError> {
+        let id_index = self.id_index.get_or_insert_with(|| IdIndex::new(&self.view, &self.cache));
+        for _ in 0..PREPARED_SEGMENTS_PER_CALL {
+            if !id_index.load_next_index(&self.view)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Frees the memory that `find_settled` uses.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bursa_protocol::ShardId;
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 
-use super::block::Block;
+use super::block::EncodedBlock;
+use super::selector::Selector;
 use super::{HistoryView, Layout, SegmentInfo};
 use crate::{Disk, FORMAT_VERSION, StorageError};
 
@@ -44,8 +45,10 @@ fn decode_view(
     while view.event_count < event_count {
         let (_, block, _) = layout.locate_event(view.event_count);
         let length = (layout.get_block_length(block) as u64).min(event_count - view.event_count);
-        let block = Block::decode(&mut input, view.event_count, length as usize)?;
-        block.get_runs().for_each(|(stamp, records)| view.append(stamp, records));
+        let block = EncodedBlock::take(&mut input, view.event_count, length as usize)?;
+        block
+            .find_events(0, Selector::All)
+            .for_each(|event| view.append(event.stamp, &[event.record]));
     }
     if view.event_count != event_count || !input.is_empty() {
         return Err(DecodeError(format!("the contents do not match event_count {event_count}")));

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use bursa_protocol::{AccountId, Event, Record, ShardId, Stamp, TransferId};
 
 use super::block::Block;
-use super::key::{IdKey, get_changed_accounts, hash_account, is_settled_by};
-use super::segment::{IndexKind, SegmentReader, read_blocks, search_indexes};
+use super::key::{IdKey, Probe, hash_account};
+use super::lookup::{Matches, SegmentIndex};
+use super::segment::{IndexKind, SegmentReader, search_indexes, visit_blocks};
+use super::selector::Selector;
 use super::{Layout, SegmentInfo};
 use crate::{Disk, StorageError};
 
@@ -40,8 +42,7 @@ impl HistoryView {
 
     /// Returns up to `limit` consecutive events, starting at `first_index`.
     pub fn get_events(&self, first_index: u64, limit: usize) -> Result<Vec<Event>, StorageError> {
-        let mut query =
-            Query { first_index, limit, is_match: |_: &Record| true, events: Vec::new() };
+        let mut query = Query::new(Selector::All, first_index, limit);
         let (_, mut first_block, _) = self.layout.locate_event(first_index);
         for segment in self.get_segments_from(first_index) {
             if query.is_complete() {
@@ -61,12 +62,42 @@ impl HistoryView {
         id: TransferId,
     ) -> Result<Option<Event>, StorageError> {
         let key = IdKey::new(from, id);
-        let is_match = |record: &Record| is_settled_by(record, from, id);
-        let query = Query { first_index: 0, limit: 1, is_match, events: Vec::new() };
+        let query = Query::new(Selector::Transfer { from, id }, 0, 1);
         let events = self.search(query, |segment, kind| {
             segment.get_index(kind).id_range.contains(key).then_some(key.hash)
         });
         Ok(events?.pop())
+    }
+
+    /// Like `find_event` for each of `ids`, but reads each page at most once.
+    pub fn find_events(
+        &self,
+        from: AccountId,
+        ids: &[TransferId],
+    ) -> Result<Vec<Option<Event>>, StorageError> {
+        let mut probes = Probe::create_batch(ids.iter().map(|&id| (from, id)));
+        probes.sort_unstable_by_key(|probe| probe.key.hash);
+        let get_selector = |index: usize| Selector::Transfer { from, id: ids[index] };
+        let mut matches = Matches::default();
+        for (segment, info) in self.segments.iter().enumerate() {
+            for kind in IndexKind::IDS {
+                let probes = info.get_index(kind).id_range.select(&probes);
+                if !probes.is_empty() {
+                    matches.search_segment(
+                        self,
+                        SegmentIndex { segment, kind },
+                        &probes,
+                        get_selector,
+                    )?;
+                }
+            }
+        }
+        self.get_unwritten_blocks()
+            .for_each(|block| matches.search_block(block, from, &probes, get_selector));
+
+        let mut events = vec![None; ids.len()];
+        matches.finish().into_iter().for_each(|(index, event)| events[index] = Some(event));
+        Ok(events)
     }
 
     /// Returns up to `limit` events at or after `first_index` that changed the balance of
@@ -77,9 +108,8 @@ impl HistoryView {
         first_index: u64,
         limit: usize,
     ) -> Result<Vec<Event>, StorageError> {
-        let is_match =
-            |record: &Record| get_changed_accounts(record, self.shard).contains(&Some(account));
-        self.search(Query { first_index, limit, is_match, events: Vec::new() }, |segment, kind| {
+        let selector = Selector::Account { account, shard: self.shard };
+        self.search(Query::new(selector, first_index, limit), |segment, kind| {
             (kind == IndexKind::Accounts).then(|| hash_account(account, segment.number))
         })
     }
@@ -87,7 +117,7 @@ impl HistoryView {
     /// Runs `query` on the blocks that are listed under `get_hash` in each index that has one.
     fn search(
         &self,
-        mut query: Query<impl Fn(&Record) -> bool>,
+        mut query: Query,
         get_hash: impl Fn(&SegmentInfo, IndexKind) -> Option<u64>,
     ) -> Result<Vec<Event>, StorageError> {
         let segments: Vec<&SegmentInfo> = self
@@ -159,20 +189,23 @@ impl HistoryView {
 }
 
 /// Collects the first `limit` matching events from blocks that are given in order.
-struct Query<F> {
+struct Query {
+    selector: Selector,
     first_index: u64,
     limit: usize,
-    is_match: F,
     events: Vec<Event>,
 }
 
-impl<F: Fn(&Record) -> bool> Query<F> {
+impl Query {
+    fn new(selector: Selector, first_index: u64, limit: usize) -> Self {
+        Self { selector, first_index, limit, events: Vec::new() }
+    }
+
     fn is_complete(&self) -> bool {
         self.events.len() == self.limit
     }
 
-    fn add_block(&mut self, block: &Block) {
-        let events = block.find_events(self.first_index, &self.is_match);
+    fn add_events(&mut self, events: impl Iterator<Item = Event>) {
         self.events.extend(events.take(self.limit - self.events.len()));
     }
 
@@ -184,14 +217,18 @@ impl<F: Fn(&Record) -> bool> Query<F> {
             if self.is_complete() {
                 break;
             }
-            read_blocks(window)?.iter().for_each(|block| self.add_block(block));
+            visit_blocks(window, |block| {
+                self.add_events(block.find_events(self.first_index, self.selector))
+            })?;
         }
         Ok(())
     }
 
     /// Continues with the events in memory.
     fn finish(mut self, view: &HistoryView) -> Vec<Event> {
-        view.get_unwritten_blocks().for_each(|block| self.add_block(block));
+        for block in view.get_unwritten_blocks() {
+            self.add_events(block.find_events(self.first_index, self.selector));
+        }
         self.events
     }
 }

@@ -1,83 +1,104 @@
 //! The leader's answer to "is this id settled?", which is asked for every transfer.
 //!
 //! Each unwritten segment has a table from hash to block. Written segments are ruled out by their
-//! id ranges, then by filters in memory, and only then searched on disk.
+//! id ranges, then by tables in memory, and only then searched on disk.
 
-mod filters;
-mod table;
+mod buckets;
+mod merged_table;
+mod ordered;
+mod segment_table;
+mod unloaded;
+mod unordered;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use bursa_protocol::{Record, Transfer};
+use bursa_protocol::{Event, Transfer};
 
-use self::filters::{Filters, SegmentIndex};
-use self::table::{IdTable, Probe};
-use super::block::Block;
-use super::key::{IdKey, IdRange, is_settled_by};
-use super::segment::read_blocks;
+use self::ordered::OrderedIds;
+use self::segment_table::SegmentTable;
+use self::unordered::UnorderedIds;
+use super::key::{IdKey, IdRange, Probe};
+use super::lookup::{Matches, SegmentIndex};
+use super::segment::IndexKind;
+use super::selector::Selector;
 use super::{HistoryCache, HistoryView, SegmentInfo};
 use crate::StorageError;
 
-/// Ids per bucket in the table of a full segment. Low, because every transfer pays for overflows.
-const UNWRITTEN_BUCKET_LOAD: usize = 8;
-
 pub struct IdIndex {
-    /// One per unwritten segment. Sized for a full segment, so they never resize.
-    tables: VecDeque<(IdTable, IdRange)>,
+    /// One per unwritten segment.
+    tables: VecDeque<(SegmentTable, IdRange)>,
     /// The tables cover the events before this index.
     next_index: u64,
-    filters: Filters,
-    probes: Vec<Probe>,
+    ordered: OrderedIds,
+    unordered: UnorderedIds,
     hashes: Vec<u64>,
 }
 
-/// A transfer's index in its batch, and the index and record of an event that settled it.
-type Match = (usize, u64, Record);
+/// The probes to look up on disk in each index.
+type Candidates = BTreeMap<SegmentIndex, Vec<Probe>>;
 
 impl IdIndex {
-    pub fn new(view: &HistoryView, cache: Arc<HistoryCache>) -> Self {
-        let mut filters = Filters::new(cache, view.layout);
-        view.segments.iter().for_each(|segment| filters.add_segment(segment, None));
-        Self {
+    pub fn new(view: &HistoryView, cache: &Arc<HistoryCache>) -> Self {
+        let mut id_index = Self {
             tables: VecDeque::new(),
             next_index: view.event_count - view.get_unwritten_count(),
-            filters,
-            probes: Vec::new(),
+            ordered: OrderedIds::new(cache.clone(), view.layout.segment_length),
+            unordered: UnorderedIds::new(cache.clone()),
             hashes: Vec::new(),
-        }
+        };
+        view.segments.iter().for_each(|segment| id_index.add_segment(segment, None));
+        id_index
     }
 
     /// Call while `segment` is still the first unwritten segment of `view`.
     pub fn complete_segment(&mut self, view: &HistoryView, segment: &SegmentInfo) {
         self.index_new_events(view);
-        self.filters.add_segment(segment, self.tables.pop_front().map(|(table, _)| table));
+        let table = self.tables.pop_front().map(|(table, _)| table);
+        self.add_segment(segment, table);
     }
 
+    /// Loads one index ahead of its use, and returns whether there was one to load.
+    pub fn load_next_index(&mut self, view: &HistoryView) -> Result<bool, StorageError> {
+        self.unordered.load_next_index(view)
+    }
+
+    /// Returns the index and the first event of each settled transfer, in index order.
     pub fn find_settled(
         &mut self,
         view: &HistoryView,
         transfers: &[Transfer],
-        found: &mut Vec<(usize, Record)>,
-    ) -> Result<(), StorageError> {
+    ) -> Result<Vec<(usize, Event)>, StorageError> {
         self.index_new_events(view);
-        self.probes.clear();
-        let keys = transfers.iter().map(|transfer| IdKey::new(transfer.from, transfer.id));
-        self.probes.extend(keys.enumerate().map(|(index, key)| Probe { key, index }));
-
-        let mut matches = Vec::new();
+        let probes =
+            Probe::create_batch(transfers.iter().map(|transfer| (transfer.from, transfer.id)));
+        let get_selector = |index: usize| {
+            let Transfer { from, id, .. } = transfers[index];
+            Selector::Transfer { from, id }
+        };
+        let mut matches = Matches::default();
         for ((table, range), blocks) in self.tables.iter().zip(&view.unwritten) {
-            table.find(&self.probes, *range, |probe, block| {
-                matches.extend(find_match(&blocks[block], transfers, probe.index));
+            table.find(&range.select(&probes), |probe, block| {
+                let event = blocks[block].find_events(0, get_selector(probe.index)).next();
+                matches.add(probe.index, event);
             });
         }
-        for (index, probes) in self.filters.find_candidates(view, &self.probes)? {
-            search_segment(view, index, probes, transfers, &mut matches)?;
+
+        let mut candidates = Candidates::new();
+        self.ordered.find_candidates(view, &probes, &mut candidates)?;
+        self.unordered.find_candidates(view, &probes, &mut candidates)?;
+        for (index, mut probes) in candidates {
+            probes.sort_unstable_by_key(|probe| probe.key.hash);
+            matches.search_segment(view, index, &probes, get_selector)?;
         }
-        matches.sort_unstable_by_key(|&(index, event_index, _)| (index, event_index));
-        matches.dedup_by_key(|(index, ..)| *index);
-        found.extend(matches.into_iter().map(|(index, _, record)| (index, record)));
-        Ok(())
+        Ok(matches.finish())
+    }
+
+    fn add_segment(&mut self, info: &SegmentInfo, table: Option<SegmentTable>) {
+        let [ordered, unordered] =
+            IndexKind::IDS.map(|kind| SegmentIndex { segment: info.number as usize, kind });
+        self.ordered.add_index(ordered, *info.get_index(ordered.kind), table);
+        self.unordered.add_index(unordered, *info.get_index(unordered.kind));
     }
 
     /// Indexing here keeps `History::append` the same on leaders and followers.
@@ -86,7 +107,7 @@ impl IdIndex {
             let (segment, block, offset) = view.layout.locate_event(self.next_index);
             let position = segment as usize - view.segments.len();
             if position == self.tables.len() {
-                let table = IdTable::new(view.layout.segment_length, UNWRITTEN_BUCKET_LOAD);
+                let table = SegmentTable::new(view.layout.segment_length);
                 self.tables.push_back((table, IdRange::default()));
             }
             let (table, range) = &mut self.tables[position];
@@ -103,28 +124,7 @@ impl IdIndex {
     }
 }
 
-/// Looks up `(hash, index in transfers)` pairs on disk. Reads each page and block once.
-fn search_segment(
-    view: &HistoryView,
-    index: SegmentIndex,
-    mut probes: Vec<(u64, usize)>,
-    transfers: &[Transfer],
-    matches: &mut Vec<Match>,
-) -> Result<(), StorageError> {
-    probes.sort_unstable();
-    let reader = view.open_segment(&view.segments[index.segment])?;
-    let mut candidates = reader.find_blocks(index.kind, &probes)?;
-    candidates.sort_unstable();
-    let groups = candidates.chunk_by(|left, right| left.0 == right.0);
-    let blocks: Vec<_> = groups.clone().map(|group| (&reader, group[0].0)).collect();
-    for (group, block) in groups.zip(read_blocks(&blocks)?) {
-        matches.extend(group.iter().filter_map(|&(_, index)| find_match(&block, transfers, index)));
-    }
-    Ok(())
-}
-
-fn find_match(block: &Block, transfers: &[Transfer], index: usize) -> Option<Match> {
-    let Transfer { from, id, .. } = transfers[index];
-    let event = block.find_events(0, |record| is_settled_by(record, from, id)).next()?;
-    Some((index, event.index, event.record))
+fn read_hashes(view: &HistoryView, index: SegmentIndex) -> Result<Vec<u64>, StorageError> {
+    let entries = view.open_segment(&view.segments[index.segment])?.read_index(index.kind)?;
+    Ok(entries.into_iter().map(|entry| entry.get_hash()).collect())
 }

@@ -25,6 +25,8 @@ pub enum IndexKind {
 impl IndexKind {
     pub const ALL: [Self; 3] = [Self::OrderedIds, Self::UnorderedIds, Self::Accounts];
 
+    pub const IDS: [Self; 2] = [Self::OrderedIds, Self::UnorderedIds];
+
     /// Returns which of the index's `page_count` pages holds `hash`.
     #[inline]
     pub fn get_page(self, hash: u64, page_count: usize) -> usize {

@@ -1,8 +1,9 @@
-//! Segment files: a page directory, then the event blocks, then three hash indexes, as pages.
+//! Segment files: the event blocks and three hash indexes, as pages, then a page directory.
 //!
 //! What a reader needs to find a page is in [`SegmentInfo`], so a lookup reads no file header.
 
 mod index;
+mod indexer;
 mod reader;
 mod writer;
 
@@ -15,7 +16,7 @@ use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 pub use self::index::{IndexInfo, IndexKind};
-pub use self::reader::{SegmentReader, read_blocks, search_indexes};
+pub use self::reader::{SegmentReader, search_indexes, visit_blocks};
 pub use self::writer::SegmentWriter;
 use super::Layout;
 
@@ -26,7 +27,8 @@ const FILE_PREFIX: &str = "segment-";
 pub struct SegmentInfo {
     pub(super) shard: ShardId,
     pub(super) number: u64,
-    payload_bytes: u32,
+    /// Where the pages end in the payload.
+    directory_offset: u32,
     /// A digest of the file. It is mixed into each page's checksum, so that an intact page of
     /// another file, even of another history of this shard, fails verification.
     digest: u32,
@@ -65,7 +67,7 @@ impl SegmentInfo {
         let payload_bytes_max = 128 * layout.segment_length + 1024;
         if (self.shard, self.number) != (shard, number)
             || !self.indexes.iter().all(is_bounded)
-            || self.payload_bytes as usize > payload_bytes_max
+            || self.directory_offset as usize > payload_bytes_max
         {
             return Err(DecodeError(format!("segment {number} of shard {shard} is {self:?}")));
         }

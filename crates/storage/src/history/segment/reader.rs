@@ -8,7 +8,8 @@ use super::{IndexKind, PageEntry, SegmentInfo};
 use crate::checksum::compute_checksum;
 use crate::file::PAYLOAD_OFFSET;
 use crate::history::Layout;
-use crate::history::block::Block;
+use crate::history::block::EncodedBlock;
+use crate::history::key::Probe;
 use crate::{Disk, DiskFile, OpenMode, StorageError};
 
 /// One read of a whole index costs as much as separate reads of this fraction of its pages.
@@ -52,18 +53,20 @@ impl<'a> SegmentReader<'a> {
         Ok(entries)
     }
 
-    /// Returns `(block, tag)` for each block that an index lists under one of the `(hash, tag)`
-    /// pairs in `probes`, which are sorted.
+    /// Returns `(block, index in the batch)` for each block that an index lists under the hash of
+    /// one of `probes`, which are sorted by hash.
     pub fn find_blocks(
         &self,
         kind: IndexKind,
-        probes: &[(u64, usize)],
+        probes: &[Probe],
     ) -> Result<Vec<(usize, usize)>, StorageError> {
-        let groups: Vec<(usize, &[(u64, usize)])> = probes
-            .chunk_by(|left, right| self.get_page(kind, left.0) == self.get_page(kind, right.0))
-            .map(|group| (self.get_page(kind, group[0].0), group))
-            .collect();
         let index_pages = self.info.get_index_pages(kind, self.layout);
+        let get_page =
+            |probe: &Probe| index_pages.start + kind.get_page(probe.key.hash, index_pages.len());
+        let groups: Vec<(usize, &[Probe])> = probes
+            .chunk_by(|left, right| get_page(left) == get_page(right))
+            .map(|group| (get_page(&group[0]), group))
+            .collect();
         let requests: Vec<_> = if groups.len() > index_pages.len() / WHOLE_INDEX_DIVISOR {
             vec![(self, index_pages)]
         } else {
@@ -75,9 +78,7 @@ impl<'a> SegmentReader<'a> {
         for (&(page, group), pages) in groups.iter().zip(pages.iter().cycle()) {
             entries.clear();
             self.decode_index_page(kind, pages, page, &mut entries)?;
-            for &(hash, tag) in group {
-                blocks.extend(self.select_blocks(&entries, hash).map(|block| (block, tag)));
-            }
+            join_entries(&entries, group, &mut blocks);
         }
         Ok(blocks)
     }
@@ -85,11 +86,6 @@ impl<'a> SegmentReader<'a> {
     fn get_page(&self, kind: IndexKind, hash: u64) -> usize {
         let pages = self.info.get_index_pages(kind, self.layout);
         pages.start + kind.get_page(hash, pages.len())
-    }
-
-    fn select_blocks(&self, entries: &[IndexEntry], hash: u64) -> impl Iterator<Item = usize> {
-        let matches = entries.iter().filter(move |entry| entry.get_hash() == hash);
-        matches.map(|entry| entry.get_block())
     }
 
     fn decode_index_page(
@@ -104,13 +100,17 @@ impl<'a> SegmentReader<'a> {
             .map_err(|error| self.describe_damage(page, error))
     }
 
-    fn decode_block(&self, pages: &Pages, block: usize) -> Result<Block, StorageError> {
+    fn take_block<'p>(
+        &self,
+        pages: &'p Pages,
+        block: usize,
+    ) -> Result<EncodedBlock<'p>, StorageError> {
         if block >= self.layout.get_block_count() {
             return Err(self.describe_damage(block, "an index lists it as a block"));
         }
         let first_index = self.layout.get_first_index(self.info.number, block);
         let length = self.layout.get_block_length(block);
-        Block::decode(&mut self.verify_page(pages, block)?, first_index, length)
+        EncodedBlock::take(&mut self.verify_page(pages, block)?, first_index, length)
             .map_err(|error| self.describe_damage(block, error))
     }
 
@@ -125,10 +125,15 @@ impl<'a> SegmentReader<'a> {
         bytes.filter(is_intact).ok_or_else(|| self.describe_damage(page, "checksum mismatch"))
     }
 
+    fn get_entry_offset(&self, page: usize) -> usize {
+        self.info.directory_offset as usize + page * size_of::<PageEntry>()
+    }
+
     /// Returns the range of the payload that the pages in `directory` occupy.
     fn get_extent(&self, directory: &[PageEntry]) -> Range<usize> {
         let last = directory[directory.len() - 1];
-        let end = last.start.get().saturating_add(last.length.get()).min(self.info.payload_bytes);
+        let end =
+            last.start.get().saturating_add(last.length.get()).min(self.info.directory_offset);
         directory[0].start.get().min(end) as usize..end as usize
     }
 
@@ -166,35 +171,49 @@ pub fn search_indexes<'r, 'a>(
     for ((reader, kind, hash), pages) in probes.into_iter().zip(read_pages(&requests)?) {
         entries.clear();
         reader.decode_index_page(kind, &pages, pages.first, &mut entries)?;
-        blocks.extend(reader.select_blocks(&entries, hash).map(|block| (reader, block)));
+        let matches = entries.iter().filter(|entry| entry.get_hash() == hash);
+        blocks.extend(matches.map(|entry| (reader, entry.get_block())));
     }
     blocks.sort_unstable_by_key(|(reader, block)| (reader.info.number, *block));
     blocks.dedup_by_key(|(reader, block)| (reader.info.number, *block));
     Ok(blocks)
 }
 
-pub fn read_blocks(blocks: &[(&SegmentReader, usize)]) -> Result<Vec<Block>, StorageError> {
+/// Reads `blocks` as one batch, and passes each to `visit` in order.
+pub fn visit_blocks(
+    blocks: &[(&SegmentReader, usize)],
+    mut visit: impl FnMut(&EncodedBlock),
+) -> Result<(), StorageError> {
     let requests: Vec<_> =
         blocks.iter().map(|&(reader, block)| (reader, block..block + 1)).collect();
-    let pages = read_pages(&requests)?;
-    blocks
-        .iter()
-        .zip(pages)
-        .map(|((reader, block), pages)| reader.decode_block(&pages, *block))
-        .collect()
+    for ((reader, block), pages) in blocks.iter().zip(read_pages(&requests)?) {
+        visit(&reader.take_block(&pages, *block)?);
+    }
+    Ok(())
+}
+
+/// Pushes `(block, index in the batch)` for each entry and probe that have the same hash.
+fn join_entries(entries: &[IndexEntry], probes: &[Probe], blocks: &mut Vec<(usize, usize)>) {
+    // Nearly no entry matches, and this filter keeps the cost of a miss the same for any batch.
+    let mut has_probe = [false; 1024];
+    let get_slot = |hash: u64| hash as usize % 1024;
+    probes.iter().for_each(|probe| has_probe[get_slot(probe.key.hash)] = true);
+    for entry in entries.iter().filter(|entry| has_probe[get_slot(entry.get_hash())]) {
+        let matches = probes.iter().filter(|probe| probe.key.hash == entry.get_hash());
+        blocks.extend(matches.map(|probe| (entry.get_block(), probe.index)));
+    }
 }
 
 /// Reads ranges of pages. Each step is prefetched for all requests before it waits for any, so
 /// the whole batch waits for the disk twice.
 fn read_pages(requests: &[(&SegmentReader, Range<usize>)]) -> Result<Vec<Pages>, StorageError> {
-    const ENTRY_BYTES: usize = size_of::<PageEntry>();
     for (reader, range) in requests {
-        reader.prefetch(range.start * ENTRY_BYTES..range.end * ENTRY_BYTES);
+        reader.prefetch(reader.get_entry_offset(range.start)..reader.get_entry_offset(range.end));
     }
     let mut results = Vec::with_capacity(requests.len());
     for (reader, range) in requests {
         let mut directory = vec![PageEntry::new_zeroed(); range.len()];
-        reader.read_at(range.start * ENTRY_BYTES, directory.as_mut_bytes())?;
+        reader.read_at(reader.get_entry_offset(range.start), directory.as_mut_bytes())?;
         reader.prefetch(reader.get_extent(&directory));
         results.push(Pages { first: range.start, directory, bytes: Vec::new() });
     }

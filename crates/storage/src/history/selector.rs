@@ -1,0 +1,34 @@
+use bursa_protocol::{AccountId, Record, ShardId, TransferId};
+
+use super::key::get_changed_accounts;
+
+/// The records that a query is for.
+#[derive(Clone, Copy, Debug)]
+pub enum Selector {
+    All,
+    /// Those that settle the payer's id.
+    Transfer {
+        from: AccountId,
+        id: TransferId,
+    },
+    /// Those that change the balance of an account of `shard`.
+    Account {
+        account: AccountId,
+        shard: ShardId,
+    },
+}
+
+impl Selector {
+    #[inline]
+    pub fn is_match(self, record: &Record) -> bool {
+        match self {
+            Self::All => true,
+            Self::Transfer { from, id } => {
+                record.id == id && record.from == from && record.kind.settles_id()
+            }
+            Self::Account { account, shard } => get_changed_accounts(record, shard)
+                .iter()
+                .fold(false, |any, &(changed, is_changed)| any | is_changed & (changed == account)),
+        }
+    }
+}
