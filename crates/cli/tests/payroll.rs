@@ -1,0 +1,180 @@
+//! `bursa payroll` against real nodes.
+
+mod support;
+
+use std::process::Stdio;
+
+use bursa_protocol::{AccountId, Amount};
+use serde_json::Value;
+use support::{TestCluster, wait_until};
+
+const ACCOUNT_COUNT: u64 = 1001;
+const BATCH: &str = "pay.csv --from 0 --batch 2027-01";
+
+/// Only the payer, account 0, has money.
+fn start_cluster(funds: &str, init_flags: &str) -> TestCluster {
+    let flags =
+        format!("--shards 4 --accounts {ACCOUNT_COUNT} --block-interval-ms 100 {init_flags}");
+    let cluster = TestCluster::start(&flags);
+    cluster.run_json(&format!("mint --to 0 --amount {funds}"), 0);
+    cluster
+}
+
+fn write_rows(cluster: &TestCluster, rows: impl IntoIterator<Item = (u64, AccountId, Amount)>) {
+    let format_row =
+        |(reference, account, amount)| format!("{reference:06},{account},{amount}.00\n");
+    let rows: String = rows.into_iter().map(format_row).collect();
+    cluster.directory.write_file("pay.csv", format!("reference,account,amount\n{rows}"));
+}
+
+fn get_payee_balances(cluster: &TestCluster) -> Vec<Amount> {
+    let accounts = cluster.block_on(cluster.client.get_accounts((1..ACCOUNT_COUNT).collect()));
+    accounts.unwrap().into_iter().map(|account| account.unwrap().balance).collect()
+}
+
+/// Returns the reason of each row that has one, and the status of the others.
+fn get_outcomes(report: &Value) -> Vec<&str> {
+    let results = report["results"].as_array().unwrap();
+    results
+        .iter()
+        .map(|row| row.get("reason").unwrap_or(&row["status"]).as_str().unwrap())
+        .collect()
+}
+
+#[test]
+fn a_killed_run_and_a_resaved_file_pay_nobody_twice() {
+    // The quota stretches the run over 10 blocks or more, so that the kill lands inside it.
+    let mut cluster = start_cluster("500500", "--receipt-quota 25");
+    write_rows(&cluster, (1..ACCOUNT_COUNT).map(|index| (index, index, index)));
+    let mut command = cluster.directory.create_command(&format!("payroll run {BATCH}"));
+    let mut run = command.stdout(Stdio::null()).spawn().unwrap();
+    wait_until("the run has started", || cluster.get_balance(0) < 50_050_000);
+    run.kill().unwrap();
+    run.wait().unwrap();
+    let leader = cluster.get_leader(0);
+    cluster.nodes.kill_node(leader).unwrap();
+    assert!(cluster.run_json(&format!("payroll status {BATCH}"), 1)["paid"]["rows"] != 1000);
+
+    // Sorted in reverse, with no leading zeros, and in a German spreadsheet's format.
+    let rows: String = (1..ACCOUNT_COUNT).rev().map(|n| format!("{n},00;{n};{n}\r\n")).collect();
+    let resaved = format!("\u{FEFF}Januar;;\r\n;;\r\nAmount;Account;Reference\r\n{rows}");
+    cluster.directory.write_file("pay.csv", resaved);
+    for _ in 0..2 {
+        let totals = "--expected-rows 1000 --expected-total 500500";
+        let report = cluster.run_json(&format!("payroll run {BATCH} {totals}"), 0);
+        assert_eq!(report["paid"]["amount"], "50050000");
+    }
+    assert_eq!(get_payee_balances(&cluster), Vec::from_iter((1..ACCOUNT_COUNT).map(|n| n * 100)));
+    cluster.run_json(&format!("payroll status {BATCH}"), 0);
+    cluster.assert_audit(50_050_000);
+}
+
+#[test]
+fn concurrent_runs_pay_each_row_once() {
+    let cluster = start_cluster("1000000", "");
+    write_rows(&cluster, (0..50_000).map(|index| (index, 1 + index % 1000, 1)));
+    std::thread::scope(|scope| {
+        for _ in 0..2 {
+            scope.spawn(|| {
+                cluster.directory.run_command(&format!("payroll run {BATCH}")).assert_code(0)
+            });
+        }
+    });
+    assert_eq!(get_payee_balances(&cluster), [5000; 1000]);
+}
+
+#[test]
+fn bad_rows_stop_a_run_unless_it_may_be_partial_and_then_every_row_has_a_result() {
+    let cluster = start_cluster("1000", "");
+    let get_payee = |index| match index {
+        10 | 500 => 1_000_000 + index,
+        999 => 0,
+        _ => 1 + index,
+    };
+    write_rows(&cluster, (0..1000).map(|index| (index, get_payee(index), 1)));
+    for action in ["check", "run"] {
+        let problems = cluster.run_json(&format!("payroll {action} {BATCH}"), 1)["problems"].take();
+        let lines = problems.as_array().unwrap().iter().map(|problem| &problem["line"]);
+        assert_eq!(Vec::from_iter(lines), [12, 502, 1001]);
+    }
+    assert_eq!(cluster.get_balance(0), 100_000);
+
+    let report =
+        cluster.run_json(&format!("payroll run {BATCH} --allow-partial --results out.csv"), 1);
+    let mut expected = ["credited"; 1000];
+    (expected[10], expected[500], expected[999]) =
+        ("unknown_account", "unknown_account", "same_account");
+    assert_eq!(get_outcomes(&report), expected);
+    assert_eq!(cluster.directory.read_file("out.csv").lines().count(), 1001);
+    assert_eq!(cluster.get_balance(0), 300);
+}
+
+#[test]
+fn rejected_rows_are_retried_only_on_request() {
+    let cluster = start_cluster("10", "");
+    let run_payroll =
+        |flags: &str, code| cluster.run_json(&format!("payroll run {BATCH} {flags}"), code);
+    write_rows(&cluster, [(1, 1, 10), (2, 2, 50), (3, 5000, 7)]);
+    let refusal = run_payroll("", 1);
+    assert!(refusal["problems"][0]["message"].as_str().unwrap().contains("insufficient funds"));
+    let outcomes = ["credited", "insufficient_funds", "unknown_account"];
+    assert_eq!(get_outcomes(&run_payroll("--allow-partial", 1)), outcomes);
+    assert_eq!(get_outcomes(&run_payroll("--allow-partial --retry-rejected", 1)), outcomes);
+
+    cluster.run_json("mint --to 0 --amount 1000", 0);
+    write_rows(&cluster, [(1, 1, 10), (2, 2, 50), (3, 3, 7)]);
+    assert_eq!(get_outcomes(&run_payroll("", 1)), outcomes);
+    for flags in ["--retry-rejected", "--retry-rejected", ""] {
+        assert_eq!(get_outcomes(&run_payroll(flags, 0)), ["credited"; 3]);
+    }
+
+    // A paid row stays paid when its amount is edited.
+    write_rows(&cluster, [(1, 1, 11)]);
+    let refusal = run_payroll("--retry-rejected", 1);
+    assert!(refusal["problems"][0]["message"].as_str().unwrap().contains("10.00 to account 1"));
+    assert_eq!(get_outcomes(&run_payroll("--retry-rejected --allow-partial", 1)), ["id_conflict"]);
+    assert_eq!(get_payee_balances(&cluster)[..3], [1000, 5000, 700]);
+}
+
+#[test]
+fn a_malformed_file_or_a_wrong_control_total_moves_no_money() {
+    let cluster = start_cluster("10000", "");
+    cluster.directory.write_file("pay.csv", "reference,account,amount\na,1,5\nb,2,\"1,234\"\n");
+    let cases = [
+        ("--allow-partial", "line 3: amount \"1,234\" is ambiguous"),
+        ("--decimal-separator point --expected-rows 3", "2 rows, but 3"),
+        ("--decimal-separator point --expected-total 6.23", "1239.00, but 6.23"),
+        ("--decimal-separator point --results pay.csv", "would overwrite"),
+        ("--decimal-separator point --results missing/out.csv", "cannot create"),
+    ];
+    for (flags, cause) in cases {
+        cluster
+            .run_command(&format!("payroll run {BATCH} {flags}"))
+            .assert_code(2)
+            .assert_contains(cause);
+    }
+    cluster.run_json(&format!("payroll check {BATCH}"), 1);
+    cluster.run_json(&format!("payroll check {BATCH} --decimal-separator point"), 0);
+    assert_eq!(cluster.get_balance(0), 1_000_000);
+}
+
+#[test]
+fn the_results_file_holds_no_formula_and_is_the_same_payroll() {
+    let cluster = start_cluster("100", "");
+    cluster.run_json("account create @ann", 0);
+    let rows = "reference,external_id,amount\n=SUM(A1),@ann,5\nb,bob,6\n";
+    cluster.directory.write_file("pay.csv", rows);
+    let report =
+        cluster.run_json(&format!("payroll run {BATCH} --allow-partial --results out.csv"), 1);
+    assert_eq!(get_outcomes(&report), ["credited", "unknown_external_id"]);
+    let results = cluster.directory.read_file("out.csv");
+    assert!(results.contains(",'=SUM(A1),") && results.contains(",'@ann,"), "{results}");
+
+    cluster.run_json("account create bob", 0);
+    cluster.directory.write_file("pay.csv", results);
+    assert_eq!(
+        get_outcomes(&cluster.run_json(&format!("payroll run {BATCH}"), 0)),
+        ["credited"; 2]
+    );
+    assert_eq!(cluster.get_balance(0), 8900);
+}
