@@ -1,6 +1,6 @@
 //! The phases of a run: create accounts, apply load during the faults, settle, read everything.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{iter, thread};
@@ -20,6 +20,7 @@ use crate::workload::{
 /// How many transfers with a final outcome are sent once more after the faults.
 const MAX_FINAL_RESENDS: usize = 20_000;
 const RESEND_BATCH_SIZE: usize = 500;
+const MIN_LOGGED_OUTAGE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct LoadOptions {
@@ -71,6 +72,7 @@ pub(crate) fn record_run(
         result
     })?;
 
+    log_outages(&session, workload.accounts.len());
     session.log_message("the load has ended; settling every transfer");
     settle_transfers(&mut session, &workload)?;
     let final_audit = wait_until_credited(&mut session)?;
@@ -98,6 +100,35 @@ pub(crate) fn wait_for_progress(session: &mut Session, workload: &Workload) -> R
     };
     send_until_final(session, workload.accounts.iter().map(build_transfer).collect())?;
     Ok(start.elapsed())
+}
+
+/// Logs when shards accepted no new transfer, to compare with the times of the faults.
+fn log_outages(session: &Session, shard_count: usize) {
+    let mut accept_times = vec![Vec::new(); shard_count];
+    for operation in &session.operations {
+        if let Call::Send { transfer, outcome } = operation.call
+            && outcome.acceptance().is_some_and(|acceptance| !acceptance.replayed)
+        {
+            accept_times[compute_shard(transfer.from, shard_count)].push(operation.end);
+        }
+    }
+    // By the second in which they began: the longest outage, and the shards affected.
+    let mut outages = BTreeMap::<_, (Duration, Vec<_>)>::new();
+    for (shard, times) in accept_times.iter_mut().enumerate() {
+        times.sort_unstable();
+        times.push(session.get_time());
+        for window in times.windows(2) {
+            let duration = Duration::from_micros(window[1] - window[0]);
+            if duration >= MIN_LOGGED_OUTAGE {
+                let (longest, shards) = outages.entry(window[0] / 1_000_000).or_default();
+                *longest = duration.max(*longest);
+                shards.push(shard);
+            }
+        }
+    }
+    for (second, (longest, shards)) in outages {
+        eprintln!("{second:8} s  shards {shards:?} accepted nothing for up to {longest:.1?}");
+    }
 }
 
 fn list_clients(node_count: usize, options: &LoadOptions) -> impl Iterator<Item = (Role, usize)> {

@@ -261,7 +261,7 @@ impl<'a> Session<'a> {
         }
     }
 
-    fn get_time(&self) -> Micros {
+    pub fn get_time(&self) -> Micros {
         self.epoch.elapsed().as_micros() as Micros
     }
 
