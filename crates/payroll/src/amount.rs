@@ -89,7 +89,8 @@ fn is_first_group(group: &str) -> bool {
 /// Removes the thousands separators from `integer`, and checks their positions.
 fn join_groups(integer: &str, separator: char) -> Result<String, &'static str> {
     let is_separator = |character| character == separator || GROUP_SEPARATORS.contains(&character);
-    if !integer.contains(is_separator) {
+    // Text is passed on, for the parser to refuse with a better message.
+    if !integer.contains(is_separator) || integer.contains(char::is_alphabetic) {
         return Ok(integer.into());
     }
     let groups: Vec<&str> = integer.split(is_separator).collect();
@@ -151,6 +152,7 @@ mod tests {
             ("12 50", "groups of three"),
             ("1,23.50", "groups of three"),
             ("12.05.2026", "groups of three"),
+            ("about 5", "not a plain decimal"),
             ("5%", "not a plain decimal"),
             ("92233720368547758.08", "maximum supply"),
         ];

@@ -225,7 +225,7 @@ mod tests {
 
     #[test]
     fn every_bad_line_is_listed_with_its_number() {
-        let lines: [&[u8]; 13] = [
+        let lines: [&[u8]; 14] = [
             b"January",
             b"reference,account,amount,name",
             b"a,1,10,Jos\xE9",
@@ -235,7 +235,8 @@ mod tests {
             b"d,1,12,50,Ann",
             b"a,2,10",
             b"Jos\xE9,1,10",
-            b"Total,,50",
+            b"x,,50",
+            b"TOTAL:,7,50",
             b"e,18446462598732840960,10",
             b"f,1,10,\"Bob",
             b"g,1,10,Cy",
@@ -247,8 +248,9 @@ mod tests {
             "line 8: reference \"a\" duplicates the reference on line 3",
             "line 9: reference \"Jos\u{FFFD}\" is not valid UTF-8",
             "line 10: the row has no account",
-            "line 11: account \"18446462598732840960\" is a system account",
-            "line 12: a quote is not closed",
+            "line 11: reference \"TOTAL:\" marks a total row",
+            "line 12: account \"18446462598732840960\" is a system account",
+            "line 13: a quote is not closed",
         ];
         for line_end in ["\n", "\r\n", "\r"] {
             let messages = read_messages(&lines.join(line_end.as_bytes()), &OPTIONS);

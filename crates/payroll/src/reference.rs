@@ -11,6 +11,23 @@ use crate::spreadsheet::{check_identifier, compile_pattern};
 
 const ID_DOMAIN: &[u8] = b"bursa payroll id, format 1";
 
+const TOTAL_LABELS: [&str; 14] = [
+    "total",
+    "totals",
+    "grand total",
+    "subtotal",
+    "sum",
+    "summe",
+    "gesamt",
+    "gesamtsumme",
+    "totaal",
+    "totale",
+    "somme",
+    "suma",
+    "合计",
+    "合計",
+];
+
 /// Returns the text that identifies a row, which saving the file in a spreadsheet cannot change.
 ///
 /// Rewrites that keep the value, such as `007` to `7`, give the same key. The results of rewrites
@@ -21,6 +38,9 @@ pub fn create_row_key(reference: &str) -> Result<String, &'static str> {
     if is_date(text) {
         return Err("looks like a date, which a spreadsheet rewrites when it saves the file; \
                     use a reference with a letter prefix");
+    }
+    if is_total_label(text) {
+        return Err("marks a total row; delete the row, and pass its amount as --expected-total");
     }
     if text.is_ascii() {
         return Ok(normalize_number(text).unwrap_or_else(|| text.into()));
@@ -45,6 +65,12 @@ fn normalize_number(text: &str) -> Option<String> {
         "" => integer.into(),
         fraction => format!("{integer}.{fraction}"),
     })
+}
+
+/// A total row may sum the account column too, which makes it look like a payment.
+fn is_total_label(text: &str) -> bool {
+    let label = text.trim_end_matches([':', '.', ' ']);
+    TOTAL_LABELS.iter().any(|total| total.eq_ignore_ascii_case(label))
 }
 
 fn is_date(text: &str) -> bool {
