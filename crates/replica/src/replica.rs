@@ -223,6 +223,9 @@ impl Replica {
             self.poll_early_campaign(host);
             self.process_ready(host);
             self.apply_entries(host);
+            if self.is_preparing_to_lead() {
+                self.prepare_to_lead(host);
+            }
             self.process_ready(host);
         }
         self.start_file_job(host);
@@ -232,7 +235,7 @@ impl Replica {
     pub fn get_deadline(&self, host: &Host) -> Option<Duration> {
         if !self.standing.is_active() {
             None
-        } else if self.can_apply(host) || self.raft.has_ready() {
+        } else if self.can_apply(host) || self.raft.has_ready() || self.is_preparing_to_lead() {
             Some(Duration::ZERO)
         } else {
             self.early_campaign.as_ref().map(|campaign| campaign.next_attempt)

@@ -13,6 +13,7 @@ use bursa_protocol::wire::encode_value;
 use bursa_protocol::{
     CLUSTER_MAP_SHARD, ClusterMap, LedgerOperation, Operation, RequestError, Response, ShardId,
 };
+use bursa_storage::StorageError;
 
 use super::Replica;
 use super::reads::Read;
@@ -61,25 +62,38 @@ impl Replica {
         if let Some(ended) = self.leadership.take_if(|leadership| Some(leadership.term) != term) {
             self.end_leadership(ended, host);
         }
-        let Some(term) = term else { return };
-        if self.leadership.is_none() {
+        if let Some(term) = term
+            && self.leadership.is_none()
+        {
             self.begin_leadership(term, host);
         }
-        if let (Some(leadership), Some(machine)) = (&mut self.leadership, &self.machine)
-            && leadership.leader.is_none()
-            && self.raft.raft.apply_to_current_term()
-        {
-            leadership.leader =
-                Some(Leader::new(&machine.ledger, host.options.leader, term, host.now));
-            let operations = mem::take(&mut leadership.early_operations);
-            let messages = mem::take(&mut leadership.early_messages);
-            self.update_disk_state(host);
-            for (id, operation) in operations {
-                self.submit(id, Operation::Ledger(operation), host);
-            }
-            for (source, message) in messages {
-                self.receive_pair_message(source, message, host);
-            }
+    }
+
+    /// Whether a new leader has applied the earlier terms, but does not serve requests yet.
+    pub(super) fn is_preparing_to_lead(&self) -> bool {
+        self.is_leading() && self.get_leader().is_none() && self.raft.raft.apply_to_current_term()
+    }
+
+    /// Loads a part of the id index, and starts serving once all of it is loaded.
+    pub(super) fn prepare_to_lead(&mut self, host: &mut Host) {
+        let (Some(leadership), Some(machine)) = (&mut self.leadership, &mut self.machine) else {
+            return;
+        };
+        match machine.history.prepare_id_index() {
+            Ok(true) => {}
+            Ok(false) => return,
+            Err(error) => return self.resign(&error, host),
+        }
+        leadership.leader =
+            Some(Leader::new(&machine.ledger, host.options.leader, leadership.term, host.now));
+        let operations = mem::take(&mut leadership.early_operations);
+        let messages = mem::take(&mut leadership.early_messages);
+        self.update_disk_state(host);
+        for (id, operation) in operations {
+            self.submit(id, Operation::Ledger(operation), host);
+        }
+        for (source, message) in messages {
+            self.receive_pair_message(source, message, host);
         }
     }
 
@@ -252,11 +266,8 @@ impl Replica {
         let Some(leader) = &mut leadership.leader else { return false };
         let mut ids = HistoryIdIndex { history: &mut machine.history, error: None };
         let Ok(data) = leader.build_entry(&machine.ledger, &mut ids, host.now) else {
-            if let Some(error) = ids.error {
-                self.record_read_error(&error, host);
-            }
-            // Without its history a leader cannot detect duplicates.
-            self.step_down(host);
+            let error = ids.error.expect("only the id index fails");
+            self.resign(&error, host);
             return false;
         };
         self.raft
@@ -270,7 +281,9 @@ impl Replica {
         true
     }
 
-    pub(super) fn step_down(&mut self, host: &mut Host) {
+    /// Without its history a leader cannot detect duplicates.
+    fn resign(&mut self, error: &StorageError, host: &mut Host) {
+        self.record_read_error(error, host);
         self.raft.raft.become_follower(self.get_term(), raft::INVALID_ID);
         self.update_leadership(host);
     }

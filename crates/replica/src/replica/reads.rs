@@ -115,9 +115,9 @@ fn read_history(
         HistoryQuery::GetTransfer { from, id } => {
             HistoryAnswer::Transfer(view.find_event(from, id)?)
         }
-        HistoryQuery::GetTransfers { from, ids } => HistoryAnswer::Transfers(
-            ids.into_iter().map(|id| view.find_event(from, id)).collect::<Result<_, _>>()?,
-        ),
+        HistoryQuery::GetTransfers { from, ids } => {
+            HistoryAnswer::Transfers(view.find_events(from, &ids)?)
+        }
         HistoryQuery::GetEvents { first_index, limit } => {
             HistoryAnswer::Complete(Response::Events(view.get_events(first_index, limit as usize)?))
         }
