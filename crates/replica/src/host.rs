@@ -127,7 +127,9 @@ impl Host {
     }
 
     pub fn send_via(&mut self, hop: NodeId, target: NodeId, message: RoutedMessage) {
-        if target == self.node {
+        if target == self.node && self.options.sends_to_self {
+            self.outbox.push(target, Message::Routed { target, message });
+        } else if target == self.node {
             self.loopback.push(message);
         } else {
             self.send(hop, Message::Routed { target, message });

@@ -38,6 +38,9 @@ pub struct NodeOptions {
     /// The time between rounds of log entries. `None` adapts it to load and cluster size.
     pub entry_interval: Option<Duration>,
     pub routing: Routing,
+    /// Messages between two shards that this node leads leave as packets to itself. Only for the
+    /// simulator, which can then delay them like those of every other pair.
+    pub sends_to_self: bool,
     /// The replicas of a node that is silent for this long are rebuilt elsewhere.
     pub dead_node_timeout: Duration,
 }
@@ -53,6 +56,7 @@ impl Default for NodeOptions {
             log_cache_bytes: 96 << 20,
             disk_reserve_bytes: 512 << 20,
             entry_interval: None,
+            sends_to_self: false,
             routing: Routing::Automatic,
             dead_node_timeout: Duration::from_secs(300),
         }

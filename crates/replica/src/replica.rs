@@ -210,6 +210,7 @@ impl Replica {
         if host.get_time() >= self.next_retry {
             self.next_retry = host.get_time() + RETRY_INTERVAL;
             self.send_inquiries(host);
+            self.invite_placed_nodes(host);
             self.send_undelivered_receipts(host);
             self.tick_export(host);
             self.request_repairs(host);

@@ -90,14 +90,15 @@ impl Node {
         let is_due =
             |&node: &NodeId| host.get_time() >= host.peers.get(node).last_sent + KEEPALIVE_INTERVAL;
         let mut others: Vec<_> = host.router.get_grid_neighbors(&host.map).filter(is_due).collect();
-        // A node whose map is so old that it has no peers left still finds a newer one.
-        if is_report_tick
-            && !self
-                .raft_peers
-                .iter()
-                .any(|&peer| host.peers.get(peer).is_reachable(host.get_time()))
-        {
-            others.extend(host.map.get_members().map(|(node, _)| node).choose(&mut host.rng));
+        // Spreads the map between nodes that share no shard. A node whose map is so old that it
+        // has no peers left may ask anyone.
+        if is_report_tick {
+            let is_reachable = |&peer: &NodeId| host.peers.get(peer).is_reachable(host.get_time());
+            let has_peers = self.raft_peers.iter().any(is_reachable);
+            let neighbors = host.router.get_grid_neighbors(&host.map).filter(|_| has_peers);
+            let members = host.map.get_members().map(|(node, _)| node);
+            others
+                .extend(neighbors.choose(&mut host.rng).or_else(|| members.choose(&mut host.rng)));
         }
         for node in others.into_iter().filter(|node| !self.raft_peers.contains(node)) {
             host.send(node, Message::Health(health));

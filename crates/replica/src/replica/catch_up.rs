@@ -371,6 +371,9 @@ impl Replica {
             let index = header.last_entry.index;
             (self.applied_index, self.apply_limit, self.membership_index) = (index, index, index);
             (self.machine, self.membership) = (Some(*machine), header.membership);
+            // A campaign reads the log from here. `advance_apply_to` would first need the next
+            // WAL append, although the snapshot is durable already.
+            self.raft.raft.raft_log.applied = index;
             self.process_ready(host);
             host.counters.snapshots_installed += 1;
         }

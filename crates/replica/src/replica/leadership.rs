@@ -136,7 +136,7 @@ impl Replica {
             .chain(reads.map(|(id, _)| id))
             .chain(ended.map_proposal.and_then(|(_, id)| id));
         for id in requests {
-            host.fail_request(id, self.get_not_leader_error());
+            host.fail_request(id, self.get_not_leader_error(host));
         }
         if let Some(machine) = &mut self.machine {
             machine.history.release_id_index();
@@ -144,12 +144,31 @@ impl Replica {
         self.drop_export();
     }
 
-    fn get_not_leader_error(&self) -> RequestError {
+    fn get_not_leader_error(&self, host: &Host) -> RequestError {
         // During an election, the replica that got this one's vote is the best guess.
         let raft = &self.raft.raft;
         let candidate = (raft.vote != 0 && raft.vote != raft.id && raft.election_elapsed < 2)
             .then(|| get_node(raft.vote));
-        RequestError::NotLeader { leader: self.get_leader_node().or(candidate) }
+        // A replica that has yet to join hears from no leader, so it relies on the router.
+        let hint = Some(host.router.get_leader(self.shard).node)
+            .filter(|&node| node != host.node && !self.is_active_voter());
+        RequestError::NotLeader { leader: self.get_leader_node().or(candidate).or(hint) }
+    }
+
+    fn is_active_voter(&self) -> bool {
+        self.standing.is_active() && self.membership.is_voter(self.get_id())
+    }
+
+    /// Tells the placed nodes that do not follow yet whom to ask for admission, since the
+    /// placement may no longer name the leader.
+    pub(super) fn invite_placed_nodes(&self, host: &mut Host) {
+        let Some(leadership) = &self.leadership else { return };
+        let hint = LeaderHint { node: host.node, term: leadership.term };
+        for &node in host.map.clone().get_replica_nodes(self.shard) {
+            if node != host.node && !leadership.last_heard.keys().any(|&id| get_node(id) == node) {
+                host.send_via(node, node, RoutedMessage::Leader { shard: self.shard, hint });
+            }
+        }
     }
 
     pub fn is_leading(&self) -> bool {
@@ -163,7 +182,7 @@ impl Replica {
 
     pub fn submit(&mut self, id: RequestId, operation: Operation, host: &mut Host) {
         let Some(leadership) = &mut self.leadership else {
-            return host.fail_request(id, self.get_not_leader_error());
+            return host.fail_request(id, self.get_not_leader_error(host));
         };
         let read = match operation {
             Operation::Ledger(operation) => {
@@ -318,7 +337,7 @@ impl Replica {
         request: Option<RequestId>,
         host: &Host,
     ) -> Result<(), RequestError> {
-        let error = self.get_not_leader_error();
+        let error = self.get_not_leader_error(host);
         let leadership = self
             .leadership
             .as_mut()

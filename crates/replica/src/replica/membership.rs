@@ -79,7 +79,8 @@ impl Replica {
                     voters.iter().copied().find(|&voter| get_node(voter) == get_node(learner));
                 let is_full = voters.len() >= placement.len();
                 let replaces = predecessor.or(surplus_voter.filter(|_| is_full));
-                (replaces.is_some() || !is_full)
+                // The only voter needs a second one to hand over to.
+                (replaces.is_some() || !is_full || voters.len() == 1)
                     .then_some(MembershipChange::Promote { learner, replaces })
             }
             None if placement.iter().copied().all(has_voter) => {

@@ -196,7 +196,12 @@ impl Replica {
             nonce: self.standing.nonce,
             join_as: join_as.filter(|_| is_assigned),
         };
-        for peer in self.get_distinct_peer_nodes(host) {
+        let mut peers = self.get_distinct_peer_nodes(host);
+        let leader = host.router.get_leader(self.shard).node;
+        if !peers.contains(&leader) {
+            peers.push(leader);
+        }
+        for peer in peers {
             host.send_to_replica(peer, self.shard, ShardMessage::Inquiry(inquiry));
         }
     }
