@@ -45,6 +45,9 @@ const APPENDS_IN_FLIGHT_MAX: usize = 64;
 /// The period of inquiries, standby deliveries and repeated snapshot offers.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A replica that has not heard from a leader for this long delivers receipts itself.
+const STANDBY_DELAY: Duration = Duration::from_millis(300);
+
 pub struct Replica {
     shard: ShardId,
     raft: RawNode<Log>,
@@ -66,6 +69,7 @@ pub struct Replica {
     early_campaign: Option<consensus::EarlyCampaign>,
     last_leader_contact: Duration,
     next_retry: Duration,
+    next_standby_delivery: Duration,
     leadership: Option<Leadership>,
     files: Files,
     export: Option<Export>,
@@ -121,6 +125,7 @@ impl Replica {
             early_campaign: None,
             last_leader_contact: host.get_time(),
             next_retry: Duration::ZERO,
+            next_standby_delivery: Duration::ZERO,
             leadership: None,
             files: Files::new(&snapshot),
             export: None,
@@ -206,12 +211,12 @@ impl Replica {
             self.tick_raft(host);
             self.tick_leadership(host);
             self.tick_download(host);
+            self.send_undelivered_receipts(host);
         }
         if host.get_time() >= self.next_retry {
             self.next_retry = host.get_time() + RETRY_INTERVAL;
             self.send_inquiries(host);
             self.invite_placed_nodes(host);
-            self.send_undelivered_receipts(host);
             self.tick_export(host);
             self.request_repairs(host);
         }
@@ -245,13 +250,13 @@ impl Replica {
 
     /// A shard without a majority still delivers the receipts that this replica knows to be
     /// committed.
-    fn send_undelivered_receipts(&self, host: &mut Host) {
-        const LEADERLESS_TIMEOUT: Duration = Duration::from_millis(1500);
+    fn send_undelivered_receipts(&mut self, host: &mut Host) {
         if let Some(machine) = &self.machine
-            && self.standing.is_active()
             && self.applied_index >= self.apply_limit
-            && host.get_time() >= self.last_leader_contact + LEADERLESS_TIMEOUT
+            && host.get_time()
+                >= self.next_standby_delivery.max(self.last_leader_contact + STANDBY_DELAY)
         {
+            self.next_standby_delivery = host.get_time() + RETRY_INTERVAL;
             for (destination, message) in machine.ledger.get_undelivered_messages() {
                 host.send_pair_message(self.shard, 0, destination, message);
             }

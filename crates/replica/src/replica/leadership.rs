@@ -239,6 +239,7 @@ impl Replica {
     }
 
     pub fn handle_peer_leader_change(&mut self, peer: ShardId) {
+        self.next_standby_delivery = Duration::ZERO;
         if peer != self.shard
             && let Some(leader) = self.get_leader_mut()
         {
