@@ -6,6 +6,7 @@ mod balance;
 mod bench;
 mod burn;
 mod cancel;
+mod cluster;
 mod demo;
 mod fees;
 mod init;
@@ -69,6 +70,8 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Run a workload against real nodes and check every transfer
     Bench(bench::Arguments),
+    /// Add, drain or remove nodes, and recover from the loss of a majority
+    Cluster(cluster::Arguments),
     /// Run a workload, or random load and faults, in the deterministic simulator
     Simulate(simulate::Arguments),
 }
@@ -98,6 +101,7 @@ impl Command {
             Self::Token(arguments) => run_async(token::run(arguments)),
             Self::Demo(arguments) => demo::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
+            Self::Cluster(arguments) => run_async(cluster::run(arguments)),
         }
     }
 }

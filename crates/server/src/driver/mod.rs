@@ -80,8 +80,7 @@ impl Driver {
                 self.execute_effect(effect);
             }
             effects.drain(..).for_each(|effect| self.execute_effect(effect));
-            let is_leading = || self.node.is_leading();
-            self.handover.take_if(|handover| now.monotonic >= handover.deadline || !is_leading());
+            self.poll_handover(now);
 
             let deadline = self.clock.origin + self.node.get_deadline();
             load.measure_wait(|| self.inbox.take_batch(deadline, &mut batch));
@@ -90,6 +89,16 @@ impl Driver {
             if let Some(busy_percent) = load.take_report() {
                 self.node.handle(Input::Load { busy_percent }, now);
             }
+        }
+    }
+
+    fn poll_handover(&mut self, now: Time) {
+        let Some(handover) = &self.handover else { return };
+        if !self.node.is_leading() {
+            self.handover = None;
+        } else if now.monotonic >= handover.deadline {
+            tracing::warn!("the handover timed out, so the remaining shards will hold elections");
+            self.handover = None;
         }
     }
 

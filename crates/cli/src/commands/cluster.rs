@@ -1,0 +1,87 @@
+//! Membership changes and disaster recovery.
+
+mod membership;
+mod recovery;
+
+use std::path::Path;
+
+use bursa_protocol::NodeId;
+use bursa_server::Host;
+
+use crate::context::{ClientOptions, Context};
+use crate::exit::Exit;
+use crate::overview::Overview;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Add a node to the cluster map, and write its directory next to the client configuration
+    AddNode {
+        /// The node's DNS name or IP address, with an optional zone
+        #[arg(long, value_name = "HOST[/ZONE]", default_value = "127.0.0.1")]
+        host: Host,
+        /// The client port. The peer port is the next one [default: the host's next free pair]
+        #[arg(long)]
+        port: Option<u16>,
+    },
+    /// Move every replica off a node, and wait until it holds none
+    DrainNode {
+        node: NodeId,
+        /// Return once the drain has started
+        #[arg(long)]
+        no_wait: bool,
+        /// Stop draining, so that the node gets replicas again
+        #[arg(long, conflicts_with = "no_wait")]
+        cancel: bool,
+    },
+    /// Remove a drained or dead node for good
+    RemoveNode { node: NodeId },
+    /// Rebuild a shard from one replica after the permanent loss of the others
+    RecoverShard(recovery::RecoverArguments),
+    /// Resume receipts between two shards that halted after a recovery
+    ResumePair(recovery::ResumeArguments),
+}
+
+/// The cluster's state makes the action unsafe. Nothing was changed.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Refusal(String);
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    let context = &arguments.client.connect().await?;
+    let result = match arguments.action {
+        Action::AddNode { host, port } => {
+            let parent = arguments.client.config.parent().filter(|path| *path != Path::new(""));
+            membership::add_node(context, parent.unwrap_or(Path::new(".")), &host, port).await
+        }
+        Action::DrainNode { node, cancel: true, .. } => {
+            membership::cancel_drain(context, node).await
+        }
+        Action::DrainNode { node, no_wait, .. } => {
+            membership::drain_node(context, node, !no_wait).await
+        }
+        Action::RemoveNode { node } => membership::remove_node(context, node).await,
+        Action::RecoverShard(arguments) => recovery::recover_shards(context, arguments).await,
+        Action::ResumePair(arguments) => recovery::resume_pairs(context, arguments).await,
+    };
+    match result {
+        Err(error) if error.is::<Refusal>() => {
+            eprintln!("refused: {error}");
+            Ok(Exit::Failed)
+        }
+        result => result.map(|()| Exit::Done),
+    }
+}
+
+/// Returns the state of the cluster under the latest committed map.
+async fn fetch_overview(context: &Context) -> anyhow::Result<Overview> {
+    context.client.fetch_map().await?;
+    Ok(Overview::fetch(&context.client).await?)
+}
