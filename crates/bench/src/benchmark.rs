@@ -24,7 +24,7 @@ use crate::faults::{FaultInjector, validate_targets};
 use crate::load::Sender;
 use crate::progress::{print_progress, print_status};
 use crate::usage::NodeSample;
-use crate::{Cluster, Part, get_core_count, history};
+use crate::{Cluster, Part, get_core_count, write_history_rows};
 
 /// The most transfers that one process logs, at 24 bytes each.
 const TRANSFER_COUNT_MAX: u64 = 1 << 31;
@@ -281,7 +281,7 @@ impl<'a> Benchmark<'a> {
         let mut shards = std::mem::take(&mut self.shards);
         if let Some(writer) = &mut self.history {
             for run in &shards {
-                history::write_rows(writer, self.plan.get_workload(), &run.source.lock())
+                write_history_rows(writer, self.plan.get_workload(), &run.source.lock())
                     .context("cannot write the history")?;
                 // Lets a signal interrupt a long export.
                 tokio::task::yield_now().await;

@@ -24,7 +24,8 @@ struct HistoryRow<'a> {
     credited_ms: Option<f64>,
 }
 
-pub fn write_rows(
+/// Appends the transfers of `source`, after a header if they are the first.
+pub fn write_history_rows(
     writer: &mut csv::Writer<File>,
     workload: &Workload,
     source: &Source,

@@ -17,6 +17,7 @@ mod usage;
 
 pub use benchmark::{Benchmark, Options, Results};
 pub use cluster::{Cluster, LocalOptions};
+pub use history::write_history_rows;
 pub use part::{Merger, Part, encode_tally};
 pub use progress::print_status;
 pub use runtime::{get_core_count, run_until_interrupted};
