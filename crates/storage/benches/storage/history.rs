@@ -57,10 +57,12 @@ impl Shard {
         let files = std::fs::read_dir(&self.directory).unwrap();
         let bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
         let count = self.history.get_event_count() as f64;
+        let best_cpu_time = self.write_timer.cpu_samples.iter().min().unwrap();
         println!(
-            "  per record: append {:.1} ns, segment write {:.1} ns of CPU, {:.1} bytes",
+            "  per record: append {:.1} ns, segment write {:.1} ns of CPU (best {:.1}), {:.1} bytes",
             self.append_timer.get_total().as_nanos() as f64 / count,
-            self.write_timer.cpu_time.as_nanos() as f64 / count,
+            self.write_timer.get_cpu_total().as_nanos() as f64 / count,
+            best_cpu_time.as_nanos() as f64 / HistoryOptions::default().segment_length as f64,
             bytes as f64 / count,
         );
     }
@@ -76,6 +78,15 @@ impl Shard {
     #[cfg(not(target_os = "linux"))]
     fn evict_page_cache(&self) {
         println!("  (the page cache stays warm on this platform)");
+    }
+}
+
+pub fn run_segments() {
+    for random_id_ratio in [0.0, 1.0] {
+        let mut shard = Shard::new(Traffic::new(random_id_ratio, 0.26), 0);
+        shard.append_segments(40, None);
+        println!("segments, {random_id_ratio} random:");
+        shard.print_write_cost();
     }
 }
 
@@ -104,7 +115,6 @@ pub fn run_ids() {
             election.get_total(),
             election.format_latency()
         );
-        shard.print_write_cost();
     }
 }
 
@@ -113,7 +123,6 @@ pub fn run_queries() {
         let mut shard = Shard::new(Traffic::new(random_id_ratio, 0.5), 0);
         shard.append_segments(300, None);
         println!("queries, {random_id_ratio} random, 300 segments:");
-        shard.print_write_cost();
 
         let view = shard.history.get_view();
         let count_events =

@@ -1,6 +1,6 @@
 //! Microbenchmarks on the disk that holds the build directory.
 //!
-//! `cargo bench -p bursa-storage -- [wal] [ids] [queries]` runs the named ones, or all.
+//! `cargo bench -p bursa-storage -- [wal] [segments] [ids] [queries]` runs the named ones, or all.
 
 mod history;
 mod traffic;
@@ -18,8 +18,12 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() {
     let names: Vec<String> = std::env::args().skip(1).filter(|name| name != "--bench").collect();
-    let benchmarks: [(&str, fn()); 3] =
-        [("wal", wal::run), ("ids", history::run_ids), ("queries", history::run_queries)];
+    let benchmarks: [(&str, fn()); 4] = [
+        ("wal", wal::run),
+        ("segments", history::run_segments),
+        ("ids", history::run_ids),
+        ("queries", history::run_queries),
+    ];
     for (name, run) in benchmarks {
         if names.is_empty() || names.iter().any(|selected| selected == name) {
             run();
@@ -33,11 +37,11 @@ fn create_disk() -> (TempDir, Arc<OsDisk>) {
     (directory, Arc::new(disk))
 }
 
-/// The wall-clock time of each call, and the CPU time of all.
+/// The wall-clock time and the CPU time of each call.
 #[derive(Default)]
 struct Timer {
     samples: Vec<Duration>,
-    cpu_time: Duration,
+    cpu_samples: Vec<Duration>,
 }
 
 impl Timer {
@@ -46,12 +50,16 @@ impl Timer {
         let (cpu_start, start) = (get_cpu_time(), Instant::now());
         let result = action();
         self.samples.push(start.elapsed());
-        self.cpu_time += get_cpu_time() - cpu_start;
+        self.cpu_samples.push(get_cpu_time() - cpu_start);
         result
     }
 
     fn get_total(&self) -> Duration {
         self.samples.iter().sum()
+    }
+
+    fn get_cpu_total(&self) -> Duration {
+        self.cpu_samples.iter().sum()
     }
 
     fn format_latency(&self) -> String {

@@ -19,7 +19,7 @@ pub fn run() {
                 "wal, {body_bytes} B appends, {files} files: {}, {:.0} MB/s, CPU {:.0?} each",
                 timer.format_latency(),
                 (body_bytes * append_count) as f64 / 1e6 / timer.get_total().as_secs_f64(),
-                timer.cpu_time / append_count as u32,
+                timer.get_cpu_total() / append_count as u32,
             );
         }
     }

@@ -1,0 +1,21 @@
+//! Replaces `crc32fast` in fuzz builds. Every checksum matches, so that mutated input reaches the
+//! decoders behind the checksums.
+
+#[derive(Default)]
+pub struct Hasher;
+
+impl Hasher {
+    pub fn new() -> Self {
+        Self
+    }
+
+    pub fn update(&mut self, _bytes: &[u8]) {}
+
+    pub fn finalize(self) -> u32 {
+        0
+    }
+}
+
+pub fn hash(_bytes: &[u8]) -> u32 {
+    0
+}

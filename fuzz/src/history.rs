@@ -1,0 +1,75 @@
+//! A small history with written segments, unwritten events and both kinds of ids.
+
+use std::sync::Arc;
+
+use bursa_protocol::{Record, RecordKind, Stamp, Transfer, TransferId};
+use bursa_storage::{History, HistoryCache, HistoryOptions, MemoryDisk, StorageError};
+
+const EVENT_COUNT: u64 = 50;
+
+pub fn open_history(
+    disk: &MemoryDisk,
+    cache_bytes: usize,
+    snapshot: Option<&[u8]>,
+) -> Result<History, StorageError> {
+    let (disk, cache) = (Arc::new(disk.clone()), Arc::new(HistoryCache::new(cache_bytes)));
+    History::open(disk, cache, 0, HistoryOptions { segment_length: 20 }, snapshot)
+}
+
+/// Returns the disk and the snapshot.
+pub fn create_history() -> (MemoryDisk, Vec<u8>) {
+    let disk = MemoryDisk::new();
+    let mut history = open_history(&disk, 0, None).unwrap();
+    for index in 0..EVENT_COUNT {
+        history.append(Stamp { height: index / 7, unix_ms: index / 3 }, &[create_record(index)]);
+    }
+    write_segments(&mut history);
+    let mut snapshot = Vec::new();
+    history.get_view().encode_snapshot(&mut snapshot);
+    (disk, snapshot)
+}
+
+/// Runs every operation. Queries may report damage, but nothing else may fail.
+pub fn check_operations(history: &mut History) {
+    let records: Vec<Record> = (0..EVENT_COUNT).map(create_record).collect();
+    let get_transfer = |&Record { id, from, to, amount, .. }: &Record| Transfer {
+        id,
+        from,
+        to,
+        amount,
+        max_fee: 0,
+    };
+    let transfers: Vec<Transfer> = records.iter().map(get_transfer).collect();
+    let ids: Vec<TransferId> = records.iter().map(|record| record.id).collect();
+    let view = history.get_view();
+    let errors = [
+        view.get_events(0, 1000).err(),
+        view.get_account_events(1, 3, 1000).err(),
+        view.find_event(records[22].from, records[22].id).err(),
+        view.find_events(1, &ids).err(),
+        history.find_settled(&transfers, &mut Vec::new()).err(),
+        history.prepare_id_index().err(),
+    ];
+    errors.iter().flatten().for_each(|error| assert!(error.is_damage(), "{error}"));
+    history.append(Stamp::default(), &records);
+    write_segments(history);
+}
+
+fn write_segments(history: &mut History) {
+    while let Some(writer) = history.take_segment_writer() {
+        history.complete_segment(Some(writer.write().unwrap()));
+    }
+}
+
+fn create_record(index: u64) -> Record {
+    let version = if index.is_multiple_of(2) { 0x7000 } else { 0x4000 };
+    Record {
+        kind: RecordKind::from_code(index % 11).unwrap(),
+        id: TransferId::from_u64_pair(index << 16 | version, index),
+        from: index % 3,
+        to: index % 5,
+        amount: index,
+        fee: index % 2,
+        sequence: index,
+    }
+}

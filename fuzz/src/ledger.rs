@@ -1,0 +1,115 @@
+//! Two shards that exchange transfers, without replication.
+
+use std::time::Duration;
+
+use bursa_ledger::{IdIndex, Leader, LeaderOptions, Ledger, Output, PairMessage};
+use bursa_protocol::{
+    LedgerConfig, LedgerOperation, Record, ShardId, Time, Transfer, TransferId, Wait,
+};
+
+pub const CONFIG: LedgerConfig = LedgerConfig {
+    account_count: 8,
+    initial_balance: 1000,
+    receipt_quota: 4,
+    ..LedgerConfig::new(2, 100)
+};
+
+#[derive(Clone)]
+pub struct Shard {
+    pub ledger: Ledger,
+    leader: Leader,
+    records: Records,
+    now: Time,
+    request_count: u64,
+}
+
+/// One entry of shard 0 with the state that it applies to.
+pub struct Step {
+    pub shard: Shard,
+    pub entry: Vec<u8>,
+    /// What shard 1 sent in the same round.
+    pub messages: Vec<PairMessage>,
+}
+
+#[derive(Clone, Default)]
+struct Records(Vec<Record>);
+
+impl IdIndex for Records {
+    fn find_settled(
+        &mut self,
+        transfers: &[Transfer],
+        found: &mut Vec<(usize, Record)>,
+    ) -> std::io::Result<()> {
+        for (index, transfer) in transfers.iter().enumerate() {
+            let record = self.0.iter().find(|record| {
+                record.kind.settles_id() && (record.from, record.id) == (transfer.from, transfer.id)
+            });
+            found.extend(record.map(|record| (index, *record)));
+        }
+        Ok(())
+    }
+}
+
+impl Shard {
+    fn new(shard: ShardId) -> Self {
+        let (ledger, now) = (Ledger::new(CONFIG, shard), Time::default());
+        let leader = Leader::new(&ledger, LeaderOptions::default(), 1, now);
+        Self { ledger, leader, records: Records::default(), now, request_count: 0 }
+    }
+
+    pub fn submit(&mut self, operation: LedgerOperation) {
+        self.request_count += 1;
+        self.leader.submit(self.request_count, operation, self.now, &mut Output::default());
+    }
+
+    pub fn receive(&mut self, peer: ShardId, message: PairMessage) {
+        self.leader.receive(&self.ledger, peer, message, self.now, &mut Output::default());
+    }
+
+    /// Builds and applies an entry, which must be valid. Returns it and the messages that follow.
+    pub fn commit_entry(&mut self) -> (Vec<u8>, Vec<PairMessage>) {
+        self.now.monotonic += Duration::from_millis(60);
+        let entry = self.leader.build_entry(&self.ledger, &mut self.records, self.now).unwrap();
+        let mut records = Vec::new();
+        self.ledger.apply(&entry, &mut records).unwrap();
+        self.records.0.append(&mut records);
+        let mut output = Output::default();
+        self.leader.complete_entry(&self.ledger, self.now, &mut output);
+        (entry, output.messages.into_iter().map(|(_, message)| message).collect())
+    }
+}
+
+fn create_steps() -> Vec<Step> {
+    let mut shards = [0, 1].map(Shard::new);
+    let create_step = |round: u64| {
+        for (from, shard) in (0..).zip(&mut shards) {
+            let id = |to| TransferId::from_u64_pair(round, to);
+            let transfers =
+                (0..5).map(|to| Transfer { id: id(to), from, to, amount: 1 + to, max_fee: to });
+            shard.submit(LedgerOperation::Transfer {
+                transfers: transfers.collect(),
+                wait: Wait::Credited,
+            });
+            shard.submit(LedgerOperation::CreateAccounts { external_ids: vec![round.to_string()] });
+            shard.submit(LedgerOperation::SetFrozen {
+                account: from + 2,
+                frozen: round.is_multiple_of(2),
+            });
+            shard.submit(LedgerOperation::Audit { epoch: round / 3 });
+        }
+        let shard = shards[0].clone();
+        let [(entry, sent), (_, messages)] = shards.each_mut().map(Shard::commit_entry);
+        sent.into_iter().for_each(|message| shards[1].receive(0, message));
+        messages.iter().for_each(|message| shards[0].receive(1, message.clone()));
+        Step { shard, entry, messages }
+    };
+    (0..8).map(create_step).collect()
+}
+
+/// Returns one of the steps, which are built once.
+pub fn get_step(index: u8) -> &'static Step {
+    thread_local! {
+        static STEPS: &'static [Step] = create_steps().leak();
+    }
+    STEPS.with(|steps| &steps[usize::from(index) % steps.len()])
+}
