@@ -33,6 +33,9 @@ pub const START_UNIX_MS: u64 = 1_800_000_000_000;
 /// Inputs that arrive within this time of each other share a poll, as on a busy server.
 const POLL_DELAY: Duration = Duration::from_micros(50);
 
+/// A node whose deadline stays in the past for this many polls would burn a core on a server.
+const OVERDUE_POLLS_MAX: u32 = 1000;
+
 /// Gives a starting node its disk. Tests plant bugs by replacing it.
 pub type MountDisk = fn(&MemoryDisk, NodeId, &ClusterMap) -> Arc<dyn Disk>;
 
@@ -258,6 +261,9 @@ impl Cluster {
             return None;
         }
         let delay = process.node.get_deadline().saturating_sub(now.monotonic);
+        process.overdue_poll_count =
+            if delay.is_zero() { process.overdue_poll_count + 1 } else { 0 };
+        assert!(process.overdue_poll_count < OVERDUE_POLLS_MAX, "node {node} is in a busy loop");
         self.schedule_poll(node, delay);
         for effect in effects {
             self.perform_effect(node, effect);

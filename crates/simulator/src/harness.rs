@@ -246,24 +246,28 @@ impl Harness {
     }
 
     /// Waits until every receipt is credited and all replicas are in place and equal, and then
-    /// checks their whole histories and an audit.
+    /// checks their whole histories, their blocks and an audit.
     pub fn verify_convergence(&mut self, timeout: Duration) -> Verdict {
         self.wait_until_resolved("P4", timeout, Self::find_uncredited_receipt)?;
         self.wait_until_resolved("liveness", timeout, |harness| {
             harness.find_unsettled_shard().or_else(|| harness.find_lagging_replica())
         })?;
         self.checker.check_full_history(&self.cluster)?;
-        let audit = Operation::Ledger(LedgerOperation::Audit {
-            epoch: self.checker.get_unused_audit_epoch(),
-        });
+        let operations = [
+            LedgerOperation::Audit { epoch: self.checker.get_unused_audit_epoch() },
+            LedgerOperation::GetBlocks { first_height: 0 },
+        ];
         let shards = 0..self.checker.model.config.shard_count;
-        let has_capture =
-            |call: &Call| matches!(call.responses[..], [Response::Audit { capture: Some(_), .. }]);
-        self.execute_all(
-            shards.map(|shard| (shard, audit.clone())).collect(),
-            timeout,
-            has_capture,
-        )?;
+        let operations = shards.flat_map(|shard| {
+            operations.clone().map(|operation| (shard, Operation::Ledger(operation)))
+        });
+        let is_done = |call: &Call| {
+            matches!(
+                call.responses[..],
+                [Response::Audit { capture: Some(_), .. } | Response::Blocks(_)]
+            )
+        };
+        self.execute_all(operations.collect(), timeout, is_done)?;
         Ok(())
     }
 

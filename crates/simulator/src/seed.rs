@@ -19,6 +19,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use self::faults::FaultState;
+pub use self::faults::get_fault_names;
 use self::load::Load;
 use crate::cluster::{ClusterOptions, MountDisk};
 use crate::counters::Counters;

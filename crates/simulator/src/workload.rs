@@ -50,6 +50,8 @@ pub struct WorkloadOptions {
     pub feedback_lag_blocks: u32,
     pub seal_only: bool,
     pub routing: Routing,
+    /// The time between log entries. `None` lets the nodes adapt it; a longer one runs faster.
+    pub entry_interval: Option<Duration>,
 }
 
 impl Default for WorkloadOptions {
@@ -62,6 +64,7 @@ impl Default for WorkloadOptions {
             feedback_lag_blocks: 0,
             seal_only: false,
             routing: Routing::Automatic,
+            entry_interval: None,
         }
     }
 }
@@ -144,6 +147,8 @@ impl WorkloadRun {
         let config = plan.get_ledger_config();
         let mut cluster_options = ClusterOptions::new(config, options.node_count, options.seed);
         cluster_options.node.routing = options.routing;
+        cluster_options.node.sends_to_self = options.feedback_lag_blocks > 0;
+        cluster_options.node.entry_interval = options.entry_interval;
         cluster_options.node.leader = LeaderOptions {
             seal_only: options.seal_only,
             policy: options.policy,

@@ -90,6 +90,7 @@ fn simulate_workload(path: &Path, arguments: &Arguments) -> anyhow::Result<Exit>
         feedback_lag_blocks,
         seal_only,
         routing,
+        entry_interval: None,
     };
     let report = run_workload(&workload, &options)?;
     print_report(arguments, &report, report.to_string())?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bursa_ledger::Limits;
 use bursa_protocol::{
     AccountId, Amount, Event, ISSUER_ACCOUNT, LedgerConfig, Record, RecordKind, RejectReason,
     SUPPLY_MAX, ShardId, TransferId, get_fee_account, get_shard,
@@ -31,6 +32,8 @@ struct ShardModel {
     account_count: u64,
     /// Receipts credited at the height of the last event.
     block_credit_count: u64,
+    /// Incoming receipts that are saved and not credited yet.
+    in_flight_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -175,6 +178,12 @@ impl Model {
         let expected = debits.len() as u64;
         require!(record.sequence == expected, "P2", "{record:?} must have sequence {expected}");
         debits.push(*record);
+
+        // With more in flight, the destination could not credit them all within its bound.
+        let in_flight_count = &mut self.shards[destination as usize].in_flight_count;
+        *in_flight_count += 1;
+        let budget = Limits::new(&self.config).window_budget;
+        require!(*in_flight_count <= budget, "P4", "{record:?} exceeds the window budget {budget}");
         Ok(())
     }
 
@@ -186,6 +195,7 @@ impl Model {
         let expected = debit.map(|&debit| Record { kind: RecordKind::Credit, fee: 0, ..debit });
         require!(expected == Some(*record), "P1", "{record:?} does not match its debit {debit:?}");
         pair.credited_count += 1;
+        self.shards[shard as usize].in_flight_count -= 1;
         self.update_account(shard, record.to, |state| state.balance += record.amount)
     }
 

@@ -3,12 +3,13 @@
 use std::ops::RangeInclusive;
 
 use bursa_protocol::{
-    Account, AccountId, Audit, AuditCapture, CreatedAccount, Event, HistoryQuery, LedgerOperation,
-    Operation, Response, ShardId, StatementCursor, StatementPage, get_fee_account,
+    Account, AccountId, Audit, AuditCapture, BlockSummary, CreatedAccount, Event, HistoryQuery,
+    LedgerOperation, Operation, RecordKind, Response, ShardId, StatementCursor, StatementPage,
+    TransferStatus, get_fee_account,
 };
 
 use super::model::AccountState;
-use super::{Checker, OpenRequest};
+use super::{Checker, OpenRequest, TransferKey};
 use crate::violation::{Verdict, require, violate};
 
 impl Checker {
@@ -108,13 +109,7 @@ impl Checker {
                     })
             }
             (LedgerOperation::GetBlocks { .. }, Response::Blocks(blocks)) => {
-                let bound = self.traces[shard as usize].delay_bound_blocks;
-                let late = blocks.iter().find(|block| block.max_delay_blocks > bound);
-                require!(
-                    late.is_none(),
-                    "P4",
-                    "{late:?} of shard {shard} exceeds the bound {bound}"
-                );
+                blocks.iter().try_for_each(|block| self.check_block_summary(shard, block))?;
                 true
             }
             (&LedgerOperation::Audit { epoch }, Response::Audit { current_epoch, capture }) => {
@@ -129,6 +124,44 @@ impl Checker {
             (LedgerOperation::ResumePair { .. }, Response::PairResumed(pair)) => !pair.halted,
             _ => false,
         })
+    }
+
+    fn check_block_summary(&mut self, shard: ShardId, block: &BlockSummary) -> Verdict {
+        let events = self.model.get_events(shard);
+        let first_index = events.partition_point(|event| event.stamp.height < block.height);
+        let events =
+            events[first_index..].iter().take_while(|event| event.stamp.height == block.height);
+        let credit_count =
+            events.filter(|event| event.record.kind == RecordKind::Credit).count() as u64;
+        let (bound, quota) =
+            (self.traces[shard as usize].delay_bound_blocks, self.model.config.receipt_quota);
+        require!(
+            block.credited == credit_count,
+            "P4",
+            "{block:?} has {credit_count} credit events"
+        );
+        require!(block.max_delay_blocks <= bound, "P4", "{block:?} exceeds the bound {bound}");
+        require!(
+            block.backlog == 0 || credit_count == quota,
+            "P4",
+            "{block:?} leaves quota unused"
+        );
+        self.counters.add("paths/blocks with a backlog", u64::from(block.backlog > 0));
+        Ok(())
+    }
+
+    fn is_transfer_status(
+        &mut self,
+        request: &OpenRequest,
+        key: TransferKey,
+        status: Option<TransferStatus>,
+    ) -> Verdict<bool> {
+        let event = self.model.get_settling_event(key).copied();
+        let Some(status) = status else {
+            return Ok(event.is_none_or(|event| event.index as usize >= request.first_version));
+        };
+        self.check_final_result(request.id, key, status.result)?;
+        Ok(event == Some(status.event))
     }
 
     fn is_account_during(&self, account: &Account, mut versions: RangeInclusive<usize>) -> bool {
@@ -191,14 +224,14 @@ impl Checker {
         let events = self.model.get_events(request.shard);
         Ok(match (query, response) {
             (&HistoryQuery::GetTransfer { from, id }, Response::TransferStatus(status)) => {
-                let event = self.model.get_settling_event((from, id)).copied();
-                let Some(status) = status else {
-                    return Ok(
-                        event.is_none_or(|event| event.index as usize >= request.first_version)
-                    );
-                };
-                self.check_final_result(request.id, (from, id), status.result)?;
-                event == Some(status.event)
+                self.is_transfer_status(request, (from, id), *status)?
+            }
+            (HistoryQuery::GetTransfers { from, ids }, Response::TransferStatuses(statuses)) => {
+                let mut is_match = ids.len() == statuses.len();
+                for (&id, &status) in ids.iter().zip(statuses) {
+                    is_match &= self.is_transfer_status(request, (*from, id), status)?;
+                }
+                is_match
             }
             (&HistoryQuery::GetEvents { first_index, limit }, Response::Events(page)) => versions
                 .any(|version| {

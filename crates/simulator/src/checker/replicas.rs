@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bursa_ledger::Ledger;
-use bursa_protocol::{Event, NodeId, RecordKind, ReplicaStatus, Role, ShardId, ShardSummary};
+use bursa_protocol::{Event, NodeId, ReplicaStatus, Role, ShardId, ShardSummary};
 use bursa_storage::HistoryView;
 
 use super::Checker;
@@ -25,8 +25,6 @@ pub struct ShardTrace {
     pub delay_bound_blocks: u64,
     /// The digest, event count and summary at each applied index.
     states: BTreeMap<u64, (u64, u64, ShardSummary)>,
-    /// By source and sequence: the height at which a receipt was first seen in the backlog.
-    arrival_heights: BTreeMap<ShardId, Vec<u64>>,
     leaders_by_term: BTreeMap<u64, NodeId>,
 }
 
@@ -74,7 +72,6 @@ impl Checker {
                 self.check_accounts(node, shard, ledger, event_count)?;
             }
             self.check_replica_status(node, replica)?;
-            self.record_arrivals(shard, ledger);
         }
         Ok(())
     }
@@ -160,19 +157,7 @@ impl Checker {
     fn append_event(&mut self, shard: ShardId, event: Event) -> Verdict {
         self.model.append_event(shard, event)?;
         self.counters.add("checks/events", 1);
-        let (record, trace) = (event.record, &self.traces[shard as usize]);
-        if record.kind == RecordKind::Credit
-            && let Some(heights) = trace.arrival_heights.get(&self.model.get_shard(record.from))
-            && let Some(&arrival) = heights.get(record.sequence as usize)
-        {
-            let (delay, bound) = (event.stamp.height + 1 - arrival, trace.delay_bound_blocks);
-            require!(
-                delay <= bound,
-                "P4",
-                "{event:?} took {delay} blocks, but the bound is {bound}"
-            );
-            self.counters.add("paths/receipts that waited for quota", u64::from(delay > 1));
-        }
+        let record = event.record;
         if record.kind.settles_id() { self.check_origin(&record) } else { Ok(()) }
     }
 
@@ -195,13 +180,5 @@ impl Checker {
             );
         }
         Ok(())
-    }
-
-    fn record_arrivals(&mut self, shard: ShardId, ledger: &Ledger) {
-        for pair in ledger.get_pairs() {
-            let heights = self.traces[shard as usize].arrival_heights.entry(pair.peer).or_default();
-            let arrived_count = (pair.next_expected + pair.backlog) as usize;
-            heights.resize(arrived_count.max(heights.len()), ledger.get_stamp().height);
-        }
     }
 }

@@ -29,6 +29,8 @@ pub struct Machine {
 pub struct Process {
     pub node: Node,
     pub next_poll: Option<Duration>,
+    /// Consecutive polls after which the deadline had already passed.
+    pub overdue_poll_count: u32,
     pub open_requests: BTreeSet<RequestId>,
     pub is_paused: bool,
     /// Events that wait for the end of a pause or of a disk stall.
@@ -77,6 +79,7 @@ impl Process {
         Self {
             node,
             next_poll: None,
+            overdue_poll_count: 0,
             open_requests: BTreeSet::new(),
             is_paused: false,
             deferred_events: Vec::new(),

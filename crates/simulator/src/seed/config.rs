@@ -19,7 +19,7 @@ pub fn draw_cluster_options(rng: &mut StdRng) -> ClusterOptions {
     let (ledger, node_count) =
         (draw_ledger_config(rng), pick(rng, &[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6, 7]));
     ClusterOptions {
-        node: draw_node_options(rng),
+        node: draw_node_options(&ledger, rng),
         network_latency: draw_latency(rng, &[200, 200, 2_000, 20_000]),
         wal_latency: draw_latency(rng, &[200, 2_000, 2_000, 20_000]),
         job_latency: draw_latency(rng, &[500, 5_000, 30_000]),
@@ -41,7 +41,7 @@ fn draw_ledger_config(rng: &mut StdRng) -> LedgerConfig {
     }
 }
 
-fn draw_node_options(rng: &mut StdRng) -> NodeOptions {
+fn draw_node_options(ledger: &LedgerConfig, rng: &mut StdRng) -> NodeOptions {
     let defaults = NodeOptions::default();
     let entry_interval = Duration::from_millis(rng.random_range(1..50));
     NodeOptions {
@@ -49,7 +49,8 @@ fn draw_node_options(rng: &mut StdRng) -> NodeOptions {
             seal_only: rng.random_ratio(1, 5),
             intake_transfers_max: pick(rng, &[8, 64, 1 << 19]),
             waiting_transfers_max: pick(rng, &[4, 32, 1 << 19]),
-            entry_credits_max: pick(rng, &[1, 3, 1 << 17]),
+            // A few entries must hold a whole quota, or blocks would outlast their interval.
+            entry_credits_max: ledger.receipt_quota.div_ceil(pick(rng, &[1, 2, 3])) as usize,
             ..defaults.leader
         },
         wal: WalOptions { file_bytes: pick(rng, &[8 << 10, 32 << 10, 128 << 10]) },
@@ -61,6 +62,7 @@ fn draw_node_options(rng: &mut StdRng) -> NodeOptions {
         entry_interval: rng.random_bool(0.5).then_some(entry_interval),
         routing: pick(rng, &[Routing::Direct, Routing::Relay]),
         dead_node_timeout: pick(rng, &[Duration::from_secs(3), defaults.dead_node_timeout]),
+        ..defaults
     }
 }
 

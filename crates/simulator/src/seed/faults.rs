@@ -47,11 +47,17 @@ const FAULTS: &[(&str, Fault)] = &[
     ("faults/old files copied into place", SeedRun::restore_backup),
     ("faults/block-level rollback", SeedRun::roll_back_disk),
     ("faults/bit flip", SeedRun::flip_bit),
+    ("faults/state loss after a minority commit", SeedRun::lose_state_after_minority_commit),
     ("faults/start with --recover", SeedRun::restart_with_recover),
     ("faults/added node", SeedRun::add_node),
     ("faults/drained node", SeedRun::drain_node),
     ("faults/moved replica", SeedRun::move_replica),
 ];
+
+/// Returns the counter name of each kind of fault.
+pub fn get_fault_names() -> impl Iterator<Item = &'static str> {
+    FAULTS.iter().map(|&(name, _)| name)
+}
 
 pub struct FaultState {
     /// Each run uses a subset of the faults, so that rare combinations occur often.
@@ -105,6 +111,7 @@ impl FaultState {
 impl SeedRun {
     pub(super) fn inject_fault(&mut self) -> Verdict {
         let (name, inject) = pick(&mut self.rng, &self.faults.enabled);
+        self.update_victim();
         let cluster = &mut self.harness.cluster;
         cluster.add_missing_machines();
         let shard = self.rng.random_range(0..cluster.get_map().ledger.shard_count);
@@ -126,10 +133,10 @@ impl SeedRun {
     /// Ends every fault, but may keep one node down for good, and returns that node.
     pub(super) fn heal_majority(&mut self) -> Option<NodeId> {
         self.perform_all_repairs();
+        let has_redundancy = self.has_redundancy();
         let cluster = &mut self.harness.cluster;
         let node =
             self.faults.victim.unwrap_or_else(|| self.rng.random_range(cluster.get_node_ids()));
-        let has_redundancy = cluster.get_options().node_count as usize >= REPLICA_COUNT;
         let absent_node = (has_redundancy && self.rng.random()).then_some(node)?;
         cluster.stop_node(absent_node, pick(&mut self.rng, &[Stop::Kill, Stop::PowerLoss]));
         Some(absent_node)
@@ -309,21 +316,55 @@ impl SeedRun {
         Ok(self.schedule_repair(Repair::UnstallDisk(node)))
     }
 
-    /// Returns the node whose state may be destroyed now: `node`, or else the last victim.
-    fn choose_victim(&mut self, node: NodeId) -> Option<NodeId> {
-        if (self.harness.cluster.get_options().node_count as usize) < REPLICA_COUNT {
-            return None;
-        }
-        if let Some(victim) = self.faults.victim {
-            let disk = self.harness.cluster.get_disk(victim);
-            let is_damaged =
-                |file: &String| read_file(disk, file).is_err_and(|error| !error.is_not_found());
-            self.faults.damaged_files.retain(is_damaged);
-        }
+    /// Forgets the victim once it has all its state again.
+    fn update_victim(&mut self) {
+        let Some(victim) = self.faults.victim else { return };
+        let disk = self.harness.cluster.get_disk(victim);
+        let is_damaged =
+            |file: &String| read_file(disk, file).is_err_and(|error| !error.is_not_found());
+        self.faults.damaged_files.retain(is_damaged);
         if self.faults.damaged_files.is_empty() && self.harness.find_unsettled_shard().is_none() {
-            self.faults.victim = Some(node);
+            self.faults.victim = None;
         }
-        self.faults.victim
+    }
+
+    /// Returns the node whose state may be destroyed now: the current victim, or else `node`.
+    fn choose_victim(&mut self, node: NodeId) -> Option<NodeId> {
+        self.has_redundancy().then(|| *self.faults.victim.get_or_insert(node))
+    }
+
+    fn has_redundancy(&self) -> bool {
+        self.harness.cluster.get_options().node_count as usize >= REPLICA_COUNT
+    }
+
+    /// Commits on two replicas only, stops one and destroys state on the other. The third must
+    /// not be elected.
+    fn lose_state_after_minority_commit(&mut self, node: NodeId) -> Verdict<bool> {
+        let Some(victim) = self.choose_victim(node) else { return Ok(false) };
+        let map = self.harness.cluster.get_map().clone();
+        let Some(shard) = map.get_assigned_shards(victim).choose(&mut self.rng) else {
+            return Ok(false);
+        };
+        let mut peers = map.get_replica_nodes(shard).to_vec();
+        peers.retain(|&peer| peer != victim);
+        peers.shuffle(&mut self.rng);
+        self.harness.cluster.add_missing_machines();
+        self.take_backup(victim);
+        self.harness.cluster.set_isolated(peers[0], true);
+        let duration = self.rng.random_range(Duration::ZERO..Duration::from_millis(1500));
+        self.run_with_load(duration)?;
+        self.stop_and_restart(peers[1], Stop::PowerLoss);
+        self.harness.cluster.set_isolated(peers[0], false);
+        let destroy_state: Fault =
+            pick(&mut self.rng, &[Self::wipe_disk, Self::restore_backup, Self::flip_bit]);
+        let is_injected = destroy_state(self, victim)?;
+        self.harness.cluster.start_node(victim);
+        Ok(is_injected)
+    }
+
+    fn take_backup(&mut self, node: NodeId) {
+        let image = self.harness.cluster.get_disk(node).get_image();
+        self.faults.backup = self.faults.damaged_files.is_empty().then_some((node, image));
     }
 
     fn wipe_disk(&mut self, node: NodeId) -> Verdict<bool> {
@@ -337,8 +378,7 @@ impl SeedRun {
     /// The first call takes a backup, and the next one copies it into place.
     fn restore_backup(&mut self, node: NodeId) -> Verdict<bool> {
         let Some((node, image)) = self.faults.backup.take() else {
-            let image = self.harness.cluster.get_disk(node).get_image();
-            self.faults.backup = self.faults.damaged_files.is_empty().then_some((node, image));
+            self.take_backup(node);
             return Ok(false);
         };
         if self.choose_victim(node) != Some(node) {
@@ -367,6 +407,10 @@ impl SeedRun {
         self.run_with_load(
             MARK_EXCHANGE_TIME + self.harness.checker.model.config.get_block_interval(),
         )?;
+        // One peer's mark must suffice.
+        let other_node = self.rng.random_range(self.harness.cluster.get_node_ids());
+        let stop = self.draw_stop();
+        self.stop_and_restart(other_node, stop);
         let cluster = &mut self.harness.cluster;
         cluster.stop_node(node, Stop::Kill);
         cluster.get_disk(node).restore_image(image);

@@ -289,7 +289,7 @@ impl Load {
         }
     }
 
-    fn draw_history_read(&mut self, shard: ShardId) -> (ShardId, Operation) {
+    fn draw_history_read(&mut self, mut shard: ShardId) -> (ShardId, Operation) {
         let limit = pick(&mut self.rng, &[1, 7, 1_000]);
         let query = match self.rng.random_range(0..4) {
             0 => {
@@ -313,10 +313,14 @@ impl Load {
             }
             _ => {
                 let Transfer { from, id, .. } = self.draw_earlier_transfer();
-                return (
-                    get_shard(from, self.config.shard_count),
-                    Operation::History(HistoryQuery::GetTransfer { from, id }),
-                );
+                shard = get_shard(from, self.config.shard_count);
+                match self.rng.random() {
+                    true => HistoryQuery::GetTransfer { from, id },
+                    false => HistoryQuery::GetTransfers {
+                        from,
+                        ids: vec![self.draw_earlier_transfer().id, id],
+                    },
+                }
             }
         };
         (shard, Operation::History(query))

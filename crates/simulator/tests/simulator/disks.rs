@@ -1,0 +1,82 @@
+//! Disks that are full, stalled or failing.
+
+use std::time::Duration;
+
+use bursa_protocol::{RetryReason, TransferResult};
+
+use crate::scenario::{INITIAL_BALANCE, Scenario, is_credited};
+
+fn leave_free_bytes(scenario: &Scenario, node: u32, free_bytes: u64) {
+    let disk = scenario.cluster.get_disk(node);
+    disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
+}
+
+#[test]
+fn full_disks_refuse_new_transfers_and_credit_saved_ones() {
+    let mut scenario = Scenario::new(2, 3);
+    scenario.pay(0, 1, 1);
+    scenario.cluster.network.drops_pair_messages = true;
+    let saved = scenario.create_transfer(0, 1, 5);
+    assert!(matches!(scenario.submit_transfers(&[saved])[..], [TransferResult::Saved { .. }]));
+    let reserve_bytes = scenario.cluster.get_options().node.disk_reserve_bytes;
+    scenario
+        .cluster
+        .get_node_ids()
+        .for_each(|node| leave_free_bytes(&scenario, node, reserve_bytes / 2));
+    scenario.advance(Duration::from_secs(1));
+
+    let refused = [scenario.create_transfer(0, 1, 7), scenario.create_transfer(0, 2, 7)];
+    for result in scenario.submit_transfers(&refused) {
+        assert!(
+            matches!(result, TransferResult::RetryLater { reason: RetryReason::DiskFull, .. }),
+            "{result:?}"
+        );
+    }
+    scenario.cluster.network.heal();
+    scenario.wait_until(|harness| is_credited(harness, &saved));
+    scenario.assert_replayed(&[saved]);
+
+    scenario
+        .cluster
+        .get_node_ids()
+        .for_each(|node| scenario.cluster.get_disk(node).set_capacity(None));
+    scenario.settle_transfers(&refused);
+    assert_eq!(scenario.get_balance(0), INITIAL_BALANCE - 20);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn one_disk_without_any_space_does_not_stop_its_shards() {
+    let mut scenario = Scenario::new(2, 3);
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    leave_free_bytes(&scenario, leader, 0);
+    scenario.pay(0, 1, 800);
+    assert_ne!(scenario.cluster.find_leader(0), Some(leader));
+    scenario.cluster.get_disk(leader).set_capacity(None);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn a_stalled_disk_gives_up_leadership() {
+    let mut scenario = Scenario::new(2, 3);
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.cluster.set_disk_stalled(leader, true);
+    let delay = scenario
+        .wait_until(|harness| harness.cluster.find_leader(0).is_some_and(|node| node != leader));
+    assert!(delay < Duration::from_secs(3), "{delay:?}");
+    scenario.pay(0, 1, 100);
+    scenario.cluster.set_disk_stalled(leader, false);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn a_failed_write_ends_the_process() {
+    let mut scenario = Scenario::new(1, 3);
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.cluster.fail_writes_after(leader, 1, None);
+    let transfers = scenario.pay(0, 1, 100);
+    assert!(scenario.cluster.get_node(leader).is_none());
+    scenario.cluster.start_node(leader);
+    scenario.assert_convergence();
+    scenario.assert_replayed(&transfers);
+}

@@ -1,0 +1,10 @@
+//! Scripted scenarios, fixed seeds and planted bugs. The checker watches every step of each.
+
+mod disks;
+mod failover;
+mod membership;
+mod planted_bugs;
+mod recovery;
+mod scenario;
+mod seeds;
+mod workloads;

@@ -1,0 +1,85 @@
+//! Nodes that join, leave, restart or stay dead, under load.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, NodeState, Operation, Response};
+use bursa_simulator::{Harness, Stop, create_node_info};
+
+use crate::scenario::{Scenario, TIMEOUT, create_options};
+
+fn update_map(scenario: &mut Scenario, change: impl FnOnce(&mut ClusterMap)) {
+    let mut map = ClusterMap::clone(scenario.cluster.get_map());
+    map.version += 1;
+    change(&mut map);
+    let response = scenario.execute(CLUSTER_MAP_SHARD, Operation::UpdateClusterMap(Arc::new(map)));
+    assert!(matches!(response, Response::ClusterMap(_)), "{response:?}");
+}
+
+fn count_assigned_shards(harness: &Harness, node: NodeId) -> usize {
+    harness.cluster.get_map().get_assigned_shards(node).count()
+}
+
+#[track_caller]
+fn pay_until(scenario: &mut Scenario, condition: impl Fn(&Harness) -> bool) {
+    let deadline = scenario.get_time() + 3 * TIMEOUT;
+    while !condition(scenario) || scenario.find_unsettled_shard().is_some() {
+        assert!(scenario.get_time() < deadline, "{:?}", scenario.find_unsettled_shard());
+        (0..4).for_each(|payer| drop(scenario.pay(payer, payer + 1, 2)));
+        scenario.advance(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn a_new_node_takes_over_from_a_drained_one() {
+    let mut scenario = Scenario::new(4, 3);
+    let transfers = scenario.pay(0, 1, 200);
+    update_map(&mut scenario, |map| map.nodes.push(create_node_info(3)));
+    scenario.cluster.add_missing_machines();
+    pay_until(&mut scenario, |harness| count_assigned_shards(harness, 3) == 3);
+
+    update_map(&mut scenario, |map| map.nodes[0].state = NodeState::Draining);
+    pay_until(&mut scenario, |harness| {
+        harness.cluster.get_node_status(0).unwrap().replicas.is_empty()
+    });
+    update_map(&mut scenario, |map| map.nodes[0].state = NodeState::Removed);
+    scenario.cluster.stop_node(0, Stop::Kill);
+    scenario.assert_replayed(&transfers);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn the_replicas_of_a_dead_node_are_rebuilt_elsewhere() {
+    let mut options = create_options(4, 5);
+    options.node.dead_node_timeout = Duration::from_secs(5);
+    let mut scenario = Scenario::with_options(options);
+    let transfers = scenario.pay(0, 1, 200);
+    let [leader, ..] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    scenario.cluster.stop_node(leader, Stop::PowerLoss);
+    pay_until(&mut scenario, |harness| count_assigned_shards(harness, leader) == 0);
+
+    // Every shard has three replicas again, so it survives a second loss.
+    let [leader, ..] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    scenario.cluster.stop_node(leader, Stop::PowerLoss);
+    scenario.assert_replayed(&transfers);
+}
+
+#[test]
+fn a_rolling_restart_costs_only_handovers() {
+    let mut scenario = Scenario::new(4, 4);
+    for node in scenario.cluster.get_node_ids() {
+        scenario.cluster.begin_shutdown(node);
+        let delay =
+            scenario.wait_until(|harness| !harness.cluster.get_node(node).unwrap().is_leading());
+        assert!(delay < Duration::from_millis(300), "{delay:?}");
+        scenario.advance(Duration::from_millis(10));
+        scenario.cluster.stop_node(node, Stop::Kill);
+        assert!((0..4).all(|shard| scenario.cluster.find_leader(shard).is_some()));
+
+        scenario.pay(0, 1, 200);
+        scenario.cluster.start_node(node);
+        assert!(!scenario.cluster.get_node_status(node).unwrap().ready);
+        pay_until(&mut scenario, |harness| harness.cluster.get_node_status(node).unwrap().ready);
+    }
+    scenario.assert_convergence();
+}

@@ -1,0 +1,60 @@
+//! The fixed seeds that every change must pass.
+
+use bursa_simulator::{get_fault_names, run_seed, run_seeds};
+
+/// What the fixed seeds must reach, besides every fault.
+const EXPECTED_COUNTERS: &[&str] = &[
+    "checks/audits",
+    "checks/events",
+    "checks/linearizable reads",
+    "checks/responses",
+    "network/duplicated packets",
+    "network/lost packets",
+    "network/reordered packets",
+    "paths/audits with money in flight",
+    "paths/blocks with a backlog",
+    "paths/crashes at a write",
+    "paths/elections won",
+    "paths/exits on an I/O error",
+    "paths/leader handovers",
+    "paths/overloaded",
+    "paths/snapshots installed",
+    "paths/snapshots written",
+    "results/credited",
+    "results/rejected: account_frozen",
+    "results/rejected: cancelled",
+    "results/rejected: id_conflict",
+    "results/rejected: insufficient_funds",
+    "results/rejected: invalid_amount",
+    "results/rejected: same_account",
+    "results/rejected: unknown_account",
+    "results/replayed",
+    "results/retry_later: congested",
+    "results/retry_later: destination_unavailable",
+    "results/retry_later: disk_full",
+    "results/retry_later: fee_too_low",
+    "results/saved",
+    "results/saved with a fee",
+];
+
+#[test]
+fn fixed_seeds_keep_every_promise() {
+    let report = run_seeds(0..600, |_| {});
+    assert_eq!(report.failures, []);
+    let unreached: Vec<_> = EXPECTED_COUNTERS
+        .iter()
+        .copied()
+        .chain(get_fault_names())
+        .filter(|name| report.counters.get(name) == 0)
+        .collect();
+    assert!(unreached.is_empty(), "no seed reached {unreached:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let reports: Vec<_> = (1000..1030).map(run_seed).collect();
+    // Another thread has other hash keys and thread-local state.
+    let replay = std::thread::spawn(|| (1000..1030).map(run_seed).collect::<Vec<_>>());
+    assert_eq!(replay.join().unwrap(), reports);
+    assert!(reports.is_sorted_by(|earlier, later| earlier.history_digest != later.history_digest));
+}
