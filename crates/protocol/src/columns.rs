@@ -26,18 +26,22 @@ pub fn encode_column(values: impl Iterator<Item = u64> + Clone, output: &mut Vec
 
     let start = output.len();
     let end = start + (length * width as usize).div_ceil(8);
-    // The padding lets every value be written with one 8-byte store.
+    // The padding lets the output be written in whole words.
     output.resize(end + 8, 0);
-    let packed = &mut output[start..];
-    let (mut offset, mut pending, mut pending_bits) = (0, 0_u64, 0);
+    let (words, _) = output[start..].as_chunks_mut::<8>();
+    let (mut index, mut pending, mut pending_bits) = (0, 0_u64, 0);
     for value in values {
-        pending |= (value - min) << pending_bits;
-        packed[offset..offset + 8].copy_from_slice(&pending.to_le_bytes());
+        let distance = value - min;
+        pending |= distance << pending_bits;
         pending_bits += width;
-        offset += pending_bits as usize / 8;
-        pending = pending.unbounded_shr(pending_bits & !7);
-        pending_bits &= 7;
+        if pending_bits >= u64::BITS {
+            words[index] = pending.to_le_bytes();
+            index += 1;
+            pending_bits -= u64::BITS;
+            pending = distance.unbounded_shr(width - pending_bits);
+        }
     }
+    words[index] = pending.to_le_bytes();
     output.truncate(end);
 }
 

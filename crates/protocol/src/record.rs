@@ -60,7 +60,9 @@ impl RecordKind {
 
     #[inline]
     pub const fn to_code(self) -> u64 {
-        match self {
+        // Two matches compile without branches. One becomes a jump table that mixed kinds mispredict.
+        let reason = if let Self::Rejected(reason) = self { reason as u64 } else { 0 };
+        let base = match self {
             Self::Local => 0,
             Self::Debit => 1,
             Self::Credit => 2,
@@ -68,8 +70,9 @@ impl RecordKind {
             Self::Frozen => 4,
             Self::Unfrozen => 5,
             Self::PairResumed => 6,
-            Self::Rejected(reason) => 7 + reason as u64,
-        }
+            Self::Rejected(_) => 7,
+        };
+        base + reason
     }
 
     #[inline]
