@@ -187,8 +187,9 @@ impl Replica {
             State::Removed | State::Stopped { .. } => return,
             State::Suspect { join_as, join_after, .. } => (now >= join_after).then_some(join_as),
             State::Lost { join_as } => Some(join_as),
-            _ if !self.membership.is_voter(id) => Some(id),
-            _ if now >= self.last_leader_contact + LEADERLESS_TIMEOUT => None,
+            // Its own membership may be stale. A leader ignores the request of a voter.
+            _ if !self.membership.is_voter(id) || self.is_catching_up() => Some(id),
+            _ if now >= self.last_leader_contact + LEADERLESS_TIMEOUT => Some(id),
             _ => return,
         };
         let inquiry = Inquiry {
