@@ -179,8 +179,8 @@ fn encode_latency(
     help: &str,
     histogram: &LatencyHistogram,
 ) -> fmt::Result {
-    // The encoder writes `f64::MAX` as `+Inf`, and accumulates the counts.
-    let bounds = LATENCY_BOUNDS_MS.iter().map(|&bound| bound as f64 / 1e3).chain([f64::MAX]);
+    // The encoder accumulates the counts.
+    let bounds = LATENCY_BOUNDS_MS.iter().map(|&bound| bound as f64 / 1e3).chain([f64::INFINITY]);
     let buckets: Vec<_> = bounds.zip(histogram.counts).collect();
     let (sum, count) = (histogram.sum_us as f64 / 1e6, histogram.counts.iter().sum());
     let mut encoder = encoder.encode_descriptor(name, help, None, Histogram)?;

@@ -12,8 +12,9 @@ use crate::json::{Batch, Decimal};
 use crate::{Gateway, Problem};
 
 /// The caller's own key for an account: 1 to 128 bytes of UTF-8.
-#[derive(Deserialize)]
+#[derive(Deserialize, ToSchema)]
 #[serde(try_from = "String")]
+#[schema(min_length = 1, max_length = 128)]
 struct ExternalId(String);
 
 impl TryFrom<String> for ExternalId {
@@ -31,17 +32,13 @@ impl TryFrom<String> for ExternalId {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct AccountKey {
-    /// The caller's own key for the account: 1 to 128 bytes of UTF-8.
-    #[schema(value_type = String, min_length = 1, max_length = 128)]
-    #[param(value_type = String, min_length = 1, max_length = 128)]
     external_id: ExternalId,
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct AccountKeys {
-    /// Each has 1 to 128 bytes of UTF-8.
-    #[schema(value_type = Vec<String>, max_items = 16384)]
+    #[schema(value_type = Vec<ExternalId>, max_items = 16384)]
     external_ids: Batch<ExternalId>,
 }
 

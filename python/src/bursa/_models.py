@@ -1,0 +1,143 @@
+"""Requests and responses. docs/api.md describes each field."""
+
+import os
+import time
+from typing import Literal
+from uuid import UUID
+
+from msgspec import Struct, field
+
+Wait = Literal["saved", "credited"]
+Status = Literal["saved", "credited", "rejected", "retry_later", "unknown"]
+Scope = Literal["read", "transfer", "admin"]
+
+_VERSION_AND_VARIANT_MASK = 0xF << 76 | 0x3 << 62
+_VERSION_AND_VARIANT = 0x7 << 76 | 0x2 << 62
+
+
+def create_transfer_id() -> UUID:
+    """Return a new time-ordered id (UUID version 7), the kind that the ledger checks fastest."""
+    bits = time.time_ns() // 1_000_000 << 80 | int.from_bytes(os.urandom(10))
+    return UUID(int=bits & ~_VERSION_AND_VARIANT_MASK | _VERSION_AND_VARIANT)
+
+
+class Transfer(Struct, frozen=True):
+    """A payment. Its id is fixed at construction, so sending it again never pays twice."""
+
+    payer: int = field(name="from")
+    payee: int = field(name="to")
+    amount: int
+    max_fee: int = 0
+    id: UUID = field(default_factory=create_transfer_id)
+
+
+class TransferResult(Struct, frozen=True):
+    id: UUID
+    status: Status
+    reason: str | None = None
+    fee: int | None = None
+    sequence: int | None = None
+    current_fee: int | None = None
+    retry_after_ms: int | None = None
+    replayed: bool = False
+
+    @property
+    def is_paid(self) -> bool:
+        """Whether the debit is committed, so that the payee is or will be credited."""
+        return self.status in ("saved", "credited")
+
+
+class Trace(Struct, frozen=True):
+    result: TransferResult
+    stage: str
+    payer: int = field(name="from")
+    payee: int = field(name="to")
+    amount: int
+    source_shard: int
+    destination_shard: int
+    receipts_ahead: int | None
+    blocks_left_max: int | None
+
+
+class Quote(Struct, frozen=True):
+    fee: int
+    expected_delay_blocks: int
+    expected_delay_ms: int
+    delay_bound_blocks: int
+
+
+class Account(Struct, frozen=True):
+    id: int
+    balance: int
+    frozen: bool
+    external_id: str | None
+    height: int
+
+
+class CreatedAccount(Struct, frozen=True):
+    id: int
+    external_id: str
+    replayed: bool
+
+
+class _Movement(Struct, frozen=True):
+    height: int
+    unix_ms: int
+    id: UUID
+    payer: int = field(name="from")
+    payee: int = field(name="to")
+    amount: int
+    fee: int
+
+
+class StatementLine(_Movement, frozen=True):
+    kind: Literal["debit", "credit", "fee"]
+    balance: int
+
+
+class Statement(Struct, frozen=True):
+    """One page. No lines means caught up."""
+
+    opening_balance: int
+    closing_balance: int
+    lines: list[StatementLine]
+    next_cursor: str
+
+
+class Event(_Movement, frozen=True):
+    kind: str
+    sequence: int | None
+    reason: str | None = None
+
+
+class EventPage(Struct, frozen=True):
+    """One page. No events means caught up."""
+
+    events: list[Event]
+    next_cursor: str
+
+
+class Shard(Struct, frozen=True):
+    index: int
+    leader: int
+    height: int
+    backlog: int
+    base_fee: int
+    receipt_quota: int
+    delay_bound_blocks: int
+    fee_account: int
+    fee_balance: int
+
+
+class Audit(Struct, frozen=True):
+    supply: int
+    balances: int
+    fees: int
+    in_flight: int
+    recovery_adjustment: int
+    ok: bool
+
+
+class Token(Struct, frozen=True):
+    name: str
+    scope: Scope

@@ -1,0 +1,129 @@
+"""HTTP requests with failover between nodes."""
+
+import random
+import ssl
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TypeVar
+
+import httpx
+import msgspec
+
+from bursa._errors import ApiError, UnavailableError
+
+T = TypeVar("T")
+
+CONNECT_TIMEOUT_SECONDS = 2.0
+# A node retries internally for 10 s, so one that is silent for longer has failed.
+ATTEMPT_TIMEOUT_SECONDS = 12.0
+FIRST_DELAY_SECONDS = 0.01
+DELAY_SECONDS_MAX = 0.5
+
+
+@dataclass(frozen=True)
+class Request:
+    method: str
+    path: str
+    body: object = None
+    query: Mapping[str, str | int] = field(default_factory=dict)
+
+
+class AttemptError(UnavailableError):
+    """One attempt failed in a way that another node, or a later attempt, may not."""
+
+    def __init__(self, detail: str, was_sent: bool = True) -> None:
+        super().__init__(detail)
+        self.was_sent = was_sent
+
+
+class _Problem(msgspec.Struct):
+    detail: str
+    field: str | None = None
+
+
+class Transport:
+    """Uses one node until an attempt fails, and then the next."""
+
+    def __init__(
+        self, endpoints: Sequence[str], token: str, ca_file: str | Path | None, timeout: float
+    ) -> None:
+        if isinstance(endpoints, str) or not endpoints:
+            raise ValueError(f"endpoints must be a non-empty list of URLs, not {endpoints!r}")
+        for endpoint in endpoints:
+            if not endpoint.startswith(("http://", "https://")):
+                raise ValueError(f"endpoint {endpoint!r} must start with http:// or https://")
+        if not timeout > 0:
+            raise ValueError(f"timeout must be positive, not {timeout!r}")
+        self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
+        self._endpoint_index = random.randrange(len(endpoints))
+        self._timeout = timeout
+        self._http = httpx.Client(
+            headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
+            verify=ssl.create_default_context(cafile=ca_file),
+            # A proxy from the environment would see the token of a plain HTTP request.
+            trust_env=False,
+        )
+
+    def close(self) -> None:
+        self._http.close()
+
+    def schedule_attempts(self) -> Iterator[float]:
+        """Yield the seconds left for each attempt, with jittered backoff, until the timeout."""
+        deadline = time.monotonic() + self._timeout
+        yield self._timeout
+        delay = FIRST_DELAY_SECONDS
+        while time.monotonic() + delay < deadline:
+            time.sleep(random.uniform(delay / 2, delay))
+            yield max(deadline - time.monotonic(), FIRST_DELAY_SECONDS)
+            delay = min(2 * delay, DELAY_SECONDS_MAX)
+
+    def send(self, request: Request, response_type: type[T], *, is_idempotent: bool = True) -> T:
+        """Send `request` until a node answers. Unless idempotent, it reaches at most one node."""
+        for seconds_left in self.schedule_attempts():
+            try:
+                return self.send_once(request, response_type, seconds_left)
+            except AttemptError as error:
+                last_error = error
+                if error.was_sent and not is_idempotent:
+                    break
+        raise UnavailableError(f"{request.method} {request.path}: {last_error}") from last_error
+
+    def send_once(self, request: Request, response_type: type[T], seconds_left: float) -> T:
+        index = self._endpoint_index
+        try:
+            response = self._exchange(self._endpoints[index], request, seconds_left)
+        except AttemptError:
+            self._endpoint_index = (index + 1) % len(self._endpoints)
+            raise
+        if not response.is_success:
+            problem = _decode_problem(response)
+            raise ApiError(response.status_code, problem.detail, problem.field)
+        # Lax mode converts the decimal strings of amounts to integers.
+        return msgspec.json.decode(response.content or b"null", type=response_type, strict=False)
+
+    def _exchange(self, endpoint: str, request: Request, seconds_left: float) -> httpx.Response:
+        timeout = min(seconds_left, ATTEMPT_TIMEOUT_SECONDS)
+        try:
+            response = self._http.request(
+                request.method,
+                endpoint + request.path,
+                params=request.query or None,
+                content=None if request.body is None else msgspec.json.encode(request.body),
+                timeout=httpx.Timeout(timeout, connect=min(timeout, CONNECT_TIMEOUT_SECONDS)),
+            )
+        except httpx.TransportError as error:
+            was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
+            raise AttemptError(f"{endpoint}: {error!r}", was_sent) from error
+        if response.is_server_error or response.status_code == httpx.codes.REQUEST_TIMEOUT:
+            raise AttemptError(f"{endpoint}: {_decode_problem(response).detail}")
+        return response
+
+
+def _decode_problem(response: httpx.Response) -> _Problem:
+    try:
+        return msgspec.json.decode(response.content, type=_Problem)
+    except msgspec.DecodeError:
+        # A load balancer's error page.
+        return _Problem(response.reason_phrase)

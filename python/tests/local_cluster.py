@@ -1,0 +1,86 @@
+"""A cluster of `bursa node` processes on loopback."""
+
+import os
+import random
+import socket
+import subprocess
+import time
+import tomllib
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+import httpx
+
+from bursa import Client
+
+WAIT_TIMEOUT_SECONDS = 60
+# Below the ephemeral range, so that no outgoing connection takes a port before a node binds it.
+PORT_RANGE = range(10_000, 30_000)
+PORTS_PER_NODE = 2
+
+
+class LocalCluster:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.config_path = directory / "client.toml"
+        config = tomllib.loads(self.config_path.read_text())
+        self.endpoints: list[str] = config["endpoints"]
+        self.token: str = config["token"]
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+
+    def start_node(self, node: int) -> None:
+        command = [get_binary(), "node", "--data-dir", str(self.directory / f"node-{node}")]
+        with (self.directory / f"node-{node}.log").open("ab") as log:
+            self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def kill_node(self, node: int) -> None:
+        process = self.processes.pop(node)
+        process.kill()
+        process.wait()
+
+    def get_path(self, path: str, node: int = 0) -> httpx.Response:
+        """Send a GET request to a cluster that serves plain HTTP."""
+        headers = {"Authorization": f"Bearer {self.token}"}
+        response = httpx.get(self.endpoints[node] + path, headers=headers, trust_env=False)
+        return response.raise_for_status()
+
+
+@contextmanager
+def run_cluster(directory: Path, options: str, node_count: int = 3) -> Iterator[LocalCluster]:
+    """Run `bursa init` with `options`, start the nodes, and wait until every shard answers."""
+    base_port = find_free_ports(node_count * PORTS_PER_NODE)
+    options += f" --nodes {node_count} --base-port {base_port}"
+    command = [get_binary(), "init", "--data-dir", str(directory), *options.split()]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    cluster = LocalCluster(directory)
+    try:
+        for node in range(node_count):
+            cluster.start_node(node)
+        with Client.from_config(cluster.config_path, timeout=WAIT_TIMEOUT_SECONDS) as client:
+            client.run_audit()
+        yield cluster
+    finally:
+        for node in list(cluster.processes):
+            cluster.kill_node(node)
+
+
+def get_binary() -> str:
+    return os.environ["BURSA_BINARY"]
+
+
+def find_free_ports(count: int) -> int:
+    """Return the first of `count` consecutive free ports."""
+    while True:
+        first = random.choice(PORT_RANGE)
+        with suppress(OSError), ExitStack() as listeners:
+            for port in range(first, first + count):
+                listeners.enter_context(socket.create_server(("127.0.0.1", port)))
+            return first
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"timeout after {WAIT_TIMEOUT_SECONDS} s"
+        time.sleep(0.05)
