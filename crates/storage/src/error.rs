@@ -36,6 +36,7 @@ impl StorageError {
         match error.kind() {
             io::ErrorKind::NotFound => Self::damaged(file, "the file is missing"),
             io::ErrorKind::UnexpectedEof => Self::damaged(file, "the file is truncated"),
+            io::ErrorKind::InvalidData => Self::damaged(file, error),
             _ => Self::Io(error),
         }
     }

@@ -39,7 +39,7 @@ pub fn write_file(disk: &dyn Disk, name: &str, payload: &[u8]) -> Result<(), Sto
 pub fn read_file(disk: &dyn Disk, name: &str) -> Result<Vec<u8>, StorageError> {
     let file = disk.open_file(name, OpenMode::Direct)?;
     let mut buffer = AlignedBuffer::default();
-    let bytes = buffer.read_prefix(&*file, file.get_length()?)?;
+    let bytes = buffer.read_prefix(&*file, name, file.get_length()?)?;
     let header = Checksummed::<FileHeader>::decode(bytes)
         .filter(|header| header.magic == MAGIC)
         .ok_or_else(|| StorageError::damaged(name, "the header fails its checksum"))?;

@@ -1,6 +1,7 @@
 use std::io;
 
 use super::{BLOCK_BYTES, DiskFile};
+use crate::StorageError;
 
 /// The largest single write. Bounds the memory that staging a large payload takes.
 const WRITE_BYTES_MAX: usize = 4 << 20;
@@ -12,10 +13,15 @@ pub struct AlignedBuffer {
 }
 
 impl AlignedBuffer {
-    /// Reads the first `length` bytes of `file`, rounded down to whole blocks.
-    pub fn read_prefix(&mut self, file: &dyn DiskFile, length: u64) -> io::Result<&[u8]> {
+    /// Reads the first `length` bytes of the file `name`, rounded down to whole blocks.
+    pub fn read_prefix(
+        &mut self,
+        file: &dyn DiskFile,
+        name: &str,
+        length: u64,
+    ) -> Result<&[u8], StorageError> {
         let blocks = self.get_blocks(length as usize / BLOCK_BYTES * BLOCK_BYTES);
-        file.read_at(0, blocks)?;
+        file.read_at(0, blocks).map_err(|error| StorageError::from_required_read(name, error))?;
         Ok(blocks)
     }
 

@@ -40,6 +40,7 @@ struct DirectoryChange {
 struct State {
     image: DiskImage,
     capacity_bytes: Option<u64>,
+    is_copy_on_write: bool,
     /// Also the source of inodes and file identities, so it never decreases.
     write_count: u64,
     /// The `write_count` from which writes fail.
@@ -93,6 +94,11 @@ impl MemoryDisk {
     /// Sets the total size of the disk. `None` restores the default of 1 TiB.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Makes every write use up capacity, as on Btrfs or ZFS with snapshots.
+    pub fn set_copy_on_write(&self, is_copy_on_write: bool) {
+        self.lock().is_copy_on_write = is_copy_on_write;
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -294,6 +300,11 @@ impl DiskFile for OpenFile {
         assert_ne!(self.mode, OpenMode::Cached, "write to a read-only file");
         self.assert_aligned(offset, bytes);
         let mut state = self.disk.begin_write()?;
+        if state.is_copy_on_write {
+            let free_bytes = state.get_free_bytes().checked_sub(bytes.len() as u64);
+            let free_bytes = free_bytes.ok_or(ErrorKind::StorageFull)?;
+            state.capacity_bytes = Some(state.image.get_used_bytes() + free_bytes);
+        }
         let offset = offset as usize;
         state.modify_file(self.inode, offset + bytes.len())?.write_at(offset, bytes);
         Ok(())

@@ -43,7 +43,7 @@ pub enum OpenMode {
 /// An open file. Changes are durable after `sync`.
 pub trait DiskFile: Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
-    /// Fills `buffer`, or fails with `UnexpectedEof`.
+    /// Fills `buffer`, or fails with `UnexpectedEof`. An unreadable sector is `InvalidData`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Hints that a range will be read soon, so that the device can serve many reads at once.
     fn prefetch(&self, _offset: u64, _length: u64) {}

@@ -92,7 +92,11 @@ impl DiskFile for OsFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        add_path(&self.path, self.file.read_exact_at(buffer, offset))
+        let result = self.file.read_exact_at(buffer, offset).map_err(|error| {
+            let is_unreadable = Errno::from_io_error(&error) == Some(Errno::IO);
+            if is_unreadable { io::Error::new(io::ErrorKind::InvalidData, error) } else { error }
+        });
+        add_path(&self.path, result)
     }
 
     fn prefetch(&self, offset: u64, length: u64) {

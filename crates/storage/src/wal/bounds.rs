@@ -57,7 +57,7 @@ impl BoundsFile {
         file.sync()?;
         let mut buffer = AlignedBuffer::default();
         let length = (SLOT_COUNT * BLOCK_BYTES) as u64;
-        let bytes = buffer.read_prefix(&*file, length).map_err(classify)?;
+        let bytes = buffer.read_prefix(&*file, BOUNDS_FILE, length)?;
         let mut slots = [[None; 2]; SLOT_COUNT];
         for (position, copy) in slots.as_flattened_mut().iter_mut().zip(bytes.chunks(COPY_BYTES)) {
             *position = decode_copy(copy)?;

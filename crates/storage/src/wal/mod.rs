@@ -136,9 +136,8 @@ impl Wal {
 
     /// Allows the appends that start below `position` to be overwritten.
     pub fn release(&mut self, position: u64) -> Result<(), StorageError> {
-        // The last append stays, because recovery from a torn end slot reads it.
-        let is_released = |next: &&LiveFile| next.start <= position && next.start < self.position;
-        let released_count = self.live_files.iter().skip(1).take_while(is_released).count();
+        let next_files = self.live_files.iter().skip(1);
+        let released_count = next_files.take_while(|next| next.start <= position).count();
         if released_count > 0 {
             self.bounds.set_start(self.live_files[released_count].start)?;
             for live in self.live_files.drain(..released_count) {

@@ -30,7 +30,7 @@ pub fn recover_log(disk: &dyn Disk, bounds: &Bounds) -> Result<RecoveredLog, Sto
         let start = log.end;
         let file = files.remove(&start).ok_or_else(|| describe_gap(&log))?;
         let handle = disk.open_file(&file.get_name(), OpenMode::Direct)?;
-        let mut bytes = buffer.read_prefix(&*handle, file.length)?;
+        let mut bytes = buffer.read_prefix(&*handle, &file.get_name(), file.length)?;
         log.live_files.push_back(LiveFile { file, start });
         // Where another file continues the log, this one may still hold a discarded append.
         while log.end < required_end && !files.contains_key(&log.end) {
@@ -72,7 +72,8 @@ fn find_files(
         let handle = disk.open_file(&name, OpenMode::Direct)?;
         let length = handle.get_length()?;
         let file = DataFile { number, length: length - length % BLOCK_BYTES as u64 };
-        match decode_position(buffer.read_prefix(&*handle, length.min(BLOCK_BYTES as u64))?) {
+        let first_block = buffer.read_prefix(&*handle, &name, length.min(BLOCK_BYTES as u64))?;
+        match decode_position(first_block) {
             Some(position) if position >= start => {
                 if files.insert(position, file).is_some() {
                     let detail = format!("another file also starts at position {position}");

@@ -2,6 +2,7 @@
 
 mod disk;
 mod file;
+mod format;
 mod history;
 mod history_model;
 mod wal;

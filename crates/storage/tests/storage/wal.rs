@@ -29,6 +29,13 @@ fn check_damage_is_reported(model: &WalModel) -> bool {
     !recovery.damaged.is_empty()
 }
 
+fn erase_block(model: &WalModel, name: &str, block: usize) {
+    let erase = |bytes: &mut [u8]| {
+        bytes.chunks_mut(BLOCK_BYTES).nth(block).into_iter().for_each(|block| block.fill(0));
+    };
+    model.disk.corrupt_file(name, erase).unwrap();
+}
+
 /// Returns the model of a WAL whose files have been reused.
 fn create_used_model(seed: u64) -> WalModel {
     let (mut model, mut wal) = WalModel::create(seed);
@@ -134,12 +141,6 @@ fn no_flipped_bit_or_lost_file_loses_a_record_silently() {
 /// Includes losing the newest end slot together with the append that it recorded.
 #[test]
 fn no_lost_block_and_lost_slot_together_lose_a_record_silently() {
-    let erase_block = |model: &WalModel, name: &str, block: usize| {
-        let erase = |bytes: &mut [u8]| {
-            bytes.chunks_mut(BLOCK_BYTES).nth(block).into_iter().for_each(|block| block.fill(0));
-        };
-        model.disk.corrupt_file(name, erase).unwrap();
-    };
     for seed in 0..20 {
         let intact = create_used_model(seed);
         for name in intact.disk.list_files().unwrap() {
@@ -160,6 +161,64 @@ fn a_flipped_bit_in_the_bounds_file_is_harmless() {
         model.disk.flip_bit(BOUNDS_FILE, seed).unwrap();
         model.recover().unwrap();
     }
+}
+
+#[test]
+fn a_lost_start_slot_is_harmless() {
+    for seed in 0..100 {
+        let mut model = create_used_model(seed);
+        erase_block(&model, BOUNDS_FILE, 2 + seed as usize % 2);
+        model.recover().unwrap();
+    }
+}
+
+#[test]
+fn a_log_that_opened_after_an_interrupted_create_survives_a_power_loss() {
+    for (write_count, seed) in (0..10).flat_map(|count| (0..10).map(move |seed| (count, seed))) {
+        let disk = Arc::new(MemoryDisk::new());
+        disk.fail_writes_after(write_count);
+        drop(Wal::create(disk.clone(), OPTIONS));
+        disk.clear_failure();
+        let is_opened = Wal::open(disk.clone(), OPTIONS).is_ok();
+        disk.crash(seed);
+        assert_eq!(Wal::open(disk, OPTIONS).is_ok(), is_opened);
+    }
+}
+
+#[test]
+fn appends_can_be_retried_when_an_overwrite_fills_the_disk() {
+    let mut full_count = 0;
+    for seed in 0..200 {
+        let (mut model, mut wal) = WalModel::create(seed);
+        model.disk.set_copy_on_write(true);
+        for free_blocks in (0..100).map(|round| 1 + round % 7) {
+            let free_bytes = free_blocks * BLOCK_BYTES as u64;
+            model.disk.set_capacity(Some(model.disk.get_used_bytes() + free_bytes));
+            match model.run(&mut wal, 1) {
+                Ok(()) => {}
+                Err(error) if error.is_disk_full() => full_count += 1,
+                // Writing a slot failed.
+                Err(_) => {
+                    model.disk.set_capacity(None);
+                    wal = model.recover().unwrap();
+                }
+            }
+        }
+        model.disk.set_capacity(None);
+        model.recover().unwrap();
+    }
+    assert!(full_count > 0);
+}
+
+#[test]
+fn a_larger_append_can_follow_one_that_was_written_in_part() {
+    let (model, mut wal) = WalModel::create(0);
+    model.disk.set_copy_on_write(true);
+    model.disk.set_capacity(Some(14_000_000));
+    assert!(wal.append(&[create_record(1, 9_000_000)]).unwrap_err().is_disk_full());
+    model.disk.set_capacity(None);
+    wal.append(&[create_record(2, 11_000_000)]).unwrap();
+    assert!(model.open().unwrap().1.records == [(0, create_record(2, 11_000_000))]);
 }
 
 #[test]

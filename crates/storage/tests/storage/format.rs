@@ -1,0 +1,57 @@
+//! Pins the bytes of format 1. If a checksum here changes, old files no longer open, and the
+//! change needs a new `FORMAT_VERSION`.
+
+use std::sync::Arc;
+
+use bursa_protocol::{Record, RecordKind, Stamp, TransferId};
+use bursa_storage::{
+    Disk, History, HistoryCache, HistoryOptions, MemoryDisk, OpenMode, Wal, WalOptions, WalRecord,
+};
+
+fn compute_checksums(disk: &dyn Disk) -> Vec<(String, u32)> {
+    let compute_checksum = |name: String| {
+        let file = disk.open_file(&name, OpenMode::Cached).unwrap();
+        let mut bytes = vec![0; file.get_length().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        // A CRC-32 over data that includes its own CRC-32 would not depend on that data.
+        (
+            name,
+            bytes.iter().fold(0_u32, |sum, &byte| sum.wrapping_mul(31).wrapping_add(byte.into())),
+        )
+    };
+    disk.list_files().unwrap().into_iter().map(compute_checksum).collect()
+}
+
+#[test]
+fn the_wal_format_is_unchanged() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut wal = Wal::create(disk.clone(), WalOptions { file_bytes: 8192 }).unwrap();
+    wal.append(&[WalRecord { group: 7, header: vec![1, 2], body: vec![3; 100].into() }]).unwrap();
+    let expected = [("wal-000000", 2769837457), ("wal-000001", 0), ("wal-bounds", 146583314)];
+    assert_eq!(compute_checksums(&*disk), expected.map(|(name, sum)| (name.to_owned(), sum)));
+}
+
+#[test]
+fn the_segment_and_snapshot_formats_are_unchanged() {
+    let (disk, cache) = (Arc::new(MemoryDisk::new()), Arc::new(HistoryCache::new(0)));
+    let options = HistoryOptions { segment_length: 1000 };
+    let mut history = History::open(disk.clone(), cache, 5, options, None).unwrap();
+    for index in 0..1020 {
+        let record = Record {
+            kind: RecordKind::from_code(index % 14).unwrap(),
+            id: TransferId::from_u64_pair(index << 16 | (6 + index % 3) << 12, index * index),
+            from: index % 31,
+            to: index % 37,
+            amount: index,
+            fee: index % 2,
+            sequence: index / 2,
+        };
+        history.append(Stamp { height: index / 50, unix_ms: index / 5 }, &[record]);
+    }
+    let segment = history.take_segment_writer().unwrap().write().unwrap();
+    history.complete_segment(Some(segment));
+    let mut snapshot = Vec::new();
+    history.get_view().encode_snapshot(&mut snapshot);
+    assert_eq!(compute_checksums(&*disk), [("segment-0005-00000000".to_owned(), 3810741015)]);
+    assert_eq!(crc32fast::hash(&snapshot), 89119466);
+}
