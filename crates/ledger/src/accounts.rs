@@ -74,6 +74,14 @@ impl Accounts {
         }
     }
 
+    /// Loads the balances of this shard's `accounts` into the CPU cache. The loads are independent, so
+    /// their misses overlap, which they cannot in the long loops that use the balances.
+    #[inline]
+    pub fn preload_balances(&self, accounts: impl Iterator<Item = AccountId>) {
+        let indexes = accounts.filter_map(|account| self.get_index(account));
+        std::hint::black_box(indexes.fold(0, |bits, index| bits | self.balances[index]));
+    }
+
     #[inline]
     fn get_index(&self, account: AccountId) -> Option<usize> {
         let shard_count = u64::from(self.shard_count);

@@ -277,6 +277,10 @@ impl Leader {
             })
             .collect();
 
+        let transfers = intake.batches.iter().flat_map(|(_, transfers, _)| transfers);
+        ledger
+            .accounts
+            .preload_balances(transfers.flat_map(|transfer| [transfer.from, transfer.to]));
         let mut decisions = Decisions::new(ledger, ids, &mut self.requests, intake.transfer_count);
         for (ticket, (_, transfers, _)) in tickets.into_iter().zip(&intake.batches) {
             let get_slot = |index| Slot { ticket, index: index as u32 };

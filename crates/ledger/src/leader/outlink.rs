@@ -44,6 +44,8 @@ pub struct Outlink {
     /// The height of the first delivery since the last feedback.
     silent_since: Option<u64>,
     last_sent_height: u64,
+    /// Where the sender holds this link's unprocessed feedback.
+    pub feedback_index: Option<usize>,
     feedback_serial: Serial,
     feedback_height: u64,
     /// The destination's view of `window.released`.

@@ -1,6 +1,5 @@
 //! The source side of all of a shard's pairs.
 
-use std::collections::BTreeMap;
 use std::io;
 
 use bursa_protocol::{Quote, ShardId};
@@ -27,7 +26,7 @@ pub struct Sender {
     /// Indexed by destination.
     links: Vec<Outlink>,
     /// The latest feedback per destination. It is judged when no entry is in flight.
-    feedback: BTreeMap<ShardId, Feedback>,
+    feedback: Vec<(ShardId, Feedback)>,
     /// Links that need work at the next seal.
     active: ShardSet,
     /// Links that the entry being built may have changed.
@@ -46,7 +45,7 @@ impl Sender {
             waiting_count_max: options.waiting_transfers_max,
             nonce,
             links: ledger.outgoing.iter().map(Outlink::new).collect(),
-            feedback: BTreeMap::new(),
+            feedback: Vec::new(),
             active: ShardSet::default(),
             changed: ShardSet::default(),
             due: ShardSet::default(),
@@ -67,7 +66,11 @@ impl Sender {
     }
 
     pub fn receive_feedback(&mut self, peer: ShardId, feedback: Feedback) {
-        let latest = self.feedback.entry(peer).or_insert(feedback);
+        let index = *self.links[peer as usize].feedback_index.get_or_insert_with(|| {
+            self.feedback.push((peer, feedback));
+            self.feedback.len() - 1
+        });
+        let (_, latest) = &mut self.feedback[index];
         if latest.serial.is_superseded_by(feedback.serial) {
             *latest = feedback;
         }
@@ -109,6 +112,7 @@ impl Sender {
     pub fn process_feedback(&mut self, ledger: &Ledger, header: &mut Header) {
         for (peer, feedback) in std::mem::take(&mut self.feedback) {
             let (link, pair) = (&mut self.links[peer as usize], &ledger.outgoing[peer as usize]);
+            link.feedback_index = None;
             if let Some(transition) = link.check_generation(pair, &feedback) {
                 header.pair_updates.push((peer, transition));
                 self.send_probe(peer);

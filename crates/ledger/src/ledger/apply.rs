@@ -47,6 +47,8 @@ impl Ledger {
         for &(peer, update) in &header.pair_updates {
             self.apply_pair_update(peer, update, &mut recovery_records)?;
         }
+        self.accounts
+            .preload_balances(records[first..].iter().flat_map(|record| [record.from, record.to]));
         let (transfers, credits) = records[first..].split_at_mut(transfer_count);
         for record in transfers {
             self.apply_transfer(record)?;
