@@ -135,7 +135,7 @@ function describeNode(node) {
   if (node.health === "down") return ["down"];
   return [
     node.health === "ready" ? `leads ${node.leader_count} of ${node.replica_count}` : node.health.replace("_", " "),
-    `${formatInteger(node.cpu_percent)}% · ${formatBytes(node.rss_bytes)}`,
+    `${formatInteger(node.cpu_percent)}% CPU · ${formatBytes(node.rss_bytes)}`,
     `${formatBytes(node.disk_free_bytes)} disk free`,
   ];
 }
