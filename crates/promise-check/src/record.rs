@@ -27,6 +27,7 @@ pub const UNKNOWN_ACCOUNT: AccountId = u32::MAX as AccountId;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
     pub format: u32,
+    pub block_interval_ms: u64,
     /// The accounts that the run created, all with balance 0.
     pub accounts: BTreeSet<AccountId>,
     pub operations: Vec<Operation>,
@@ -111,6 +112,12 @@ pub enum Call {
         status: ShardStatus,
     },
     ReadAudit(Audit),
+    /// Every shard's status, read twice when all nodes were ready. No fault followed until the
+    /// receipts that `sources` counts as sent were credited.
+    ReadRecovery {
+        sources: Vec<ShardStatus>,
+        destinations: Vec<ShardStatus>,
+    },
 }
 
 impl Call {
@@ -281,6 +288,7 @@ pub struct StatementEntry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardStatus {
+    pub term: u64,
     pub height: u64,
     pub backlog: usize,
     pub receipt_quota: usize,

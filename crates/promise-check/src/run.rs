@@ -9,9 +9,10 @@ use anyhow::{Result, ensure};
 
 use crate::http::HttpClient;
 use crate::record::{
-    AccountId, Audit, Call, Event, ISSUER, Outcome, RECORD_FORMAT, Record, Transfer, compute_shard,
+    AccountId, Audit, Call, Event, ISSUER, Outcome, RECORD_FORMAT, Record, ShardStatus, Transfer,
+    compute_shard,
 };
-use crate::session::{EventCursor, Session};
+use crate::session::{ClusterSettings, EventCursor, Session};
 use crate::workload::{
     ACCOUNTS_PER_SHARD, FROZEN_INDEX, HIGH_MAX_FEE, HOT_INDEX, LARGE_BALANCE, LOW_BALANCE_INDEX,
     Role, ShardAccounts, Workload, generate_id,
@@ -52,7 +53,8 @@ pub(crate) fn record_run(
 ) -> Result<Record> {
     let mut session = Session::new(http);
     let initial_audit = wait_until_credited(&mut session)?;
-    let (workload, accounts) = create_accounts(&mut session)?;
+    let settings = session.retry_until("the cluster's settings", Session::read_settings)?;
+    let (workload, accounts) = create_accounts(&mut session, &settings)?;
     fund_accounts(&mut session, &workload, |index| index != LOW_BALANCE_INDEX)?;
 
     session.log_message("the load starts");
@@ -79,9 +81,9 @@ pub(crate) fn record_run(
     let events = read_final_state(&mut session, &workload)?;
     session.log_message(&format!("recorded {} operations", session.operations.len()));
     let Session { operations, malformed_replies, .. } = session;
-    let format = RECORD_FORMAT;
     Ok(Record {
-        format,
+        format: RECORD_FORMAT,
+        block_interval_ms: settings.block_interval_ms,
         accounts,
         operations,
         events,
@@ -100,6 +102,33 @@ pub(crate) fn wait_for_progress(session: &mut Session, workload: &Workload) -> R
     };
     send_until_final(session, workload.accounts.iter().map(build_transfer).collect())?;
     Ok(start.elapsed())
+}
+
+/// Waits until all receipts saved so far are credited. All nodes must be ready, and stay so.
+pub(crate) fn wait_for_delivery(session: &mut Session, shard_count: usize) -> Result<()> {
+    let start = session.get_time();
+    let mut read_statuses = || -> Result<Vec<_>> {
+        (0..shard_count)
+            .map(|shard| session.retry_until("a status", |s| s.read_shard(shard)))
+            .collect()
+    };
+    let (sources, destinations) = (read_statuses()?, read_statuses()?);
+    for (shard, source) in sources.iter().enumerate() {
+        for sent in &source.pairs {
+            let is_credited = |status: &ShardStatus| {
+                status
+                    .pairs
+                    .iter()
+                    .any(|pair| pair.peer == shard && pair.next_expected >= sent.next_send)
+            };
+            if !is_credited(&destinations[sent.peer]) {
+                let goal = format!("the credit of {sent:?} of shard {shard}");
+                session.retry_until(&goal, |s| s.read_shard(sent.peer).filter(is_credited))?;
+            }
+        }
+    }
+    session.record_calls(start, [Call::ReadRecovery { sources, destinations }]);
+    Ok(())
 }
 
 /// Logs when shards accepted no new transfer, to compare with the times of the faults.
@@ -140,8 +169,10 @@ fn list_clients(node_count: usize, options: &LoadOptions) -> impl Iterator<Item 
 }
 
 /// The cluster chooses each account's shard, so this creates accounts until no shard lacks any.
-fn create_accounts(session: &mut Session) -> Result<(Workload, BTreeSet<AccountId>)> {
-    let settings = session.retry_until("the cluster's settings", Session::read_settings)?;
+fn create_accounts(
+    session: &mut Session,
+    settings: &ClusterSettings,
+) -> Result<(Workload, BTreeSet<AccountId>)> {
     ensure!(settings.shard_count > 1, "the check needs at least 2 shards");
     let mut all_accounts = BTreeSet::new();
     let mut accounts = vec![Vec::new(); settings.shard_count];
@@ -178,6 +209,7 @@ fn settle_transfers(session: &mut Session, workload: &Workload) -> Result<()> {
         let goal = format!("node {node_index} is ready");
         session.retry_until(&goal, |session| session.http.is_ready(node_index).then_some(()))?;
     }
+    wait_for_delivery(session, workload.accounts.len())?;
     for accounts in &workload.accounts {
         let account = accounts[FROZEN_INDEX];
         session.retry_until("an unfreeze", |s| s.set_frozen(account, false).then_some(()))?;

@@ -12,7 +12,7 @@ use uuid::Uuid;
 use crate::http::{HttpClient, RequestError};
 use crate::record::{
     Account, AccountId, Audit, Call, Event, ISSUER, Micros, Operation, Outcome, ShardIndex,
-    StatementEntry, Transfer, TransferKey,
+    ShardStatus, StatementEntry, Transfer, TransferKey,
 };
 
 /// How long a cluster with all the nodes that it needs may fail a request. Only a hang exceeds it.
@@ -42,6 +42,7 @@ pub struct EventCursor {
 #[derive(Deserialize)]
 pub struct ClusterSettings {
     pub shard_count: usize,
+    pub block_interval_ms: u64,
     pub receipt_quota: usize,
 }
 
@@ -217,11 +218,11 @@ impl<'a> Session<'a> {
         Some(page.entries)
     }
 
-    pub fn read_shard(&mut self, shard: ShardIndex) -> Option<()> {
+    pub fn read_shard(&mut self, shard: ShardIndex) -> Option<ShardStatus> {
         let start = self.get_time();
-        let status = self.request(&format!("/v1/shards/{shard}"), None)?;
-        self.record_calls(start, [Call::ReadShard { shard, status }]);
-        Some(())
+        let status: ShardStatus = self.request(&format!("/v1/shards/{shard}"), None)?;
+        self.record_calls(start, [Call::ReadShard { shard, status: status.clone() }]);
+        Some(status)
     }
 
     pub fn read_audit(&mut self) -> Option<Audit> {
@@ -265,7 +266,7 @@ impl<'a> Session<'a> {
         self.epoch.elapsed().as_micros() as Micros
     }
 
-    fn record_calls(&mut self, start: Micros, calls: impl IntoIterator<Item = Call>) {
+    pub fn record_calls(&mut self, start: Micros, calls: impl IntoIterator<Item = Call>) {
         let (end, node_index) = (self.get_time(), self.node_index);
         let operations = calls.into_iter().map(|call| Operation { start, end, node_index, call });
         self.operations.extend(operations);

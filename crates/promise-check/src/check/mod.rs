@@ -1,6 +1,7 @@
 //! Checks a record against each promise. Nothing here performs I/O.
 
 mod coverage;
+mod delay;
 mod history;
 mod linearizability;
 mod outcomes;
@@ -22,6 +23,7 @@ pub fn check_record(record: &Record) -> Report {
     let mut report = Report::default();
     let history = History::new(record);
     receipts::check_receipts(&history, &mut report);
+    delay::check_credit_delay(&history, &mut report);
     outcomes::check_outcomes(&history, &mut report);
     supply::check_supply(&history, &mut report);
     linearizability::check_linearizability(&history, &mut report);

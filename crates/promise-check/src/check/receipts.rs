@@ -1,6 +1,6 @@
-//! Checks the event logs: each movement was requested, and is credited once, in order and in time.
+//! Checks the event logs: each movement was requested, and is credited once and in order.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
 use super::history::{History, LocatedEvent, list_run_events};
 use super::{Report, require};
@@ -15,7 +15,6 @@ pub fn check_receipts(history: &History, report: &mut Report) {
         }
     }
     check_sequences(history, report);
-    check_credit_delay(history, report);
 }
 
 fn check_movement(history: &History, located: LocatedEvent, report: &mut Report) {
@@ -60,44 +59,5 @@ fn check_sequences(history: &History, report: &mut Report) {
             require!(report, P2, event.sequence == expected, "expected {expected:?}: {event:?}");
             *next = event.sequence.map_or(*next, |sequence| sequence + 1);
         }
-    }
-}
-
-/// Arrival is not observable, but a pair's backlog had arrived by the height at which it was
-/// reported, so its last receipt is due within the bound from there. No block exceeds the quota.
-fn check_credit_delay(history: &History, report: &mut Report) {
-    let mut credit_heights = HashMap::<_, Vec<u64>>::new();
-    let mut block_sizes = BTreeMap::<_, usize>::new();
-    for (shard, log) in history.record.events.iter().enumerate() {
-        for event in log.iter().filter(|e| e.kind == EventKind::Credit && e.sequence.is_some()) {
-            let pair = (history.get_shard(event.from), shard);
-            credit_heights.entry(pair).or_default().push(event.height);
-            *block_sizes.entry((shard, event.height)).or_default() += 1;
-        }
-    }
-
-    let mut quota = usize::MAX;
-    for operation in &history.record.operations {
-        let Call::ReadShard { shard, ref status } = operation.call else { continue };
-        quota = status.receipt_quota;
-        for pair in &status.pairs {
-            require!(report, P4, !pair.halted, "a pair is halted: {operation:?}");
-            if pair.backlog > 0 {
-                let heights = credit_heights.get(&(pair.peer, shard));
-                let height = heights.and_then(|h| h.get(pair.next_expected + pair.backlog - 1));
-                let deadline = status.height + status.delay_bound_blocks;
-                let evidence = format_args!("{pair:?} of shard {shard} drained at {height:?}");
-                require!(
-                    report,
-                    P4,
-                    height.is_some_and(|&h| h <= deadline),
-                    "{evidence}, due at {deadline}"
-                );
-            }
-        }
-    }
-    for ((shard, height), count) in block_sizes {
-        let evidence = format_args!("shard {shard} credited {count} at height {height}");
-        require!(report, P4, count <= quota, "{evidence}, above receipt_quota {quota}");
     }
 }

@@ -16,6 +16,8 @@ const SECOND: Transfer = build_transfer(3, ALICE, BOB, 20);
 const OVERDRAFT: Transfer = build_transfer(4, ALICE, BOB, 500);
 const CANCELLED: Transfer = build_transfer(5, ALICE, BOB, 1);
 const LOCAL: Transfer = build_transfer(6, ALICE, CAROL, 5);
+const IDLE_PAIR: PairStatus =
+    PairStatus { peer: 0, next_send: 0, next_expected: 0, backlog: 0, halted: false };
 
 const fn build_transfer(id: u128, from: AccountId, to: AccountId, amount: Amount) -> Transfer {
     Transfer { id: Uuid::from_u128(id), from, to, amount, max_fee: 3 }
@@ -39,11 +41,15 @@ fn build_balance_read(id: AccountId, balance: Amount, height: u64) -> Call {
     Call::ReadAccount(Account { id, balance, frozen: false, height })
 }
 
-/// Shard 1's status, with one receipt per block and a bound of 2 blocks.
-fn build_status_read(height: u64, next_expected: usize, backlog: usize) -> Call {
-    let pairs = vec![PairStatus { peer: 0, next_send: 0, next_expected, backlog, halted: false }];
-    let status = ShardStatus { height, backlog, receipt_quota: 1, delay_bound_blocks: 2, pairs };
-    Call::ReadShard { shard: 1, status }
+/// The status of either shard, with one receipt per block and a bound of 2 blocks.
+fn build_status(term: u64, height: u64, pair: PairStatus) -> ShardStatus {
+    let (backlog, pairs) = (pair.backlog, vec![pair]);
+    ShardStatus { term, height, backlog, receipt_quota: 1, delay_bound_blocks: 2, pairs }
+}
+
+fn build_status_read(term: u64, height: u64, next_expected: usize, backlog: usize) -> Call {
+    let pair = PairStatus { next_expected, backlog, ..IDLE_PAIR };
+    Call::ReadShard { shard: 1, status: build_status(term, height, pair) }
 }
 
 fn build_send(transfer: Transfer, outcome: Outcome) -> Call {
@@ -75,7 +81,7 @@ fn build_record() -> Record {
         build_send(FIRST, RetryLater { reason: Refusal::FeeTooLow }),
         build_send(FIRST, Saved(build_acceptance(2, Some(0), false))),
         build_send(SECOND, Unknown),
-        build_status_read(0, 0, 2),
+        build_status_read(1, 0, 0, 2),
         Call::ReadAudit(build_audit(100, 2, 30)),
         build_send(OVERDRAFT, Outcome::Rejected { reason: InsufficientFunds }),
         Call::Cancel { key: CANCELLED.key(), outcome: Outcome::Rejected { reason: Cancelled } },
@@ -87,6 +93,7 @@ fn build_record() -> Record {
     ];
     let mut record = Record {
         format: RECORD_FORMAT,
+        block_interval_ms: 1100,
         accounts: [ALICE, BOB, CAROL].into(),
         operations: Vec::new(),
         events: vec![source_log, destination_log],
@@ -174,12 +181,34 @@ fn detects_negative_balances_and_created_money() {
 
 #[test]
 fn detects_late_credits_oversized_blocks_and_halted_pairs() {
-    assert_violation(Promise::P4, "due at 2", |r| r.events[1][1].height = 3);
+    assert_violation(Promise::P4, "due at 2 after arrival", |record| {
+        record.events[1][1].height = 3;
+        append_call(record, build_status_read(1, 3, 2, 0));
+    });
     assert_violation(Promise::P4, "above receipt_quota", |r| r.events[1][1].height = 1);
     assert_violation(Promise::P4, "halted", |record| {
         let Call::ReadShard { status, .. } = &mut record.operations[4].call else { unreachable!() };
         status.pairs[0].halted = true;
     });
+}
+
+#[test]
+fn new_term_restarts_arrival_but_recovery_has_a_deadline() {
+    let delay_credit = |record: &mut Record, height| {
+        record.operations.pop();
+        record.events[1][1].height = height;
+        append_call(record, build_status_read(2, height, 2, 0));
+        let sent = PairStatus { peer: 1, next_send: 2, ..IDLE_PAIR };
+        let statuses = vec![build_status(1, 1, sent), build_status(2, 1, IDLE_PAIR)];
+        append_call(
+            record,
+            Call::ReadRecovery { sources: statuses.clone(), destinations: statuses },
+        );
+    };
+    let mut record = build_record();
+    delay_credit(&mut record, 5);
+    assert!(check_record(&record).violations.is_empty());
+    assert_violation(Promise::P4, "due at 5 after recovery", |record| delay_credit(record, 6));
 }
 
 #[test]
@@ -240,7 +269,7 @@ fn detects_stale_reads() {
         Call::Lookup { key: CANCELLED.key(), outcome: None },
         Call::ReadStatement { account: CAROL, entries: Vec::new() },
         Call::ReadEvents { shard: 1, offset: 1, events: Vec::new() },
-        build_status_read(2, 1, 0),
+        build_status_read(1, 2, 1, 0),
         Call::SetFrozen { account: ALICE, frozen: true, confirmed: true },
     ];
     for call in stale_reads {
@@ -254,7 +283,7 @@ fn detects_reads_of_states_that_did_not_exist() {
     let future_read = build_balance_read(ALICE, 63, 0);
     assert_violation(Promise::Reads, "held at no time", |r| insert_call(r, 16, 17, future_read));
     assert_late_call_violates(Promise::Reads, "held at no time", build_balance_read(ALICE, 64, 2));
-    assert_late_call_violates(Promise::Reads, "held at no time", build_status_read(2, 3, 0));
+    assert_late_call_violates(Promise::Reads, "held at no time", build_status_read(1, 2, 3, 0));
     assert_violation(Promise::Reads, "not in shard 1's log", |r| r.events[1][0].height = 0);
     let entries = vec![StatementEntry { id: LOCAL.id, balance: 6 }];
     let statement = Call::ReadStatement { account: CAROL, entries };

@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::check::{Report, check_record};
 use crate::http::HttpClient;
-use crate::run::{LoadOptions, record_run, wait_for_progress};
+use crate::run::{LoadOptions, record_run, wait_for_delivery, wait_for_progress};
 use crate::session::Session;
 use crate::workload::Workload;
 use cluster::LocalCluster;
@@ -210,6 +210,7 @@ impl Injector<'_, '_> {
                 (status.is_err() || session.http.is_ready(node)).then_some(status)
             })??;
         }
+        wait_for_delivery(self.session, self.workload.accounts.len())?;
         self.require_progress(0, HEALTHY_DURATION)
     }
 }
