@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 
 use crate::clock::Clock;
 
-/// The send interval grows by one step for this many open requests, so that a stalled shard gets
-/// fewer and larger batches. Latency still counts from the schedule.
-const REQUESTS_PER_INTERVAL_STEP: usize = 64;
+/// The send interval grows by one step for this many open requests, so that it stays a small
+/// fraction of the latency while a slow shard gets larger batches. Latency includes the wait.
+const REQUESTS_PER_INTERVAL_STEP: usize = 8;
 
 pub struct Sender {
     pub client: Client,

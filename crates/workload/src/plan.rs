@@ -120,7 +120,13 @@ impl Plan {
         let jitter = Random::new(!share.key, index).draw_fraction();
         let total = counts[counts.len() - 1];
         let rank = ((index as f64 + jitter) * share.stride).min(total.next_down());
-        let offset = counts.partition_point(|&count| count <= rank) - 1;
+        // At a constant rate the block is proportional to the rank, which spares the search.
+        let estimate = ((rank * (counts.len() - 1) as f64 / total) as usize).min(counts.len() - 2);
+        let offset = if (counts[estimate]..counts[estimate + 1]).contains(&rank) {
+            estimate
+        } else {
+            counts.partition_point(|&count| count <= rank) - 1
+        };
         let fraction = (rank - counts[offset]) / (counts[offset + 1] - counts[offset]);
         let block = self.workload.streams[stream].start_block + offset as u64;
         let interval_us = self.get_interval_us();
