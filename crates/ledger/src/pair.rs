@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bursa_protocol::Amount;
 use serde::{Deserialize, Serialize};
 
 use crate::receipt::{Position, Receipt};
@@ -29,8 +30,9 @@ pub struct Halt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SavedReceipt {
     pub receipt: Receipt,
-    /// The stream's checksum after this receipt.
+    /// The stream's checksum and total amount after this receipt.
     pub checksum: u64,
+    pub total_amount: Amount,
     pub height: u64,
 }
 
@@ -74,27 +76,39 @@ impl Outgoing {
 
     /// Returns the checksum of the receipts before `sequence`, if the outbox spans it.
     pub fn get_checksum(&self, sequence: u64) -> Option<u64> {
-        match sequence.checked_sub(self.acknowledged.sequence)? {
-            0 => Some(self.acknowledged.checksum),
-            count => self.outbox.get(count as usize - 1).map(|saved| saved.checksum),
-        }
+        let count = sequence.checked_sub(self.acknowledged.sequence)? as usize;
+        (count <= self.outbox.len()).then(|| self.get_position(count).checksum)
+    }
+
+    /// Returns the position after the first `count` receipts of the outbox.
+    #[inline]
+    fn get_position(&self, count: usize) -> Position {
+        let Some(index) = count.checked_sub(1) else { return self.acknowledged };
+        let SavedReceipt { checksum, total_amount: amount, .. } = self.outbox[index];
+        Position { sequence: self.acknowledged.sequence + count as u64, checksum, amount }
     }
 
     #[inline]
     pub fn push_receipt(&mut self, receipt: Receipt, height: u64) {
-        let previous = self.outbox.back().map_or(self.acknowledged.checksum, |last| last.checksum);
-        let checksum = receipt.extend_checksum(previous);
-        self.outbox.push_back(SavedReceipt { receipt, checksum, height });
+        let mut end = self.get_position(self.outbox.len());
+        end.advance(&receipt);
+        self.outbox.push_back(SavedReceipt {
+            receipt,
+            checksum: end.checksum,
+            total_amount: end.amount,
+            height,
+        });
     }
 
     /// Removes the receipts before `sequence`, which the outbox must span.
     pub fn acknowledge(&mut self, sequence: u64) {
-        let position = &mut self.acknowledged;
-        for saved in self.outbox.drain(..(sequence - position.sequence) as usize) {
-            position.checksum = saved.checksum;
-            position.amount = position.amount.wrapping_add(saved.receipt.amount);
+        let count = (sequence - self.acknowledged.sequence) as usize;
+        self.acknowledged = self.get_position(count);
+        self.outbox.drain(..count);
+        if self.outbox.is_empty() {
+            // Returns to the start of the buffer, which is the part most likely to be cached.
+            self.outbox.clear();
         }
-        position.sequence = sequence;
         trim_capacity(&mut self.outbox);
     }
 }

@@ -1,14 +1,19 @@
 //! The transfers of the entry that is being built, and the state that they leave.
 
+use std::hash::BuildHasher;
 use std::io;
 
 use bursa_protocol::*;
-use hashbrown::HashMap;
+use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
 
 use super::IdIndex;
 use super::requests::{OpenRequests, Slot};
+use crate::accounts::PREFETCH_DISTANCE;
 use crate::ledger::Ledger;
 use crate::planted_bugs::{PlantedBug, is_planted};
+
+/// The largest entries come from a few busy payers, so a larger table would mostly stay empty.
+const BALANCE_CAPACITY_MAX: usize = 1024;
 
 /// An overlay on the applied ledger. Each decision sees exactly the records before it, so the
 /// history justifies every rejection. The maps are never iterated.
@@ -17,7 +22,9 @@ pub struct Decisions<'a> {
     pub records: Vec<Record>,
     ids: &'a mut dyn IdIndex,
     requests: &'a mut OpenRequests,
-    record_indexes: HashMap<(AccountId, TransferId), u32>,
+    /// Indexes into `records`, hashed by `(from, id)`.
+    record_indexes: HashTable<u32>,
+    hasher: DefaultHashBuilder,
     balances: HashMap<AccountId, Amount>,
 }
 
@@ -40,8 +47,9 @@ impl<'a> Decisions<'a> {
             records: Vec::with_capacity(capacity),
             ids,
             requests,
-            record_indexes: HashMap::with_capacity(capacity),
-            balances: HashMap::with_capacity(2 * capacity),
+            record_indexes: HashTable::with_capacity(capacity),
+            hasher: DefaultHashBuilder::default(),
+            balances: HashMap::with_capacity(capacity.min(BALANCE_CAPACITY_MAX)),
         }
     }
 
@@ -55,12 +63,19 @@ impl<'a> Decisions<'a> {
         get_slot: impl Fn(usize) -> Slot,
         mut decide: impl FnMut(&mut Self, usize),
     ) -> io::Result<()> {
+        transfers
+            .iter()
+            .take(PREFETCH_DISTANCE)
+            .for_each(|transfer| self.prefetch_balances(transfer));
         let mut found = Vec::new();
         if !is_planted(PlantedBug::DuplicateIdAccepted) {
             self.ids.find_settled(transfers, &mut found)?;
         }
         let mut found = found.iter().peekable();
         for (index, transfer) in transfers.iter().enumerate() {
+            if let Some(transfer) = transfers.get(index + PREFETCH_DISTANCE) {
+                self.prefetch_balances(transfer);
+            }
             let applied = found.next_if(|(found_index, _)| *found_index == index);
             match applied.map(|(_, record)| record).or_else(|| self.find_decided(transfer)) {
                 Some(&first) => {
@@ -73,8 +88,18 @@ impl<'a> Decisions<'a> {
     }
 
     #[inline]
+    fn prefetch_balances(&self, transfer: &Transfer) {
+        let is_local = self.get_shard(transfer.to) == self.ledger.shard;
+        self.ledger.accounts.prefetch_balance(transfer.from);
+        self.ledger.accounts.prefetch_balance(if is_local { transfer.to } else { transfer.from });
+    }
+
+    #[inline]
     fn find_decided(&self, transfer: &Transfer) -> Option<&Record> {
-        let index = self.record_indexes.get(&(transfer.from, transfer.id))?;
+        let key = (transfer.from, transfer.id);
+        let index = self
+            .record_indexes
+            .find(hash_key(&self.hasher, key), |&index| get_key(&self.records, index) == key)?;
         Some(&self.records[*index as usize])
     }
 
@@ -216,8 +241,22 @@ impl<'a> Decisions<'a> {
     ) -> Record {
         let Transfer { id, from, to, amount, .. } = *transfer;
         let record = Record { kind, id, from, to, amount, fee, sequence };
-        self.record_indexes.insert((from, id), self.records.len() as u32);
+        let hash = |key| hash_key(&self.hasher, key);
+        self.record_indexes.insert_unique(hash((from, id)), self.records.len() as u32, |&index| {
+            hash(get_key(&self.records, index))
+        });
         self.records.push(record);
         record
     }
+}
+
+#[inline]
+fn get_key(records: &[Record], index: u32) -> (AccountId, TransferId) {
+    let record = &records[index as usize];
+    (record.from, record.id)
+}
+
+#[inline]
+fn hash_key(hasher: &DefaultHashBuilder, (from, id): (AccountId, TransferId)) -> u64 {
+    hasher.hash_one((from, id.as_u128()))
 }
