@@ -6,10 +6,6 @@ use std::sync::Arc;
 use bursa_protocol::columns::{Column, encode_column};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_protocol::*;
-use prefetch_index::prefetch_index;
-
-/// How many transfers ahead of the current one balances are prefetched.
-pub const PREFETCH_DISTANCE: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Accounts {
@@ -84,13 +80,6 @@ impl Accounts {
     pub fn preload_balances(&self, accounts: impl Iterator<Item = AccountId>) {
         let indexes = accounts.filter_map(|account| self.get_index(account));
         std::hint::black_box(indexes.fold(0, |bits, index| bits | self.balances[index]));
-    }
-
-    /// Starts loading the balance of `account`, which must be of this shard to have any effect. A
-    /// cache miss costs more than the rest of a transfer, so batches overlap their misses.
-    #[inline]
-    pub fn prefetch_balance(&self, account: AccountId) {
-        prefetch_index(&self.balances, (account / u64::from(self.shard_count)) as usize);
     }
 
     #[inline]

@@ -23,11 +23,16 @@ use crate::pacer::Pacer;
 use crate::replica::{Replica, complete_history_read};
 use crate::{Effect, Input};
 
+/// Bounds the time of one poll, and so the delay of heartbeats, under overload.
+const PROPOSED_BYTES_PER_POLL: usize = 1 << 20;
+
 pub struct Node {
     host: Host,
     replicas: BTreeMap<ShardId, Replica>,
     boot: Boot,
     pacer: Pacer,
+    /// The next shard to propose, while a round is unfinished.
+    round_cursor: Option<ShardId>,
     /// The nodes that share a shard with this one.
     raft_peers: BTreeSet<NodeId>,
     next_tick: Duration,
@@ -110,11 +115,22 @@ impl Node {
             self.replicas.values_mut().for_each(|replica| replica.handle_peer_leader_change(shard));
         }
         if now >= self.pacer.next_round {
-            let proposals =
-                self.replicas.values_mut().map(|replica| replica.propose_entry(&mut self.host));
-            if proposals.filter(|&has_proposed| has_proposed).count() > 0 {
-                self.pacer.record_round(now);
+            self.continue_round(now);
+        }
+    }
+
+    /// Lets each leader propose an entry. A large round takes several polls.
+    fn continue_round(&mut self, now: Duration) {
+        let mut proposed_bytes = 0;
+        for (&shard, replica) in self.replicas.range_mut(self.round_cursor.unwrap_or(0)..) {
+            if proposed_bytes >= PROPOSED_BYTES_PER_POLL {
+                self.round_cursor = Some(shard);
+                return;
             }
+            proposed_bytes += replica.propose_entry(&mut self.host);
+        }
+        if self.round_cursor.take().is_some() || proposed_bytes > 0 {
+            self.pacer.record_round(now);
         }
     }
 
@@ -128,7 +144,8 @@ impl Node {
             entry_time.into_iter().chain(replica.get_deadline(host))
         });
         let flush_time = (!host.outbox.is_empty()).then_some(self.pacer.next_flush);
-        replica_deadlines.chain(flush_time).fold(self.next_tick, Duration::min)
+        let round_time = self.round_cursor.map(|_| Duration::ZERO);
+        replica_deadlines.chain(flush_time).chain(round_time).fold(self.next_tick, Duration::min)
     }
 
     fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), RequestError> {

@@ -16,14 +16,15 @@ const INTERVAL_PER_PEER: Duration = Duration::from_millis(1);
 /// A cross-shard transfer takes three rounds and up to four flushes, which must fit in 4 blocks.
 const ROUNDS_PER_BLOCK_MIN: u32 = 5;
 
-const BUSY_PERCENT_LOW: u8 = 25;
-const BUSY_PERCENT_HIGH: u8 = 45;
+/// Above this load the interval grows, by its idle length for each further step.
+const BUSY_PERCENT_THRESHOLD: u32 = 20;
+const BUSY_PERCENT_STEP: u32 = 4;
 
 pub struct Pacer {
     fixed_interval: Option<Duration>,
     interval_max: Duration,
-    /// Lengthened while the node is busy.
-    load_interval: Duration,
+    /// A moving average.
+    busy_percent: u32,
     peer_count: u32,
     pub next_round: Duration,
     pub next_flush: Duration,
@@ -34,7 +35,7 @@ impl Pacer {
         Self {
             fixed_interval,
             interval_max: (block_interval / ROUNDS_PER_BLOCK_MIN).max(INTERVAL_MIN),
-            load_interval: INTERVAL_MIN,
+            busy_percent: 0,
             peer_count: 0,
             next_round: Duration::ZERO,
             next_flush: Duration::ZERO,
@@ -46,18 +47,17 @@ impl Pacer {
     }
 
     pub fn record_load(&mut self, busy_percent: u8) {
-        if busy_percent > BUSY_PERCENT_HIGH {
-            self.load_interval = (self.get_interval() * 5 / 4).min(self.interval_max);
-        } else if busy_percent < BUSY_PERCENT_LOW {
-            self.load_interval = (self.load_interval * 9 / 10).max(INTERVAL_MIN);
-        }
+        self.busy_percent = (3 * self.busy_percent + u32::from(busy_percent)) / 4;
     }
 
     pub fn get_interval(&self) -> Duration {
-        self.fixed_interval.unwrap_or_else(|| match self.peer_count {
-            ..=SMALL_PEER_COUNT => self.load_interval,
-            count => self.load_interval.max(INTERVAL_PER_PEER * count).min(self.interval_max),
-        })
+        let idle_interval = match self.peer_count {
+            ..=SMALL_PEER_COUNT => INTERVAL_MIN,
+            count => INTERVAL_PER_PEER * count,
+        };
+        let excess_percent = self.busy_percent.saturating_sub(BUSY_PERCENT_THRESHOLD);
+        let interval = idle_interval + idle_interval * excess_percent / BUSY_PERCENT_STEP;
+        self.fixed_interval.unwrap_or(interval.min(self.interval_max))
     }
 
     pub fn record_round(&mut self, now: Duration) {

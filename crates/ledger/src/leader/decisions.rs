@@ -8,7 +8,6 @@ use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
 
 use super::IdIndex;
 use super::requests::{OpenRequests, Slot};
-use crate::accounts::PREFETCH_DISTANCE;
 use crate::ledger::Ledger;
 use crate::planted_bugs::{PlantedBug, is_planted};
 
@@ -63,19 +62,12 @@ impl<'a> Decisions<'a> {
         get_slot: impl Fn(usize) -> Slot,
         mut decide: impl FnMut(&mut Self, usize),
     ) -> io::Result<()> {
-        transfers
-            .iter()
-            .take(PREFETCH_DISTANCE)
-            .for_each(|transfer| self.prefetch_balances(transfer));
         let mut found = Vec::new();
         if !is_planted(PlantedBug::DuplicateIdAccepted) {
             self.ids.find_settled(transfers, &mut found)?;
         }
         let mut found = found.iter().peekable();
         for (index, transfer) in transfers.iter().enumerate() {
-            if let Some(transfer) = transfers.get(index + PREFETCH_DISTANCE) {
-                self.prefetch_balances(transfer);
-            }
             let applied = found.next_if(|(found_index, _)| *found_index == index);
             match applied.map(|(_, record)| record).or_else(|| self.find_decided(transfer)) {
                 Some(&first) => {
@@ -85,13 +77,6 @@ impl<'a> Decisions<'a> {
             }
         }
         Ok(())
-    }
-
-    #[inline]
-    fn prefetch_balances(&self, transfer: &Transfer) {
-        let is_local = self.get_shard(transfer.to) == self.ledger.shard;
-        self.ledger.accounts.prefetch_balance(transfer.from);
-        self.ledger.accounts.prefetch_balance(if is_local { transfer.to } else { transfer.from });
     }
 
     #[inline]

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bursa_protocol::*;
 
 use super::{Ledger, RETAINED_BLOCK_COUNT};
-use crate::accounts::PREFETCH_DISTANCE;
 use crate::entry::{AccountUpdate, CreditRun, Header, PairUpdate, decode_entry};
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::receipt::{Receipt, mix};
@@ -44,10 +43,6 @@ impl Ledger {
         if header.audit_epoch > self.audit.epoch {
             self.enter_audit_epoch(header.audit_epoch);
         }
-        // These loads overlap with the pair updates and the transfers.
-        for record in records[first + transfer_count..].iter().take(PREFETCH_DISTANCE) {
-            self.accounts.prefetch_balance(record.to);
-        }
         let mut recovery_records = Vec::new();
         for &(peer, update) in &header.pair_updates {
             self.apply_pair_update(peer, update, &mut recovery_records)?;
@@ -55,7 +50,9 @@ impl Ledger {
         self.accounts
             .preload_balances(records[first..].iter().flat_map(|record| [record.from, record.to]));
         let (transfers, credits) = records[first..].split_at_mut(transfer_count);
-        self.apply_transfers(transfers)?;
+        for record in transfers {
+            self.apply_transfer(record)?;
+        }
         self.apply_credits(&header.credit_runs, credits)?;
         self.plant_credit_bug(records, first + transfer_count)?;
         records.splice(first..first, recovery_records);
@@ -134,27 +131,6 @@ impl Ledger {
         Ok(())
     }
 
-    fn apply_transfers(&mut self, transfers: &mut [Record]) -> Result {
-        transfers.iter().take(PREFETCH_DISTANCE).for_each(|record| self.prefetch_balances(record));
-        for index in 0..transfers.len() {
-            if let Some(record) = transfers.get(index + PREFETCH_DISTANCE) {
-                self.prefetch_balances(record);
-            }
-            self.apply_transfer(&mut transfers[index])?;
-        }
-        Ok(())
-    }
-
-    #[inline]
-    fn prefetch_balances(&self, record: &Record) {
-        self.accounts.prefetch_balance(record.from);
-        self.accounts.prefetch_balance(if record.kind == RecordKind::Local {
-            record.to
-        } else {
-            record.from
-        });
-    }
-
     #[inline]
     fn apply_transfer(&mut self, record: &mut Record) -> Result {
         match record.kind {
@@ -215,34 +191,27 @@ impl Ledger {
         Ok(())
     }
 
-    fn apply_credits(&mut self, runs: &[CreditRun], credits: &mut [Record]) -> Result {
+    fn apply_credits(&mut self, runs: &[CreditRun], mut credits: &mut [Record]) -> Result {
         self.progress.credit_count += credits.len() as u64;
         self.progress.open_block.credited += credits.len() as u64;
         let (credited, quota) = (self.progress.open_block.credited, self.limits.quota);
         ensure!(credited <= quota, "{credited} credits in one block exceed the quota of {quota}");
-        let mut start = 0;
         for run in runs {
-            ensure!(
-                self.is_peer(run.source) && run.length <= credits.len() - start,
-                "malformed {run:?}"
-            );
+            ensure!(self.is_peer(run.source) && run.length <= credits.len(), "malformed {run:?}");
             let pair = &self.incoming[run.source as usize];
             let mut position = pair.credited;
             let is_next = !pair.is_halted && run.first_sequence == position.sequence;
             ensure!(is_next, "{run:?} does not continue {pair:?}");
-            for index in start..start + run.length {
-                if let Some(record) = credits.get(index + PREFETCH_DISTANCE) {
-                    self.accounts.prefetch_balance(record.to);
-                }
-                let record = &mut credits[index];
+            let records;
+            (records, credits) = credits.split_at_mut(run.length);
+            for record in records {
                 record.sequence = position.sequence;
                 position.advance(&Receipt::from_record(record));
                 self.credit_payee(record)?;
             }
             self.incoming[run.source as usize].credited = position;
-            start += run.length;
         }
-        ensure!(start == credits.len(), "{} credits have no source", credits.len() - start);
+        ensure!(credits.is_empty(), "{} credits have no source", credits.len());
         Ok(())
     }
 

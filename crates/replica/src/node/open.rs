@@ -134,6 +134,7 @@ impl Node {
             host,
             replicas,
             pacer,
+            round_cursor: None,
             raft_peers: BTreeSet::new(),
             next_tick: Duration::ZERO,
             tick_count: 0,

@@ -275,21 +275,22 @@ impl Replica {
         }
     }
 
-    /// Builds and proposes an entry if one is due. Returns whether it did.
-    pub fn propose_entry(&mut self, host: &mut Host) -> bool {
+    /// Builds and proposes an entry if one is due. Returns its size, or zero.
+    pub fn propose_entry(&mut self, host: &mut Host) -> usize {
         if self.get_next_entry_time(host).is_none_or(|time| time > host.get_time()) {
-            return false;
+            return 0;
         }
         let (Some(leadership), Some(machine)) = (&mut self.leadership, &mut self.machine) else {
-            return false;
+            return 0;
         };
-        let Some(leader) = &mut leadership.leader else { return false };
+        let Some(leader) = &mut leadership.leader else { return 0 };
         let mut ids = HistoryIdIndex { history: &mut machine.history, error: None };
         let Ok(data) = leader.build_entry(&machine.ledger, &mut ids, host.now) else {
             let error = ids.error.expect("only the id index fails");
             self.resign(&error, host);
-            return false;
+            return 0;
         };
+        let size_bytes = data.len();
         self.raft
             .propose(Vec::new(), data)
             .expect("a leader that is not handing over accepts proposals");
@@ -298,7 +299,7 @@ impl Replica {
             Some(EntryInFlight { index, reads: mem::take(&mut leadership.waiting_reads) });
         host.counters.entries_proposed += 1;
         self.process_ready(host);
-        true
+        size_bytes
     }
 
     /// Without its history a leader cannot detect duplicates.
