@@ -1,5 +1,6 @@
 //! Whole files that are replaced atomically and carry a format version and a checksum.
 
+use std::cell::RefCell;
 use std::io;
 
 use zerocopy::little_endian::{U32, U64};
@@ -14,6 +15,11 @@ const TEMPORARY_PREFIX: &str = "tmp-";
 
 /// The offset of the payload in a file.
 pub const PAYLOAD_OFFSET: usize = Checksummed::<FileHeader>::BYTES;
+
+thread_local! {
+    /// Reused, because the kernel would zero the pages of a fresh buffer for every file.
+    static WRITE_BUFFER: RefCell<AlignedBuffer> = RefCell::default();
+}
 
 #[derive(FromBytes, IntoBytes, Immutable, Unaligned)]
 #[repr(C)]
@@ -66,8 +72,8 @@ pub fn remove_temporary_files(disk: &dyn Disk) -> Result<(), StorageError> {
 /// Atomically replaces the file `name` with `parts`, padded with zeros to whole blocks.
 pub fn replace_file(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> io::Result<()> {
     let (temporary_name, file) = create_temporary_file(disk)?;
-    let result = AlignedBuffer::default()
-        .write_parts(&*file, 0, parts)
+    let result = WRITE_BUFFER
+        .with_borrow_mut(|buffer| buffer.write_parts(&*file, 0, parts))
         .and_then(|()| file.sync())
         .and_then(|()| disk.rename_file(&temporary_name, name));
     if result.is_err() {

@@ -30,9 +30,9 @@ impl Shard {
         Self { directory, cache, history, traffic, samples, append_timer, write_timer }
     }
 
-    /// Appends `segment_count` segments. With `id_timer`, checks each batch first, as a leader does.
-    fn append_segments(&mut self, segment_count: usize, mut id_timer: Option<&mut Timer>) {
-        for _ in 0..segment_count * HistoryOptions::default().segment_length / BATCH_LENGTH {
+    /// With `id_timer`, checks the ids of each batch first, as a leader does.
+    fn append_batches(&mut self, batch_count: usize, mut id_timer: Option<&mut Timer>) {
+        for _ in 0..batch_count {
             let records = self.traffic.create_batch();
             if let Some(timer) = &mut id_timer {
                 assert_eq!(self.count_settled(&records, timer), 0);
@@ -81,13 +81,21 @@ impl Shard {
     }
 }
 
+/// Interleaves shards as a node does, so that blocks have left the cache when they are encoded.
 pub fn run_segments() {
     for random_id_ratio in [0.0, 1.0] {
-        let mut shard = Shard::new(Traffic::new(random_id_ratio, 0.26), 0);
-        shard.append_segments(40, None);
+        let create_shard = |_| Shard::new(Traffic::new(random_id_ratio, 0.26), 0);
+        let mut shards: Vec<Shard> = (0..16).map(create_shard).collect();
+        for _ in 0..6 * get_batches_per_segment() {
+            shards.iter_mut().for_each(|shard| shard.append_batches(1, None));
+        }
         println!("segments, {random_id_ratio} random:");
-        shard.print_write_cost();
+        shards[8].print_write_cost();
     }
+}
+
+fn get_batches_per_segment() -> usize {
+    HistoryOptions::default().segment_length / BATCH_LENGTH
 }
 
 pub fn run_ids() {
@@ -96,8 +104,8 @@ pub fn run_ids() {
     {
         let mut shard = Shard::new(Traffic::new(random_id_ratio, 0.0), cache_mb << 20);
         let (mut growing, mut steady, mut election) = <(Timer, Timer, Timer)>::default();
-        shard.append_segments(segment_count - 4, Some(&mut growing));
-        shard.append_segments(4, Some(&mut steady));
+        shard.append_batches((segment_count - 4) * get_batches_per_segment(), Some(&mut growing));
+        shard.append_batches(4 * get_batches_per_segment(), Some(&mut steady));
         println!("ids, {random_id_ratio} random, {segment_count} segments, {cache_mb} MiB cache:");
         println!(
             "  find_settled: {:.0} ns per id at the end, using {} MiB; batches: {}",
@@ -121,7 +129,7 @@ pub fn run_ids() {
 pub fn run_queries() {
     for random_id_ratio in [0.0, 1.0] {
         let mut shard = Shard::new(Traffic::new(random_id_ratio, 0.5), 0);
-        shard.append_segments(300, None);
+        shard.append_batches(300 * get_batches_per_segment(), None);
         println!("queries, {random_id_ratio} random, 300 segments:");
 
         let view = shard.history.get_view();

@@ -1,8 +1,11 @@
 //! A block of consecutive events: the unit of sharing in memory and of reading on disk.
 
+use std::slice::Chunks;
+
 use bursa_protocol::columns::{Column, encode_column};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_protocol::{Event, Record, RecordKind, Stamp, TransferId, is_system_account};
+use prefetch_index::prefetch_index;
 
 use super::selector::Selector;
 
@@ -67,17 +70,38 @@ impl Block {
     }
 
     /// Appends the block to `output`, without its length and first index.
-    pub fn encode(&self, output: &mut Vec<u8>) {
-        let records = self.records.iter();
-        encode_column(records.clone().map(|record| record.kind.to_code()), output);
-        encode_column(records.clone().map(|record| record.id.as_u64_pair().0), output);
-        encode_column(records.clone().map(|record| record.id.as_u64_pair().1), output);
-        encode_column(records.clone().map(|record| record.from), output);
-        encode_column(records.clone().map(|record| record.to), output);
-        encode_column(records.clone().map(|record| record.amount), output);
-        encode_column(records.clone().map(|record| record.fee), output);
-        encode_column(records.map(|record| record.sequence), output);
+    ///
+    /// Blocks are encoded long after they left the processor's cache, so a part of `next` is
+    /// prefetched with each column.
+    pub fn encode(&self, next: Option<&Self>, output: &mut Vec<u8>) {
+        let next_records = next.map_or(&[][..], |next| &next.records);
+        let next_parts = next_records.chunks(next_records.len().div_ceil(8).max(1));
+        next.inspect(|next| prefetch_index(&next.positions.stamps, 0));
+        let mut columns = ColumnWriter { records: &self.records, next_parts, output };
+        columns.add_column(|record| record.kind.to_code());
+        columns.add_column(|record| record.id.as_u64_pair().0);
+        columns.add_column(|record| record.id.as_u64_pair().1);
+        columns.add_column(|record| record.from);
+        columns.add_column(|record| record.to);
+        columns.add_column(|record| record.amount);
+        columns.add_column(|record| record.fee);
+        columns.add_column(|record| record.sequence);
         self.positions.encode(output);
+    }
+}
+
+struct ColumnWriter<'a> {
+    records: &'a [Record],
+    next_parts: Chunks<'a, Record>,
+    output: &'a mut Vec<u8>,
+}
+
+impl ColumnWriter<'_> {
+    #[inline]
+    fn add_column(&mut self, get_value: impl Fn(&Record) -> u64 + Clone) {
+        let part = self.next_parts.next().unwrap_or_default();
+        (0..part.len()).for_each(|offset| prefetch_index(part, offset));
+        encode_column(self.records.iter().map(get_value), self.output);
     }
 }
 

@@ -13,7 +13,7 @@ pub const ACCOUNT_HASH_BITS: u32 = 26;
 const NO_TIME: u64 = u64::MAX;
 
 /// The searchable form of a pair `(from, id)`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct IdKey {
     pub hash: u64,
     pub unix_ms: u64,

@@ -10,8 +10,10 @@ use crate::{BLOCK_BYTES, Disk, DiskFile, OpenMode, StorageError};
 
 pub const FILE_PREFIX: &str = "wal-";
 
-/// The size of a new WAL's files. They double up to `file_bytes`, so an idle node stays small.
-const FILE_BYTES_INITIAL: u64 = 2 << 20;
+/// Up to `file_bytes`, a file is this many times as long as the log so far. So an idle node stays
+/// small, and a busy one soon has a full reserve.
+const GROWTH_FACTOR: u64 = 4;
+const FILE_BYTES_MIN: u64 = 64 << 10;
 
 const SPARE_FILE_COUNT_MAX: usize = 16;
 
@@ -93,7 +95,8 @@ impl FilePool {
 
         // Taking at most half of the free space leaves room for the snapshots that release the WAL.
         let length = position
-            .max(FILE_BYTES_INITIAL)
+            .saturating_mul(GROWTH_FACTOR)
+            .max(FILE_BYTES_MIN)
             .min(self.file_bytes)
             .min(file.length + self.disk.get_free_bytes()? / 2);
         let length = (length - length % BLOCK_BYTES as u64).max(length_min);

@@ -72,11 +72,12 @@ impl IndexEntry {
     }
 }
 
-/// Partitions `entries` with a counting sort, and passes each page to `add_page`.
+/// Partitions `entries` into `partitioned` with a counting sort, and passes each page to `add_page`.
 pub fn partition_entries(
     kind: IndexKind,
     entries: &[IndexEntry],
     page_count: usize,
+    partitioned: &mut Vec<IndexEntry>,
     mut add_page: impl FnMut(&[IndexEntry]),
 ) {
     let get_page = |entry: &IndexEntry| kind.get_page(entry.get_hash(), page_count);
@@ -84,7 +85,9 @@ pub fn partition_entries(
     entries.iter().for_each(|entry| cursors[get_page(entry)] += 1);
     cursors.iter_mut().fold(0, |start, cursor| start + std::mem::replace(cursor, start));
 
-    let mut partitioned = vec![IndexEntry::default(); entries.len()];
+    // Filling the buffer in order also loads it into the cache, ahead of the scattered writes.
+    partitioned.clear();
+    partitioned.resize(entries.len(), IndexEntry::default());
     for entry in entries {
         let cursor = &mut cursors[get_page(entry)];
         partitioned[*cursor] = *entry;

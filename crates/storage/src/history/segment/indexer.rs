@@ -1,4 +1,4 @@
-use bursa_protocol::{Record, ShardId, Stamp};
+use bursa_protocol::{AccountId, Record, ShardId, Stamp};
 
 use super::index::IndexEntry;
 use super::{IndexInfo, IndexKind};
@@ -11,30 +11,31 @@ const ORDERED_SKEW_MS_MAX: u64 = 10_000;
 const RECENT_ENTRY_COUNT: usize = 1024;
 
 /// Collects the entries of a segment's three indexes.
-///
-/// Record kinds are unpredictable, so the loops write every candidate and advance only past the
-/// ones to keep, instead of branching.
-pub struct Indexer {
+pub struct Indexer<'a> {
     shard: ShardId,
     segment: u64,
-    entries: [Vec<IndexEntry>; 3],
+    entries: &'a mut [Vec<IndexEntry>; 3],
     id_ranges: [IdRange; 3],
     /// Recent account entries by hash, so that a busy account gets about one entry per block.
     recent_entries: [IndexEntry; RECENT_ENTRY_COUNT],
-    offsets: Vec<usize>,
-    accounts: Vec<u64>,
+    /// Buffers for selections. Record kinds are unpredictable, so branching on them is slow.
+    keys: Vec<IdKey>,
+    accounts: Vec<AccountId>,
+    account_entries: Vec<IndexEntry>,
 }
 
-impl Indexer {
-    pub fn new(shard: ShardId, segment: u64, event_count: usize) -> Self {
+impl<'a> Indexer<'a> {
+    pub fn new(shard: ShardId, segment: u64, entries: &'a mut [Vec<IndexEntry>; 3]) -> Self {
+        entries.iter_mut().for_each(Vec::clear);
         Self {
             shard,
             segment,
-            entries: [event_count, 0, 2 * event_count].map(Vec::with_capacity),
+            entries,
             id_ranges: Default::default(),
             recent_entries: [IndexEntry::NONE; RECENT_ENTRY_COUNT],
-            offsets: Vec::new(),
+            keys: Vec::new(),
             accounts: Vec::new(),
+            account_entries: Vec::new(),
         }
     }
 
@@ -49,68 +50,64 @@ impl Indexer {
     }
 
     fn add_ids(&mut self, block: usize, stamp: Stamp, records: &[Record]) {
-        self.offsets.clear();
-        extend_where(&mut self.offsets, records.len(), |output| {
-            records
-                .iter()
-                .enumerate()
-                .for_each(|(offset, record)| output.push(offset, record.kind.settles_id()));
-        });
-        for record in self.offsets.iter().map(|&offset| &records[offset]) {
-            let key = IdKey::new(record.from, record.id);
-            let is_ordered = key.unix_ms.abs_diff(stamp.unix_ms) <= ORDERED_SKEW_MS_MAX;
-            let kind = if is_ordered { IndexKind::OrderedIds } else { IndexKind::UnorderedIds };
-            self.entries[kind as usize].push(IndexEntry::new(key.hash, block));
-            self.id_ranges[kind as usize].insert(key);
+        let mut keys = Selection::new(&mut self.keys, records.len());
+        for record in records {
+            keys.push(IdKey::new(record.from, record.id), record.kind.settles_id());
         }
+        let ([ordered, unordered, _], [mut ordered_range, mut unordered_range, _]) =
+            (&mut *self.entries, self.id_ranges);
+        for &key in keys.finish() {
+            let entry = IndexEntry::new(key.hash, block);
+            if key.unix_ms.abs_diff(stamp.unix_ms) <= ORDERED_SKEW_MS_MAX {
+                ordered.push(entry);
+                ordered_range.insert(key);
+            } else {
+                unordered.push(entry);
+                unordered_range.insert(key);
+            }
+        }
+        self.id_ranges = [ordered_range, unordered_range, IdRange::default()];
     }
 
     fn add_accounts(&mut self, block: usize, records: &[Record]) {
-        self.accounts.clear();
-        extend_where(&mut self.accounts, 3 * records.len(), |output| {
-            for record in records {
-                for (account, is_changed) in get_changed_accounts(record, self.shard) {
-                    output.push(account, is_changed);
-                }
-            }
-        });
-        let entries = &mut self.entries[IndexKind::Accounts as usize];
-        extend_where(entries, self.accounts.len(), |output| {
-            for &account in &self.accounts {
-                let hash = hash_account(account, self.segment);
-                let entry = IndexEntry::new(hash, block);
-                let recent = &mut self.recent_entries[hash as usize % RECENT_ENTRY_COUNT];
-                output.push(entry, std::mem::replace(recent, entry) != entry);
-            }
-        });
+        let mut accounts = Selection::new(&mut self.accounts, 3 * records.len());
+        for record in records {
+            let [from, to, fee] = get_changed_accounts(record, self.shard);
+            accounts.push(from.0, from.1);
+            accounts.push(to.0, to.1);
+            accounts.push(fee.0, fee.1);
+        }
+        let accounts = accounts.finish();
+        let mut entries = Selection::new(&mut self.account_entries, accounts.len());
+        for &account in accounts {
+            let hash = hash_account(account, self.segment);
+            let entry = IndexEntry::new(hash, block);
+            let recent = &mut self.recent_entries[hash as usize % RECENT_ENTRY_COUNT];
+            entries.push(entry, std::mem::replace(recent, entry) != entry);
+        }
+        self.entries[IndexKind::Accounts as usize].extend_from_slice(entries.finish());
     }
 }
 
-/// A buffer with room for every candidate.
-struct Output<'a, T> {
+/// Filters without a branch: it writes every candidate, and advances only past those to keep.
+struct Selection<'a, T> {
     items: &'a mut [T],
     length: usize,
 }
 
-impl<T> Output<'_, T> {
+impl<'a, T: Clone + Default> Selection<'a, T> {
+    fn new(buffer: &'a mut Vec<T>, candidate_count: usize) -> Self {
+        buffer.resize(buffer.len().max(candidate_count), T::default());
+        Self { items: buffer, length: 0 }
+    }
+
     #[inline]
     fn push(&mut self, item: T, is_kept: bool) {
         self.items[self.length] = item;
         self.length += usize::from(is_kept);
     }
-}
 
-/// Appends the items that `produce` keeps, out of at most `candidate_count`.
-#[inline]
-fn extend_where<T: Clone + Default>(
-    items: &mut Vec<T>,
-    candidate_count: usize,
-    produce: impl FnOnce(&mut Output<T>),
-) {
-    let length = items.len();
-    items.resize(length + candidate_count, T::default());
-    let mut output = Output { items, length };
-    produce(&mut output);
-    let length = output.length;
-    items.truncate(length);
+    fn finish(self) -> &'a [T] {
+        &self.items[..self.length]
+    }
 }

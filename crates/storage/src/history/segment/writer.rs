@@ -1,9 +1,10 @@
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use bursa_protocol::ShardId;
 use zerocopy::IntoBytes;
 
-use super::index::{encode_page, partition_entries};
+use super::index::{IndexEntry, encode_page, partition_entries};
 use super::indexer::Indexer;
 use super::{IndexKind, PageEntry, SegmentInfo};
 use crate::checksum::compute_checksum;
@@ -11,8 +12,10 @@ use crate::history::HistoryView;
 use crate::history::view::UnwrittenSegment;
 use crate::{Disk, StorageError, write_file};
 
-/// An estimate that spares the payload from growing.
-const BYTES_PER_EVENT: usize = 40;
+thread_local! {
+    /// About 10 MB. Fresh buffers would have the kernel zero as much for every segment.
+    static BUFFERS: RefCell<Buffers> = RefCell::default();
+}
 
 /// Encodes, indexes and writes one full segment, on any thread.
 pub struct SegmentWriter {
@@ -20,6 +23,13 @@ pub struct SegmentWriter {
     shard: ShardId,
     number: u64,
     blocks: UnwrittenSegment,
+}
+
+#[derive(Default)]
+struct Buffers {
+    pages: PageWriter,
+    entries: [Vec<IndexEntry>; 3],
+    partitioned: Vec<IndexEntry>,
 }
 
 #[derive(Default)]
@@ -31,9 +41,11 @@ struct PageWriter {
 impl SegmentWriter {
     /// Writes the segment durably. Its file can be copied with `read_file` and `write_file`.
     pub fn write(self) -> Result<SegmentInfo, StorageError> {
-        let (info, payload) = self.encode();
-        write_file(&*self.disk, &info.get_file_name(), &payload)?;
-        Ok(info)
+        BUFFERS.with_borrow_mut(|buffers| {
+            let info = self.encode(buffers);
+            write_file(&*self.disk, &info.get_file_name(), &buffers.pages.payload)?;
+            Ok(info)
+        })
     }
 
     /// Returns the writer for the first unwritten segment of `view`.
@@ -46,19 +58,19 @@ impl SegmentWriter {
         }
     }
 
-    fn encode(&self) -> (SegmentInfo, Vec<u8>) {
-        let event_count = self.blocks.iter().map(|block| block.records.len()).sum();
-        let mut indexer = Indexer::new(self.shard, self.number, event_count);
-        let mut pages = PageWriter::default();
-        pages.payload.reserve(event_count * BYTES_PER_EVENT);
+    fn encode(&self, Buffers { pages, entries, partitioned }: &mut Buffers) -> SegmentInfo {
+        pages.payload.clear();
+        pages.directory.clear();
+        let mut indexer = Indexer::new(self.shard, self.number, entries);
         // One pass, so that each block is loaded from memory once.
         for (number, block) in self.blocks.iter().enumerate() {
-            pages.add_page(|output| block.encode(output));
+            let next = self.blocks.get(number + 1).map(Arc::as_ref);
+            pages.add_page(|output| block.encode(next, output));
             indexer.add_block(number, block);
         }
         let indexes = IndexKind::ALL.map(|kind| {
             let (info, entries) = indexer.get_index(kind);
-            partition_entries(kind, entries, info.get_page_count(), |entries| {
+            partition_entries(kind, entries, info.get_page_count(), partitioned, |entries| {
                 pages.add_page(|output| encode_page(entries, output));
             });
             info
@@ -70,8 +82,8 @@ impl SegmentWriter {
             digest: compute_checksum(&[pages.directory.as_bytes()]),
             indexes,
         };
-        let payload = pages.finish(&info);
-        (info, payload)
+        pages.add_directory(&info);
+        info
     }
 }
 
@@ -87,11 +99,10 @@ impl PageWriter {
         });
     }
 
-    fn finish(mut self, info: &SegmentInfo) -> Vec<u8> {
+    fn add_directory(&mut self, info: &SegmentInfo) {
         for (page, entry) in self.directory.iter_mut().enumerate() {
             entry.checksum = info.salt_checksum(page, entry.checksum.get()).into();
         }
         self.payload.extend_from_slice(self.directory.as_bytes());
-        self.payload
     }
 }
