@@ -18,15 +18,12 @@ use crate::json::Object;
 use crate::{Gateway, Problem};
 
 /// Leaves 256 bytes for each transfer of a full batch.
-pub(crate) const BODY_BYTES_MAX: usize = 4 << 20;
-
-/// Limits the bodies of all requests in progress, and with them the gateway's memory.
-pub(crate) const PENDING_BODY_BYTES_MAX: usize = 128 << 20;
+const BODY_BYTES_MAX: usize = 4 << 20;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A JSON object body, whatever its `Content-Type`. The permit is its share of
-/// [`PENDING_BODY_BYTES_MAX`]; a handler holds it until it has the response.
+/// the node's memory budget; a handler holds it until it has the response.
 pub(crate) struct Json<T>(pub T, pub OwnedSemaphorePermit);
 
 pub(crate) struct Query<T>(pub T);
@@ -55,8 +52,7 @@ async fn read_body(
             let detail = format!("longer than the limit of {BODY_BYTES_MAX} bytes");
             return Err(Problem::for_field(StatusCode::PAYLOAD_TOO_LARGE, "body", detail));
         }
-        let permit = gateway.body_budget.clone().try_acquire_many_owned(added_length as u32);
-        permit.map_err(|_| Problem::unavailable("the node has too many requests in progress"))
+        gateway.budget.reserve_body(added_length as u32)
     };
     let declared_length = body.size_hint().lower();
     let mut permit = reserve_bytes(declared_length, declared_length as usize)?;

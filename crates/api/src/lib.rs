@@ -1,6 +1,7 @@
 //! The HTTP API, the metrics and the dashboard, all served through a gateway [`Client`].
 
 mod auth;
+mod budget;
 mod cache;
 mod dashboard;
 mod extract;
@@ -16,9 +17,9 @@ use axum::Router;
 use axum::http::{Method, StatusCode};
 use bursa_client::Client;
 use bursa_protocol::NodeId;
-use tokio::sync::Semaphore;
 
 pub use crate::auth::authenticate;
+use crate::budget::Budget;
 use crate::monitor::Monitor;
 pub use crate::problem::Problem;
 
@@ -35,8 +36,7 @@ type Gateway = Arc<GatewayState>;
 struct GatewayState {
     client: Client,
     monitor: Monitor,
-    /// One permit per byte of the request bodies in progress.
-    body_budget: Arc<Semaphore>,
+    budget: Budget,
     openapi_json: bytes::Bytes,
 }
 
@@ -46,7 +46,7 @@ pub fn create_router(state: ApiState) -> Router {
     let gateway = Arc::new(GatewayState {
         monitor: Monitor::new(&state.client, state.node),
         client: state.client,
-        body_budget: Arc::new(Semaphore::new(extract::PENDING_BODY_BYTES_MAX)),
+        budget: Budget::default(),
         openapi_json: openapi::complete_document(document).into(),
     });
     dashboard::add_routes(router)

@@ -13,6 +13,8 @@ use ureq::http::{Request, Response};
 
 const INIT_FLAGS: &str = "--shards 4 --accounts 16 --initial-balance 1000 --block-interval-ms 100";
 
+const BODY_BYTES_MAX: usize = 4 << 20;
+
 /// Calls one node with one token. A route is a method and a path, as in `GET /v1/audit`.
 #[derive(Clone)]
 struct Api {
@@ -48,6 +50,19 @@ impl Api {
             body => self.agent.run(request.body(body.to_string()).unwrap()),
         };
         response.unwrap().map(|mut body| body.read_to_string().unwrap())
+    }
+
+    /// Announces a batch of `body_length` bytes without sending it, and reads one status line.
+    fn send_head(&self, body_length: usize) -> (TcpStream, String) {
+        let mut stream = TcpStream::connect(self.endpoint.trim_start_matches("http://")).unwrap();
+        let head = format!(
+            "POST /v1/transfers HTTP/1.1\r\nHost: bursa\r\nAuthorization: Bearer {}\r\n\
+             Expect: 100-continue\r\nContent-Length: {body_length}\r\n\r\n",
+            self.token
+        );
+        stream.write_all(head.as_bytes()).unwrap();
+        let status_line = BufReader::new(&stream).lines().next().unwrap().unwrap();
+        (stream, status_line)
     }
 
     #[track_caller]
@@ -327,12 +342,7 @@ fn bad_requests_name_the_field_and_change_nothing() {
 #[test]
 fn oversized_body_is_refused_before_it_is_sent() {
     let cluster = TestCluster::start(INIT_FLAGS);
-    let Api { endpoint, token, .. } = Api::new(&cluster, 0);
-    let mut stream = TcpStream::connect(endpoint.trim_start_matches("http://")).unwrap();
-    let headers =
-        format!("Host: bursa\r\nAuthorization: Bearer {token}\r\nContent-Length: 4194305");
-    write!(stream, "POST /v1/transfers HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
-    let status_line = BufReader::new(stream).lines().next().unwrap().unwrap();
+    let (_, status_line) = Api::new(&cluster, 0).send_head(BODY_BYTES_MAX + 1);
     assert_eq!(status_line, "HTTP/1.1 413 Payload Too Large");
 }
 
@@ -350,5 +360,26 @@ fn node_without_a_majority_is_healthy_but_not_ready() {
     std::thread::scope(|scope| {
         scope.spawn(|| api.assert_problem("GET /v1/accounts/0", Value::Null, 503, None));
         assert_eq!(api.submit_transfers(&[create_transfer(0, 1, 1)])[0]["status"], "unknown");
+    });
+}
+
+#[test]
+fn bodies_beyond_the_budget_are_refused_until_it_is_released() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let api = Api::new(&cluster, 0);
+    // The node sends `100 Continue` only after it has reserved the declared length.
+    let start_upload = |_| {
+        let (stream, status_line) = api.send_head(BODY_BYTES_MAX);
+        assert_eq!(status_line, "HTTP/1.1 100 Continue");
+        stream
+    };
+    let uploads: Vec<_> = (0..32).map(start_upload).collect();
+    let empty_batch = json!({"transfers": []});
+    api.assert_problem("POST /v1/transfers", empty_batch.clone(), 503, None);
+    assert_eq!(api.get_json("/v1/accounts/0")["balance"], "1000");
+
+    drop(uploads);
+    wait_until("the budget is released", || {
+        api.send_request("POST /v1/transfers", &empty_batch).status() == 200
     });
 }

@@ -92,8 +92,9 @@ pub(super) async fn get_events(
 ) -> Result<axum::Json<EventPage>, Problem> {
     let shard = validate_shard(&gateway, "index", index)?;
     let first_index = parse_cursor(query.cursor.as_deref(), |text| text.parse().ok())?.unwrap_or(0);
-    let events =
-        gateway.client.get_events(shard, first_index, validate_limit(query.limit)?).await?;
+    let limit = validate_limit(query.limit)?;
+    let _permit = gateway.budget.reserve_page(limit).await;
+    let events = gateway.client.get_events(shard, first_index, limit).await?;
     let next_cursor = events.last().map_or(first_index, |event| event.index + 1).to_string();
     let events = events.into_iter().flat_map(create_views).collect();
     Ok(axum::Json(EventPage { events, next_cursor }))

@@ -92,7 +92,9 @@ pub(super) async fn get_statement(
     Query(query): Query<PageQuery>,
 ) -> Result<axum::Json<Statement>, Problem> {
     let cursor = parse_cursor(query.cursor.as_deref(), |text| decode_statement_cursor(id, text))?;
-    let page = gateway.client.get_statement(id, cursor, validate_limit(query.limit)?).await?;
+    let limit = validate_limit(query.limit)?;
+    let _permit = gateway.budget.reserve_page(limit).await;
+    let page = gateway.client.get_statement(id, cursor, limit).await?;
     let page = require_account(id, page)?;
     Ok(axum::Json(Statement {
         account: id,
@@ -115,8 +117,13 @@ pub(super) async fn export_statement(
     Path(AccountPath { id }): Path<AccountPath>,
 ) -> Result<Response, Problem> {
     require_account(id, gateway.client.get_account(id).await?)?;
+    let permit = gateway.budget.reserve_export()?;
     let pages = gateway.client.stream_statement(id, None).await?;
-    let rows = pages.map_ok(move |page| encode_rows(id, &page));
+    let rows = pages.map_ok(move |page| {
+        // The stream owns the permit until it is dropped.
+        let _ = &permit;
+        encode_rows(id, &page)
+    });
     let header = stream::iter([Ok(CSV_HEADER.into())]);
     let headers = [
         (CONTENT_TYPE, "text/csv; charset=utf-8".to_owned()),
