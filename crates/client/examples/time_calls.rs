@@ -6,10 +6,10 @@ use std::time::Instant;
 
 use bursa_client::protocol::{Transfer, TransferResult, Wait};
 use bursa_client::{Client, ClientConfig, ClientError, create_transfer_id};
-use futures::{StreamExt, TryStreamExt, stream};
+use tokio::task::JoinSet;
 
 const ACCOUNT_COUNT: u64 = 1_000_000;
-const CONCURRENT_CALL_COUNT: usize = 4096;
+const CALLER_COUNT: usize = 4096;
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
@@ -32,11 +32,20 @@ async fn main() -> Result<(), Box<dyn Error>> {
         time_call(&format!("create_accounts x {count}"), repeat_count, create_accounts).await?;
     }
     let send_singly = || {
-        stream::iter(create_transfers(ACCOUNT_COUNT))
-            .map(Ok)
-            .try_for_each_concurrent(CONCURRENT_CALL_COUNT, |item| {
-                send_transfers(client, vec![item])
-            })
+        let transfers = create_transfers(ACCOUNT_COUNT);
+        async move {
+            let mut callers = JoinSet::new();
+            for share in transfers.chunks(transfers.len().div_ceil(CALLER_COUNT)) {
+                let (client, share) = (client.clone(), share.to_vec());
+                callers.spawn(async move {
+                    for transfer in share {
+                        send_transfers(&client, vec![transfer]).await?;
+                    }
+                    Ok(())
+                });
+            }
+            callers.join_all().await.into_iter().collect::<Result<(), _>>()
+        }
     };
     time_call(&format!("{ACCOUNT_COUNT} calls of transfer x 1"), 3, send_singly).await?;
     time_call("get_statement", 101, || client.get_statement(from, None, 100)).await?;
