@@ -97,12 +97,27 @@ impl LocalCluster {
     }
 
     pub fn back_up_state(&self, node: usize) -> Result<()> {
-        copy_directory(&self.get_state_directory(node), &self.get_backup_directory())
+        copy_changed_files(&self.get_state_directory(node), &self.get_backup_directory())
     }
 
     pub fn restore_state(&self, node: usize) -> Result<()> {
         self.wipe_state(node)?;
-        copy_directory(&self.get_backup_directory(), &self.get_state_directory(node))?;
+        self.copy_back_state(node)
+    }
+
+    /// Rewrites only the files that changed since the backup, so that each keeps its inode.
+    pub fn roll_back_state(&self, node: usize) -> Result<()> {
+        let (state, backup) = (self.get_state_directory(node), self.get_backup_directory());
+        for path in list_files(&state)? {
+            if !backup.join(&path).exists() {
+                fs::remove_file(state.join(path))?;
+            }
+        }
+        self.copy_back_state(node)
+    }
+
+    fn copy_back_state(&self, node: usize) -> Result<()> {
+        copy_changed_files(&self.get_backup_directory(), &self.get_state_directory(node))?;
         Ok(fs::remove_dir_all(self.get_backup_directory())?)
     }
 
@@ -110,24 +125,21 @@ impl LocalCluster {
     pub fn damage_state(&self, node: usize, seed: u64) -> Result<Vec<(PathBuf, usize)>> {
         let mut rng = StdRng::seed_from_u64(seed);
         let directory = self.get_state_directory(node);
-        let mut files = Vec::new();
-        for entry in WalkDir::new(&directory).sort_by_file_name() {
-            let entry = entry?;
-            let metadata = entry.metadata()?;
-            if metadata.is_file() && metadata.len() > 0 {
-                files.push(entry.into_path());
-            }
-        }
+        let mut files = list_files(&directory)?;
+        files.retain(|path| directory.join(path).metadata().is_ok_and(|file| file.len() > 0));
         ensure!(!files.is_empty(), "node {node} has no file to damage");
         let mut damage = Vec::new();
         for path in files.choose_multiple(&mut rng, DAMAGED_FILE_COUNT) {
-            let bytes = fs::read(path)?;
+            let bytes = fs::read(directory.join(path))?;
             // A file may be preallocated, and its last record is the hardest to tell from a torn one.
             let last_offset = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
             let offset = if rng.random() { last_offset } else { rng.random_range(0..=last_offset) };
             let byte = bytes[offset] ^ (1 << rng.random_range(0..8));
-            File::options().write(true).open(path)?.write_all_at(&[byte], offset as u64)?;
-            damage.push((path.strip_prefix(&directory)?.into(), offset));
+            File::options()
+                .write(true)
+                .open(directory.join(path))?
+                .write_all_at(&[byte], offset as u64)?;
+            damage.push((path.clone(), offset));
         }
         Ok(damage)
     }
@@ -172,14 +184,24 @@ fn find_free_ports(count: usize) -> Result<u16> {
     candidates.find(|&base| (base..).take(count).all(is_free)).context("no free range of ports")
 }
 
-fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
-    for entry in WalkDir::new(source) {
+/// Returns paths relative to `directory`.
+fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in WalkDir::new(directory).sort_by_file_name() {
         let entry = entry?;
-        let target = destination.join(entry.path().strip_prefix(source)?);
-        if entry.file_type().is_dir() {
-            fs::create_dir_all(target)?;
-        } else {
-            fs::copy(entry.path(), target)?;
+        if entry.file_type().is_file() {
+            files.push(entry.path().strip_prefix(directory)?.into());
+        }
+    }
+    Ok(files)
+}
+
+fn copy_changed_files(source: &Path, destination: &Path) -> Result<()> {
+    for path in list_files(source)? {
+        let (contents, target) = (fs::read(source.join(&path))?, destination.join(path));
+        if !fs::read(&target).is_ok_and(|current| current == contents) {
+            fs::create_dir_all(target.parent().context("a file has a directory")?)?;
+            fs::write(target, contents)?;
         }
     }
     Ok(())

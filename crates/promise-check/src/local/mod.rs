@@ -56,10 +56,12 @@ enum Fault {
 enum StateLoss {
     Wipe,
     RestoreOldCopy,
+    /// Old contents in the same files, as after the restore of a disk image.
+    RollBackInPlace,
     DamageFiles,
 }
 
-const SCHEDULE: [Fault; 10] = [
+const SCHEDULE: [Fault; 11] = [
     Fault::KillOne,
     Fault::KillTwo,
     Fault::KillAll,
@@ -69,6 +71,7 @@ const SCHEDULE: [Fault; 10] = [
     Fault::LoseState(StateLoss::DamageFiles),
     Fault::LoseStateOfOnlyWitness(StateLoss::Wipe),
     Fault::LoseStateOfOnlyWitness(StateLoss::RestoreOldCopy),
+    Fault::LoseStateOfOnlyWitness(StateLoss::RollBackInPlace),
     Fault::LoseStateOfOnlyWitness(StateLoss::DamageFiles),
 ];
 
@@ -172,11 +175,13 @@ impl Injector<'_, '_> {
     }
 
     fn prepare_state_loss(&mut self, loss: StateLoss, node: usize) -> Result<()> {
-        if matches!(loss, StateLoss::RestoreOldCopy) {
+        if matches!(loss, StateLoss::RestoreOldCopy | StateLoss::RollBackInPlace) {
             self.cluster.kill_nodes(&[node])?;
             self.cluster.back_up_state(node)?;
             self.cluster.start_nodes(&[node])?;
             self.wait_until_healthy()?;
+            // A rollback is detectable once peers have persisted a later point, every 0.5 s.
+            thread::sleep(FAULT_DURATION);
         }
         Ok(())
     }
@@ -185,6 +190,7 @@ impl Injector<'_, '_> {
         match loss {
             StateLoss::Wipe => self.cluster.wipe_state(node),
             StateLoss::RestoreOldCopy => self.cluster.restore_state(node),
+            StateLoss::RollBackInPlace => self.cluster.roll_back_state(node),
             StateLoss::DamageFiles => {
                 let damage = self.cluster.damage_state(node, self.rng.random())?;
                 self.session.log_message(&format!("flipped bits at {damage:?}"));
