@@ -6,6 +6,10 @@ use std::sync::Arc;
 use bursa_protocol::columns::{Column, encode_column};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_protocol::*;
+use prefetch_index::prefetch_index;
+
+/// Balances are preloaded for this many transfers at a time, so that they stay in the L1 cache.
+pub const PRELOAD_LENGTH: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Accounts {
@@ -78,8 +82,12 @@ impl Accounts {
     /// their misses overlap, which they cannot in the long loops that use the balances.
     #[inline]
     pub fn preload_balances(&self, accounts: impl Iterator<Item = AccountId>) {
-        let indexes = accounts.filter_map(|account| self.get_index(account));
-        std::hint::black_box(indexes.fold(0, |bits, index| bits | self.balances[index]));
+        let shard_count = u64::from(self.shard_count);
+        accounts.for_each(|account| {
+            // Multiplying keeps the unpredictable test for this shard from becoming a branch.
+            let is_local = account % shard_count == u64::from(self.shard);
+            prefetch_index(&self.balances, (account / shard_count * u64::from(is_local)) as usize);
+        });
     }
 
     #[inline]

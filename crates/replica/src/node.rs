@@ -114,22 +114,20 @@ impl Node {
         for shard in mem::take(&mut self.host.leader_changes) {
             self.replicas.values_mut().for_each(|replica| replica.handle_peer_leader_change(shard));
         }
-        if now >= self.pacer.next_round {
-            self.continue_round(now);
-        }
+        self.propose_entries(now);
     }
 
     /// Lets each leader propose an entry. A large round takes several polls.
-    fn continue_round(&mut self, now: Duration) {
-        let mut proposed_bytes = 0;
+    fn propose_entries(&mut self, now: Duration) {
+        let (next_round, mut proposed_bytes) = (self.pacer.next_round, 0);
         for (&shard, replica) in self.replicas.range_mut(self.round_cursor.unwrap_or(0)..) {
             if proposed_bytes >= PROPOSED_BYTES_PER_POLL {
                 self.round_cursor = Some(shard);
                 return;
             }
-            proposed_bytes += replica.propose_entry(&mut self.host);
+            proposed_bytes += replica.propose_entry(next_round, &mut self.host);
         }
-        if self.round_cursor.take().is_some() || proposed_bytes > 0 {
+        if (self.round_cursor.take().is_some() || proposed_bytes > 0) && now >= next_round {
             self.pacer.record_round(now);
         }
     }
@@ -139,8 +137,7 @@ impl Node {
         let host = &self.host;
         let replicas = self.replicas.values().filter(|_| self.boot.is_running());
         let replica_deadlines = replicas.flat_map(|replica| {
-            let entry_time =
-                replica.get_next_entry_time(host).map(|time| time.max(self.pacer.next_round));
+            let entry_time = replica.get_next_entry_time(self.pacer.next_round, host);
             entry_time.into_iter().chain(replica.get_deadline(host))
         });
         let flush_time = (!host.outbox.is_empty()).then_some(self.pacer.next_flush);

@@ -8,6 +8,7 @@ use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
 
 use super::IdIndex;
 use super::requests::{OpenRequests, Slot};
+use crate::accounts::PRELOAD_LENGTH;
 use crate::ledger::Ledger;
 use crate::planted_bugs::{PlantedBug, is_planted};
 
@@ -68,6 +69,12 @@ impl<'a> Decisions<'a> {
         }
         let mut found = found.iter().peekable();
         for (index, transfer) in transfers.iter().enumerate() {
+            if index % PRELOAD_LENGTH == 0 {
+                let upcoming = transfers[index..].iter().take(PRELOAD_LENGTH);
+                self.ledger
+                    .accounts
+                    .preload_balances(upcoming.flat_map(|transfer| [transfer.from, transfer.to]));
+            }
             let applied = found.next_if(|(found_index, _)| *found_index == index);
             match applied.map(|(_, record)| record).or_else(|| self.find_decided(transfer)) {
                 Some(&first) => {

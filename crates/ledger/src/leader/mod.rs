@@ -12,6 +12,7 @@ mod requests;
 mod sender;
 mod shard_set;
 
+use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
@@ -63,6 +64,9 @@ pub struct LeaderOptions {
     pub intake_transfers_max: usize,
     /// The most transfers that wait, unsaved, for their destinations.
     pub waiting_transfers_max: usize,
+    /// An entry takes no further request once it has this many transfers. Larger entries overflow
+    /// the CPU's caches, which slows a shard down just when it has fallen behind.
+    pub entry_transfers_max: usize,
     /// The most credits in one entry.
     pub entry_credits_max: usize,
 }
@@ -74,7 +78,8 @@ impl Default for LeaderOptions {
             policy: Policy::default(),
             intake_transfers_max: 1 << 19,
             waiting_transfers_max: 1 << 19,
-            entry_credits_max: 1 << 17,
+            entry_transfers_max: 1 << 15,
+            entry_credits_max: 1 << 16,
         }
     }
 }
@@ -102,10 +107,27 @@ pub trait IdIndex {
 /// The requests for the next entry. Transfers have their own limit, so reads cannot displace them.
 #[derive(Clone, Debug, Default)]
 struct Intake {
-    batches: Vec<(RequestId, Vec<Transfer>, Wait)>,
+    batches: VecDeque<(RequestId, Vec<Transfer>, Wait)>,
     transfer_count: usize,
     operations: Vec<(RequestId, LedgerOperation)>,
     operation_weight: usize,
+}
+
+impl Intake {
+    /// Takes every operation, and the oldest batches up to about `transfer_count` transfers.
+    fn take_prefix(&mut self, transfer_count: usize) -> Self {
+        let mut prefix =
+            Self { operations: std::mem::take(&mut self.operations), ..Self::default() };
+        self.operation_weight = 0;
+        while prefix.transfer_count < transfer_count
+            && let Some(batch) = self.batches.pop_front()
+        {
+            prefix.transfer_count += batch.1.len().max(1);
+            prefix.batches.push_back(batch);
+        }
+        self.transfer_count -= prefix.transfer_count;
+        prefix
+    }
 }
 
 impl Leader {
@@ -163,7 +185,7 @@ impl Leader {
         match operation {
             LedgerOperation::Transfer { transfers, wait } => {
                 reserve(&mut self.intake.transfer_count, self.options.intake_transfers_max)?;
-                self.intake.batches.push((request, transfers, wait));
+                self.intake.batches.push_back((request, transfers, wait));
             }
             LedgerOperation::CreateAccounts { .. } if self.is_disk_full => {
                 return Err(RequestError::DiskFull);
@@ -213,6 +235,12 @@ impl Leader {
         now.monotonic >= self.next_seal || (has_early_work && !self.options.seal_only)
     }
 
+    /// Whether waiting would not make the next entry any larger.
+    pub fn has_full_entry(&self) -> bool {
+        let has_transfers = self.intake.transfer_count >= self.options.entry_transfers_max;
+        (has_transfers || self.receiver.has_full_entry()) && !self.options.seal_only
+    }
+
     /// Returns the monotonic time at which the open block is due to be sealed.
     pub fn get_next_seal(&self) -> Duration {
         self.next_seal
@@ -225,7 +253,7 @@ impl Leader {
         ledger.get_pairs().into_iter().map(add_backlog).collect()
     }
 
-    /// Builds the next entry, which covers every request and message so far. No entry may be in
+    /// Builds the next entry, which covers every message and read so far. No entry may be in
     /// flight. After an error, drop the leader.
     pub fn build_entry(
         &mut self,
@@ -268,7 +296,9 @@ impl Leader {
         ids: &mut dyn IdIndex,
         header: &mut Header,
     ) -> io::Result<Vec<Record>> {
-        let intake = std::mem::take(&mut self.intake);
+        let transfer_count =
+            if self.options.seal_only { usize::MAX } else { self.options.entry_transfers_max };
+        let intake = self.intake.take_prefix(transfer_count);
         let peer_deadline = ledger.get_height() + ledger.limits.wait_timeout_blocks + 1;
         let credit_deadline = peer_deadline + ledger.limits.delay_bound_blocks;
         let tickets: Vec<u64> = (intake.batches.iter())
@@ -277,10 +307,6 @@ impl Leader {
             })
             .collect();
 
-        let transfers = intake.batches.iter().flat_map(|(_, transfers, _)| transfers);
-        ledger
-            .accounts
-            .preload_balances(transfers.flat_map(|transfer| [transfer.from, transfer.to]));
         let mut decisions = Decisions::new(ledger, ids, &mut self.requests, intake.transfer_count);
         for (ticket, (_, transfers, _)) in tickets.into_iter().zip(&intake.batches) {
             let get_slot = |index| Slot { ticket, index: index as u32 };

@@ -79,6 +79,10 @@ impl Receiver {
         !self.due.is_empty() || self.can_credit()
     }
 
+    pub fn has_full_entry(&self) -> bool {
+        self.backlog.min(self.remaining_quota) >= self.entry_credits_max
+    }
+
     pub fn can_credit(&self) -> bool {
         self.backlog > 0 && self.remaining_quota > 0
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bursa_protocol::*;
 
 use super::{Ledger, RETAINED_BLOCK_COUNT};
+use crate::accounts::PRELOAD_LENGTH;
 use crate::entry::{AccountUpdate, CreditRun, Header, PairUpdate, decode_entry};
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::receipt::{Receipt, mix};
@@ -47,11 +48,11 @@ impl Ledger {
         for &(peer, update) in &header.pair_updates {
             self.apply_pair_update(peer, update, &mut recovery_records)?;
         }
-        self.accounts
-            .preload_balances(records[first..].iter().flat_map(|record| [record.from, record.to]));
         let (transfers, credits) = records[first..].split_at_mut(transfer_count);
-        for record in transfers {
-            self.apply_transfer(record)?;
+        for records in transfers.chunks_mut(PRELOAD_LENGTH) {
+            self.accounts
+                .preload_balances(records.iter().flat_map(|record| [record.from, record.to]));
+            records.iter_mut().try_for_each(|record| self.apply_transfer(record))?;
         }
         self.apply_credits(&header.credit_runs, credits)?;
         self.plant_credit_bug(records, first + transfer_count)?;
@@ -152,7 +153,7 @@ impl Ledger {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn debit_payer(&mut self, record: &Record) -> Result {
         ensure!(!self.accounts.is_frozen(record.from), "{record:?} debits a frozen account");
         let Some(balance) = self.accounts.get_balance_mut(record.from) else {
@@ -167,7 +168,7 @@ impl Ledger {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn credit_payee(&mut self, record: &Record) -> Result {
         let Some(balance) = self.accounts.get_balance_mut(record.to) else {
             return Err(create_violation(format_args!("{record:?} credits an unknown account")));
@@ -191,27 +192,35 @@ impl Ledger {
         Ok(())
     }
 
-    fn apply_credits(&mut self, runs: &[CreditRun], mut credits: &mut [Record]) -> Result {
+    fn apply_credits(&mut self, runs: &[CreditRun], credits: &mut [Record]) -> Result {
         self.progress.credit_count += credits.len() as u64;
         self.progress.open_block.credited += credits.len() as u64;
         let (credited, quota) = (self.progress.open_block.credited, self.limits.quota);
         ensure!(credited <= quota, "{credited} credits in one block exceed the quota of {quota}");
+        let mut start = 0;
         for run in runs {
-            ensure!(self.is_peer(run.source) && run.length <= credits.len(), "malformed {run:?}");
+            ensure!(
+                self.is_peer(run.source) && run.length <= credits.len() - start,
+                "malformed {run:?}"
+            );
             let pair = &self.incoming[run.source as usize];
             let mut position = pair.credited;
             let is_next = !pair.is_halted && run.first_sequence == position.sequence;
             ensure!(is_next, "{run:?} does not continue {pair:?}");
-            let records;
-            (records, credits) = credits.split_at_mut(run.length);
-            for record in records {
+            for index in start..start + run.length {
+                if index % PRELOAD_LENGTH == 0 {
+                    let upcoming = credits[index..].iter().take(PRELOAD_LENGTH);
+                    self.accounts.preload_balances(upcoming.map(|record| record.to));
+                }
+                let record = &mut credits[index];
                 record.sequence = position.sequence;
                 position.advance(&Receipt::from_record(record));
                 self.credit_payee(record)?;
             }
             self.incoming[run.source as usize].credited = position;
+            start += run.length;
         }
-        ensure!(credits.is_empty(), "{} credits have no source", credits.len());
+        ensure!(start == credits.len(), "{} credits have no source", credits.len() - start);
         Ok(())
     }
 

@@ -262,22 +262,25 @@ impl Replica {
         }
     }
 
-    /// Returns when the leader has an entry to build, which may be in the past.
-    pub fn get_next_entry_time(&self, host: &Host) -> Option<Duration> {
+    /// Returns when the leader builds its next entry, which may be in the past. Only a full entry
+    /// does not wait for `next_round`.
+    pub fn get_next_entry_time(&self, next_round: Duration, host: &Host) -> Option<Duration> {
         let leadership = self.leadership.as_ref()?;
         let leader = leadership.leader.as_ref()?;
         if leadership.in_flight.is_some() || self.raft.raft.lead_transferee.is_some() {
             None
-        } else if !leadership.waiting_reads.is_empty() || leader.has_work(host.now) {
+        } else if leader.has_full_entry() {
             Some(Duration::ZERO)
+        } else if !leadership.waiting_reads.is_empty() || leader.has_work(host.now) {
+            Some(next_round)
         } else {
-            Some(leader.get_next_seal())
+            Some(leader.get_next_seal().max(next_round))
         }
     }
 
     /// Builds and proposes an entry if one is due. Returns its size, or zero.
-    pub fn propose_entry(&mut self, host: &mut Host) -> usize {
-        if self.get_next_entry_time(host).is_none_or(|time| time > host.get_time()) {
+    pub fn propose_entry(&mut self, next_round: Duration, host: &mut Host) -> usize {
+        if self.get_next_entry_time(next_round, host).is_none_or(|time| time > host.get_time()) {
             return 0;
         }
         let (Some(leadership), Some(machine)) = (&mut self.leadership, &mut self.machine) else {
