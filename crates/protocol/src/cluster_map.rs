@@ -13,7 +13,7 @@ pub const NODE_COUNT_MAX: usize = 1 << 16;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub cluster_id: uuid::Uuid,
-    /// Starts at 1 and increases by one with each change.
+    /// Starts at 1 and increases with each change: by one, except when its shard is recovered.
     pub version: u64,
     pub ledger: LedgerConfig,
     pub currency_decimals: u8,

@@ -123,7 +123,8 @@ impl Host {
 
     pub fn send_routed(&mut self, target: NodeId, message: RoutedMessage) {
         let hop = self.router.get_first_hop(target, &self.peers, self.get_time());
-        self.send_via(hop, target, message);
+        // A node that this node's map does not list can be heard from, but not sent to.
+        self.send_via(if self.map.is_member(hop) { hop } else { target }, target, message);
     }
 
     pub fn send_via(&mut self, hop: NodeId, target: NodeId, message: RoutedMessage) {

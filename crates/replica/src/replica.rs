@@ -207,6 +207,8 @@ impl Replica {
     }
 
     pub fn tick(&mut self, host: &mut Host) {
+        // Old replicas that return after `recover-shard` could form a majority of their own.
+        self.check_generation(host.router.get_leader(self.shard).term, host);
         if self.standing.is_active() {
             self.tick_raft(host);
             self.tick_leadership(host);

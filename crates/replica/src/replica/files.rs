@@ -1,10 +1,11 @@
 //! A replica's background writes: segments, snapshots, repairs and deletion.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::RequestId;
-use bursa_protocol::{RecoveryReport, Response, ShardId};
+use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, RecoveryReport, Response, ShardId};
 use bursa_storage::{Disk, SegmentInfo, StorageError, parse_segment_name, write_file};
 use bytes::Bytes;
 use rand::seq::IndexedRandom;
@@ -283,6 +284,12 @@ impl Replica {
             self.get_log().get_entries_after(self.applied_index).cloned().collect();
         for entry in &entries {
             self.apply_entry(entry, host)?;
+        }
+        if let Some(machine) = self.machine.as_mut().filter(|_| self.shard == CLUSTER_MAP_SHARD) {
+            // An unreachable node may hold a map that this replica never saw. The jump keeps
+            // that map from sharing a version with, or replacing, the maps that follow.
+            let version = get_next_generation_term(host.map.version);
+            machine.map = Some(Arc::new(ClusterMap { version, ..ClusterMap::clone(&host.map) }));
         }
         self.files.recovery_request = Some(request);
         Ok(())

@@ -133,7 +133,7 @@ impl Replica {
     }
 
     /// Returns whether `term` is of the generation of this replica's log.
-    fn check_generation(&mut self, term: u64, host: &mut Host) -> bool {
+    pub(super) fn check_generation(&mut self, term: u64, host: &mut Host) -> bool {
         let generation = get_generation(self.get_log().get_last().term);
         if self.machine.is_none() {
             return true;
@@ -210,6 +210,8 @@ impl Replica {
     pub(super) fn answer_inquiry(&mut self, peer: NodeId, inquiry: Inquiry, host: &mut Host) {
         if let (Some(leadership), Some(id)) = (&mut self.leadership, inquiry.join_as)
             && get_node(id) == peer
+            // Such a request would outlive the voter's replacement, and admit the old id again.
+            && !self.membership.is_voter(id)
         {
             leadership.join_requests.insert(id, host.get_time());
         }
