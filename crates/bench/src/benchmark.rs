@@ -78,7 +78,7 @@ pub struct Benchmark<'a> {
 
 pub struct Results {
     pub tally: Tally,
-    /// Taken by the part that owns shard 0.
+    /// Taken by the part that owns node 0.
     pub audit: Option<Audit>,
 }
 
@@ -105,10 +105,16 @@ impl Default for Options {
 }
 
 impl Options {
-    /// Checks everything that does not need a running cluster.
-    pub fn validate(&self, workload: &Workload, node_count: usize) -> anyhow::Result<()> {
+    /// Checks everything that does not need a running cluster, for a part that owns `shards`.
+    pub fn validate(
+        &self,
+        workload: &Workload,
+        node_count: usize,
+        shards: impl Iterator<Item = ShardId>,
+    ) -> anyhow::Result<()> {
         validate_targets(&workload.faults, node_count)?;
-        let transfer_count = self.count_transfers(&self.create_plan(workload, 0)?);
+        let plan = self.create_plan(workload, 0)?;
+        let transfer_count: u64 = shards.map(|shard| plan.get_transfer_count(shard)).sum();
         ensure!(
             transfer_count <= TRANSFER_COUNT_MAX,
             "scale {} gives {transfer_count} transfers, but one part can log {TRANSFER_COUNT_MAX}",
@@ -120,14 +126,6 @@ impl Options {
     fn create_plan(&self, workload: &Workload, start_unix_ms: u64) -> anyhow::Result<Plan> {
         let Self { scale, random_ids, .. } = *self;
         Ok(Plan::new(workload, PlanOptions { scale, start_unix_ms, random_ids })?)
-    }
-
-    fn get_shards(&self, workload: &Workload) -> Vec<ShardId> {
-        (0..workload.shard_count).filter(|&shard| self.part.owns(shard)).collect()
-    }
-
-    fn count_transfers(&self, plan: &Plan) -> u64 {
-        self.get_shards(plan.get_workload()).iter().map(|&it| plan.get_transfer_count(it)).sum()
     }
 
     fn get_start_unix_ms(&self) -> anyhow::Result<u64> {
@@ -151,7 +149,9 @@ impl<'a> Benchmark<'a> {
         options: Options,
     ) -> anyhow::Result<Self> {
         check_compatibility(&cluster.client, workload)?;
-        options.validate(workload, cluster.client.get_map().nodes.len())?;
+        let map = cluster.client.get_map();
+        let shards = options.part.get_shards(&map);
+        options.validate(workload, map.nodes.len(), shards.iter().copied())?;
         let history = options.history_file.as_ref().map(|path| {
             csv::Writer::from_path(path)
                 .with_context(|| format!("cannot create {}", path.display()))
@@ -159,7 +159,6 @@ impl<'a> Benchmark<'a> {
         let history = history.transpose()?;
 
         let reader = cluster.client.with_timeout(READ_TIMEOUT);
-        let shards = options.get_shards(workload);
         if let Some(status) = wait_until_settled(&reader, &shards, QUIET_PERIOD).await? {
             bail!(
                 "shard {} is busy; the check needs a cluster with no other clients",
@@ -182,7 +181,7 @@ impl<'a> Benchmark<'a> {
     pub async fn run(mut self) -> anyhow::Result<Results> {
         print_status(format_args!(
             "Sending {} transfers over {} s",
-            format_count(self.options.count_transfers(&self.plan)),
+            format_count(self.count_transfers()),
             self.plan.get_workload().get_duration().as_secs_f64()
         ));
         let first_sample = NodeSample::fetch(self.cluster, self.options.part).await;
@@ -232,7 +231,7 @@ impl<'a> Benchmark<'a> {
     }
 
     fn spawn_senders(&self) -> JoinSet<Result<Option<String>, bursa_client::ClientError>> {
-        let total_count = self.options.count_transfers(&self.plan).max(1);
+        let total_count = self.count_transfers().max(1);
         let create_task = |run: &ShardRun| {
             let share = IN_FLIGHT_COUNT_MAX * self.plan.get_transfer_count(run.shard);
             let sender = Sender {
@@ -245,6 +244,10 @@ impl<'a> Benchmark<'a> {
             sender.run(self.get_deadline())
         };
         self.shards.iter().map(create_task).collect()
+    }
+
+    fn count_transfers(&self) -> u64 {
+        self.shards.iter().map(|run| self.plan.get_transfer_count(run.shard)).sum()
     }
 
     /// Returns the time after which no part sends anything.
@@ -269,7 +272,7 @@ impl<'a> Benchmark<'a> {
             is_drained = false;
         }
         let quiet_period = if is_drained { QUIET_PERIOD } else { QUIET_PERIOD_AFTER_DEADLINE };
-        let shards = self.options.get_shards(self.plan.get_workload());
+        let shards: Vec<_> = self.shards.iter().map(|run| run.shard).collect();
         if let Some(status) = wait_until_settled(&self.reader, &shards, quiet_period).await? {
             let evidence = format!("shard {} does not settle: {:?}", status.shard, status.summary);
             self.violations.push((Promise::P4, evidence));

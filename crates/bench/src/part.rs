@@ -7,13 +7,14 @@ use std::str::FromStr;
 use anyhow::{Context, anyhow, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use bursa_protocol::{ClusterMap, NodeId, ShardId};
 use bursa_workload::{Report, Tally};
 
 const LINE_PREFIX: &str = "bursa-part:";
 const FORMAT_VERSION: &str = "1";
 
-/// One of `count` load generators. It owns the shards and nodes whose index is `index` modulo
-/// `count`.
+/// One of `count` load generators. It owns the nodes whose index is `index` modulo `count`, and
+/// the shards whose preferred leader is one of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Part {
     index: u32,
@@ -29,8 +30,13 @@ pub struct Merger {
 impl Part {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
-    pub(crate) fn owns(self, index: u32) -> bool {
-        index % self.count == self.index
+    pub(crate) fn owns(self, node: NodeId) -> bool {
+        node % self.count == self.index
+    }
+
+    /// Parts with different maps would skip or repeat a shard, which the merge detects.
+    pub(crate) fn get_shards(self, map: &ClusterMap) -> Vec<ShardId> {
+        (0..map.ledger.shard_count).filter(|&it| self.owns(map.get_replica_nodes(it)[0])).collect()
     }
 }
 

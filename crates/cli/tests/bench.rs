@@ -191,8 +191,8 @@ fn parts_merge_into_one_verdict() {
     let merge = |files: &str| cluster.run_command(&format!("bench --json --merge {files}"));
     let report = parse_clean_report(merge("part-2 part-0 part-1"), 3000);
     assert!(report["cpu_seconds"].as_f64().unwrap() > 0.0);
-    merge("part-0 part-2").assert_code(2).assert_contains("missing, starting with [1]");
-    merge("part-0 part-0").assert_code(2).assert_contains("shard 0 is covered twice");
+    merge("part-0 part-2").assert_code(2).assert_contains("shards are missing");
+    merge("part-0 part-0").assert_code(2).assert_contains("is covered twice");
     merge("load.toml").assert_code(2).assert_contains("no result");
     cluster.directory.write_file("truncated", &cluster.directory.read_file("part-1")[..100]);
     merge("truncated").assert_code(2).assert_contains("line 2: the result is truncated");

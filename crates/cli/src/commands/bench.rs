@@ -87,7 +87,7 @@ struct ExistingArguments {
     /// When to send the first transfer
     #[arg(long, value_name = "UNIX_MS", requires = "config")]
     start_at: Option<u64>,
-    /// Load and check only the shards whose index is I modulo N, and print a partial result
+    /// Load and check only the shards that nodes I, I + N, ... should lead, and print a partial result
     #[arg(long, value_name = "I/N", requires = "start_at")]
     part: Option<Part>,
     /// Shrink the partial result, at the cost of the per-block series and latency precision
@@ -126,7 +126,7 @@ async fn run_workload(workload: Workload, arguments: &Arguments) -> anyhow::Resu
     let mut cluster = match &existing.config {
         Some(config_file) => Cluster::connect(config_file).await?,
         None => {
-            options.validate(&workload, local.nodes.into())?;
+            options.validate(&workload, local.nodes.into(), 0..workload.shard_count)?;
             print_status(format_args!("Starting {} nodes", local.nodes));
             Cluster::start(workload.get_ledger_config(), &local.create_options()).await?
         }
