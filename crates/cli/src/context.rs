@@ -80,6 +80,8 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
 }
 
 pub fn format_time(unix_ms: u64) -> String {
+    // RFC 3339 ends with the year 9999, and a leader's clock can be wrong by any amount.
+    let unix_ms = unix_ms.min(253_402_300_799_999);
     humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + Duration::from_millis(unix_ms))
         .to_string()
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    ClusterMap, NodeId, NodeInfo, NodeState, NodeStatus, ReplicaStatus, RequestError, Role,
-    ShardId, ShardSummary,
+    ClusterMap, NodeId, NodeInfo, NodeState, NodeStatus, ReplicaStatus, Request, RequestError,
+    Response, Role, ShardId, ShardSummary,
 };
 
 /// A silent node is reported as down after this long.
@@ -35,7 +35,20 @@ pub struct ShardLeader {
 impl Overview {
     pub async fn fetch(client: &Client) -> Result<Self, ClientError> {
         let client = client.with_timeout(client.get_timeout().min(NODE_TIMEOUT));
-        let statuses = client.get_node_statuses().await;
+        let mut statuses = client.get_node_statuses().await;
+        // A newer map may have other members.
+        let versions = statuses
+            .iter()
+            .flat_map(|(_, status)| status)
+            .map(|status| (status.map_version, status.node));
+        if let Some((version, node)) = versions.max()
+            && version > client.get_map().version
+            && let Ok(Response::ClusterMap(map)) =
+                client.request_node(node, Request::GetClusterMap).await
+        {
+            client.set_map(map);
+            statuses = client.get_node_statuses().await;
+        }
         let unauthorized = ClientError::Request(RequestError::Unauthorized);
         if statuses.iter().all(|(_, status)| status.as_ref() == Err(&unauthorized)) {
             return Err(unauthorized);

@@ -6,7 +6,7 @@ use std::process::Stdio;
 
 use bursa_protocol::{AccountId, Amount};
 use serde_json::Value;
-use support::{TestCluster, wait_until};
+use support::{TestCluster, TestDirectory, wait_until};
 
 const ACCOUNT_COUNT: u64 = 1001;
 const BATCH: &str = "pay.csv --from 0 --batch 2027-01";
@@ -177,4 +177,43 @@ fn the_results_file_holds_no_formula_and_is_the_same_payroll() {
         ["credited"; 2]
     );
     assert_eq!(cluster.get_balance(0), 8900);
+}
+
+#[test]
+fn a_dead_destination_delays_only_its_own_rows() {
+    let flags = "--shards 8 --accounts 8 --initial-balance 1000000 --block-interval-ms 100 --receipt-quota 25";
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
+    // Account `n` is on shard `n`. Two nodes hold a majority of one shard, but not of two others.
+    let placement = cluster.client.get_map().placement.clone();
+    let (dead, killed, payer, alive) = (0..)
+        .zip(&placement)
+        .find_map(|(dead, nodes)| {
+            let killed = &nodes[..2];
+            let has_majority =
+                |shard: &u64| !killed.iter().all(|node| placement[*shard as usize].contains(node));
+            let mut others = (0..8).filter(has_majority);
+            Some((dead, killed, others.next()?, others.next()?))
+        })
+        .unwrap();
+    // Opens the pair, so that the source holds a window when the destination dies.
+    cluster.run_json(&format!("transfer --from {payer} --to {dead} --amount 1"), 0);
+    killed.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
+
+    write_rows(&cluster, (0..600).map(|index| (index, if index < 100 { alive } else { dead }, 1)));
+    let run = format!("payroll run pay.csv --from {payer} --batch b");
+    let report =
+        cluster.run_json(&format!("{run} --allow-partial --timeout 5s --stall-timeout 2s"), 3);
+    assert_eq!(get_outcomes(&report)[..100], ["credited"; 100]);
+    let results = report["results"].as_array().unwrap();
+    let saved = results.iter().find(|row| row["status"] == "saved").expect("the window had room");
+    let trace = cluster.run_json(&format!("trace {payer} {}", saved["id"].as_str().unwrap()), 0);
+    assert_eq!(trace["stage"], "destination_unavailable");
+    let queues = cluster.run_json(&format!("queues --to {dead} --timeout 1s"), 1);
+    assert_eq!(queues["queues"][0]["source"], payer);
+
+    killed.iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
+    cluster.wait_until_ready();
+    cluster.run_json(&run, 0);
+    wait_until("every row is credited", || cluster.get_balance(dead) == 1_050_100);
+    assert_eq!([payer, alive].map(|account| cluster.get_balance(account)), [939_900, 1_010_000]);
 }

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 pub const SHARD_COUNT: u32 = 4;
-const NODE_COUNT: usize = 6;
+const MEMBER_COUNT: usize = 6;
 
 /// The time that a leader takes for each response.
 const RESPONSE_DELAY: Duration = Duration::from_millis(2);
@@ -26,7 +26,7 @@ pub struct State {
     pub map: ClusterMap,
     /// The leader of every shard.
     pub leader: Option<NodeId>,
-    pub nodes: [Node; NODE_COUNT],
+    pub nodes: [Node; MEMBER_COUNT],
     /// The responses to the next transfer requests that reach the leader. Without a script, each
     /// transfer is credited with its amount as the fee, which identifies it.
     pub scripts: VecDeque<Vec<Response>>,
@@ -181,7 +181,7 @@ fn create_map() -> ClusterMap {
         version: 1,
         ledger: LedgerConfig::new(SHARD_COUNT, 500),
         currency_decimals: 2,
-        nodes: vec![node; NODE_COUNT],
+        nodes: vec![node; MEMBER_COUNT],
         placement: vec![vec![0, 1, 2]; SHARD_COUNT as usize],
         tokens: vec![TokenInfo { name: "admin".into(), scope: Scope::Admin, digest: [0; 32] }],
     }
