@@ -166,6 +166,16 @@ impl<'a> Benchmark<'a> {
             );
         }
         let baselines = try_join_all(shards.iter().map(|&it| fetch_baseline(&reader, it))).await?;
+        let sizing_plan = options.create_plan(workload, 0)?;
+        let streams = shards
+            .iter()
+            .flat_map(|&shard| (0..workload.streams.len()).map(move |stream| (shard, stream)));
+        let transfer_count: u64 =
+            streams.map(|(shard, stream)| sizing_plan.get_stream_length(shard, stream)).sum();
+        bursa_server::prefault_heap(
+            transfer_count * size_of::<bursa_workload::Outcome>() as u64,
+            crate::runtime::get_core_count(),
+        );
         let start_unix_ms = options.get_start_unix_ms()?;
         let clock = Clock::new(start_unix_ms);
         let plan = Arc::new(options.create_plan(workload, start_unix_ms)?);

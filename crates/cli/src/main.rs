@@ -1,6 +1,7 @@
 //! The `bursa` command: parses arguments, runs one command and maps its outcome to an exit code.
 
 mod account_argument;
+mod allocator;
 mod commands;
 mod context;
 mod exit;
@@ -17,9 +18,6 @@ use clap::Parser;
 use crate::commands::Command;
 use crate::exit::Exit;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A sharded, replicated payment ledger.
 #[derive(Parser)]
 #[command(version, after_help = exit::EXIT_CODE_HELP)]
@@ -29,6 +27,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    allocator::disable_purging();
     let exit = run_command(Arguments::parse().command).unwrap_or_else(|error| {
         let exit = Exit::from_error(&error);
         if exit != Exit::BrokenPipe {

@@ -4,6 +4,7 @@
 mod clients;
 mod driver;
 mod frames;
+mod heap;
 mod local_cluster;
 mod peer;
 mod process;
@@ -14,6 +15,7 @@ mod tls;
 mod usage;
 
 pub use bursa_replica::Routing;
+pub use heap::prefault_heap;
 pub use local_cluster::{ClusterUsage, LocalCluster, find_free_base_port};
 pub use process::run_node;
 pub use setup::{

@@ -19,6 +19,7 @@ use tracing_subscriber::filter::LevelFilter;
 
 use crate::clients::{HttpServer, Sessions, start_gateway};
 use crate::driver::{Clock, Driver, Event, Inbox, JobPools};
+use crate::heap::{estimate_working_bytes, prefault_heap};
 use crate::peer::{Links, Network, Partition, serve_peers};
 use crate::setup::{LogFormat, NodeDirectory, get_state_directory};
 use crate::socket::bind_listener;
@@ -98,9 +99,10 @@ impl Process {
             let partition = Arc::clone(&partition);
             spawn_thread("supervisor", move || supervisor::run_commands(&partition))?;
         }
+        let node = self.directory.settings.node;
+        prefault_heap(estimate_working_bytes(&self.directory.initial_map, node), self.core_count);
         let clock = Clock::start();
         let core = self.open_core(clock, recover)?;
-        let node = self.directory.settings.node;
         let client_tls =
             self.directory.settings.client_tls.then(|| self.tls.client_acceptor.clone());
         let (map_sender, map) = watch::channel(Arc::clone(core.get_map()));
