@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod consensus;
+mod election;
 mod files;
 mod leadership;
 mod membership;
@@ -19,6 +20,7 @@ use raft::{RawNode, StateRole};
 pub use self::catch_up::SegmentRead;
 use self::catch_up::{Download, Export};
 use self::consensus::PendingReady;
+use self::election::Election;
 pub use self::files::FileOutcome;
 use self::files::Files;
 use self::leadership::Leadership;
@@ -65,8 +67,7 @@ pub struct Replica {
     is_loaded: bool,
     durable_term: u64,
     pending_readies: VecDeque<PendingReady>,
-    /// Campaigns ahead of the election timeout, when the leader is known to be gone.
-    early_campaign: Option<consensus::EarlyCampaign>,
+    election: Election,
     last_leader_contact: Duration,
     next_retry: Duration,
     next_standby_delivery: Duration,
@@ -122,7 +123,7 @@ impl Replica {
             standing: Standing::new(state.trust, host),
             durable_term: state.term,
             pending_readies: VecDeque::new(),
-            early_campaign: None,
+            election: Election::new(term),
             last_leader_contact: host.get_time(),
             next_retry: Duration::ZERO,
             next_standby_delivery: Duration::ZERO,
@@ -246,7 +247,7 @@ impl Replica {
         } else if self.can_apply(host) || self.raft.has_ready() || self.is_preparing_to_lead() {
             Some(Duration::ZERO)
         } else {
-            self.early_campaign.as_ref().map(|campaign| campaign.next_attempt)
+            self.election.get_next_campaign()
         }
     }
 

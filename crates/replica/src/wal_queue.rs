@@ -11,6 +11,8 @@ use crate::{Job, JobClass};
 /// An append that takes longer than this makes the node give up its leaderships.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
+const LATENCY_ESTIMATE_MAX: Duration = Duration::from_millis(1500);
+
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Above this, followers drop appends, and their leaders resend them later.
@@ -29,6 +31,7 @@ pub struct WalQueue {
     durable_position: u64,
     /// When the oldest unfinished append was first tried.
     busy_since: Option<Duration>,
+    last_latency: Duration,
     /// Set while the last append failed for lack of space.
     retry_at: Option<Duration>,
 }
@@ -43,6 +46,7 @@ impl WalQueue {
             pending_ticket: 1,
             durable_ticket: 0,
             busy_since: None,
+            last_latency: Duration::ZERO,
             retry_at: None,
         }
     }
@@ -65,6 +69,10 @@ impl WalQueue {
     /// Returns the durable end, which is also a lower bound on the position of any new record.
     pub fn get_position(&self) -> u64 {
         self.durable_position
+    }
+
+    pub fn get_last_latency(&self) -> Duration {
+        self.last_latency
     }
 
     pub fn is_stalled(&self, now: Duration) -> bool {
@@ -121,7 +129,10 @@ impl WalQueue {
             Ok(()) => {
                 self.durable_ticket = self.pending_ticket - 1;
                 self.durable_position = wal.get_position();
-                (self.busy_since, self.retry_at) = (None, None);
+                let started_at = self.busy_since.take().expect("an append was started");
+                // A wait for space, like a pause, says nothing about the next append.
+                self.last_latency = (now - started_at).min(LATENCY_ESTIMATE_MAX);
+                self.retry_at = None;
             }
             Err((error, records)) if error.is_disk_full() => {
                 self.pending.splice(..0, records);

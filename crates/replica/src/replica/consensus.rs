@@ -1,11 +1,8 @@
 //! Drives Raft: messages in, and entries out to the WAL, the peers and the state machine.
 
-use std::time::Duration;
-
-use bursa_protocol::NodeId;
 use raft::eraftpb::{self, MessageType};
 
-use super::{ELECTION_TICKS_MAX, ELECTION_TICKS_MIN, Replica};
+use super::Replica;
 use crate::host::Host;
 use crate::log::StoredEntry;
 use crate::message::{LeaderHint, ShardMessage};
@@ -24,21 +21,12 @@ const UNWRITTEN_SEGMENTS_MAX: u64 = 8;
 /// A follower that is this far from having applied its log drops further appends.
 const UNAPPLIED_ENTRIES_MAX: u64 = 4096;
 
-/// Early campaigns are staggered by this much per rank in the placement, to avoid split votes.
-const EARLY_CAMPAIGN_STAGGER: Duration = Duration::from_millis(40);
-const EARLY_CAMPAIGN_ATTEMPTS: u32 = 6;
-
 /// A `Ready` whose messages may leave only once `ticket` is durable.
 pub struct PendingReady {
     ticket: Ticket,
     number: u64,
     term: u64,
     messages: Vec<eraftpb::Message>,
-}
-
-pub struct EarlyCampaign {
-    pub next_attempt: Duration,
-    attempts_left: u32,
 }
 
 impl Replica {
@@ -70,92 +58,6 @@ impl Replica {
             );
         }
         self.update_leadership(host);
-    }
-
-    pub(super) fn tick_raft(&mut self, host: &mut Host) {
-        if self.is_raft_leader() {
-            self.last_leader_contact = host.get_time();
-        } else if self.can_campaign() {
-            // Replaces the library's unseeded draw. The term varies the order between rounds.
-            let ticks = ELECTION_TICKS_MIN + 2 * self.get_rank(host) + self.get_term() as usize % 2;
-            self.raft.raft.set_randomized_election_timeout(ticks.min(ELECTION_TICKS_MAX - 1));
-        } else {
-            // The leader's lease must still expire, or this replica would never vote.
-            self.raft.raft.election_elapsed += 1;
-            if self.raft.raft.election_elapsed >= ELECTION_TICKS_MIN {
-                self.raft.raft.leader_id = raft::INVALID_ID;
-            }
-            return;
-        }
-        self.raft.tick();
-        self.update_leadership(host);
-    }
-
-    fn can_campaign(&self) -> bool {
-        self.raft.raft.promotable()
-            && self.pending_readies.is_empty()
-            && !self.raft.has_ready()
-            && self.standing.is_complete()
-            && !self.files.has_damage()
-    }
-
-    /// Returns how many live nodes precede this one in the shard's placement.
-    fn get_rank(&self, host: &Host) -> usize {
-        let preceding =
-            host.map.get_replica_nodes(self.shard).iter().take_while(|&&node| node != host.node);
-        preceding.filter(|&&node| !host.peers.get(node).is_down).count()
-    }
-
-    /// Lets the preferred leader campaign without waiting for an election timeout.
-    pub fn start(&mut self, host: &mut Host) {
-        self.last_leader_contact = host.get_time();
-        if self.get_rank(host) == 0 {
-            self.schedule_early_campaign(host);
-        }
-    }
-
-    pub fn handle_peer_down(&mut self, peer: NodeId, host: &mut Host) {
-        if self.get_leader_node() == Some(peer) {
-            self.schedule_early_campaign(host);
-        } else if self.is_raft_leader() {
-            for member in self.membership.get_members().filter(|&member| get_node(member) == peer) {
-                self.raft.report_unreachable(member);
-            }
-        }
-    }
-
-    fn schedule_early_campaign(&mut self, host: &Host) {
-        // The initial delay lets the other follower notice the failure too.
-        let delay =
-            EARLY_CAMPAIGN_STAGGER / 8 + EARLY_CAMPAIGN_STAGGER * self.get_rank(host) as u32;
-        self.early_campaign = Some(EarlyCampaign {
-            next_attempt: host.get_time() + delay,
-            attempts_left: EARLY_CAMPAIGN_ATTEMPTS,
-        });
-    }
-
-    pub(super) fn poll_early_campaign(&mut self, host: &mut Host) {
-        let Some(mut campaign) = self.early_campaign.take() else { return };
-        match self.get_leader_node() {
-            Some(leader) if !host.peers.get(leader).is_down => return,
-            // Ends the lease, during which this replica would ignore vote requests.
-            Some(_) => self.raft.raft.become_follower(self.get_term(), raft::INVALID_ID),
-            None => {}
-        }
-        if host.get_time() >= campaign.next_attempt {
-            campaign.next_attempt = host.get_time() + EARLY_CAMPAIGN_STAGGER * 3;
-            campaign.attempts_left -= 1;
-            // A replica that has voted in this term leaves the candidate time to win.
-            let is_election_open = self.raft.raft.state == raft::StateRole::Candidate
-                || host.router.get_leader(self.shard).term < self.get_term()
-                    && self.raft.raft.vote != 0
-                    && self.raft.raft.election_elapsed < 2;
-            if self.can_campaign() && !is_election_open {
-                let _ = self.raft.campaign();
-                self.update_leadership(host);
-            }
-        }
-        self.early_campaign = Some(campaign).filter(|campaign| campaign.attempts_left > 0);
     }
 
     pub(super) fn process_ready(&mut self, host: &mut Host) {

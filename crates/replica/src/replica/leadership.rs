@@ -58,6 +58,7 @@ struct EntryInFlight {
 impl Replica {
     /// Follows Raft's role. Must run after anything that can change it.
     pub(super) fn update_leadership(&mut self, host: &mut Host) {
+        self.observe_election(host);
         let term = (self.is_raft_leader() && self.standing.is_active()).then(|| self.get_term());
         if let Some(ended) = self.leadership.take_if(|leadership| Some(leadership.term) != term) {
             self.end_leadership(ended, host);

@@ -19,8 +19,9 @@ const JOIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 /// A live member whose log is within this many entries of the leader's is caught up.
 const CAUGHT_UP_LAG_ENTRIES: u64 = 16;
 
-/// How long a node must have been fit before leadership returns to it, which prevents flapping.
-const PREFERRED_LEADER_DELAY: Duration = Duration::from_secs(3);
+/// How long a node must have been fit before it is handed a leadership. Otherwise leaderships
+/// would circle for as long as every disk is slow.
+const SUCCESSOR_FITNESS_DURATION: Duration = Duration::from_secs(3);
 
 /// A handover that fails blocks proposals for an election timeout, so attempts are spaced.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(2);
@@ -101,12 +102,14 @@ impl Replica {
         let must_leave = !host.can_lead() || self.files.has_damage();
         let is_better = |voter: ReplicaId| {
             let peer = host.peers.get(get_node(voter));
-            if must_leave {
+            if host.is_shutting_down {
                 peer.can_lead_for(Duration::ZERO, now)
+            } else if must_leave {
+                peer.can_lead_for(SUCCESSOR_FITNESS_DURATION, now)
             } else {
                 get_rank(get_node(voter)) < get_rank(host.node)
                     && (get_rank(get_node(voter)) == 0 || !host.is_assigned(self.shard))
-                    && peer.can_lead_for(PREFERRED_LEADER_DELAY, now)
+                    && peer.can_lead_for(SUCCESSOR_FITNESS_DURATION, now)
             }
         };
         let successor = (self.membership.voters.iter().copied())

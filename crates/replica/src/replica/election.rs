@@ -1,0 +1,163 @@
+//! When a replica campaigns.
+
+use std::time::Duration;
+
+use bursa_protocol::NodeId;
+
+use super::{ELECTION_TICKS_MAX, ELECTION_TICKS_MIN, Replica};
+use crate::host::Host;
+use crate::raft_types::get_node;
+
+/// Early campaigns are staggered by this much per rank in the placement, to avoid split votes.
+const EARLY_CAMPAIGN_STAGGER: Duration = Duration::from_millis(40);
+const EARLY_CAMPAIGN_ATTEMPTS: u32 = 6;
+
+/// An election takes a sync on the candidate and then one on a voter, each of which may queue
+/// behind another.
+const APPENDS_PER_ELECTION: u32 = 4;
+
+/// Each term that passes without a leader doubles the extra time that the next election gets,
+/// since the voters' disks may be slower than this node's.
+const BACKOFF_MIN: Duration = Duration::from_millis(400);
+const BACKOFF_DOUBLINGS_MAX: u32 = 4;
+
+#[derive(Default)]
+pub struct Election {
+    /// Present when the leader is known to be gone, so that there is no timeout to wait for.
+    early_campaign: Option<EarlyCampaign>,
+    /// The term of the latest election, and when this replica entered it.
+    term: u64,
+    started_at: Duration,
+    /// Terms entered since a leader was last known, the current one included.
+    leaderless_term_count: u32,
+}
+
+struct EarlyCampaign {
+    next_attempt: Duration,
+    attempts_left: u32,
+}
+
+impl Election {
+    pub fn new(term: u64) -> Self {
+        Self { term, ..Self::default() }
+    }
+
+    pub fn get_next_campaign(&self) -> Option<Duration> {
+        self.early_campaign.as_ref().map(|campaign| campaign.next_attempt)
+    }
+
+    /// Returns until when the current election must be left undisturbed.
+    fn get_grace_end(&self, append_latency: Duration) -> Duration {
+        let Some(failure_count) = self.leaderless_term_count.checked_sub(1) else {
+            return Duration::ZERO;
+        };
+        let backoff = BACKOFF_MIN * ((1 << failure_count.min(BACKOFF_DOUBLINGS_MAX)) - 1);
+        self.started_at + backoff.max(append_latency * APPENDS_PER_ELECTION)
+    }
+}
+
+impl Replica {
+    /// Notes a change of term or leader.
+    pub(super) fn observe_election(&mut self, host: &Host) {
+        let (term, election) = (self.raft.raft.term, &mut self.election);
+        if election.term != term {
+            (election.term, election.started_at) = (term, host.get_time());
+            election.leaderless_term_count += 1;
+        }
+        if self.raft.raft.leader_id != raft::INVALID_ID {
+            election.leaderless_term_count = 0;
+        }
+    }
+
+    fn is_election_in_grace(&self, host: &Host) -> bool {
+        host.get_time() < self.election.get_grace_end(host.wal.get_last_latency())
+    }
+
+    pub(super) fn tick_raft(&mut self, host: &mut Host) {
+        if self.is_raft_leader() {
+            self.last_leader_contact = host.get_time();
+        } else if self.is_election_in_grace(host) {
+            return;
+        } else if self.can_campaign() {
+            // Replaces the library's unseeded draw. The term varies the order between rounds.
+            let ticks = ELECTION_TICKS_MIN + 2 * self.get_rank(host) + self.get_term() as usize % 2;
+            self.raft.raft.set_randomized_election_timeout(ticks.min(ELECTION_TICKS_MAX - 1));
+        } else {
+            // The leader's lease must still expire, or this replica would never vote.
+            self.raft.raft.election_elapsed += 1;
+            if self.raft.raft.election_elapsed >= ELECTION_TICKS_MIN {
+                self.raft.raft.leader_id = raft::INVALID_ID;
+            }
+            return;
+        }
+        self.raft.tick();
+        self.update_leadership(host);
+    }
+
+    fn can_campaign(&self) -> bool {
+        self.raft.raft.promotable()
+            && self.pending_readies.is_empty()
+            && !self.raft.has_ready()
+            && self.standing.is_complete()
+            && !self.files.has_damage()
+    }
+
+    /// Returns how many live nodes precede this one in the shard's placement.
+    fn get_rank(&self, host: &Host) -> usize {
+        let preceding =
+            host.map.get_replica_nodes(self.shard).iter().take_while(|&&node| node != host.node);
+        preceding.filter(|&&node| !host.peers.get(node).is_down).count()
+    }
+
+    /// Lets the preferred leader campaign without waiting for an election timeout.
+    pub fn start(&mut self, host: &mut Host) {
+        self.last_leader_contact = host.get_time();
+        if self.get_rank(host) == 0 {
+            self.schedule_early_campaign(host);
+        }
+    }
+
+    pub fn handle_peer_down(&mut self, peer: NodeId, host: &mut Host) {
+        if self.get_leader_node() == Some(peer) {
+            self.schedule_early_campaign(host);
+        } else if self.is_raft_leader() {
+            for member in self.membership.get_members().filter(|&member| get_node(member) == peer) {
+                self.raft.report_unreachable(member);
+            }
+        }
+    }
+
+    fn schedule_early_campaign(&mut self, host: &Host) {
+        // The initial delay lets the other follower notice the failure too.
+        let delay =
+            EARLY_CAMPAIGN_STAGGER / 8 + EARLY_CAMPAIGN_STAGGER * self.get_rank(host) as u32;
+        self.election.early_campaign = Some(EarlyCampaign {
+            next_attempt: host.get_time() + delay,
+            attempts_left: EARLY_CAMPAIGN_ATTEMPTS,
+        });
+    }
+
+    pub(super) fn poll_early_campaign(&mut self, host: &mut Host) {
+        let Some(mut campaign) = self.election.early_campaign.take() else { return };
+        match self.get_leader_node() {
+            Some(leader) if !host.peers.get(leader).is_down => return,
+            // Ends the lease, during which this replica would ignore vote requests.
+            Some(_) => self.raft.raft.become_follower(self.get_term(), raft::INVALID_ID),
+            None => {}
+        }
+        if host.get_time() >= campaign.next_attempt {
+            campaign.next_attempt = host.get_time() + EARLY_CAMPAIGN_STAGGER * 3;
+            campaign.attempts_left -= 1;
+            // A replica that has voted in this term leaves the candidate time to win.
+            let is_election_open = self.raft.raft.state == raft::StateRole::Candidate
+                || host.router.get_leader(self.shard).term < self.get_term()
+                    && self.raft.raft.vote != 0
+                    && self.raft.raft.election_elapsed < 2;
+            if self.can_campaign() && !is_election_open && !self.is_election_in_grace(host) {
+                let _ = self.raft.campaign();
+                self.update_leadership(host);
+            }
+        }
+        self.election.early_campaign = Some(campaign).filter(|campaign| campaign.attempts_left > 0);
+    }
+}
