@@ -256,7 +256,10 @@ fn load_replica(
             commit_index: 0,
         },
     ));
-    snapshot.wal_position = snapshot.wal_position.min(state_position);
+    // The snapshot counts on copies of these records, which a crash may have kept from the WAL.
+    let entry_positions = entries.iter().flatten().map(|stored| stored.wal_position);
+    snapshot.wal_position =
+        entry_positions.fold(snapshot.wal_position.min(state_position), u64::min);
     let is_damaged =
         evidence.last_damage_position.is_some_and(|position| position >= snapshot.wal_position);
     state.trust =
