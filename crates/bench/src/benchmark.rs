@@ -9,9 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use bursa_client::Client;
 use bursa_protocol::{Audit, BlockSummary, ShardId};
+use bursa_server::prefault_heap;
 use bursa_workload::{
-    Baseline, FaultWindow, HandoverLimit, OperationLog, Plan, PlanOptions, Promise, Source,
-    SourceTally, Tally, Workload, format_count,
+    Baseline, FaultWindow, HandoverLimit, OperationLog, Outcome, Plan, PlanOptions, Promise,
+    Source, SourceTally, Tally, Workload, format_count,
 };
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -167,15 +168,8 @@ impl<'a> Benchmark<'a> {
         }
         let baselines = try_join_all(shards.iter().map(|&it| fetch_baseline(&reader, it))).await?;
         let sizing_plan = options.create_plan(workload, 0)?;
-        let streams = shards
-            .iter()
-            .flat_map(|&shard| (0..workload.streams.len()).map(move |stream| (shard, stream)));
-        let transfer_count: u64 =
-            streams.map(|(shard, stream)| sizing_plan.get_stream_length(shard, stream)).sum();
-        bursa_server::prefault_heap(
-            transfer_count * size_of::<bursa_workload::Outcome>() as u64,
-            crate::runtime::get_core_count(),
-        );
+        let transfer_count: u64 = shards.iter().map(|&it| sizing_plan.get_transfer_count(it)).sum();
+        prefault_heap(transfer_count * size_of::<Outcome>() as u64, get_core_count());
         let start_unix_ms = options.get_start_unix_ms()?;
         let clock = Clock::new(start_unix_ms);
         let plan = Arc::new(options.create_plan(workload, start_unix_ms)?);
