@@ -19,7 +19,7 @@ from local_cluster import LocalCluster, run_cluster
 from bursa import Client, Transfer, create_transfer_id
 
 INIT_OPTIONS = "--shards 64 --accounts 1000000 --initial-balance 1000000000"
-NODE_COUNT = 6
+CLUSTER_SIZE = 6
 REPEAT_COUNT = 9
 HOT_ACCOUNT = 0
 QUIET_ACCOUNT = 1
@@ -143,7 +143,7 @@ def time_call(call: Callable[[], object]) -> float:
 def main() -> None:
     with (
         TemporaryDirectory() as directory,
-        run_cluster(Path(directory) / "cluster", INIT_OPTIONS, NODE_COUNT) as cluster,
+        run_cluster(Path(directory) / "cluster", INIT_OPTIONS, CLUSTER_SIZE) as cluster,
         Client(cluster.endpoints[:1], cluster.token) as client,
     ):
         print("| Feature | JSON, ms | Python, ms |\n|---|---|---|")

@@ -1,4 +1,7 @@
-"""Requests and responses. docs/api.md describes each field."""
+"""Requests and responses. docs/api.md describes each field.
+
+They form no reference cycles, so `gc=False` spares the collector from scanning large pages.
+"""
 
 import os
 import time
@@ -21,7 +24,7 @@ def create_transfer_id() -> UUID:
     return UUID(int=bits & ~_VERSION_AND_VARIANT_MASK | _VERSION_AND_VARIANT)
 
 
-class Transfer(Struct, frozen=True):
+class Transfer(Struct, frozen=True, gc=False):
     """A payment. Its id is fixed at construction, so sending it again never pays twice."""
 
     payer: int = field(name="from")
@@ -31,7 +34,7 @@ class Transfer(Struct, frozen=True):
     id: UUID = field(default_factory=create_transfer_id)
 
 
-class TransferResult(Struct, frozen=True):
+class TransferResult(Struct, frozen=True, gc=False):
     id: UUID
     status: Status
     reason: str | None = None
@@ -47,7 +50,7 @@ class TransferResult(Struct, frozen=True):
         return self.status in ("saved", "credited")
 
 
-class Trace(Struct, frozen=True):
+class Trace(Struct, frozen=True, gc=False):
     result: TransferResult
     stage: str
     payer: int = field(name="from")
@@ -59,14 +62,14 @@ class Trace(Struct, frozen=True):
     blocks_left_max: int | None
 
 
-class Quote(Struct, frozen=True):
+class Quote(Struct, frozen=True, gc=False):
     fee: int
     expected_delay_blocks: int
     expected_delay_ms: int
     delay_bound_blocks: int
 
 
-class Account(Struct, frozen=True):
+class Account(Struct, frozen=True, gc=False):
     id: int
     balance: int
     frozen: bool
@@ -74,13 +77,13 @@ class Account(Struct, frozen=True):
     height: int
 
 
-class CreatedAccount(Struct, frozen=True):
+class CreatedAccount(Struct, frozen=True, gc=False):
     id: int
     external_id: str
     replayed: bool
 
 
-class _Movement(Struct, frozen=True):
+class _Movement(Struct, frozen=True, gc=False):
     height: int
     unix_ms: int
     id: UUID
@@ -90,12 +93,12 @@ class _Movement(Struct, frozen=True):
     fee: int
 
 
-class StatementLine(_Movement, frozen=True):
+class StatementLine(_Movement, frozen=True, gc=False):
     kind: Literal["debit", "credit", "fee"]
     balance: int
 
 
-class Statement(Struct, frozen=True):
+class Statement(Struct, frozen=True, gc=False):
     """One page. No lines means caught up."""
 
     opening_balance: int
@@ -104,20 +107,20 @@ class Statement(Struct, frozen=True):
     next_cursor: str
 
 
-class Event(_Movement, frozen=True):
+class Event(_Movement, frozen=True, gc=False):
     kind: str
     sequence: int | None
     reason: str | None = None
 
 
-class EventPage(Struct, frozen=True):
+class EventPage(Struct, frozen=True, gc=False):
     """One page. No events means caught up."""
 
     events: list[Event]
     next_cursor: str
 
 
-class Shard(Struct, frozen=True):
+class Shard(Struct, frozen=True, gc=False):
     index: int
     leader: int
     height: int
@@ -129,7 +132,7 @@ class Shard(Struct, frozen=True):
     fee_balance: int
 
 
-class Audit(Struct, frozen=True):
+class Audit(Struct, frozen=True, gc=False):
     supply: int
     balances: int
     fees: int
@@ -138,6 +141,6 @@ class Audit(Struct, frozen=True):
     ok: bool
 
 
-class Token(Struct, frozen=True):
+class Token(Struct, frozen=True, gc=False):
     name: str
     scope: Scope
