@@ -82,7 +82,7 @@ def measure_stream(workload: dict, stream: dict, report: dict, rows: list[dict])
     by_source = Counter(int(row["from"]) % shard_count for row in credited)
     source_count = len({int(row["from"]) % shard_count for row in rows})
     return [
-        f"{len(credited) / len(rows):.3f}",
+        f"{sum(bool(row['saved_ms']) for row in rows) / len(rows):.3f}",
         f"{statistics.mean(usage):.3f}",
         f"{min(windows):.2f}",
         f"{statistics.pstdev(usage):.2f}",
@@ -129,10 +129,9 @@ def plot_policy(policy: str, report: dict, fees_by_block: dict) -> None:
     backlog_axes, fee_axes, credit_axes = figure.subplots(1, 3)
     backlog_axes.plot([count / quota for count in series["backlog"]])
     backlog_axes.set(title="backlog, in quotas", yscale="symlog", ylim=(0, 1000))
-    fee_axes.plot(fees, ".", markersize=2, label="mean paid")
-    fee_axes.plot(series["base_fee"], label="base")
-    fee_axes.set(title="fee", yscale="symlog", ylim=(-0.3, 30_000))
-    fee_axes.legend(fontsize="x-small", loc="upper left")
+    fee_axes.plot(fees, ".", markersize=2)
+    fee_axes.plot(series["base_fee"])
+    fee_axes.set(title="base fee (line), paid (dots)", yscale="symlog", ylim=(-0.3, 30_000))
     credit_axes.plot([count / quota for count in series["credited"]])
     credit_axes.set(title="credited, in quotas", ylim=(0, 1.1))
     for axes in figure.axes:

@@ -15,6 +15,9 @@ use crate::policy::Policy;
 /// How many auctions an attempt enters before it is refused.
 const AUCTION_COUNT_MAX: u64 = 2;
 
+/// With this many attempts per unit of window, most are refused whatever their order.
+const OVERLOAD_RATIO: u64 = 4;
+
 /// The admission rules, applied to one link during one entry.
 pub struct Gate<'a> {
     link: &'a mut Outlink,
@@ -208,8 +211,10 @@ impl<'a> Gate<'a> {
         base_fee: Option<Amount>,
     ) -> io::Result<()> {
         let mut queue = std::mem::take(&mut self.link.waiting);
-        if base_fee.is_some() || queue.len() as u64 > self.link.get_remaining_window() {
-            sort_by_priority(&mut queue);
+        let (length, window) = (queue.len() as u64, self.link.get_remaining_window());
+        if base_fee.is_some() || length > window {
+            let is_overloaded = base_fee.is_some() && length > OVERLOAD_RATIO * (window + 1);
+            sort_by_priority(&mut queue, is_overloaded);
         }
         let mut losers = &queue[..];
         // A winner that turns out to be settled or unfunded passes its window to the next round.
@@ -252,7 +257,7 @@ impl<'a> Gate<'a> {
 
     /// Refuses the half of the waiting attempts with the lowest priority.
     pub fn shed_half(&mut self, decisions: &mut Decisions) -> io::Result<()> {
-        sort_by_priority(&mut self.link.waiting);
+        sort_by_priority(&mut self.link.waiting, false);
         let Outlink { waiting, unverified, .. } = self.link;
         let mut shed = waiting.split_off(waiting.len() / 2);
         shed.extend(unverified.drain(unverified.len() / 2..));
@@ -281,8 +286,9 @@ impl<'a> Gate<'a> {
 }
 
 /// Orders by bid. Equal bids take turns by payer, and within a turn the payer with fewer attempts
-/// goes first, so a light payer wins even a window of one.
-fn sort_by_priority(queue: &mut Vec<WaitingAttempt>) {
+/// goes first, so a light payer wins even a window of one. The remaining ties go to the oldest
+/// attempt, or if `is_overloaded` to the newest block, which spares the winners a block of waiting.
+fn sort_by_priority(queue: &mut Vec<WaitingAttempt>, is_overloaded: bool) {
     let get_key = |waiting: &WaitingAttempt| (waiting.attempt.transfer.from, waiting.bid);
     let mut counts: HashMap<_, u32> = HashMap::with_capacity(queue.len());
     let mut take_turn = |waiting| {
@@ -294,7 +300,8 @@ fn sort_by_priority(queue: &mut Vec<WaitingAttempt>) {
     let mut order: Vec<_> = (0_u32..)
         .zip(queue.iter().zip(turns))
         .map(|(index, (waiting, turn))| {
-            (Reverse(waiting.bid), turn, counts[&get_key(waiting)], index)
+            let recency = if is_overloaded { waiting.arrival_height } else { 0 };
+            (Reverse(waiting.bid), turn, counts[&get_key(waiting)], Reverse(recency), index)
         })
         .collect();
     order.sort_unstable();
