@@ -46,7 +46,7 @@ pub fn check_operations(history: &mut History) {
         view.get_events(0, 1000).err(),
         view.get_account_events(1, 3, 1000).err(),
         view.find_event(records[22].from, records[22].id).err(),
-        view.find_events(1, &ids).err(),
+        history.plan_lookup(1, ids).run().err(),
         history.find_settled(&transfers, &mut Vec::new()).err(),
         history.prepare_id_index().err(),
     ];

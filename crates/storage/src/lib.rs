@@ -13,7 +13,7 @@ pub use disk::{BLOCK_BYTES, Disk, DiskFile, DiskImage, MemoryDisk, OpenMode, OsD
 pub use error::StorageError;
 pub use file::{read_file, remove_temporary_files, write_file};
 pub use history::{
-    History, HistoryCache, HistoryOptions, HistoryView, SegmentInfo, SegmentWriter,
+    History, HistoryCache, HistoryOptions, HistoryView, IdLookup, SegmentInfo, SegmentWriter,
     parse_segment_name,
 };
 pub use wal::{Wal, WalOptions, WalRecord, WalRecovery};

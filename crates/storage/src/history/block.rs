@@ -58,15 +58,11 @@ impl Block {
         })
     }
 
-    pub fn get_event(&self, offset: usize) -> Event {
-        self.positions.get_event(offset, self.records[offset])
-    }
-
     /// Returns the selected events at or after `first_index`.
     pub fn find_events(&self, first_index: u64, selector: Selector) -> impl Iterator<Item = Event> {
         (self.positions.get_offset(first_index)..self.records.len())
             .filter(move |&offset| selector.is_match(&self.records[offset]))
-            .map(|offset| self.get_event(offset))
+            .map(|offset| self.positions.get_event(offset, self.records[offset]))
     }
 
     /// Appends the block to `output`, without its length and first index.

@@ -1,13 +1,33 @@
-//! Looks up a batch of ids in segments and blocks.
+//! The part of an id lookup that reads events, after the id index has said where to look.
 
-use bursa_protocol::{AccountId, Event};
+use std::collections::BTreeMap;
+
+use bursa_protocol::{AccountId, Event, TransferId};
 
 use super::HistoryView;
-use super::block::Block;
-use super::key::{IdKey, Probe};
+use super::key::Probe;
 use super::segment::{IndexKind, visit_blocks};
 use super::selector::Selector;
 use crate::StorageError;
+
+/// A planned lookup of one payer's ids, which can run on any thread.
+pub struct IdLookup {
+    pub(super) view: HistoryView,
+    pub(super) from: AccountId,
+    pub(super) ids: Vec<TransferId>,
+    pub(super) candidates: Result<Candidates, StorageError>,
+}
+
+/// Where the ids of a batch may be.
+#[derive(Default)]
+pub struct Candidates {
+    /// An id's index in the batch, the position of an unwritten segment, and a block of it.
+    pub unwritten: Vec<(usize, usize, usize)>,
+    pub written: WrittenCandidates,
+}
+
+/// The probes to look up on disk in each index.
+pub type WrittenCandidates = BTreeMap<SegmentIndex, Vec<Probe>>;
 
 /// One id index of one segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,60 +36,51 @@ pub struct SegmentIndex {
     pub kind: IndexKind,
 }
 
-/// The events that settled a batch of ids, each with the id's index in the batch.
-#[derive(Default)]
-pub struct Matches(Vec<(usize, Event)>);
-
-impl Matches {
-    pub fn add(&mut self, index: usize, event: Option<Event>) {
-        self.0.extend(event.map(|event| (index, event)));
-    }
-
-    /// Adds the matches in `index` for `probes`, which are sorted by hash. Reads each page and
-    /// each block at most once.
-    pub fn search_segment(
-        &mut self,
-        view: &HistoryView,
-        index: SegmentIndex,
-        probes: &[Probe],
-        get_selector: impl Fn(usize) -> Selector,
-    ) -> Result<(), StorageError> {
-        let reader = view.open_segment(&view.segments[index.segment])?;
-        let mut candidates = reader.find_blocks(index.kind, probes)?;
-        candidates.sort_unstable();
-        let mut groups = candidates.chunk_by(|left, right| left.0 == right.0);
-        let blocks: Vec<_> = groups.clone().map(|group| (&reader, group[0].0)).collect();
-        visit_blocks(&blocks, |block| {
-            for &(_, index) in groups.next().expect("each block has a group") {
-                self.add(index, block.find_events(0, get_selector(index)).next());
-            }
-        })
-    }
-
-    /// Adds the matches in `block` for `probes`, which are sorted by hash and all from `payer`.
-    pub fn search_block(
-        &mut self,
-        block: &Block,
-        payer: AccountId,
-        probes: &[Probe],
-        get_selector: impl Fn(usize) -> Selector,
-    ) {
-        for (offset, record) in
-            block.records.iter().enumerate().filter(|(_, record)| record.from == payer)
-        {
-            let hash = IdKey::new(payer, record.id).hash;
-            let rest = &probes[probes.partition_point(|probe| probe.key.hash < hash)..];
-            for probe in rest.iter().take_while(|probe| probe.key.hash == hash) {
-                let is_match = get_selector(probe.index).is_match(record);
-                self.add(probe.index, is_match.then(|| block.get_event(offset)));
-            }
+impl IdLookup {
+    /// Returns the event that settled each id, as of the time of planning.
+    pub fn run(self) -> Result<Vec<Option<Event>>, StorageError> {
+        let Self { view, from, ids, candidates } = self;
+        let mut events = vec![None; ids.len()];
+        for (index, event) in candidates?.find_events(&view, |index| (from, ids[index]))? {
+            events[index] = Some(event);
         }
+        Ok(events)
     }
+}
 
-    /// Returns the first event for each id that has one, in batch order.
-    pub fn finish(mut self) -> Vec<(usize, Event)> {
-        self.0.sort_unstable_by_key(|(index, event)| (*index, event.index));
-        self.0.dedup_by_key(|(index, _)| *index);
-        self.0
+impl Candidates {
+    /// Returns the index in the batch and the first event of each settled id, in batch order.
+    /// Reads each page and each block at most once per index.
+    pub fn find_events(
+        self,
+        view: &HistoryView,
+        get_id: impl Fn(usize) -> (AccountId, TransferId),
+    ) -> Result<Vec<(usize, Event)>, StorageError> {
+        let get_selector = |index| {
+            let (from, id) = get_id(index);
+            Selector::Transfer { from, id }
+        };
+        let mut matches = Vec::new();
+        for (index, position, block) in self.unwritten {
+            let events = view.unwritten[position][block].find_events(0, get_selector(index));
+            matches.extend(events.take(1).map(|event| (index, event)));
+        }
+        for (SegmentIndex { segment, kind }, mut probes) in self.written {
+            probes.sort_unstable_by_key(|probe| probe.key.hash);
+            let reader = view.open_segment(&view.segments[segment])?;
+            let mut listed = reader.find_blocks(kind, &probes)?;
+            listed.sort_unstable();
+            let mut groups = listed.chunk_by(|left, right| left.0 == right.0);
+            let blocks: Vec<_> = groups.clone().map(|group| (&reader, group[0].0)).collect();
+            visit_blocks(&blocks, |block| {
+                for &(_, index) in groups.next().expect("each block has a group") {
+                    let events = block.find_events(0, get_selector(index));
+                    matches.extend(events.take(1).map(|event| (index, event)));
+                }
+            })?;
+        }
+        matches.sort_unstable_by_key(|(index, event)| (*index, event.index));
+        matches.dedup_by_key(|(index, _)| *index);
+        Ok(matches)
     }
 }

@@ -13,11 +13,12 @@ mod view;
 
 use std::sync::Arc;
 
-use bursa_protocol::{Record, ShardId, Stamp, Transfer};
+use bursa_protocol::{AccountId, Record, ShardId, Stamp, Transfer, TransferId};
 
 pub use self::cache::HistoryCache;
 use self::ids::IdIndex;
 use self::layout::Layout;
+pub use self::lookup::IdLookup;
 pub use self::segment::{SegmentInfo, SegmentWriter, parse_segment_name};
 pub use self::view::HistoryView;
 use crate::{Disk, StorageError};
@@ -119,18 +120,27 @@ impl History {
         transfers: &[Transfer],
         found: &mut Vec<(usize, Record)>,
     ) -> Result<(), StorageError> {
-        let id_index = self.id_index.get_or_insert_with(|| IdIndex::new(&self.view, &self.cache));
-        let events = id_index.find_settled(&self.view, transfers)?;
+        let get_id = |transfer: &Transfer| (transfer.from, transfer.id);
+        let (id_index, view) = self.get_id_index();
+        let candidates = id_index.find_candidates(view, transfers.iter().map(get_id))?;
+        let events = candidates.find_events(view, |index| get_id(&transfers[index]))?;
         found.extend(events.into_iter().map(|(index, event)| (index, event.record)));
         Ok(())
+    }
+
+    /// Consults the id index, like `find_settled`, but leaves reading the events to the result.
+    pub fn plan_lookup(&mut self, from: AccountId, ids: Vec<TransferId>) -> IdLookup {
+        let (id_index, view) = self.get_id_index();
+        let candidates = id_index.find_candidates(view, ids.iter().map(|&id| (from, id)));
+        IdLookup { view: view.clone(), from, ids, candidates }
     }
 
     /// Does a few milliseconds of the loading that `find_settled` would do at the first random id,
     /// and returns whether it is finished. Lets a new leader spread out that work.
     pub fn prepare_id_index(&mut self) -> Result<bool, StorageError> {
-        let id_index = self.id_index.get_or_insert_with(|| IdIndex::new(&self.view, &self.cache));
+        let (id_index, view) = self.get_id_index();
         for _ in 0..PREPARED_SEGMENTS_PER_CALL {
-            if !id_index.load_next_index(&self.view)? {
+            if !id_index.load_next_index(view)? {
                 return Ok(true);
             }
         }
@@ -144,6 +154,10 @@ impl History {
 
     pub fn get_view(&self) -> HistoryView {
         self.view.clone()
+    }
+
+    fn get_id_index(&mut self) -> (&mut IdIndex, &HistoryView) {
+        (self.id_index.get_or_insert_with(|| IdIndex::new(&self.view, &self.cache)), &self.view)
     }
 
     fn has_full_segment(&self) -> bool {

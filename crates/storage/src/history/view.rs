@@ -6,8 +6,7 @@ use std::sync::Arc;
 use bursa_protocol::{AccountId, Event, Record, ShardId, Stamp, TransferId};
 
 use super::block::Block;
-use super::key::{IdKey, Probe, hash_account};
-use super::lookup::{Matches, SegmentIndex};
+use super::key::{IdKey, hash_account};
 use super::segment::{IndexKind, SegmentReader, search_indexes, visit_blocks};
 use super::selector::Selector;
 use super::{Layout, SegmentInfo};
@@ -75,29 +74,10 @@ impl HistoryView {
         from: AccountId,
         ids: &[TransferId],
     ) -> Result<Vec<Option<Event>>, StorageError> {
-        let mut probes = Probe::create_batch(ids.iter().map(|&id| (from, id)));
-        probes.sort_unstable_by_key(|probe| probe.key.hash);
-        let get_selector = |index: usize| Selector::Transfer { from, id: ids[index] };
-        let mut matches = Matches::default();
-        for (segment, info) in self.segments.iter().enumerate() {
-            for kind in IndexKind::IDS {
-                let probes = info.get_index(kind).id_range.select(&probes);
-                if !probes.is_empty() {
-                    matches.search_segment(
-                        self,
-                        SegmentIndex { segment, kind },
-                        &probes,
-                        get_selector,
-                    )?;
-                }
-            }
-        }
-        self.get_unwritten_blocks()
-            .for_each(|block| matches.search_block(block, from, &probes, get_selector));
-
-        let mut events = vec![None; ids.len()];
-        matches.finish().into_iter().for_each(|(index, event)| events[index] = Some(event));
-        Ok(events)
+        let cache = Arc::new(super::HistoryCache::new(0));
+        super::History { view: self.clone(), cache, is_writing: false, id_index: None }
+            .plan_lookup(from, ids.to_vec())
+            .run()
     }
 
     /// Returns up to `limit` events at or after `first_index` that changed the balance of

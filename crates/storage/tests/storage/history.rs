@@ -43,7 +43,7 @@ proptest! {
         let mut old_view = model.history.get_view();
         for _ in 0..if segment_length > 1000 { 30 } else { 150 } {
             let count = model.random.random_range(0..segment_length + 5);
-            match model.random.random_range(0..21) {
+            match model.random.random_range(0..22) {
                 0..5 => model.append(count),
                 5..8 => model.write_segments().unwrap(),
                 8..14 => model.check_settled(count.min(80)).unwrap(),
@@ -53,6 +53,7 @@ proptest! {
                     old_view = model.history.get_view();
                 }
                 18 => model.restore(&model.encode_snapshot()).unwrap(),
+                20 => model.check_lookup().unwrap(),
                 19 => while !model.history.prepare_id_index().unwrap() {},
                 _ => {
                     model.history.release_id_index();

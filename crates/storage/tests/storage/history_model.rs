@@ -86,17 +86,26 @@ impl HistoryModel {
         Ok(())
     }
 
+    /// Checks a lookup that runs after the history has moved on.
+    pub fn check_lookup(&mut self) -> Result<(), StorageError> {
+        let from = self.choose_account();
+        let transfers: Vec<Transfer> =
+            (0..40).map(|_| Transfer { from, ..self.create_transfer() }).collect();
+        let expected: Vec<_> =
+            transfers.iter().map(|transfer| find_event(&self.events, transfer)).collect();
+        let lookup =
+            self.history.plan_lookup(from, transfers.iter().map(|transfer| transfer.id).collect());
+        self.append(20);
+        self.write_segments()?;
+        assert_eq!(lookup.run()?, expected);
+        Ok(())
+    }
+
     /// Checks one query of each kind on `view`, which may be older than the history.
     pub fn check_queries(&mut self, view: &HistoryView) -> Result<(), StorageError> {
         let (transfer, account) = (self.create_transfer(), self.choose_account());
-        let batch: Vec<Transfer> = (0..20).map(|_| self.create_transfer()).collect();
         let events = &self.events[..view.get_event_count() as usize];
         assert_eq!(view.find_event(transfer.from, transfer.id)?, find_event(events, &transfer));
-
-        let ids: Vec<TransferId> = batch.iter().map(|transfer| transfer.id).collect();
-        let expected =
-            ids.iter().map(|&id| find_event(events, &Transfer { id, from: account, ..transfer }));
-        assert_eq!(view.find_events(account, &ids)?, Vec::from_iter(expected));
 
         let first = self.random.random_range(0..events.len() + 2);
         let limit = *[0, 1, 7, 300, usize::MAX].choose(&mut self.random).unwrap();

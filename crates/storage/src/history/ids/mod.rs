@@ -10,18 +10,17 @@ mod segment_table;
 mod unloaded;
 mod unordered;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bursa_protocol::{Event, Transfer};
+use bursa_protocol::{AccountId, TransferId};
 
 use self::ordered::OrderedIds;
 use self::segment_table::SegmentTable;
 use self::unordered::UnorderedIds;
 use super::key::{IdKey, IdRange, Probe};
-use super::lookup::{Matches, SegmentIndex};
+use super::lookup::{Candidates, SegmentIndex};
 use super::segment::IndexKind;
-use super::selector::Selector;
 use super::{HistoryCache, HistoryView, SegmentInfo};
 use crate::StorageError;
 
@@ -34,9 +33,6 @@ pub struct IdIndex {
     unordered: UnorderedIds,
     hashes: Vec<u64>,
 }
-
-/// The probes to look up on disk in each index.
-type Candidates = BTreeMap<SegmentIndex, Vec<Probe>>;
 
 impl IdIndex {
     pub fn new(view: &HistoryView, cache: &Arc<HistoryCache>) -> Self {
@@ -63,35 +59,23 @@ impl IdIndex {
         self.unordered.load_next_index(view)
     }
 
-    /// Returns the index and the first event of each settled transfer, in index order.
-    pub fn find_settled(
+    /// Returns where each pair `(from, id)` may be settled.
+    pub fn find_candidates(
         &mut self,
         view: &HistoryView,
-        transfers: &[Transfer],
-    ) -> Result<Vec<(usize, Event)>, StorageError> {
+        ids: impl Iterator<Item = (AccountId, TransferId)>,
+    ) -> Result<Candidates, StorageError> {
         self.index_new_events(view);
-        let probes =
-            Probe::create_batch(transfers.iter().map(|transfer| (transfer.from, transfer.id)));
-        let get_selector = |index: usize| {
-            let Transfer { from, id, .. } = transfers[index];
-            Selector::Transfer { from, id }
-        };
-        let mut matches = Matches::default();
-        for ((table, range), blocks) in self.tables.iter().zip(&view.unwritten) {
+        let probes = Probe::create_batch(ids);
+        let mut candidates = Candidates::default();
+        for (position, (table, range)) in self.tables.iter().enumerate() {
             table.find(&range.select(&probes), |probe, block| {
-                let event = blocks[block].find_events(0, get_selector(probe.index)).next();
-                matches.add(probe.index, event);
+                candidates.unwritten.push((probe.index, position, block));
             });
         }
-
-        let mut candidates = Candidates::new();
-        self.ordered.find_candidates(view, &probes, &mut candidates)?;
-        self.unordered.find_candidates(view, &probes, &mut candidates)?;
-        for (index, mut probes) in candidates {
-            probes.sort_unstable_by_key(|probe| probe.key.hash);
-            matches.search_segment(view, index, &probes, get_selector)?;
-        }
-        Ok(matches.finish())
+        self.ordered.find_candidates(view, &probes, &mut candidates.written)?;
+        self.unordered.find_candidates(view, &probes, &mut candidates.written)?;
+        Ok(candidates)
     }
 
     fn add_segment(&mut self, info: &SegmentInfo, table: Option<SegmentTable>) {

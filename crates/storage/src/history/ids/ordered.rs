@@ -1,12 +1,12 @@
 use std::sync::Arc;
 
+use super::read_hashes;
 use super::segment_table::SegmentTable;
 use super::unloaded::UnloadedIndexes;
-use super::{Candidates, read_hashes};
 use crate::StorageError;
 use crate::history::cache::Reservation;
 use crate::history::key::Probe;
-use crate::history::lookup::SegmentIndex;
+use crate::history::lookup::{SegmentIndex, WrittenCandidates};
 use crate::history::segment::IndexInfo;
 use crate::history::{HistoryCache, HistoryView};
 
@@ -49,7 +49,7 @@ impl OrderedIds {
         &mut self,
         view: &HistoryView,
         probes: &[Probe],
-        candidates: &mut Candidates,
+        candidates: &mut WrittenCandidates,
     ) -> Result<(), StorageError> {
         self.unloaded.probe(probes, candidates, |unloaded, _| {
             let (index, info) = (unloaded.index, unloaded.info);

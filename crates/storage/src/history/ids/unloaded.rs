@@ -1,7 +1,6 @@
-use super::Candidates;
 use crate::StorageError;
 use crate::history::key::{IdRange, Probe};
-use crate::history::lookup::SegmentIndex;
+use crate::history::lookup::{SegmentIndex, WrittenCandidates};
 use crate::history::segment::IndexInfo;
 
 /// Loading this many entries takes about as long as one uncached lookup on disk.
@@ -51,7 +50,7 @@ impl UnloadedIndexes {
     pub fn probe(
         &mut self,
         probes: &[Probe],
-        candidates: &mut Candidates,
+        candidates: &mut WrittenCandidates,
         mut load: impl FnMut(&UnloadedIndex, usize) -> Result<bool, StorageError>,
     ) -> Result<(), StorageError> {
         let mut probes = self.range.select(probes);

@@ -2,12 +2,12 @@ use std::sync::Arc;
 
 use super::buckets::VALUE_COUNT;
 use super::merged_table::{BYTES_PER_ID, MergedTable};
+use super::read_hashes;
 use super::unloaded::{UnloadedIndex, UnloadedIndexes};
-use super::{Candidates, read_hashes};
 use crate::StorageError;
 use crate::history::cache::Reservation;
 use crate::history::key::{IdRange, Probe};
-use crate::history::lookup::SegmentIndex;
+use crate::history::lookup::{SegmentIndex, WrittenCandidates};
 use crate::history::segment::IndexInfo;
 use crate::history::{HistoryCache, HistoryView};
 
@@ -53,7 +53,7 @@ impl UnorderedIds {
         &mut self,
         view: &HistoryView,
         probes: &[Probe],
-        candidates: &mut Candidates,
+        candidates: &mut WrittenCandidates,
     ) -> Result<(), StorageError> {
         self.unloaded.probe(probes, candidates, |unloaded, count| {
             self.loaded.load_index(view, unloaded, count)
