@@ -1,0 +1,65 @@
+# Id deduplication
+
+## Problem
+
+Every transfer asks whether `(payer, id)` was ever settled, on the node's one core thread. Nearly
+every answer is no. A hash set of all ids is out: at 50 million entries `hashbrown` took 1.1 GB and
+paused for 1 s to resize. A key-value store took 5 to 10 µs per random key.
+
+All figures are from `cargo bench -p bursa-storage -- ids`: batches of 1,024 against 200 segments (26
+million ids), including the insertion of each id. Other work shared the machine, so runs vary by tens
+of percent.
+
+## Version 7 ids
+
+Each segment records the time range of its ids, so a new id skips the old segments. Two things break
+that naive version, and the design handles both:
+
+- One random id, or one from a wrong clock, would widen the range to everything. So a segment has two
+  indexes: ids within 10 s of their event's stamp, and the rest. The clock affects only speed. With 0.1%
+  random ids the cost is 30 to 41 ns, against 24 to 40 ns with none.
+- Ids arrive a little out of order, so the segment that was just written still overlaps. Its in-memory
+  table is kept until no lookup needs it.
+
+The table of an unwritten segment has a fixed size and never rehashes. A slot is 23 bits of hash and
+a block number; the id itself is compared in the block.
+
+## Random ids
+
+| Option | ns per id | Longest batch |
+|---|---|---|
+| A Bloom filter per segment | Not built: at least 200 cache misses per id | |
+| A bit-sliced filter per 64 segments | Not built: about 8 misses per group before all bits are ruled out | |
+| Fixed tables that double up to 4 million ids (commit "Add history segments, their queries and the id index") | 980 to 1,130 | 87 to 140 ms |
+| **One table in 16,384 partitions that grow separately** | 166 to 192 | 19 to 25 ms |
+
+I expected 8 ns for each of the 12 fixed tables and got over 80. In the profile, 45% of the lookup was
+the loop that touched buckets to overlap their misses, and 38% was overflow buckets that it had not
+touched. A dependent miss costs over 300 ns on this virtual machine. The second version changed three
+things at once, so I have no separate figures for them: one table, a real prefetch instruction, and
+lookups that advance in rounds so that overflows are prefetched too.
+
+A partition can grow only because its slots hold the bits that choose the bucket. That limits the table to
+37 bits of hash, a false positive for one id in 5,000 here. The index on disk has 42 bits instead of my
+first 38, at half a byte per id, so that most of those end at an index page and need no block.
+
+## A new leader
+
+Loading 200 segments in the first batch blocked the core for 1.0 to 1.3 s, long enough to start elections
+in other groups. `prepare_id_index` loads four segments per call. That first took 2.4 s in all, because
+the partitions grew step by step. Sizing the table from the known total brought it to 0.95 s, in calls of
+17 ms (median) and at most 48 ms. With version 7 ids there is nothing to load.
+
+## Beyond the cache
+
+Nothing is evicted, since each batch needs every table and LRU would reload them all in a cycle. Indexes
+that do not fit are searched on disk, each page once per batch. With about four segments outside the cache, an
+id cost 1.4 to 2.2 µs. The cost is linear in the excess, but the slope is steep, and this is the weak
+point of the design. The real fix is to merge indexes on disk, which gives up identical, immutable
+files on all replicas. I left it, and the manual says to use version 7 ids or a larger cache.
+
+## Batch lookups
+
+Payroll status first used only the files, off the core thread, and read every unordered index for each
+batch. Runs of a million rows took 4.1, 5.5, 7.3 and 9.1 s as history grew. `plan_lookup` now asks the
+leader's tables where to look, and only the reads leave the core thread.
