@@ -89,3 +89,10 @@ read, write nor close. Holding closed sockets matters, since a FIN would tell th
 a real partition hides. The kernel still acknowledges data, so this does not exercise
 `TCP_USER_TIMEOUT`; only the namespace run above did. The same pipe ends the nodes when their
 supervisor dies.
+
+## Bug found: two local clusters took the same port
+
+One of 21 concurrent runs of the cluster test binaries failed at start with "Address already in use".
+The port search only checked that ports were free, and a node binds them some time later, or frees them
+while it is down. The search now also binds the same port numbers for UDP and keeps those sockets. That
+reserves them against every other search on the machine until the process exits.

@@ -7,6 +7,7 @@ mod frames;
 mod heap;
 mod local_cluster;
 mod peer;
+mod ports;
 mod process;
 mod setup;
 mod socket;
@@ -16,7 +17,8 @@ mod usage;
 
 pub use bursa_replica::Routing;
 pub use heap::prefault_heap;
-pub use local_cluster::{ClusterUsage, LocalCluster, find_free_base_port};
+pub use local_cluster::{ClusterUsage, LocalCluster};
+pub use ports::find_free_base_port;
 pub use process::run_node;
 pub use setup::{
     Host, InitOptions, NodeProvisioner, Tuning, get_client_config_path, get_node_directory,

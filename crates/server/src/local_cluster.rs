@@ -2,8 +2,6 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::{Ipv4Addr, TcpListener};
-use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -18,10 +16,6 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::setup::{get_client_config_path, get_node_directory, get_state_directory};
 use crate::supervisor::{HEAL_COMMAND, PARTITION_COMMAND, SUPERVISED_VARIABLE};
 use crate::usage::{measure_directory, measure_process};
-
-/// Below Linux's ephemeral range, so that no outgoing connection takes a stopped node's port.
-const PORT_RANGE: Range<usize> = 10_000..32_768;
-const PORT_SEARCH_ATTEMPTS: usize = 100;
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const READINESS_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -250,16 +244,4 @@ impl Drop for LocalCluster {
         children.iter_mut().for_each(|child| drop(child.kill()));
         children.iter_mut().for_each(|child| drop(child.wait()));
     }
-}
-
-/// Returns the first of `2 * node_count` consecutive loopback ports that are free now.
-pub fn find_free_base_port(node_count: usize) -> anyhow::Result<u16> {
-    let port_count = node_count.saturating_mul(2);
-    ensure!(port_count < PORT_RANGE.len(), "{node_count} nodes need too many ports");
-    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port as u16)).is_ok();
-    (0..PORT_SEARCH_ATTEMPTS)
-        .map(|_| rand::random_range(PORT_RANGE.start..PORT_RANGE.end - port_count))
-        .find(|&base_port| (base_port..base_port + port_count).all(is_free))
-        .map(|base_port| base_port as u16)
-        .with_context(|| format!("found no {port_count} consecutive free ports in {PORT_RANGE:?}"))
 }
