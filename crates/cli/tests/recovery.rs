@@ -182,6 +182,15 @@ fn a_recovered_shard_takes_its_wiped_nodes_back() {
 }
 
 #[test]
+fn resume_pair_also_covers_a_direction_that_has_not_halted_yet() {
+    let (cluster, _) = lose_majority(1);
+    cluster.run_json("cluster recover-shard 1 --accept-data-loss", 0);
+    cluster.run_json("cluster resume-pair 1 0", 0);
+    assert_credited(&cluster, 0, 1, 2);
+    assert_credited(&cluster, 1, 0, 5);
+}
+
+#[test]
 fn the_shard_of_the_cluster_map_can_be_recovered_and_its_lost_nodes_removed() {
     let (cluster, lost_nodes) = lose_majority(0);
     recover_and_resume(&cluster, 0, "--all");

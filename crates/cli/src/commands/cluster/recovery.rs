@@ -127,10 +127,12 @@ pub async fn resume_pairs(context: &Context, arguments: ResumeArguments) -> anyh
         Some(peer) => vec![peer],
         None => (0..client.get_shard_count()).filter(|&peer| peer != shard).collect(),
     };
-    let resume_pair = |&peer: &ShardId| {
+    let resume_direction = |(shard, peer)| {
         client.execute(shard, Operation::Ledger(LedgerOperation::ResumePair { peer }))
     };
-    try_join_all(peers.iter().map(resume_pair)).await?;
+    // Each end verifies only its outgoing direction, and an idle one may not have halted yet.
+    let directions = peers.iter().flat_map(|&peer| [(shard, peer), (peer, shard)]);
+    try_join_all(directions.map(resume_direction)).await?;
     Ok(context.print_result(&json!({"shard": shard, "peers": peers}), || match arguments.peer {
         Some(peer) => format!("receipts flow between shards {shard} and {peer}"),
         None => format!("receipts flow between shard {shard} and every other shard"),
