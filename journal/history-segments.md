@@ -38,8 +38,8 @@ noisy than the mean.
 | A 1 MiB write buffer instead of 4 MiB: no gain, reverted | 97, 86, 114 | 77, 59, 85 |
 | Columns written in whole words | 88, 90, 99 | 55, 57, 71 |
 
-The jump table was the surprise. A `match` that looks like a cast took over a third of block encoding,
-because mixed kinds mispredict it.
+The jump table was the surprise. A `match` that looks like a cast was the hottest spot in block
+encoding, because mixed kinds mispredict it.
 
 The benchmark then said 56 ns at best, but real nodes at 1.5 million transfers a second spent 130. Their
 blocks had left the cache, and the kernel zeroed 14 MB of fresh buffers for each segment. I changed the

@@ -62,5 +62,5 @@ The crash tests passed on their first run, which proves little, so I planted 15 
 | A second file starts at the position of a partly written one | Allocated space never ran out in the simulated disk | Added a copy-on-write mode and a test |
 | The file with the last append is released | Not a bug: the start slots cover this case | Removed the guard |
 
-A review found that `EIO` on a read was a plain I/O error, which stops a node although a peer could
+Rereading the code, I found that `EIO` on a read was a plain I/O error, which stops a node although a peer could
 repair the data. It is now damage. The `wal` fuzz target ran 515,589 inputs without a failure.
