@@ -10,11 +10,12 @@ mod replicas;
 mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bursa_ledger::RequestId;
 use bursa_protocol::{
-    AccountId, AuditCapture, LedgerConfig, LedgerOperation, NodeId, Operation, RequestError,
-    Response, ShardId, TransferResult,
+    AccountId, AuditCapture, ClusterMap, LedgerConfig, LedgerOperation, NodeId, Operation,
+    RequestError, Response, ShardId, TransferResult,
 };
 
 pub use self::model::{Model, TransferKey};
@@ -34,6 +35,8 @@ pub struct Checker {
     /// By node and shard.
     cursors: Vec<Vec<ReplicaCursor>>,
     traces: Vec<ShardTrace>,
+    /// By version.
+    maps: BTreeMap<u64, Arc<ClusterMap>>,
     damaged_files: BTreeSet<(NodeId, String)>,
     /// The highest id of any request so far, which orders responses against later requests.
     last_request: RequestId,
@@ -60,6 +63,7 @@ impl Checker {
             audit_captures: BTreeMap::new(),
             cursors: Vec::new(),
             traces: (0..config.shard_count).map(|_| ShardTrace::default()).collect(),
+            maps: BTreeMap::new(),
             damaged_files: BTreeSet::new(),
             last_request: 0,
         }

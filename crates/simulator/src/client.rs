@@ -80,7 +80,7 @@ impl<T> Client<T> {
         let call = response.is_last().then(|| self.calls.remove(&id))??;
         match *response {
             Response::Failed(RequestError::NotLeader { leader: Some(leader) })
-                if leader != call.node && cluster.get_node_ids().contains(&leader) =>
+                if leader != call.node =>
             {
                 self.set_leader(call.shard, leader);
             }

@@ -199,8 +199,7 @@ impl Cluster {
             Event::Input { node, .. } | Event::Job { node, .. } | Event::Poll { node } => node,
         };
         let _span = self.enter_span(node);
-        // A map may name a node whose machine does not exist yet.
-        let machine = self.machines.get_mut(node as usize)?;
+        let machine = &mut self.machines[node as usize];
         let (event, current_boot) = (machine.defer_if_blocked(event)?, machine.boot_count);
         match event {
             Event::Input { boot, input, .. } => self.deliver_input(node, boot, input),
@@ -265,6 +264,8 @@ impl Cluster {
             if delay.is_zero() { process.overdue_poll_count + 1 } else { 0 };
         assert!(process.overdue_poll_count < OVERDUE_POLLS_MAX, "node {node} is in a busy loop");
         self.schedule_poll(node, delay);
+        // A new node must have its machine before any packet is sent to it.
+        effects.sort_by_key(|effect| !matches!(effect, Effect::MapChanged(_)));
         for effect in effects {
             self.perform_effect(node, effect);
         }
@@ -290,11 +291,11 @@ impl Cluster {
                 let time = self.now + self.rng.random_range(latency.clone());
                 self.events.push(time, Event::Job { node, boot: self.get_boot_count(node), job });
             }
-            Effect::MapChanged(map) if map.version > self.map.version => self.map = map,
-            Effect::MapChanged(map) => {
-                let is_consistent = map.version < self.map.version || map == self.map;
-                assert!(is_consistent, "two cluster maps have version {}", map.version);
+            Effect::MapChanged(map) if map.version > self.map.version => {
+                self.map = map;
+                self.add_missing_machines();
             }
+            Effect::MapChanged(_) => {}
         }
     }
 
@@ -339,7 +340,7 @@ impl Cluster {
     }
 
     fn schedule_input(&mut self, time: Duration, node: NodeId, input: Input) {
-        let boot = self.machines.get(node as usize).map_or(0, |machine| machine.boot_count);
+        let boot = self.get_boot_count(node);
         self.events.push(time, Event::Input { node, boot, input });
     }
 

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bursa_ledger::RequestId;
 use bursa_protocol::{
-    LedgerOperation, NodeId, NodeStatus, Operation, ReplicaStatus, RequestError, Response, Role,
-    ShardId, Transfer, TransferResult, Wait,
+    LedgerOperation, NodeId, NodeStatus, Operation, ReplicaStatus, Request, RequestError, Response,
+    Role, ShardId, Transfer, TransferResult, Wait,
 };
 
 use crate::checker::Checker;
@@ -17,6 +18,8 @@ use crate::violation::{Verdict, require, violate};
 /// How often conditions are evaluated while waiting.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
+const NODE_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub struct Harness {
     pub cluster: Cluster,
     pub checker: Checker,
@@ -25,6 +28,8 @@ pub struct Harness {
     client: Client<Call>,
     completed_calls: VecDeque<Call>,
     next_call: u64,
+    /// The request that [`Self::request_node`] waits for, and its response.
+    node_request: Option<(RequestId, Option<Response>)>,
 }
 
 /// One operation sent to one node.
@@ -49,6 +54,7 @@ impl Harness {
             client,
             completed_calls: VecDeque::new(),
             next_call: 0,
+            node_request: None,
         }
     }
 
@@ -86,12 +92,18 @@ impl Harness {
                 Some(Step::Polled(_)) => {}
                 Some(Step::Exited(node, error)) => violate!("crash", "node {node} exited: {error}"),
                 Some(Step::Response(id, response)) => {
-                    self.checker.check_response(id, &response)?;
+                    if self.is_checking {
+                        self.checker.check_response(id, &response)?;
+                    }
                     if let Some(mut call) = self.client.receive(&self.cluster, id, &response) {
                         call.responses.push(response);
                         return Ok(Some(call));
                     } else if let Some(call) = self.client.get_context_mut(id) {
                         call.responses.push(response);
+                    } else if let Some((_, slot)) =
+                        self.node_request.as_mut().filter(|request| request.0 == id)
+                    {
+                        *slot = Some(response);
                     }
                 }
                 None if self.get_time() >= limit => return Ok(None),
@@ -110,9 +122,19 @@ impl Harness {
     }
 
     pub fn check_roles(&mut self) -> Verdict {
-        for status in self.get_node_statuses().into_iter().flatten().filter(|_| self.is_checking) {
+        for status in self.get_node_statuses().into_iter().flatten() {
             for replica in &status.replicas {
-                self.checker.check_replica_status(status.node, replica)?;
+                let (node, shard) = (status.node, replica.shard);
+                if self.is_checking {
+                    self.checker.check_replica_status(node, replica)?;
+                }
+                // A replica also stops while `RecoverShard` rewrites it.
+                let is_broken = replica.role == Role::Stopped && self.node_request.is_none();
+                require!(
+                    !is_broken,
+                    "invariant",
+                    "node {node} stopped its replica of shard {shard}"
+                );
             }
         }
         Ok(())
@@ -143,6 +165,16 @@ impl Harness {
                 call => self.completed_calls.extend(call),
             }
         }
+    }
+
+    /// Sends a request that is for a node rather than for a shard's leader.
+    pub fn request_node(&mut self, node: NodeId, request: Request) -> Verdict<Response> {
+        self.node_request = Some((self.cluster.send_request(node, request), None));
+        self.wait_until_resolved("liveness", NODE_REQUEST_TIMEOUT, |harness| {
+            matches!(harness.node_request, Some((_, None)))
+                .then(|| format!("node {node} has not answered"))
+        })?;
+        Ok(self.node_request.take().and_then(|request| request.1).expect("it has arrived"))
     }
 
     /// Resends `operations` until each has a definite answer, and returns those calls in order.
@@ -274,6 +306,15 @@ impl Harness {
     /// Indexed by node.
     pub fn get_node_statuses(&self) -> Vec<Option<NodeStatus>> {
         self.cluster.get_node_ids().map(|node| self.cluster.get_node_status(node)).collect()
+    }
+
+    /// Returns the running replicas of `shard`.
+    pub fn get_replicas(&self, shard: ShardId) -> Vec<(NodeId, ReplicaStatus)> {
+        let statuses = self.get_node_statuses().into_iter().flatten();
+        let find_replica = |status: NodeStatus| {
+            Some((status.node, status.replicas.into_iter().find(|replica| replica.shard == shard)?))
+        };
+        statuses.filter_map(find_replica).collect()
     }
 
     pub fn log_replicas(&self) {

@@ -1,9 +1,10 @@
 //! Seed mode: one number draws the configuration, the load and the faults of a checked run.
 //!
 //! A run has three phases. Faults and load come first. Then a majority is healed and must make
-//! progress. Last, every node returns, and all replicas must converge.
+//! progress. Last, every node returns, and all replicas must converge. Some runs add a disaster.
 
 mod config;
+mod disaster;
 mod faults;
 mod load;
 
@@ -76,7 +77,7 @@ pub fn run_seed_on_disks(seed: u64, mount_disk: Option<MountDisk>) -> SeedReport
     let mut run = SeedRun {
         harness: Harness::new(options),
         load: Load::new(ledger, rng.random()),
-        faults: FaultState::new(&mut rng),
+        faults: FaultState::new(node_count, &mut rng),
         rng,
     };
     // Production code asserts its invariants, so a panic is a finding like any other.
@@ -134,7 +135,14 @@ impl SeedRun {
             timeout,
             crate::Call::is_settled,
         )?;
-        self.harness.verify_convergence(CONVERGENCE_TIMEOUT)
+        self.harness.verify_convergence(CONVERGENCE_TIMEOUT)?;
+        if self.faults.destroys_state
+            && !self.faults.has_damaged_files()
+            && self.rng.random_ratio(1, 4)
+        {
+            self.run_disaster()?;
+        }
+        Ok(())
     }
 
     fn run_with_load(&mut self, duration: Duration) -> Verdict {

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
 use anyhow::Context as _;
+use bursa_bench::write_history_rows;
 use bursa_simulator::{
     Policy, Routing, SeedReport, SweepReport, WorkloadOptions, run_seed, run_seeds, run_workload,
 };
@@ -60,6 +61,9 @@ struct WorkloadArguments {
     /// How messages travel between shards: automatic, direct or relay
     #[arg(long, default_value = "automatic", value_parser = parse_routing, requires = "workload")]
     routing: Routing,
+    /// Write one CSV row per unique transfer
+    #[arg(long, value_name = "FILE.csv", requires = "workload")]
+    history: Option<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
@@ -79,8 +83,15 @@ fn simulate_workload(path: &Path, arguments: &Arguments) -> anyhow::Result<Exit>
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let workload =
         Workload::parse(&text).with_context(|| format!("invalid workload {}", path.display()))?;
-    let WorkloadArguments { nodes, scale, policy, feedback_lag_blocks, seal_only, routing } =
-        arguments.workload_arguments;
+    let WorkloadArguments {
+        nodes,
+        scale,
+        policy,
+        feedback_lag_blocks,
+        seal_only,
+        routing,
+        ref history,
+    } = arguments.workload_arguments;
     let seed = arguments.seed.unwrap_or(0);
     let options = WorkloadOptions {
         node_count: nodes,
@@ -92,7 +103,16 @@ fn simulate_workload(path: &Path, arguments: &Arguments) -> anyhow::Result<Exit>
         routing,
         entry_interval: None,
     };
+    let create_writer = |path: &PathBuf| {
+        csv::Writer::from_path(path).with_context(|| format!("cannot create {}", path.display()))
+    };
+    let history_writer = history.as_ref().map(create_writer).transpose()?;
     let report = run_workload(&workload, &options)?;
+    if let Some(mut writer) = history_writer {
+        for source in &report.sources {
+            write_history_rows(&mut writer, &workload, source)?;
+        }
+    }
     print_report(arguments, &report, report.to_string())?;
     Ok(Exit::from_check(report.report.violations.is_empty()))
 }

@@ -38,6 +38,9 @@ impl Checker {
             self.cursors
                 .resize(node as usize + 1, vec![ReplicaCursor::default(); shard_count as usize]);
         }
+        let map = process.get_map();
+        let expected = self.maps.entry(map.version).or_insert_with(|| map.clone());
+        require!(map == expected, "replica equality", "node {node} has {map:?}, not {expected:?}");
         let mut status = None;
         for shard in 0..shard_count {
             let (ledger, cursor) =
@@ -76,15 +79,9 @@ impl Checker {
         Ok(())
     }
 
-    /// Checks what can change without a new entry: the role, and who leads each term.
     pub fn check_replica_status(&mut self, node: NodeId, replica: &ReplicaStatus) -> Verdict {
         let &ReplicaStatus { shard, role, term, applied_index, .. } = replica;
         let trace = &mut self.traces[shard as usize];
-        require!(
-            role != Role::Stopped,
-            "invariant",
-            "node {node} stopped its replica of shard {shard}"
-        );
         if role == Role::Leader {
             let leader = *trace.leaders_by_term.entry(term).or_insert(node);
             require!(

@@ -21,7 +21,7 @@ pub enum Stop {
 
 impl Cluster {
     /// Starts a machine with an empty disk for each node that was added to the map.
-    pub fn add_missing_machines(&mut self) {
+    pub(super) fn add_missing_machines(&mut self) {
         for node in self.machines.len()..self.map.nodes.len() {
             self.machines.push(Machine::new(self.map.clone()));
             self.start_node(node as NodeId);

@@ -64,6 +64,8 @@ pub struct FaultState {
     enabled: Vec<(&'static str, Fault)>,
     mean_gap: Duration,
     repairs: EventQueue<Repair>,
+    /// False while some shard may have fewer than three replicas.
+    pub destroys_state: bool,
     /// The node that may be without some of its state.
     victim: Option<NodeId>,
     /// Files of the victim whose damage it may not have noticed.
@@ -85,12 +87,13 @@ enum Repair {
 }
 
 impl FaultState {
-    pub fn new(rng: &mut StdRng) -> Self {
+    pub fn new(node_count: u32, rng: &mut StdRng) -> Self {
         let count = pick(rng, &[2, 4, 8, FAULTS.len()]);
         Self {
             enabled: FAULTS.choose_multiple(rng, count).copied().collect(),
             mean_gap: Duration::from_millis(pick(rng, &[150, 400, 800, 1500])),
             repairs: EventQueue::default(),
+            destroys_state: node_count as usize >= REPLICA_COUNT,
             victim: None,
             damaged_files: Vec::new(),
             backup: None,
@@ -103,6 +106,10 @@ impl FaultState {
         rng.random_range(Duration::ZERO..limit)
     }
 
+    pub fn has_damaged_files(&self) -> bool {
+        !self.damaged_files.is_empty()
+    }
+
     pub fn get_next_repair_time(&self) -> Duration {
         self.repairs.get_next_time().unwrap_or(Duration::MAX)
     }
@@ -113,7 +120,6 @@ impl SeedRun {
         let (name, inject) = pick(&mut self.rng, &self.faults.enabled);
         self.update_victim();
         let cluster = &mut self.harness.cluster;
-        cluster.add_missing_machines();
         let shard = self.rng.random_range(0..cluster.get_map().ledger.shard_count);
         let leader = cluster.find_leader(shard).filter(|_| self.rng.random());
         let node = leader.unwrap_or_else(|| self.rng.random_range(cluster.get_node_ids()));
@@ -133,22 +139,20 @@ impl SeedRun {
     /// Ends every fault, but may keep one node down for good, and returns that node.
     pub(super) fn heal_majority(&mut self) -> Option<NodeId> {
         self.perform_all_repairs();
-        let has_redundancy = self.has_redundancy();
         let cluster = &mut self.harness.cluster;
         let node =
             self.faults.victim.unwrap_or_else(|| self.rng.random_range(cluster.get_node_ids()));
-        let absent_node = (has_redundancy && self.rng.random()).then_some(node)?;
+        let absent_node = (self.faults.destroys_state && self.rng.random()).then_some(node)?;
         cluster.stop_node(absent_node, pick(&mut self.rng, &[Stop::Kill, Stop::PowerLoss]));
         Some(absent_node)
     }
 
     pub(super) fn start_all_nodes(&mut self) {
         let cluster = &mut self.harness.cluster;
-        cluster.add_missing_machines();
         cluster.get_node_ids().for_each(|node| cluster.start_node(node));
     }
 
-    fn perform_all_repairs(&mut self) {
+    pub(super) fn perform_all_repairs(&mut self) {
         while let Some((_, repair)) = self.faults.repairs.pop_due(Duration::MAX) {
             self.perform_repair(repair);
         }
@@ -330,11 +334,7 @@ impl SeedRun {
 
     /// Returns the node whose state may be destroyed now: the current victim, or else `node`.
     fn choose_victim(&mut self, node: NodeId) -> Option<NodeId> {
-        self.has_redundancy().then(|| *self.faults.victim.get_or_insert(node))
-    }
-
-    fn has_redundancy(&self) -> bool {
-        self.harness.cluster.get_options().node_count as usize >= REPLICA_COUNT
+        self.faults.destroys_state.then(|| *self.faults.victim.get_or_insert(node))
     }
 
     /// Commits on two replicas only, stops one and destroys state on the other. The third must
@@ -348,7 +348,6 @@ impl SeedRun {
         let mut peers = map.get_replica_nodes(shard).to_vec();
         peers.retain(|&peer| peer != victim);
         peers.shuffle(&mut self.rng);
-        self.harness.cluster.add_missing_machines();
         self.take_backup(victim);
         self.harness.cluster.set_isolated(peers[0], true);
         let duration = self.rng.random_range(Duration::ZERO..Duration::from_millis(1500));
@@ -460,7 +459,9 @@ impl SeedRun {
 
     fn drain_node(&mut self, node: NodeId) -> Verdict<bool> {
         Ok(self.update_map(|map, _| {
-            map.nodes[node as usize].state = NodeState::Draining;
+            // A recovery can lose the map that added `node`.
+            let Some(info) = map.nodes.get_mut(node as usize) else { return false };
+            info.state = NodeState::Draining;
             map.nodes.iter().filter(|node| node.state == NodeState::Active).count() >= REPLICA_COUNT
         }))
     }

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, HistoryQuery, ISSUER_ACCOUNT, LedgerConfig, LedgerOperation, Operation, Response,
-    SUPPLY_MAX, ShardId, Transfer, TransferId, TransferResult, Wait, get_external_id_shard,
-    get_fee_account, get_shard,
+    AccountId, BATCH_LENGTH_MAX, HistoryQuery, ISSUER_ACCOUNT, LedgerConfig, LedgerOperation,
+    Operation, Response, SUPPLY_MAX, ShardId, Transfer, TransferId, TransferResult, Wait,
+    get_external_id_shard, get_fee_account, get_shard,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -50,6 +50,10 @@ impl Load {
 
     pub fn get_next_time(&self) -> Duration {
         self.next_operation.min(self.scheduled.get_next_time().unwrap_or(Duration::MAX))
+    }
+
+    pub fn get_unused_audit_epoch(&self) -> u64 {
+        self.next_audit_epoch
     }
 
     pub fn send_due_operations(&mut self, harness: &mut Harness) {
@@ -126,9 +130,9 @@ impl Load {
         {
             batches.entry(model.get_shard(transfer.from)).or_default().push(*transfer);
         }
-        let chunks = batches
-            .iter()
-            .flat_map(|(&shard, transfers)| transfers.chunks(64).map(move |chunk| (shard, chunk)));
+        let chunks = batches.iter().flat_map(|(&shard, transfers)| {
+            transfers.chunks(BATCH_LENGTH_MAX).map(move |chunk| (shard, chunk))
+        });
         chunks
             .map(|(shard, chunk)| {
                 (shard, create_transfer_operation(chunk.to_vec(), Wait::Credited))

@@ -26,8 +26,9 @@ pub struct WorkloadReport {
     #[serde(flatten)]
     pub report: Report,
     pub network: NetworkReport,
+    /// What the clients of each shard sent and were told.
     #[serde(skip)]
-    sources: Vec<Source>,
+    pub sources: Vec<Source>,
 }
 
 /// Traffic between nodes during the load.

@@ -35,7 +35,6 @@ fn a_new_node_takes_over_from_a_drained_one() {
     let mut scenario = Scenario::new(4, 3);
     let transfers = scenario.pay(0, 1, 200);
     update_map(&mut scenario, |map| map.nodes.push(create_node_info(3)));
-    scenario.cluster.add_missing_machines();
     pay_until(&mut scenario, |harness| count_assigned_shards(harness, 3) == 3);
 
     update_map(&mut scenario, |map| map.nodes[0].state = NodeState::Draining);

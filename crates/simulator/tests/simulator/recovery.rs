@@ -207,7 +207,7 @@ fn recover_from_survivor(scenario: &mut Scenario, survivor: NodeId, lost: [NodeI
     scenario.cluster.set_isolated(survivor, false);
     scenario.advance(Duration::from_secs(10));
     assert_eq!(scenario.cluster.find_leader(0), None);
-    let response = scenario.request_node(survivor, Request::RecoverShard { shard: 0 });
+    let response = scenario.request_node(survivor, Request::RecoverShard { shard: 0 }).unwrap();
     assert!(matches!(response, Response::ShardRecovered(_)), "{response:?}");
 }
 

@@ -4,10 +4,10 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, Amount, LedgerConfig, LedgerOperation, NodeId, Operation, ReplicaStatus, Request,
-    Response, ShardId, Transfer, TransferId, TransferResult, Wait, get_shard,
+    AccountId, Amount, LedgerConfig, LedgerOperation, NodeId, Operation, ReplicaStatus, Response,
+    ShardId, Transfer, TransferId, TransferResult, Wait, get_shard,
 };
-use bursa_simulator::{Call, ClusterOptions, Harness, Step, create_transfer_operation};
+use bursa_simulator::{Call, ClusterOptions, Harness, create_transfer_operation};
 use bursa_storage::{HistoryOptions, WalOptions};
 
 pub const INITIAL_BALANCE: Amount = 1_000_000;
@@ -162,17 +162,6 @@ impl Scenario {
         let mut calls =
             self.execute_all(vec![(shard, operation)], TIMEOUT, Call::is_answered).unwrap();
         calls[0].responses.pop().expect("it was answered")
-    }
-
-    /// Sends a request that is for a node rather than for a shard's leader.
-    pub fn request_node(&mut self, node: NodeId, request: Request) -> Response {
-        let (id, deadline) = (self.cluster.send_request(node, request), self.get_time() + TIMEOUT);
-        loop {
-            match self.cluster.step(deadline).expect("the node answers") {
-                Step::Response(other, response) if other == id => return response,
-                _ => {}
-            }
-        }
     }
 
     /// Reads the balance as a client does.

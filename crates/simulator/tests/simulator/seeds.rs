@@ -2,12 +2,13 @@
 
 use bursa_simulator::{get_fault_names, run_seed, run_seeds};
 
-/// What the fixed seeds must reach, besides every fault.
+/// What the fixed seeds must reach, besides every fault of the first phase.
 const EXPECTED_COUNTERS: &[&str] = &[
     "checks/audits",
     "checks/events",
     "checks/linearizable reads",
     "checks/responses",
+    "faults/loss of two nodes",
     "network/duplicated packets",
     "network/lost packets",
     "network/reordered packets",
@@ -16,6 +17,7 @@ const EXPECTED_COUNTERS: &[&str] = &[
     "paths/crashes at a write",
     "paths/elections won",
     "paths/exits on an I/O error",
+    "paths/halted pairs",
     "paths/leader handovers",
     "paths/overloaded",
     "paths/snapshots installed",
