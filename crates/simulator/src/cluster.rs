@@ -245,9 +245,14 @@ impl Cluster {
     fn run_job(&mut self, node: NodeId, job: Job) {
         if self.get_node(node).is_some() {
             let completion = job.run();
-            self.schedule_input(self.now + POLL_DELAY, node, Input::Completion(completion));
+            let time = self.now + POLL_DELAY + self.draw_disk_delay(node);
+            self.schedule_input(time, node, Input::Completion(completion));
             self.stop_if_write_failed(node);
         }
+    }
+
+    fn draw_disk_delay(&mut self, node: NodeId) -> Duration {
+        draw_delay(self.machines[node as usize].disk_delay_max, &mut self.rng)
     }
 
     fn poll_node(&mut self, node: NodeId) -> Option<Step> {
@@ -288,7 +293,7 @@ impl Cluster {
                     JobClass::Wal => &self.options.wal_latency,
                     JobClass::Background | JobClass::Read => &self.options.job_latency,
                 };
-                let time = self.now + self.rng.random_range(latency.clone());
+                let time = self.now + self.rng.random_range(latency.clone()) + self.draw_disk_delay(node);
                 self.events.push(time, Event::Job { node, boot: self.get_boot_count(node), job });
             }
             Effect::MapChanged(map) if map.version > self.map.version => {
@@ -363,6 +368,16 @@ impl Cluster {
     fn get_local_time(&self, node: NodeId) -> Time {
         self.machines[node as usize].get_local_time(self.now)
     }
+}
+
+/// Roughly log-uniform, so that the delayed event is overtaken by a few others or by whole
+/// elections.
+fn draw_delay(maximum: Duration, rng: &mut StdRng) -> Duration {
+    if maximum.is_zero() {
+        return maximum;
+    }
+    let limit = maximum / (1 << rng.random_range(0..10));
+    rng.random_range(Duration::ZERO..=limit)
 }
 
 pub fn create_node_info(node: NodeId) -> NodeInfo {

@@ -113,6 +113,15 @@ impl Cluster {
         self.release_deferred_events(node);
     }
 
+    pub fn set_disk_delay(&mut self, node: NodeId, delay_max: Duration) {
+        self.machines[node as usize].disk_delay_max = delay_max;
+    }
+
+    /// Tells the node how busy its core is, which changes its pace of entries.
+    pub fn report_load(&mut self, node: NodeId, busy_percent: u8) {
+        self.schedule_input(self.now, node, Input::Load { busy_percent });
+    }
+
     fn release_deferred_events(&mut self, node: NodeId) {
         let process = self.machines[node as usize].process.as_mut();
         for event in process.into_iter().flat_map(|process| mem::take(&mut process.deferred_events))

@@ -20,6 +20,8 @@ pub struct Machine {
     /// Without a process, a powered machine refuses connections and an unpowered one is silent.
     pub is_powered: bool,
     pub is_disk_stalled: bool,
+    /// Each job starts up to this much later, and again reports up to this much later.
+    pub disk_delay_max: Duration,
     /// How the process ends at an injected write failure. If absent, it sees the error.
     pub stop_at_write_failure: Option<Stop>,
     pub monotonic_offset: Duration,
@@ -46,6 +48,7 @@ impl Machine {
             boot_count: 0,
             is_powered: true,
             is_disk_stalled: false,
+            disk_delay_max: Duration::ZERO,
             stop_at_write_failure: None,
             monotonic_offset: Duration::ZERO,
             wall_clock_offset_ms: 0,

@@ -9,6 +9,8 @@ use bursa_replica::Lane;
 use rand::Rng;
 use rand::rngs::StdRng;
 
+use super::draw_delay;
+
 /// The longest extra delay of a reordered or duplicated packet.
 const REORDER_DELAY_MAX: Duration = Duration::from_secs(2);
 
@@ -95,19 +97,13 @@ impl Network {
         }
         let arrival = now + self.draw_latency(rng);
         if rng.random_bool(self.faults.reordering) {
-            return Delivery::Reordered(arrival + draw_reorder_delay(rng));
+            return Delivery::Reordered(arrival + draw_delay(REORDER_DELAY_MAX, rng));
         }
         let last_arrival = self.last_arrivals.entry(connection).or_default();
         *last_arrival = arrival.max(*last_arrival);
         if rng.random_bool(self.faults.duplication) {
-            return Delivery::Duplicated(*last_arrival, arrival + draw_reorder_delay(rng));
+            return Delivery::Duplicated(*last_arrival, arrival + draw_delay(REORDER_DELAY_MAX, rng));
         }
         Delivery::InOrder(*last_arrival)
     }
-}
-
-/// Roughly log-uniform, so that a packet is overtaken by its neighbours or by whole elections.
-fn draw_reorder_delay(rng: &mut StdRng) -> Duration {
-    let limit = REORDER_DELAY_MAX / (1 << rng.random_range(0..12));
-    rng.random_range(Duration::ZERO..limit)
 }

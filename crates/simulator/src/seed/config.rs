@@ -17,7 +17,7 @@ pub const DISK_RESERVE_BYTES: u64 = 4 << 20;
 
 pub fn draw_cluster_options(rng: &mut StdRng) -> ClusterOptions {
     let (ledger, node_count) =
-        (draw_ledger_config(rng), pick(rng, &[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 6, 7]));
+        (draw_ledger_config(rng), pick(rng, &[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 6, 7, 10]));
     ClusterOptions {
         node: draw_node_options(&ledger, rng),
         network_latency: draw_latency(rng, &[200, 200, 2_000, 20_000]),

@@ -18,7 +18,7 @@ use crate::cluster::{PacketFaults, Stop, create_node_info};
 use crate::queue::EventQueue;
 use crate::violation::Verdict;
 
-const NODE_COUNT_MAX: usize = 8;
+const NODE_COUNT_MAX: usize = 11;
 
 /// Long enough for peers to persist a node's mark, and for a starting node to ask them for it.
 const MARK_EXCHANGE_TIME: Duration = Duration::from_millis(1200);
@@ -43,6 +43,8 @@ const FAULTS: &[(&str, Fault)] = &[
     ("faults/clock jump", SeedRun::jump_clocks),
     ("faults/full disk", SeedRun::fill_disk),
     ("faults/stalled disk", SeedRun::stall_disk),
+    ("faults/slow disk", SeedRun::slow_disk),
+    ("faults/busy core", SeedRun::report_load),
     ("faults/wiped disk", SeedRun::wipe_disk),
     ("faults/old files copied into place", SeedRun::restore_backup),
     ("faults/block-level rollback", SeedRun::roll_back_disk),
@@ -84,6 +86,7 @@ enum Repair {
     DeliverPairMessages,
     FreeDisk(NodeId),
     UnstallDisk(NodeId),
+    RestoreDiskSpeed(NodeId),
 }
 
 impl FaultState {
@@ -184,6 +187,7 @@ impl SeedRun {
                 cluster.get_disk(node).set_capacity(None);
                 cluster.start_node(node);
             }
+            Repair::RestoreDiskSpeed(node) => cluster.set_disk_delay(node, Duration::ZERO),
             Repair::UnstallDisk(node) => cluster.set_disk_stalled(node, false),
         }
     }
@@ -318,6 +322,18 @@ impl SeedRun {
     fn stall_disk(&mut self, node: NodeId) -> Verdict<bool> {
         self.harness.cluster.set_disk_stalled(node, true);
         Ok(self.schedule_repair(Repair::UnstallDisk(node)))
+    }
+
+    fn slow_disk(&mut self, node: NodeId) -> Verdict<bool> {
+        let delay_max = Duration::from_millis(pick(&mut self.rng, &[100, 1_500]));
+        self.harness.cluster.set_disk_delay(node, delay_max);
+        Ok(self.schedule_repair(Repair::RestoreDiskSpeed(node)))
+    }
+
+    fn report_load(&mut self, node: NodeId) -> Verdict<bool> {
+        let busy_percent = self.rng.random_range(0..=100);
+        (0..self.rng.random_range(1..30)).for_each(|_| self.harness.cluster.report_load(node, busy_percent));
+        Ok(true)
     }
 
     /// Forgets the victim once it has all its state again.
