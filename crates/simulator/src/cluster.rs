@@ -293,7 +293,8 @@ impl Cluster {
                     JobClass::Wal => &self.options.wal_latency,
                     JobClass::Background | JobClass::Read => &self.options.job_latency,
                 };
-                let time = self.now + self.rng.random_range(latency.clone()) + self.draw_disk_delay(node);
+                let time =
+                    self.now + self.rng.random_range(latency.clone()) + self.draw_disk_delay(node);
                 self.events.push(time, Event::Job { node, boot: self.get_boot_count(node), job });
             }
             Effect::MapChanged(map) if map.version > self.map.version => {

@@ -7,6 +7,7 @@ mod config;
 mod disaster;
 mod faults;
 mod load;
+mod state_loss;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
@@ -22,6 +23,7 @@ use serde::Serialize;
 use self::faults::FaultState;
 pub use self::faults::get_fault_names;
 use self::load::Load;
+use self::state_loss::StateLoss;
 use crate::cluster::{ClusterOptions, MountDisk};
 use crate::counters::Counters;
 use crate::harness::Harness;
@@ -60,6 +62,7 @@ struct SeedRun {
     harness: Harness,
     load: Load,
     faults: FaultState,
+    loss: StateLoss,
     rng: StdRng,
 }
 
@@ -77,7 +80,8 @@ pub fn run_seed_on_disks(seed: u64, mount_disk: Option<MountDisk>) -> SeedReport
     let mut run = SeedRun {
         harness: Harness::new(options),
         load: Load::new(ledger, rng.random()),
-        faults: FaultState::new(node_count, &mut rng),
+        faults: FaultState::new(&mut rng),
+        loss: StateLoss::new(node_count),
         rng,
     };
     // Production code asserts its invariants, so a panic is a finding like any other.
@@ -136,9 +140,7 @@ impl SeedRun {
             crate::Call::is_settled,
         )?;
         self.harness.verify_convergence(CONVERGENCE_TIMEOUT)?;
-        if self.faults.destroys_state
-            && !self.faults.has_damaged_files()
-            && self.rng.random_ratio(1, 4)
+        if self.loss.is_allowed && self.loss.damaged_files.is_empty() && self.rng.random_ratio(1, 4)
         {
             self.run_disaster()?;
         }
@@ -155,6 +157,7 @@ impl SeedRun {
             self.load.send_due_operations(&mut self.harness);
             self.perform_due_repairs();
         }
+        self.check_intact_replicas()?;
         self.harness.check_roles()
     }
 

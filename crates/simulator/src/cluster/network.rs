@@ -102,7 +102,10 @@ impl Network {
         let last_arrival = self.last_arrivals.entry(connection).or_default();
         *last_arrival = arrival.max(*last_arrival);
         if rng.random_bool(self.faults.duplication) {
-            return Delivery::Duplicated(*last_arrival, arrival + draw_delay(REORDER_DELAY_MAX, rng));
+            return Delivery::Duplicated(
+                *last_arrival,
+                arrival + draw_delay(REORDER_DELAY_MAX, rng),
+            );
         }
         Delivery::InOrder(*last_arrival)
     }

@@ -29,7 +29,7 @@ impl SeedRun {
             self.harness.cluster.start_node(node);
         }
 
-        self.faults.destroys_state = false;
+        self.loss.is_allowed = false;
         for _ in 0..self.rng.random_range(0..4) {
             self.run_with_load(Duration::from_millis(400))?;
             self.inject_fault()?;

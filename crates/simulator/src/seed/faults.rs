@@ -1,16 +1,12 @@
-//! Draws faults, and repairs each after a while.
-//!
-//! Crashes, pauses and network faults overlap freely. Faults that destroy state stay within the
-//! fault model: they hit one node at a time, until every shard has all its replicas again.
+//! Draws faults, and repairs each after a while. They overlap freely.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, NodeState, Operation, REPLICA_COUNT};
-use bursa_storage::{Disk, DiskImage, parse_segment_name, read_file};
 use rand::Rng;
 use rand::rngs::StdRng;
-use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::config::DISK_RESERVE_BYTES;
 use super::{SeedRun, pick};
@@ -20,11 +16,8 @@ use crate::violation::Verdict;
 
 const NODE_COUNT_MAX: usize = 11;
 
-/// Long enough for peers to persist a node's mark, and for a starting node to ask them for it.
-const MARK_EXCHANGE_TIME: Duration = Duration::from_millis(1200);
-
 /// Injects a fault at or around a node. Returns false if the cluster's state rules it out.
-type Fault = fn(&mut SeedRun, NodeId) -> Verdict<bool>;
+pub type Fault = fn(&mut SeedRun, NodeId) -> Verdict<bool>;
 
 const FAULTS: &[(&str, Fault)] = &[
     ("faults/kill", |run, node| Ok(run.stop_and_restart(node, Stop::Kill))),
@@ -66,13 +59,6 @@ pub struct FaultState {
     enabled: Vec<(&'static str, Fault)>,
     mean_gap: Duration,
     repairs: EventQueue<Repair>,
-    /// False while some shard may have fewer than three replicas.
-    pub destroys_state: bool,
-    /// The node that may be without some of its state.
-    victim: Option<NodeId>,
-    /// Files of the victim whose damage it may not have noticed.
-    damaged_files: Vec<String>,
-    backup: Option<(NodeId, DiskImage)>,
 }
 
 #[derive(Debug)]
@@ -90,16 +76,12 @@ enum Repair {
 }
 
 impl FaultState {
-    pub fn new(node_count: u32, rng: &mut StdRng) -> Self {
+    pub fn new(rng: &mut StdRng) -> Self {
         let count = pick(rng, &[2, 4, 8, FAULTS.len()]);
         Self {
             enabled: FAULTS.choose_multiple(rng, count).copied().collect(),
             mean_gap: Duration::from_millis(pick(rng, &[150, 400, 800, 1500])),
             repairs: EventQueue::default(),
-            destroys_state: node_count as usize >= REPLICA_COUNT,
-            victim: None,
-            damaged_files: Vec::new(),
-            backup: None,
         }
     }
 
@@ -107,10 +89,6 @@ impl FaultState {
     pub fn draw_gap(&self, rng: &mut StdRng) -> Duration {
         let limit = 2 * self.mean_gap / pick(rng, &[1, 1, 1, 20]);
         rng.random_range(Duration::ZERO..limit)
-    }
-
-    pub fn has_damaged_files(&self) -> bool {
-        !self.damaged_files.is_empty()
     }
 
     pub fn get_next_repair_time(&self) -> Duration {
@@ -144,8 +122,8 @@ impl SeedRun {
         self.perform_all_repairs();
         let cluster = &mut self.harness.cluster;
         let node =
-            self.faults.victim.unwrap_or_else(|| self.rng.random_range(cluster.get_node_ids()));
-        let absent_node = (self.faults.destroys_state && self.rng.random()).then_some(node)?;
+            self.loss.victim.unwrap_or_else(|| self.rng.random_range(cluster.get_node_ids()));
+        let absent_node = (self.loss.is_allowed && self.rng.random()).then_some(node)?;
         cluster.stop_node(absent_node, pick(&mut self.rng, &[Stop::Kill, Stop::PowerLoss]));
         Some(absent_node)
     }
@@ -199,11 +177,11 @@ impl SeedRun {
         true
     }
 
-    fn draw_stop(&mut self) -> Stop {
+    pub(super) fn draw_stop(&mut self) -> Stop {
         pick(&mut self.rng, &[Stop::Kill, Stop::PowerLoss])
     }
 
-    fn stop_and_restart(&mut self, node: NodeId, stop: Stop) -> bool {
+    pub(super) fn stop_and_restart(&mut self, node: NodeId, stop: Stop) -> bool {
         self.harness.cluster.stop_node(node, stop);
         self.schedule_repair(Repair::Start(node))
     }
@@ -332,137 +310,8 @@ impl SeedRun {
 
     fn report_load(&mut self, node: NodeId) -> Verdict<bool> {
         let busy_percent = self.rng.random_range(0..=100);
-        (0..self.rng.random_range(1..30)).for_each(|_| self.harness.cluster.report_load(node, busy_percent));
-        Ok(true)
-    }
-
-    /// Forgets the victim once it has all its state again.
-    fn update_victim(&mut self) {
-        let Some(victim) = self.faults.victim else { return };
-        let disk = self.harness.cluster.get_disk(victim);
-        let is_damaged =
-            |file: &String| read_file(disk, file).is_err_and(|error| !error.is_not_found());
-        self.faults.damaged_files.retain(is_damaged);
-        if self.faults.damaged_files.is_empty() && self.harness.find_unsettled_shard().is_none() {
-            self.faults.victim = None;
-        }
-    }
-
-    /// Returns the node whose state may be destroyed now: the current victim, or else `node`.
-    fn choose_victim(&mut self, node: NodeId) -> Option<NodeId> {
-        self.faults.destroys_state.then(|| *self.faults.victim.get_or_insert(node))
-    }
-
-    /// Commits on two replicas only, stops one and destroys state on the other. The third must
-    /// not be elected.
-    fn lose_state_after_minority_commit(&mut self, node: NodeId) -> Verdict<bool> {
-        let Some(victim) = self.choose_victim(node) else { return Ok(false) };
-        let map = self.harness.cluster.get_map().clone();
-        let Some(shard) = map.get_assigned_shards(victim).choose(&mut self.rng) else {
-            return Ok(false);
-        };
-        let mut peers = map.get_replica_nodes(shard).to_vec();
-        peers.retain(|&peer| peer != victim);
-        peers.shuffle(&mut self.rng);
-        self.take_backup(victim);
-        self.harness.cluster.set_isolated(peers[0], true);
-        let duration = self.rng.random_range(Duration::ZERO..Duration::from_millis(1500));
-        self.run_with_load(duration)?;
-        self.stop_and_restart(peers[1], Stop::PowerLoss);
-        self.harness.cluster.set_isolated(peers[0], false);
-        let destroy_state: Fault =
-            pick(&mut self.rng, &[Self::wipe_disk, Self::restore_backup, Self::flip_bit]);
-        let is_injected = destroy_state(self, victim)?;
-        self.harness.cluster.start_node(victim);
-        Ok(is_injected)
-    }
-
-    fn take_backup(&mut self, node: NodeId) {
-        let image = self.harness.cluster.get_disk(node).get_image();
-        self.faults.backup = self.faults.damaged_files.is_empty().then_some((node, image));
-    }
-
-    fn wipe_disk(&mut self, node: NodeId) -> Verdict<bool> {
-        let Some(node) = self.choose_victim(node) else { return Ok(false) };
-        let stop = self.draw_stop();
-        self.stop_and_restart(node, stop);
-        self.harness.cluster.get_disk(node).wipe();
-        Ok(true)
-    }
-
-    /// The first call takes a backup, and the next one copies it into place.
-    fn restore_backup(&mut self, node: NodeId) -> Verdict<bool> {
-        let Some((node, image)) = self.faults.backup.take() else {
-            self.take_backup(node);
-            return Ok(false);
-        };
-        if self.choose_victim(node) != Some(node) {
-            self.faults.backup = Some((node, image));
-            return Ok(false);
-        }
-        self.stop_and_restart(node, Stop::Kill);
-        self.harness.cluster.get_disk(node).copy_image(image);
-        Ok(true)
-    }
-
-    /// Files keep their identities, so only the peers' marks reveal this. No other fault may keep
-    /// the marks from being persisted or from being reported.
-    fn roll_back_disk(&mut self, node: NodeId) -> Verdict<bool> {
-        self.perform_all_repairs();
-        let has_replicas =
-            self.harness.cluster.get_map().get_assigned_shards(node).next().is_some();
-        if !has_replicas
-            || self.harness.find_unsettled_shard().is_some()
-            || self.choose_victim(node) != Some(node)
-            || !self.faults.damaged_files.is_empty()
-        {
-            return Ok(false);
-        }
-        let image = self.harness.cluster.get_disk(node).get_image();
-        self.run_with_load(
-            MARK_EXCHANGE_TIME + self.harness.checker.model.config.get_block_interval(),
-        )?;
-        // One peer's mark must suffice.
-        let other_node = self.rng.random_range(self.harness.cluster.get_node_ids());
-        let stop = self.draw_stop();
-        self.stop_and_restart(other_node, stop);
-        let cluster = &mut self.harness.cluster;
-        cluster.stop_node(node, Stop::Kill);
-        cluster.get_disk(node).restore_image(image);
-        cluster.start_node(node);
-        self.run_with_load(MARK_EXCHANGE_TIME)?;
-        Ok(true)
-    }
-
-    /// Damage to a segment waits for a read. Other files are read at start, so the node restarts.
-    fn flip_bit(&mut self, node: NodeId) -> Verdict<bool> {
-        let Some(node) = self.choose_victim(node) else { return Ok(false) };
-        let disk = self.harness.cluster.get_disk(node).clone();
-        let is_segment = self.rng.random_ratio(1, 3);
-        let files = disk.list_files().expect("a memory disk lists its files").into_iter();
-        let Some(file) = files
-            .filter(|file| parse_segment_name(file).is_some() == is_segment)
-            .choose(&mut self.rng)
-        else {
-            return Ok(false);
-        };
-        tracing::info!(node, file, "flipping a bit");
-        if is_segment {
-            self.harness.checker.record_damaged_file(node, file.clone());
-        } else {
-            self.stop_and_restart(node, Stop::Kill);
-        }
-        if read_file(&disk, &file).is_ok() {
-            self.faults.damaged_files.push(file.clone());
-        }
-        disk.flip_bit(&file, self.rng.random()).expect("the file was listed");
-        Ok(true)
-    }
-
-    fn restart_with_recover(&mut self, node: NodeId) -> Verdict<bool> {
-        let Some(node) = self.choose_victim(node) else { return Ok(false) };
-        self.harness.cluster.stop_node(node, Stop::Kill);
-        self.harness.cluster.recover_node(node);
+        (0..self.rng.random_range(1..30))
+            .for_each(|_| self.harness.cluster.report_load(node, busy_percent));
         Ok(true)
     }
 

@@ -1,0 +1,186 @@
+//! Faults that destroy state. To stay within the fault model they hit one node, the victim, until
+//! every shard has all its replicas again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bursa_protocol::{NodeId, REPLICA_COUNT, Role};
+use bursa_storage::{Disk, DiskImage, parse_segment_name, read_file};
+use rand::Rng;
+use rand::seq::{IteratorRandom, SliceRandom};
+
+use super::faults::Fault;
+use super::{SeedRun, pick};
+use crate::cluster::Stop;
+use crate::violation::{Verdict, require};
+
+/// Long enough for peers to persist a node's mark, and for a starting node to ask them for it.
+const MARK_EXCHANGE_TIME: Duration = Duration::from_millis(1200);
+
+#[derive(Default)]
+pub struct StateLoss {
+    /// False while some shard may have fewer than three replicas.
+    pub is_allowed: bool,
+    /// The node that may be without some of its state.
+    pub victim: Option<NodeId>,
+    /// Files of the victim whose damage it may not have noticed.
+    pub damaged_files: Vec<String>,
+    all_victims: BTreeSet<NodeId>,
+    backup: Option<(NodeId, DiskImage)>,
+}
+
+impl StateLoss {
+    pub fn new(node_count: u32) -> Self {
+        Self { is_allowed: node_count as usize >= REPLICA_COUNT, ..Self::default() }
+    }
+
+    /// Returns the node whose state may be destroyed now: the current victim, or else `node`.
+    fn choose_victim(&mut self, node: NodeId) -> Option<NodeId> {
+        let victim = self.is_allowed.then(|| *self.victim.get_or_insert(node));
+        self.all_victims.extend(victim);
+        victim
+    }
+}
+
+impl SeedRun {
+    /// Forgets the victim once it has all its state again.
+    pub(super) fn update_victim(&mut self) {
+        let Some(victim) = self.loss.victim else { return };
+        let disk = self.harness.cluster.get_disk(victim);
+        let is_damaged =
+            |file: &String| read_file(disk, file).is_err_and(|error| !error.is_not_found());
+        self.loss.damaged_files.retain(is_damaged);
+        if self.loss.damaged_files.is_empty() && self.harness.find_unsettled_shard().is_none() {
+            self.loss.victim = None;
+        }
+    }
+
+    /// No crash may cost a replica its vote. A move may, so this holds until the map changes.
+    pub(super) fn check_intact_replicas(&self) -> Verdict {
+        let cluster = &self.harness.cluster;
+        if !self.harness.is_checking || cluster.get_map().version > 1 {
+            return Ok(());
+        }
+        let nodes = cluster.get_node_ids().filter(|node| !self.loss.all_victims.contains(node));
+        for status in nodes.filter_map(|node| cluster.get_node_status(node)) {
+            let lost = status.replicas.iter().find(|replica| replica.role == Role::Recovering);
+            require!(lost.is_none(), "durability", "intact node {} has {lost:?}", status.node);
+        }
+        Ok(())
+    }
+
+    pub(super) fn wipe_disk(&mut self, node: NodeId) -> Verdict<bool> {
+        let Some(node) = self.loss.choose_victim(node) else { return Ok(false) };
+        let stop = self.draw_stop();
+        self.stop_and_restart(node, stop);
+        self.harness.cluster.get_disk(node).wipe();
+        Ok(true)
+    }
+
+    pub(super) fn restart_with_recover(&mut self, node: NodeId) -> Verdict<bool> {
+        let Some(node) = self.loss.choose_victim(node) else { return Ok(false) };
+        self.harness.cluster.stop_node(node, Stop::Kill);
+        self.harness.cluster.recover_node(node);
+        Ok(true)
+    }
+
+    /// The first call takes a backup, and the next one copies it into place.
+    pub(super) fn restore_backup(&mut self, node: NodeId) -> Verdict<bool> {
+        let Some((node, _)) = self.loss.backup else {
+            self.take_backup(node);
+            return Ok(false);
+        };
+        if self.loss.choose_victim(node) != Some(node) {
+            return Ok(false);
+        }
+        self.stop_and_restart(node, Stop::Kill);
+        let (_, image) = self.loss.backup.take().expect("there is a backup");
+        self.harness.cluster.get_disk(node).copy_image(image);
+        Ok(true)
+    }
+
+    fn take_backup(&mut self, node: NodeId) {
+        let image = self.harness.cluster.get_disk(node).get_image();
+        self.loss.backup = self.loss.damaged_files.is_empty().then_some((node, image));
+    }
+
+    /// Damage to a segment waits for a read. Other files are read at start, so the node restarts.
+    pub(super) fn flip_bit(&mut self, node: NodeId) -> Verdict<bool> {
+        let Some(node) = self.loss.choose_victim(node) else { return Ok(false) };
+        let disk = self.harness.cluster.get_disk(node).clone();
+        let files = disk.list_files().expect("a memory disk lists its files");
+        let (segments, mut others): (Vec<_>, Vec<_>) =
+            files.into_iter().partition(|file| parse_segment_name(file).is_some());
+        // A memory disk's identities grow with each write, and the last writes matter most.
+        others.sort_by_key(|file| disk.get_file_identity(file).ok());
+        let recent = &others[others.len().saturating_sub(2)..];
+        let Some(file) =
+            pick(&mut self.rng, &[&segments[..], &others, recent]).iter().choose(&mut self.rng)
+        else {
+            return Ok(false);
+        };
+        tracing::info!(node, file, "flipping a bit");
+        if segments.contains(file) {
+            self.harness.checker.record_damaged_file(node, file.clone());
+        } else {
+            self.stop_and_restart(node, Stop::Kill);
+        }
+        if read_file(&disk, file).is_ok() {
+            self.loss.damaged_files.push(file.clone());
+        }
+        disk.flip_bit(file, self.rng.random()).expect("the file was listed");
+        Ok(true)
+    }
+
+    /// Files keep their identities, so only the peers' marks reveal this. No other fault may keep
+    /// the marks from being persisted, or the last peer from reporting one.
+    pub(super) fn roll_back_disk(&mut self, node: NodeId) -> Verdict<bool> {
+        self.perform_all_repairs();
+        self.update_victim();
+        let is_healthy =
+            self.loss.victim.is_none() && self.harness.find_unsettled_shard().is_none();
+        if !is_healthy || self.loss.choose_victim(node).is_none() {
+            return Ok(false);
+        }
+        let image = self.harness.cluster.get_disk(node).get_image();
+        let block_interval = self.harness.checker.model.config.get_block_interval();
+        self.run_with_load(MARK_EXCHANGE_TIME + block_interval)?;
+        if !self.commit_on_minority(node)? {
+            return Ok(false);
+        }
+        let cluster = &mut self.harness.cluster;
+        cluster.stop_node(node, Stop::Kill);
+        cluster.get_disk(node).restore_image(image);
+        cluster.start_node(node);
+        self.run_with_load(MARK_EXCHANGE_TIME)?;
+        Ok(true)
+    }
+
+    pub(super) fn lose_state_after_minority_commit(&mut self, node: NodeId) -> Verdict<bool> {
+        let Some(victim) = self.loss.choose_victim(node) else { return Ok(false) };
+        self.take_backup(victim);
+        let destroy_state: Fault =
+            pick(&mut self.rng, &[Self::wipe_disk, Self::restore_backup, Self::flip_bit]);
+        let is_injected = self.commit_on_minority(victim)? && destroy_state(self, victim)?;
+        self.harness.cluster.start_node(victim);
+        Ok(is_injected)
+    }
+
+    /// Lets one shard commit on `victim` and one peer only, and then stops that peer. If the
+    /// victim forgets those commits, it must not help the third replica to win an election.
+    fn commit_on_minority(&mut self, victim: NodeId) -> Verdict<bool> {
+        let map = self.harness.cluster.get_map().clone();
+        let Some(shard) = map.get_assigned_shards(victim).choose(&mut self.rng) else {
+            return Ok(false);
+        };
+        let mut peers = map.get_replica_nodes(shard).to_vec();
+        peers.retain(|&peer| peer != victim);
+        peers.shuffle(&mut self.rng);
+        self.harness.cluster.set_isolated(peers[0], true);
+        let duration = self.rng.random_range(Duration::ZERO..Duration::from_millis(1500));
+        self.run_with_load(duration)?;
+        self.stop_and_restart(peers[1], Stop::PowerLoss);
+        self.harness.cluster.set_isolated(peers[0], false);
+        Ok(true)
+    }
+}
