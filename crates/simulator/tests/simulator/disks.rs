@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{RetryReason, TransferResult};
+use bursa_protocol::{RetryReason, TransferResult, Wait};
+use bursa_simulator::Stop;
 
-use crate::scenario::{INITIAL_BALANCE, Scenario, is_credited};
+use crate::scenario::{INITIAL_BALANCE, Scenario, create_options, is_credited};
 
 fn leave_free_bytes(scenario: &Scenario, node: u32, free_bytes: u64) {
     let disk = scenario.cluster.get_disk(node);
@@ -79,4 +80,33 @@ fn a_failed_write_ends_the_process() {
     scenario.cluster.start_node(leader);
     scenario.assert_convergence();
     scenario.assert_replayed(&transfers);
+}
+
+#[test]
+fn uniformly_slow_disks_still_make_progress() {
+    // An append takes two syncs, so the slowest is that of a disk with syncs of 0.75 s.
+    for append_ms in [300, 900, 1500] {
+        let mut options = create_options(2, 3);
+        let append_time = Duration::from_millis(append_ms);
+        options.wal_latency = append_time..=append_time * 11 / 10;
+        options.job_latency = options.wal_latency.clone();
+        let mut scenario = Scenario::without_waiting(options);
+        for round in 0..2 {
+            // No client would wait for an answer, so the transfer is resent until it has landed.
+            let transfer = scenario.create_transfer(0, 1, 1);
+            let deadline = scenario.get_time() + 40 * append_time;
+            while !is_credited(&scenario, &transfer) {
+                assert!(
+                    scenario.get_time() < deadline,
+                    "round {round} with appends of {append_time:?}"
+                );
+                scenario.send_transfers(&[transfer], Wait::Saved);
+                scenario.advance(Duration::from_millis(200));
+            }
+            if round == 0 {
+                let leader = scenario.cluster.find_leader(1).unwrap();
+                scenario.cluster.stop_node(leader, Stop::PowerLoss);
+            }
+        }
+    }
 }
