@@ -37,6 +37,9 @@ const IN_FLIGHT_COUNT_MAX: u64 = 1 << 25;
 const START_DELAY: Duration = Duration::from_millis(200);
 const START_DELAY_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 
+/// A part whose clock is ahead must not send a receipt into another part's baseline.
+const CLOCK_SKEW_MAX: Duration = Duration::from_secs(1);
+
 /// Shards retain a limited number of block summaries, so they are collected this often.
 const COLLECTION_INTERVAL_BLOCKS: u64 = 1024;
 
@@ -131,10 +134,13 @@ impl Options {
 
     fn get_start_unix_ms(&self) -> anyhow::Result<u64> {
         let now = get_unix_time();
-        let start = self.start_unix_ms.map_or(now + START_DELAY, Duration::from_millis);
+        let Some(start) = self.start_unix_ms.map(Duration::from_millis) else {
+            return Ok((now + START_DELAY).as_millis() as u64);
+        };
         ensure!(
-            (now..now + START_DELAY_MAX).contains(&start),
-            "the start time is {}, but must be in the 24 hours after the baseline was read, at {}",
+            (now + CLOCK_SKEW_MAX..now + START_DELAY_MAX).contains(&start),
+            "the start time is {}, but must be from {CLOCK_SKEW_MAX:?} to 24 hours after the \
+             baseline was read, at {}",
             start.as_millis(),
             now.as_millis()
         );
