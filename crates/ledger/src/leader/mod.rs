@@ -78,8 +78,8 @@ impl Default for LeaderOptions {
             policy: Policy::default(),
             intake_transfers_max: 1 << 19,
             waiting_transfers_max: 1 << 19,
-            entry_transfers_max: 1 << 15,
-            entry_credits_max: 1 << 16,
+            entry_transfers_max: 1 << 17,
+            entry_credits_max: 1 << 17,
         }
     }
 }
