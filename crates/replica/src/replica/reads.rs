@@ -9,7 +9,7 @@ use bursa_protocol::{
     RecordKind, RequestError, Response, ShardId, StatementCursor, StatementPage, TransferStatus,
     get_fee_account, get_shard,
 };
-use bursa_storage::{HistoryView, StorageError};
+use bursa_storage::{History, HistoryView, StorageError};
 
 use super::Replica;
 use crate::JobClass;
@@ -51,13 +51,13 @@ impl Replica {
     }
 
     fn start_history_read(
-        &self,
+        &mut self,
         request: RequestId,
         query: HistoryQuery,
         host: &mut Host,
     ) -> Result<(), RequestError> {
         let (machine, shard, config) =
-            (self.machine.as_ref().expect("a leader has state"), self.shard, host.map.ledger);
+            (self.machine.as_mut().expect("a leader has state"), self.shard, host.map.ledger);
         validate_query(&query, shard, &config).map_err(RequestError::Invalid)?;
         if let HistoryQuery::GetStatement { account, .. } = query
             && machine.ledger.get_account(account).is_none()
@@ -68,12 +68,12 @@ impl Replica {
         if host.read_job_count >= READ_JOBS_MAX {
             return Err(RequestError::Overloaded);
         }
-        let view = machine.history.get_view();
+        let read = plan_read(&mut machine.history, shard, &config, query);
         host.read_job_count += 1;
         host.run_job(JobClass::Read, move || Outcome::HistoryRead {
             shard,
             request,
-            result: read_history(&view, shard, &config, query),
+            result: read(),
         });
         Ok(())
     }
@@ -105,30 +105,41 @@ fn validate_query(
     }
 }
 
-fn read_history(
-    view: &HistoryView,
+/// Returns the part of `query` that runs off the core thread.
+fn plan_read(
+    history: &mut History,
     shard: ShardId,
     config: &LedgerConfig,
     query: HistoryQuery,
-) -> Result<HistoryAnswer, StorageError> {
-    Ok(match query {
+) -> Box<dyn FnOnce() -> Result<HistoryAnswer, StorageError> + Send> {
+    let view = history.get_view();
+    match query {
         HistoryQuery::GetTransfer { from, id } => {
-            HistoryAnswer::Transfer(view.find_event(from, id)?)
+            Box::new(move || view.find_event(from, id).map(HistoryAnswer::Transfer))
         }
         HistoryQuery::GetTransfers { from, ids } => {
-            HistoryAnswer::Transfers(view.find_events(from, &ids)?)
+            let lookup = history.plan_lookup(from, ids);
+            Box::new(move || lookup.run().map(HistoryAnswer::Transfers))
         }
-        HistoryQuery::GetEvents { first_index, limit } => {
-            HistoryAnswer::Complete(Response::Events(view.get_events(first_index, limit as usize)?))
-        }
+        HistoryQuery::GetEvents { first_index, limit } => Box::new(move || {
+            let events = view.get_events(first_index, limit as usize)?;
+            Ok(HistoryAnswer::Complete(Response::Events(events)))
+        }),
         HistoryQuery::GetStatement { account, cursor, limit } => {
             let genesis =
                 StatementCursor { event_index: 0, balance: config.get_genesis_balance(account) };
-            let page =
-                read_statement(view, shard, account, cursor.unwrap_or(genesis), limit as usize)?;
-            HistoryAnswer::Complete(Response::Statement(Some(page)))
+            Box::new(move || {
+                let page = read_statement(
+                    &view,
+                    shard,
+                    account,
+                    cursor.unwrap_or(genesis),
+                    limit as usize,
+                )?;
+                Ok(HistoryAnswer::Complete(Response::Statement(Some(page))))
+            })
         }
-    })
+    }
 }
 
 /// `replica` is absent if it was deleted while the job ran.

@@ -68,18 +68,6 @@ impl HistoryView {
         Ok(events?.pop())
     }
 
-    /// Like `find_event` for each of `ids`, but reads each page at most once.
-    pub fn find_events(
-        &self,
-        from: AccountId,
-        ids: &[TransferId],
-    ) -> Result<Vec<Option<Event>>, StorageError> {
-        let cache = Arc::new(super::HistoryCache::new(0));
-        super::History { view: self.clone(), cache, is_writing: false, id_index: None }
-            .plan_lookup(from, ids.to_vec())
-            .run()
-    }
-
     /// Returns up to `limit` events at or after `first_index` that changed the balance of
     /// `account`. For the shard's fee account, these include the debits that paid a fee.
     pub fn get_account_events(
