@@ -23,6 +23,10 @@ const CAUGHT_UP_LAG_ENTRIES: u64 = 16;
 /// would circle for as long as every disk is slow.
 const SUCCESSOR_FITNESS_DURATION: Duration = Duration::from_secs(3);
 
+/// The same for taking over from an unfit leader. A node whose every append stalls seems fit only
+/// for the stall timeout at a time, which is shorter.
+const URGENT_FITNESS_DURATION: Duration = Duration::from_millis(1500);
+
 /// A handover that fails blocks proposals for an election timeout, so attempts are spaced.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -105,7 +109,7 @@ impl Replica {
             if host.is_shutting_down {
                 peer.can_lead_for(Duration::ZERO, now)
             } else if must_leave {
-                peer.can_lead_for(SUCCESSOR_FITNESS_DURATION, now)
+                peer.can_lead_for(URGENT_FITNESS_DURATION, now)
             } else {
                 get_rank(get_node(voter)) < get_rank(host.node)
                     && (get_rank(get_node(voter)) == 0 || !host.is_assigned(self.shard))
