@@ -1,0 +1,50 @@
+# When the client leaves a leader
+
+## Problem
+
+A paused or cut-off leader sends nothing, and neither does a healthy one whose credits wait behind a
+congested destination. The client must leave the first within about a second, and must not resend to
+the second, since resends add load exactly when there is too much.
+
+## Options
+
+The first two were rejected by argument and not built.
+
+| Option | Assessment |
+|---|---|
+| A timeout per attempt | Any value is too long for a pause or too short for congestion |
+| A ping per connection | An overloaded node fails it, and then all its requests are resent at once. Passing it says nothing about leadership. |
+| **Move only when another node answers as leader** | Chosen. One search per shard probes with an empty read while the requests wait. A slow leader costs one probe per 250 ms. |
+
+## Measurements
+
+On a fully busy 32-core machine. With 3 nodes, 64 shards and one closed-loop caller per shard, the
+longest call, election included, in three runs each:
+
+| Fault | Longest call |
+|---|---|
+| `SIGKILL` | 40, 42, 169 ms |
+| `SIGSTOP` | 1,031, 945, 958 ms |
+
+In virtual time against a mock, 1,000 open requests and a 100 ms election cost 1,000 resends and fewer
+than 50 probes.
+
+The client alone, on one thread, against a loopback server that answers at once:
+
+| Load | Transfers/s | Client CPU per transfer |
+|---|---|---|
+| 6 nodes, batches of 1,000 | 6.1 to 9.9 million | 0.09 to 0.11 µs |
+| 6 nodes, single transfers, 2,048 callers | 70,000 to 145,000 | 7 to 13 µs |
+| 1,000 nodes, 1,024 shards, batches of 30 | 0.7 to 1.0 million | 1.0 to 1.2 µs |
+
+The profile of single calls is flat, spread over allocation, channels and first touches of each
+call's state. Against 3 real nodes, one client made 65,000 to 96,000 single calls/s with no thread
+saturated. Merging concurrent calls into one request was not built: at 150,000 calls/s over 6 gateways
+and 64 shards, a gateway sees one call per shard every 2.6 ms, so merging would have to add delay.
+
+## Bugs
+
+- **One lost probe could stall a search for good.** A search kept one probe outstanding per node, with no
+  timeout, and lived as long as requests kept arriving. It was found through a flaw in the mock, which
+  dropped a request and then answered later ones on the same connection. TCP cannot do that, and the
+  mock was corrected, but a node that loses a request can. Probes now time out after 3 s.

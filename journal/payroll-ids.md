@@ -1,0 +1,56 @@
+# Payroll: where a row's id comes from
+
+## Problem
+
+A payout of a million rows can be killed at any point, and the file that comes back for the second
+run has often been through a spreadsheet. Nobody may be paid twice, and a rejected row must be payable
+later, although the ledger keeps a rejected id rejected for ever.
+
+## Options for the id
+
+These were compared by argument. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Random ids in a local progress file | The file is a second record that can be lost, or differ between two machines |
+| Hash of the whole file, or of the row's position | Sorting or re-saving pays everyone again |
+| Hash of reference, payee and amount | Correcting the amount of a paid row pays it again |
+| The same hash, dressed as a time-ordered UUID | A made-up timestamp widens the time range of its history segment, which slows the duplicate check of every other payer |
+| **SHA-256 of batch, reference and generation, as a version 8 UUID** | Chosen. It takes the ledger's slower path for unordered ids. |
+
+The generation rises only past a committed rejection, so at most one id of a row's chain can be paid.
+`id_conflict` does not count: it is never recorded, and means that the id has another record, which may
+be a payment.
+
+A spreadsheet also rewrites references. Rewrites that keep the value (`007` to `7`) map to one key. For
+those that lose it (`1-2` to `2-Jan`, long digits to `1.2E+15`) the rewritten form is refused, which
+stops the second run before it pays. One hole remains: a 16-digit reference in a column formatted as a
+number comes back with its last digit zeroed. Keying on 15 digits would instead treat two different
+references as one, and leave somebody unpaid without a message. The manual states the limit.
+
+## Reading a million results
+
+`status`, the funds check of a rerun and the generation chain all need each row's record before anything
+is sent. All times are for 1 million rows, 3 nodes and 64 shards on a fully busy 32-core machine. Each
+row is one series on a fresh cluster, not alternated, so differences of a second are noise.
+
+| Lookup | `status` of a paid batch | First, second, third batch of one payer |
+|---|---|---|
+| 16,384 ids per request, searched one by one | 69 s | 3.6 s, then not run |
+| Each index page read once per request | 5.5 s | 4.1, 5.5, 7.3 s |
+| The leader's in-memory id tables first, then the disk in a read job | 4.0 s | 4.4, 4.4, 3.4 s |
+
+The first version came from a wrong guess, that the cost was per request. It was per id: each search
+scanned the events in memory. The second looked fine on one batch. Only repeating it showed 1.7 s more
+per million earlier rows, because every request decoded every index of unordered ids to find nothing.
+
+## Bugs
+
+- **A total row was read as a payment.** Found by feeding 69 spreadsheet-style variants of a sample file
+  to `payroll status`. I had assumed that a total row has no payee, but the variant summed the account
+  column too, giving a valid account id. References such as `Total` are now refused. Recognizing a last
+  row that equals the sum of the others was rejected, because accounts 1, 2, 3 with amounts 10, 20, 30
+  are such a file. A label that is not on the list still passes; `--expected-total` catches it.
+- Of the other variants, 52 gave the same ids and amounts, 15 were refused with their cause, and one
+  failed in my comparison script. One of the 15 is an exact amount in scientific notation. It stays
+  refused, since the text does not show whether digits were dropped.
