@@ -18,11 +18,15 @@ pub const DISK_RESERVE_BYTES: u64 = 4 << 20;
 pub fn draw_cluster_options(rng: &mut StdRng) -> ClusterOptions {
     let (ledger, node_count) =
         (draw_ledger_config(rng), pick(rng, &[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 6, 7, 10]));
+    let network_latency = draw_latency(rng, &[200, 200, 2_000, 20_000]);
+    let job_latency = draw_latency(rng, &[500, 5_000, 30_000]);
+    // A replica fetches one segment per round trip and write, and must outpace the load.
+    let segment_length_min = (*network_latency.end() + *job_latency.end()).as_millis() as usize;
     ClusterOptions {
-        node: draw_node_options(&ledger, rng),
-        network_latency: draw_latency(rng, &[200, 200, 2_000, 20_000]),
+        node: draw_node_options(&ledger, segment_length_min, rng),
+        network_latency,
         wal_latency: draw_latency(rng, &[200, 2_000, 2_000, 20_000]),
-        job_latency: draw_latency(rng, &[500, 5_000, 30_000]),
+        job_latency,
         encodes_packets: rng.random_ratio(1, 8),
         ..ClusterOptions::new(ledger, node_count, rng.random())
     }
@@ -41,20 +45,28 @@ fn draw_ledger_config(rng: &mut StdRng) -> LedgerConfig {
     }
 }
 
-fn draw_node_options(ledger: &LedgerConfig, rng: &mut StdRng) -> NodeOptions {
+fn draw_node_options(
+    ledger: &LedgerConfig,
+    segment_length_min: usize,
+    rng: &mut StdRng,
+) -> NodeOptions {
     let defaults = NodeOptions::default();
     let entry_interval = Duration::from_millis(rng.random_range(1..50));
+    let intake_transfers_max = pick(rng, &[8, 64, 1 << 19]);
     NodeOptions {
         leader: LeaderOptions {
             seal_only: rng.random_ratio(1, 5),
-            intake_transfers_max: pick(rng, &[8, 64, 1 << 19]),
+            intake_transfers_max,
+            entry_transfers_max: intake_transfers_max.min(128) / pick(rng, &[1, 4]),
             waiting_transfers_max: pick(rng, &[4, 32, 1 << 19]),
             // A few entries must hold a whole quota, or blocks would outlast their interval.
             entry_credits_max: ledger.receipt_quota.div_ceil(pick(rng, &[1, 2, 3])) as usize,
             ..defaults.leader
         },
         wal: WalOptions { file_bytes: pick(rng, &[8 << 10, 32 << 10, 128 << 10]) },
-        history: HistoryOptions { segment_length: pick(rng, &[8, 16, 64, 256]) },
+        history: HistoryOptions {
+            segment_length: pick(rng, &[8, 16, 64, 256]).max(segment_length_min),
+        },
         history_cache_bytes: pick(rng, &[0, 4 << 10, 1 << 20]),
         wal_bytes_max: pick(rng, &[16 << 10, 128 << 10, 1 << 20]),
         log_cache_bytes: pick(rng, &[2 << 10, 8 << 10, 1 << 20]),
