@@ -37,7 +37,9 @@ The check changed with the promise, and this is a narrower promise than the one 
 bound now applies when a later status shows that the term outlasted it. To keep receipts that cross a
 failover under a deadline, a second check was added: once all nodes are ready, everything saved so far
 is due within the bound plus 2.2 s of blocks. That figure is two documented elections, and was fixed
-before the first run. The workload, the faults and the seeds did not change.
+before the first run. The workload, the faults and the seeds did not change. An independent review
+accepted the change, and found that both versions allowed one block too many, since the block of arrival counts
+as 1. The deadline is now exact. The runs below, but for the last row, had the extra block.
 
 ### No progress while every disk is slow
 
@@ -58,6 +60,8 @@ a quota of 128, and TLS. These runs preceded any fix for slow disks.
 | Separate | Seven power losses of all nodes, one of them 2 s after a wipe | 105 s | 358,237 | 0 |
 | One machine, 2 cores | One round of `local` | 47 s | 75,638 | 0 |
 | One machine | Four rounds of `local` each on 3, 4 and 6 nodes | 3 x about 230 s | 1,277,735 | 0 |
+| One machine, `--config` | A rolling restart, `--recover`, and adding, draining and removing a node, with kills during the moves | 110 s | 332,485 | 0 |
+| One machine | One round of `local` for each of four seeds, one of them on 2 cores | 4 x about 55 s | 412,761 | 0 |
 
 The first of these used the original P4 check.
 

@@ -57,7 +57,7 @@ fn check_backlogs(
         *height = status.height.max(*height);
     }
     for &(shard, status) in statuses {
-        let deadline = status.height + status.delay_bound_blocks;
+        let deadline = compute_deadline(status);
         let is_term_longer = last_heights[&(shard, status.term)] > deadline;
         for pair in &status.pairs {
             require!(report, P4, !pair.halted, "shard {shard} has halted {pair:?}");
@@ -87,7 +87,7 @@ fn check_recovery(
     for (shard, status) in sources.iter().enumerate() {
         for pair in status.pairs.iter().filter(|pair| pair.next_send > 0) {
             let destination = &destinations[pair.peer];
-            let deadline = destination.height + destination.delay_bound_blocks + allowance_blocks;
+            let deadline = compute_deadline(destination) + allowance_blocks;
             check_deadline(
                 credit_heights,
                 (shard, pair.peer),
@@ -98,6 +98,11 @@ fn check_recovery(
             );
         }
     }
+}
+
+/// The last height for the credit of a receipt that has arrived. The block of arrival counts as 1.
+fn compute_deadline(status: &ShardStatus) -> u64 {
+    status.height + status.delay_bound_blocks - 1
 }
 
 /// The first `receipt_count` receipts of `pair` are credited by the height `deadline`.

@@ -81,7 +81,7 @@ fn build_record() -> Record {
         build_send(FIRST, RetryLater { reason: Refusal::FeeTooLow }),
         build_send(FIRST, Saved(build_acceptance(2, Some(0), false))),
         build_send(SECOND, Unknown),
-        build_status_read(1, 0, 0, 2),
+        build_status_read(1, 1, 0, 2),
         Call::ReadAudit(build_audit(100, 2, 30)),
         build_send(OVERDRAFT, Outcome::Rejected { reason: InsufficientFunds }),
         Call::Cancel { key: CANCELLED.key(), outcome: Outcome::Rejected { reason: Cancelled } },
@@ -206,9 +206,9 @@ fn new_term_restarts_arrival_but_recovery_has_a_deadline() {
         );
     };
     let mut record = build_record();
-    delay_credit(&mut record, 5);
+    delay_credit(&mut record, 4);
     assert!(check_record(&record).violations.is_empty());
-    assert_violation(Promise::P4, "due at 5 after recovery", |record| delay_credit(record, 6));
+    assert_violation(Promise::P4, "due at 4 after recovery", |record| delay_credit(record, 5));
 }
 
 #[test]
