@@ -52,7 +52,7 @@ struct Sample {
 }
 
 /// Interpolated within histogram buckets.
-#[derive(Debug, PartialEq, Serialize, ToSchema)]
+#[derive(Debug, Serialize, ToSchema)]
 struct Percentiles {
     p50: f64,
     p99: f64,
@@ -334,4 +334,64 @@ fn estimate_quantile(counts: &[u64], quantile: f64) -> Option<f64> {
         lower = upper;
     }
     Some(lower)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_replica(role: Role, applied_index: u64, state_digest: u64) -> ReplicaStatus {
+        ReplicaStatus {
+            shard: 0,
+            role,
+            leader: None,
+            term: 1,
+            applied_index,
+            state_digest,
+            event_count: 0,
+            summary: Some(ShardSummary::default()),
+            members: Vec::new(),
+            in_flight: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn mismatch_needs_a_stopped_replica_or_different_digests_at_one_index() {
+        let leader = create_replica(Role::Leader, 5, 50);
+        for (role, applied_index, state_digest, expected) in [
+            (Role::Follower, 5, 50, false),
+            (Role::Follower, 4, 40, false),
+            (Role::Recovering, 5, 51, false),
+            (Role::Follower, 5, 51, true),
+            (Role::Stopped, 4, 40, true),
+        ] {
+            let other = create_replica(role, applied_index, state_digest);
+            assert_eq!(
+                Group(vec![(0, &leader), (1, &other)]).has_mismatch(),
+                expected,
+                "{other:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn heat_map_sums_neighbouring_shards_into_one_cell() {
+        let in_flight = vec![(0, 1), (2, 2), (3, 4)];
+        let leader = ReplicaStatus { shard: 129, in_flight, ..create_replica(Role::Leader, 1, 1) };
+        let mut groups = vec![Group::default(); 130];
+        groups[129].0.push((0, &leader));
+        let HeatMap { shards_per_cell, receipts } = HeatMap::new(&groups);
+        assert_eq!((shards_per_cell, receipts.len()), (3, 44));
+        assert_eq!(receipts[43][..3], [3, 4, 0]);
+    }
+
+    #[test]
+    fn quantiles_are_interpolated_within_buckets() {
+        let mut histogram = LatencyHistogram::default();
+        assert_eq!(estimate_quantile(&histogram.counts, 0.5), None);
+        histogram.record(Duration::from_millis(7), 80);
+        histogram.record(Duration::from_secs(60), 20);
+        assert_eq!(estimate_quantile(&histogram.counts, 0.4), Some(7.5));
+        assert_eq!(estimate_quantile(&histogram.counts, 0.99), Some(10_000.0));
+    }
 }
