@@ -1,0 +1,77 @@
+# The load generator and the checker
+
+## Problem
+
+Every transfer of a run must be checked, at up to 5 million per second for 60 s on one machine, and
+on 1,000 one-core machines that also run nodes and share no disk. The obvious design logs each
+transfer and joins the log with the events by id. A transfer is 48 bytes and its outcome and three
+times about 40 more, so 300 million of them need 26 GB before the hash table, and the join needs
+every shard's events in one process. That design was rejected on this arithmetic and never built.
+
+## Decisions
+
+**A transfer is a pure function of (seed, source shard, stream, index).** The checker regenerates
+it, so only the outcome is stored: 24 bytes. Any machine can generate any shard's load. This needs
+the source distribution conditioned on a shard. A shard holds every k-th rank of a Zipf
+distribution, which is a Zipf distribution with a fractional offset; hence `zipf.rs` instead of a
+library sampler. The cost: each shard sends its expected share at stratified times, which is
+smoother than Poisson arrivals.
+
+**The id encodes the position.** A counter in the id would do that too, but it would compress to
+nothing and hash without collisions, which flatters the ledger. The low 62 bits are instead a keyed
+Feistel permutation of the position. The key includes the start time, so a second run with the same
+seed on the same cluster sends the same transfers under new ids.
+
+**Shards are checked independently.** Each end of a pair checks its own sequence. Across ends, the
+checker sums a hash of each receipt, sequence included: plus for a debit, minus for a credit. Two
+gapless sequences whose sums cancel are equal, barring a 64-bit collision. Sums add across
+machines, and folding all pairs into one sum keeps the verdict.
+
+**Parts synchronize by time only.** A barrier through the ledger (marker accounts) was considered
+and dropped, since it writes to the system under test. The cost is idle time: each part waits out the
+whole drain timeout.
+
+**The delay bound is checked twice.** The bound counts from a receipt's arrival, which leaves no
+event, so the shard's own figure cannot be verified exactly. The second check joins debit times with
+credit heights, run-length encoded, and allows 2 s for the handover. It needs known clocks and
+faults, so on an existing cluster it only reports.
+
+## Measurements
+
+One thread, `payday.toml` at scale 4, no network; nanoseconds of CPU per transfer, three alternating
+runs on a busy 32-core machine. Shard 3 is a payroll shard; shard 5 is an ordinary one, whose payers
+miss the cache.
+
+| Step | Binary search for the block | Proportional estimate first |
+|---|---|---|
+| Generate and log, shard 3 | 174, 185, 179 | 178, 126, 115 |
+| Generate and log, shard 5 | 236, 225, 146 | 236, 214, 124 |
+| Check a debit, shard 3 | 217, 218, 210 | 233, 135, 144 |
+| Check a debit, shard 5 | 471, 394, 314 | 428, 383, 270 |
+| Latency tally, shard 3 | 79, 81, 55 | 65, 51, 41 |
+
+The search for a transfer's block was 12% of the check's profile. The estimate was faster in all
+tally runs; elsewhere the noise is as large as the gain.
+
+With the client, TLS and sockets, the generator used 37 CPU-seconds for 46.8 million transfers
+(0.8 µs each) on 64 machines with a 25 ms send interval.
+
+## Wrong guesses and bugs
+
+- **Per-transfer work was not the cost; requests were.** The first sender sent each shard a request
+  every 2 ms unless 64 were open. At 150,000 transfers/s that is up to 32,000 requests/s of 5
+  transfers each, and the generator used 90 CPU-seconds on `payday.toml`, 10 µs per transfer. The
+  interval now grows with every 8 open requests. Results from before that change are not comparable.
+- **Parts were assigned shards by index.** Placement shuffles leaders, so nearly all load would have
+  crossed the network. Parts now follow the preferred leader.
+- **A false lost credit.** The first 64-machine run reported one debit without a credit, although
+  its client had been told `credited` and both ends' counters agreed with their events. That cluster
+  had started late, so baselines were read in the last moments before the start. The likely cause is
+  that a machine whose clock was ahead sent a receipt into another part's baseline. The cluster's data
+  was gone before this could be confirmed. A part now fails unless it has a second to spare.
+
+## Showing that it can fail
+
+`crates/workload/tests/checker` runs a minimal correct ledger, corrupts its history, final state or
+answers in one way, and requires the matching evidence. On real nodes, a test sends one transfer
+behind the benchmark's back and requires exit code 1.
