@@ -292,3 +292,35 @@ fn a_crash_at_each_write_of_a_credit_keeps_counter_and_balance_together() {
         scenario.assert_convergence();
     }
 }
+
+/// Every start appends to the WAL, so snapshots and WAL reuse go on around an entry that B holds
+/// without knowing that it is committed.
+#[test]
+fn repeated_crashes_without_a_majority_keep_an_unapplied_entry() {
+    for write_count in 0..40 {
+        let mut options = create_options(1, 3);
+        options.node.wal.file_bytes = 8 << 10;
+        options.node.wal_bytes_max = 16 << 10;
+        // A snapshot can then be durable before the append that began with it.
+        options.wal_latency = Duration::from_millis(20)..=Duration::from_millis(20);
+        let mut scenario = Scenario::with_options(options);
+        let [a, b, c] = scenario.get_replica_nodes(0);
+        scenario.cluster.stop_node(c, Stop::Kill);
+        let transfer = scenario.create_transfer(0, 1, 1);
+        scenario.send_transfers(&[transfer], Wait::Saved);
+        scenario.step_until(|harness| is_committed(harness, &transfer));
+        scenario.cluster.drop_packets_in_flight(a);
+        scenario.cluster.stop_node(a, Stop::PowerLoss);
+
+        for round in 0..30 {
+            scenario.cluster.stop_node(b, Stop::PowerLoss);
+            scenario.cluster.fail_writes_after(b, (write_count + 7 * round) % 40, Some(Stop::Kill));
+            scenario.cluster.start_node(b);
+            scenario.advance(Duration::from_millis(1500));
+        }
+        scenario.cluster.stop_node(b, Stop::Kill);
+        scenario.cluster.start_node(b);
+        scenario.cluster.start_node(c);
+        scenario.assert_replayed(&[transfer]);
+    }
+}
