@@ -217,8 +217,9 @@ impl Model for ReceiptModel {
         }
         let can_fail = state.remaining.faults > 0;
         for (index, batch) in self.scenario.batches.iter().enumerate() {
-            let is_enabled =
-                state.can_receive(batch.from) && (can_fail || !state.is_submitted(index));
+            let is_enabled = batch.length > 0
+                && state.can_receive(batch.from)
+                && (can_fail || !state.is_submitted(index));
             actions.extend(is_enabled.then_some(Action::Submit(index)));
         }
         for envelope in state.network.iter().filter(|envelope| state.can_receive(envelope.value.to))

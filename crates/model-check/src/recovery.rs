@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bursa_ledger::Limits;
-use bursa_protocol::{LedgerConfig, ShardId, Transfer};
+use bursa_protocol::{LedgerConfig, PairStatus, ShardId, Transfer};
 
 use crate::properties::{Violation, check_safety, ensure};
 use crate::scenario::create_transfer;
@@ -15,8 +15,9 @@ const HANDOVER_BLOCKS: u64 = 2;
 /// Far more steps than the work between two seals takes, unless messages circulate for ever.
 const STEP_COUNT_MAX: usize = 1000;
 
-/// Checks that every open transfer finishes within the bound after all messages in the network
-/// are lost, and that each of `pairs` can then settle a new one, so that no window is stuck.
+/// Checks that after all messages in the network are lost, every saved receipt arrives and every
+/// open transfer finishes within its bound. Each of `pairs` must then settle a new transfer, which
+/// shows that no window is stuck.
 ///
 /// A run that delivers some of those messages first passes through a state that is checked itself.
 pub fn check_progress(
@@ -41,15 +42,27 @@ fn run_until_finished(config: &LedgerConfig, shards: &mut [Shard]) -> Result<(),
     let is_finished = |shard: &Shard| {
         shard.open_requests.is_empty() && shard.committed.ledger.get_summary().outbox_receipts == 0
     };
+    let saved: Vec<_> = shards.iter().map(|shard| shard.committed.ledger.get_pairs()).collect();
     run_until_idle(shards, [], |_| true)?;
-    for _ in 0..HANDOVER_BLOCKS + Limits::new(config).delay_bound_blocks {
+    for block in 0..HANDOVER_BLOCKS + Limits::new(config).delay_bound_blocks {
         check_safety(config, &Vec::from_iter(&*shards))?;
+        ensure(block < HANDOVER_BLOCKS || have_arrived(&saved, shards), Violation::Progress)?;
         if shards.iter().all(is_finished) {
             return Ok(());
         }
         run_block(shards, |_| true)?;
     }
     Err(Violation::Progress)
+}
+
+/// Whether the receipts in `saved`, the pairs of each source, are credited or in a backlog.
+fn have_arrived(saved: &[Vec<PairStatus>], shards: &[Shard]) -> bool {
+    shards.iter().all(|shard| {
+        shard.leader.get_pairs(&shard.committed.ledger).iter().all(|incoming| {
+            let outgoing = saved[incoming.peer as usize].iter().find(|pair| pair.peer == shard.id);
+            incoming.next_expected + incoming.backlog >= outgoing.unwrap().next_send
+        })
+    })
 }
 
 /// Seals a block on every shard, and runs the work that follows.

@@ -30,6 +30,7 @@ pub struct Scenario {
 pub struct Batch {
     pub from: ShardId,
     pub to: ShardId,
+    /// An empty batch is never submitted, but its pair takes part in the flood.
     pub length: u64,
 }
 

@@ -118,6 +118,26 @@ fn a_leader_change_during_a_release() {
 }
 
 #[test]
+fn a_large_batch_and_a_duplicate_during_a_release() {
+    let (batches, budget) =
+        (const { &[create_batch(0, 1, 4)] }, Budget { seals: 2, faults: 1, ..ONE_SEAL });
+    check_scenario(Scenario {
+        batches,
+        budget,
+        flood_blocks: 8,
+        coverage: &[RELEASED, BACKLOG],
+        ..WINDOW
+    });
+}
+
+#[test]
+fn two_sources_hold_the_budget_across_a_leader_change() {
+    let batches = const { &[create_batch(0, 2, 5), create_batch(1, 2, 0)] };
+    let budget = Budget { seals: 0, leader_changes: 1, ..ONE_SEAL };
+    check_scenario(Scenario { batches, budget, flood_blocks: 8, ..FAN_IN });
+}
+
+#[test]
 fn two_sources_share_the_budget() {
     check_scenario(FAN_IN);
 }
