@@ -319,3 +319,18 @@ fn the_delay_is_under_half_that_of_every_policy_without_a_window() {
         assert!(2.0 * delay < measure(policy), "{policy}");
     }
 }
+
+#[test]
+fn shards_that_flood_each_other_do_not_deadlock() {
+    let run = Run::from_file("congestion/mutual-flood", &create_options(0.5, 0));
+    (0..4).for_each(|shard| run.check_flood("flood", shard));
+    run.check_delay();
+    run.check_bystander();
+}
+
+#[test]
+fn a_flood_stays_bounded_and_fair_through_a_failover() {
+    let run = Run::from_file("congestion/flood-failover", &create_options(1.0, 0));
+    run.check_flood("flood", 2);
+    run.check_delay();
+}
