@@ -172,6 +172,13 @@ impl Cluster {
         &self.machines[node as usize].disk
     }
 
+    /// Returns a request that a node has received and not ended.
+    pub fn find_open_request(&self) -> Option<(NodeId, RequestId)> {
+        self.get_node_ids().zip(&self.machines).find_map(|(node, machine)| {
+            Some((node, *machine.process.as_ref()?.open_requests.first()?))
+        })
+    }
+
     /// Sends a client's request, which no partition stops. It may never be answered.
     pub fn send_request(&mut self, node: NodeId, request: Request) -> RequestId {
         let id = self.next_request;

@@ -1,14 +1,17 @@
 //! A cluster whose every step and response is checked, with a client that resends.
 
+mod call;
+mod convergence;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bursa_ledger::RequestId;
 use bursa_protocol::{
-    LedgerOperation, NodeId, NodeStatus, Operation, ReplicaStatus, Request, RequestError, Response,
-    Role, ShardId, Transfer, TransferResult, Wait,
+    NodeId, NodeStatus, Operation, ReplicaStatus, Request, Response, Role, ShardId,
 };
 
+pub use self::call::{Call, create_transfer_operation};
 use crate::checker::Checker;
 use crate::client::{Client, RESEND_DELAY};
 use crate::cluster::{Cluster, ClusterOptions, Step};
@@ -30,16 +33,6 @@ pub struct Harness {
     next_call: u64,
     /// The request that [`Self::request_node`] waits for, and its response.
     node_request: Option<(RequestId, Option<Response>)>,
-}
-
-/// One operation sent to one node.
-#[derive(Clone, Debug)]
-pub struct Call {
-    pub id: u64,
-    pub shard: ShardId,
-    pub operation: Operation,
-    /// In order of arrival. After a timeout, none of them `is_last()`.
-    pub responses: Vec<Response>,
 }
 
 impl Harness {
@@ -212,97 +205,6 @@ impl Harness {
         Ok(calls.into_iter().flatten().collect())
     }
 
-    /// Describes a saved receipt that is not credited yet.
-    pub fn find_uncredited_receipt(&self) -> Option<String> {
-        self.checker.model.get_pairs().find_map(|(_, pair)| {
-            Some(format!("{:?} is not credited", pair.debits.get(pair.credited_count as usize)?))
-        })
-    }
-
-    /// Describes why some shard cannot lose a replica now. Without an obstacle, the placement's
-    /// nodes are the only members of each shard, and all are caught-up voters.
-    pub fn find_unsettled_shard(&self) -> Option<String> {
-        let (statuses, map) = (self.get_node_statuses(), self.cluster.get_map());
-        (0..map.ledger.shard_count).find_map(|shard| {
-            let get_replica = |node: NodeId| -> Option<&ReplicaStatus> {
-                statuses
-                    .get(node as usize)?
-                    .as_ref()?
-                    .replicas
-                    .iter()
-                    .find(|replica| replica.shard == shard)
-            };
-            let nodes = map.get_replica_nodes(shard);
-            let leader = nodes
-                .iter()
-                .filter_map(|&node| get_replica(node))
-                .find(|replica| replica.role == Role::Leader);
-            let is_settled = leader.is_some_and(|leader| {
-                let is_in_term = |replica: &ReplicaStatus| {
-                    replica.term == leader.term
-                        && matches!(replica.role, Role::Leader | Role::Follower)
-                };
-                let is_ready = |node: NodeId| {
-                    statuses[node as usize].as_ref().is_some_and(|status| status.ready)
-                };
-                leader.members.len() == nodes.len()
-                    && leader.members.iter().all(|member| member.voter && member.caught_up)
-                    && nodes.iter().all(|&node| {
-                        leader.members.iter().any(|member| member.node == node)
-                            && get_replica(node).is_some_and(is_in_term)
-                            && is_ready(node)
-                    })
-            });
-            (!is_settled).then(|| format!("shard {shard} is not settled on nodes {nodes:?}"))
-        })
-    }
-
-    /// Describes a replica that lacks committed events, or that should have been deleted.
-    pub fn find_lagging_replica(&self) -> Option<String> {
-        let map = self.cluster.get_map();
-        self.get_node_statuses()
-            .into_iter()
-            .flatten()
-            .filter(|status| map.is_member(status.node))
-            .find_map(|status| {
-                let is_lagging = |replica: &&ReplicaStatus| {
-                    replica.event_count as usize != self.checker.model.get_version(replica.shard)
-                        || !map.get_replica_nodes(replica.shard).contains(&status.node)
-                };
-                Some(format!(
-                    "node {} has {:?}",
-                    status.node,
-                    status.replicas.iter().find(is_lagging)?
-                ))
-            })
-    }
-
-    /// Waits until every receipt is credited and all replicas are in place and equal, and then
-    /// checks their whole histories, their blocks and an audit.
-    pub fn verify_convergence(&mut self, timeout: Duration) -> Verdict {
-        self.wait_until_resolved("P4", timeout, Self::find_uncredited_receipt)?;
-        self.wait_until_resolved("liveness", timeout, |harness| {
-            harness.find_unsettled_shard().or_else(|| harness.find_lagging_replica())
-        })?;
-        self.checker.check_full_history(&self.cluster)?;
-        let operations = [
-            LedgerOperation::Audit { epoch: self.checker.get_unused_audit_epoch() },
-            LedgerOperation::GetBlocks { first_height: 0 },
-        ];
-        let shards = 0..self.checker.model.config.shard_count;
-        let operations = shards.flat_map(|shard| {
-            operations.clone().map(|operation| (shard, Operation::Ledger(operation)))
-        });
-        let is_done = |call: &Call| {
-            matches!(
-                call.responses[..],
-                [Response::Audit { capture: Some(_), .. } | Response::Blocks(_)]
-            )
-        };
-        self.execute_all(operations.collect(), timeout, is_done)?;
-        Ok(())
-    }
-
     /// Indexed by node.
     pub fn get_node_statuses(&self) -> Vec<Option<NodeStatus>> {
         self.cluster.get_node_ids().map(|node| self.cluster.get_node_status(node)).collect()
@@ -331,55 +233,4 @@ impl Harness {
         self.cluster.counters.merge(&self.checker.counters);
         self.cluster.counters
     }
-}
-
-impl Call {
-    /// Whether the call ended without an error that a resend could overcome.
-    pub fn is_answered(&self) -> bool {
-        self.responses.last().is_some_and(|response| match response {
-            Response::Failed(error) => {
-                matches!(error, RequestError::Invalid(_) | RequestError::VersionConflict)
-            }
-            response => response.is_last(),
-        })
-    }
-
-    /// Returns the latest result of each transfer that has one, in request order.
-    pub fn get_results(&self) -> Vec<Option<TransferResult>> {
-        let Operation::Ledger(LedgerOperation::Transfer { transfers, .. }) = &self.operation else {
-            return Vec::new();
-        };
-        let mut results = vec![None; transfers.len()];
-        for response in &self.responses {
-            let Response::Transfers(updates) = response else { continue };
-            updates
-                .results
-                .iter()
-                .for_each(|&(index, result)| results[index as usize] = Some(result));
-            for &index in &updates.credited {
-                if let Some(TransferResult::Saved { fee, sequence, replayed }) =
-                    results[index as usize]
-                {
-                    results[index as usize] =
-                        Some(TransferResult::Credited { fee, sequence: Some(sequence), replayed });
-                }
-            }
-        }
-        results
-    }
-
-    /// Whether every transfer of the call is credited or rejected.
-    pub fn is_settled(&self) -> bool {
-        let is_final = |result| {
-            matches!(
-                result,
-                Some(TransferResult::Credited { .. } | TransferResult::Rejected { .. })
-            )
-        };
-        self.get_results().into_iter().all(is_final)
-    }
-}
-
-pub fn create_transfer_operation(transfers: Vec<Transfer>, wait: Wait) -> Operation {
-    Operation::Ledger(LedgerOperation::Transfer { transfers, wait })
 }

@@ -1,0 +1,97 @@
+//! What a cluster must reach once its faults have ended.
+
+use std::time::Duration;
+
+use bursa_protocol::{
+    LedgerOperation, NodeId, NodeStatus, Operation, ReplicaStatus, Response, Role, ShardId,
+};
+
+use super::{Call, Harness};
+use crate::violation::Verdict;
+
+impl Harness {
+    /// Describes a saved receipt that is not credited yet.
+    pub fn find_uncredited_receipt(&self) -> Option<String> {
+        self.checker.model.get_pairs().find_map(|(_, pair)| {
+            Some(format!("{:?} is not credited", pair.debits.get(pair.credited_count as usize)?))
+        })
+    }
+
+    /// Describes why some shard cannot lose a replica now. Without an obstacle, the placement's
+    /// nodes are the only members of each shard, and all are caught-up voters.
+    pub fn find_unsettled_shard(&self) -> Option<String> {
+        let (statuses, map) = (self.get_node_statuses(), self.cluster.get_map());
+        let (shard, nodes) = (0..)
+            .zip(&map.placement)
+            .find(|&(shard, nodes)| !is_settled(shard, nodes, &statuses))?;
+        Some(format!("shard {shard} is not settled on nodes {nodes:?}"))
+    }
+
+    /// Describes a replica that lacks committed events, or that should have been deleted.
+    pub fn find_lagging_replica(&self) -> Option<String> {
+        let map = self.cluster.get_map();
+        (0..map.ledger.shard_count).find_map(|shard| {
+            let event_count = self.checker.model.get_version(shard) as u64;
+            let is_lagging = |(node, replica): &(NodeId, ReplicaStatus)| {
+                let is_placed = map.get_replica_nodes(shard).contains(node);
+                map.is_member(*node) && (replica.event_count != event_count || !is_placed)
+            };
+            let (node, replica) = self.get_replicas(shard).into_iter().find(is_lagging)?;
+            Some(format!("node {node} has {replica:?}"))
+        })
+    }
+
+    /// Waits until every receipt is credited and all replicas are in place and equal, and then
+    /// checks their whole histories, their blocks and an audit.
+    pub fn verify_convergence(&mut self, timeout: Duration) -> Verdict {
+        self.wait_until_resolved("P4", timeout, Self::find_uncredited_receipt)?;
+        self.wait_until_resolved("liveness", timeout, |harness| {
+            harness.find_unsettled_shard().or_else(|| harness.find_lagging_replica())
+        })?;
+        self.wait_until_resolved("response", timeout, |harness| {
+            let (node, id) = harness.cluster.find_open_request()?;
+            Some(format!("node {node} has not ended request {id}"))
+        })?;
+        self.checker.check_full_history(&self.cluster)?;
+        let operations = [
+            LedgerOperation::Audit { epoch: self.checker.get_unused_audit_epoch() },
+            LedgerOperation::GetBlocks { first_height: 0 },
+        ];
+        let shards = 0..self.checker.model.config.shard_count;
+        let operations = shards.flat_map(|shard| {
+            operations.clone().map(|operation| (shard, Operation::Ledger(operation)))
+        });
+        let is_done = |call: &Call| {
+            matches!(
+                call.responses[..],
+                [Response::Audit { capture: Some(_), .. } | Response::Blocks(_)]
+            )
+        };
+        self.execute_all(operations.collect(), timeout, is_done)?;
+        Ok(())
+    }
+}
+
+fn is_settled(shard: ShardId, nodes: &[NodeId], statuses: &[Option<NodeStatus>]) -> bool {
+    let get_ready_replica = |&node: &NodeId| {
+        let status = statuses[node as usize].as_ref().filter(|status| status.ready)?;
+        status.replicas.iter().find(|replica| replica.shard == shard)
+    };
+    let Some(replicas) = nodes.iter().map(get_ready_replica).collect::<Option<Vec<_>>>() else {
+        return false;
+    };
+    replicas.iter().find(|replica| replica.role == Role::Leader).is_some_and(|leader| {
+        let has_voter = |&node: &NodeId| {
+            leader
+                .members
+                .iter()
+                .any(|member| member.node == node && member.voter && member.caught_up)
+        };
+        let is_in_term = |replica: &&ReplicaStatus| {
+            replica.term == leader.term && matches!(replica.role, Role::Leader | Role::Follower)
+        };
+        leader.members.len() == nodes.len()
+            && nodes.iter().all(has_voter)
+            && replicas.iter().all(is_in_term)
+    })
+}

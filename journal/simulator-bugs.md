@@ -1,0 +1,83 @@
+# The simulator, and the bugs that it found
+
+The replica, ledger and storage code first ran together in the simulator. Seed numbers below are
+those of the day: any change to the code or to the drawn faults changes what a seed does.
+
+## Design
+
+**Problem.** The rules for lost, old and damaged disks matter only when several rare events
+coincide. Real processes produce a few faults per minute, and cannot replay one.
+
+**Which checker.** Workload mode uses the benchmark's checker, which runs once, after the load.
+Seed mode could have used it too, but it cannot tell when an event was committed, so it cannot
+check linearizability, and it misses a state that was wrong only until the next crash. Seed mode
+therefore has a second checker that looks at every replica after every poll. With that view,
+linearizability needs no search: a response must match one version between two known ones.
+
+**Cost.** About 0.05 s of CPU per seed, for about 14 simulated seconds and 26 faults. The profile
+is flat apart from copying (15%) and allocation (8%), so it was not tuned.
+
+## Bugs in the product
+
+| | Bug | How it was found | Fix |
+|---|---|---|---|
+| 1 | **A committed transfer could be lost.** A checkpoint copies unapplied entries to the end of the WAL and records the new position in the snapshot. After a crash between the snapshot and that append, the next start released the only copy. | 2 of 12,000 seeds: after many quick restarts, an intact replica found a gap in its log, and its shard was stuck. Reading the code showed that without a gap the loss is silent, and a script then lost a committed transfer. | Loading lowers the snapshot's WAL position to that of its entries. Test: `repeated_crashes_without_a_majority_keep_an_unapplied_entry`. |
+| 2 | **Two leaders for good.** After `recover-shard`, a node that was presumed lost returned and formed a majority with another old replica. | 1 of 8,000 disaster seeds. | A leader hint of a newer generation makes a replica distrust itself. |
+| 3 | Recovering shard 0 could commit a second cluster map under a version that an unreachable node held. | 3 of 1,500 disaster seeds saw two maps of one version. | The version jumps at a recovery. |
+| 4 | A campaign right after a snapshot install panicked in the Raft library, whose applied index was still below the compacted log. | 21 of the first 3,000 seeds. | The install sets the applied index. |
+| 5 | A node that shared no shard, even indirectly, with those of shard 0 never got a new cluster map. | Seeds with 6 or 7 nodes and few shards did not converge. | Each node gossips with a random neighbor once a second. |
+| 6 | When the placement named no live member of a shard, neither clients nor joining replicas found its leader. | Seeds with several quick moves. | The leader sends its hint to the placed nodes. |
+| 7 | A shard with one replica could never move. | 9 of 5,000 seeds, all starting from one node. | The only voter promotes a second one and hands over. |
+| 8 | A replica that was removed while away, and then placed again, waited to be told so; the leader waited for it to ask. | 3 of 30,000 seeds. | A replica without a leader always asks to join. |
+| 9 | The fix of 8 let a voter's request outlive its replacement, so the dead id was admitted again as a learner. | Seen in the trace of another failure. | The leader ignores the requests of voters. |
+| 10 | A relay that was heard from but absent from the local map was chosen, and everything sent through it was dropped. | 1 of 8,000 disaster seeds, after the map that added it was lost. | Only members relay. |
+| 11 | `resume-pair` reported success, and the pair halted at its next transfer. It had probed one direction, and the recovered shard had lost credits from an idle peer. | 1 of 8,000 disaster seeds. | The command asks both ends. |
+| 12 | Two voters that the placement no longer named had equal election timeouts, and split the vote in every term. | 1 of 40,000 seeds. | Rank is among the voters, with ties broken by id. |
+| 13 | A leader reported three caught-up voters before its followers knew that the joint configuration had ended. Losing its disk then left the shard without a majority. | 1 of 40,000 seeds. | A member is caught up only once it knows the membership. |
+| 14 | That knowledge was volatile, and a power loss of all nodes undid it. | 1 of 25,000 seeds, after the fix of 13. | A follower reports a commit only once its membership is durable. |
+| 15 | A change for slow disks delayed the handover from a stalled leader to 3.1 s. | The scripted stall test. | A shorter wait when the leader must leave. |
+
+Most showed as a shard that made no progress, so the liveness phase found more than the safety
+checks did, and it led to the one loss of data. No seed found a bug in the ledger's rules or in
+the storage formats.
+
+## Mistakes in the simulator
+
+- **A check that could not fail.** The first check of P4 read each receipt's arrival from a
+  replica's backlog, which is always zero there, since only the leader knows it. The check now has
+  three parts: the receipts in flight toward a shard fit its window budget, a block with a backlog
+  uses its whole quota, and the reported delay is within the bound.
+- **Three infeasible configurations** failed the liveness check: one credit per entry against a
+  quota of 1,000; 3,500 final resends against an intake of 64 per block; and 8-event segments at
+  55 ms per fetch, which is 145 events/s against a load of 300. The configurations changed, and the
+  timeouts and checks did not.
+- **Too cautious a fault model.** At first a disk was destroyed only when all replicas were caught
+  up, which is when it matters least. Now it is allowed whenever no other replica lacks its state,
+  and one fault arranges a commit on two replicas first.
+- **A planted bug that did no harm.** Recreating the state of a wiped node lost nothing in 600
+  seeds, because the peers' marks exposed it as a rollback. Its test keeps the third replica from
+  ever seeing the node.
+
+## How sensitive the seeds are
+
+Safety rules of the replica were switched off one at a time, for seeds 0 to 2,999:
+
+| Rule switched off | Failing seeds |
+|---|---|
+| Messages wait for the WAL | 587 |
+| A rollback that a peer reports is acted on | 226 |
+| Reads wait for a commit | 74 |
+| Copied files are suspect | 26 |
+| The vote is persisted | 10 |
+| A suspect replica votes only for logs at or above the best one | 7 |
+| WAL damage makes a replica distrust itself | 0; a scripted test fails |
+| The fix of bug 1 | 0; a scripted test fails |
+| A suspect replica does not vote again in its current term | 0 |
+| A removed replica waits until every voter knows the membership | 0 |
+
+The rollback row was 0 of about 700 seeds until the rollback was made to follow a commit on two
+replicas. The last two rows are gaps: 3,000 seeds do not reach the races that they guard against.
+
+With source-based coverage, 4,000 seeds ran 96.5% of the lines of `replica`, `ledger` and
+`storage`. The rest was mostly input validation and the alternative congestion policies, but also
+the pacing under CPU load and on large clusters, for which a fault and a cluster size were added.
