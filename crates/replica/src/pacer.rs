@@ -11,7 +11,7 @@ const INTERVAL_MIN: Duration = Duration::from_millis(3);
 const SMALL_PEER_COUNT: u32 = 8;
 
 /// On larger clusters a round costs packets to and from every peer, at up to 150 µs each.
-const INTERVAL_PER_PEER: Duration = Duration::from_millis(1);
+const INTERVAL_PER_PEER: Duration = Duration::from_millis(6);
 
 /// A cross-shard transfer takes three rounds and up to four flushes, which must fit in 4 blocks.
 const ROUNDS_PER_BLOCK_MIN: u32 = 5;

@@ -2,6 +2,7 @@
 //!
 //! Both are hints. The receipt protocol tolerates loss, so a wrong hint costs only time.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bursa_protocol::{ClusterMap, NodeId, ShardId};
@@ -14,7 +15,18 @@ use crate::peers::Peers;
 const DIRECT_NODE_COUNT_MAX: usize = 32;
 
 /// A shard that has not answered for this long may have another leader, or a broken relay.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(900);
+const DIRECT_ANSWER_TIMEOUT: Duration = Duration::from_millis(900);
+const RELAYED_ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Consecutive answer timeouts after which the relay is suspected.
+const RELAY_TIMEOUT_COUNT: u8 = 2;
+
+/// Bypassing a relay costs a TLS handshake. An overloaded node suspects every relay at once, and
+/// unlimited handshakes would keep it overloaded (journal/transport.md).
+const NEW_BYPASS_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A bypass that was used this recently still has its connection.
+const BYPASS_LIFETIME: Duration = Duration::from_secs(30);
 
 pub struct Router {
     node: NodeId,
@@ -22,6 +34,17 @@ pub struct Router {
     /// Present when messages are relayed.
     grid: Option<Grid>,
     routes: Vec<Route>,
+    /// When each node that is not a grid neighbor was last sent to directly.
+    bypasses: BTreeMap<NodeId, Duration>,
+    next_new_bypass: Duration,
+}
+
+/// What the answers so far say about the route to a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Suspect {
+    Nothing,
+    Leader,
+    LeaderOrRelay,
 }
 
 #[derive(Clone, Copy)]
@@ -29,6 +52,8 @@ struct Route {
     leader: LeaderHint,
     /// When the oldest message that the shard has not answered was sent.
     unanswered_since: Option<Duration>,
+    /// Answer timeouts since the last answer.
+    timeout_count: u8,
 }
 
 /// Nodes in rows of `width`. Any two nodes share a row or a column with two others.
@@ -42,8 +67,16 @@ impl Router {
         let routes = map.placement.iter().map(|nodes| Route {
             leader: LeaderHint { node: nodes[0], term: 0 },
             unanswered_since: None,
+            timeout_count: 0,
         });
-        let mut router = Self { node, routing, grid: None, routes: routes.collect() };
+        let mut router = Self {
+            node,
+            routing,
+            grid: None,
+            routes: routes.collect(),
+            bypasses: BTreeMap::new(),
+            next_new_bypass: Duration::ZERO,
+        };
         router.update_map(map);
         router
     }
@@ -76,18 +109,29 @@ impl Router {
     }
 
     pub fn record_answer(&mut self, shard: ShardId) {
-        self.routes[shard as usize].unanswered_since = None;
+        let route = &mut self.routes[shard as usize];
+        (route.unanswered_since, route.timeout_count) = (None, 0);
     }
 
-    /// Records a message to `shard`. Returns true, at most once per timeout, if the route is in
-    /// doubt because earlier messages went unanswered.
-    pub fn record_send(&mut self, shard: ShardId, expects_answer: bool, now: Duration) -> bool {
-        let since = &mut self.routes[shard as usize].unanswered_since;
-        let is_in_doubt = since.is_some_and(|since| now >= since + ANSWER_TIMEOUT);
-        if is_in_doubt || since.is_none() {
-            *since = expects_answer.then_some(now);
+    /// Records a message to `shard`. Names a suspect, at most once per timeout, if earlier
+    /// messages went unanswered.
+    pub fn record_send(&mut self, shard: ShardId, expects_answer: bool, now: Duration) -> Suspect {
+        let timeout =
+            if self.grid.is_some() { RELAYED_ANSWER_TIMEOUT } else { DIRECT_ANSWER_TIMEOUT };
+        let route = &mut self.routes[shard as usize];
+        let has_timed_out = route.unanswered_since.is_some_and(|since| now >= since + timeout);
+        if has_timed_out || route.unanswered_since.is_none() {
+            route.unanswered_since = expects_answer.then_some(now);
         }
-        is_in_doubt
+        if !has_timed_out {
+            return Suspect::Nothing;
+        }
+        route.timeout_count = route.timeout_count.saturating_add(1);
+        if route.timeout_count < RELAY_TIMEOUT_COUNT {
+            Suspect::Leader
+        } else {
+            Suspect::LeaderOrRelay
+        }
     }
 
     /// Returns the nodes that this node relays through; none with direct routing.
@@ -106,14 +150,33 @@ impl Router {
         }
     }
 
-    pub fn get_first_hop(&self, target: NodeId, peers: &Peers, now: Duration) -> NodeId {
+    /// Prefers a relay that is known to be up, then a bypass, then a silent relay.
+    pub fn choose_first_hop(&mut self, target: NodeId, peers: &Peers, now: Duration) -> NodeId {
         let Some(grid) = self.grid.filter(|grid| !grid.are_neighbors(self.node, target)) else {
             return target;
         };
-        [grid.get_corner(self.node, target), grid.get_corner(target, self.node)]
-            .into_iter()
-            .find(|&corner| peers.get(corner).is_reachable(now))
-            .unwrap_or(target)
+        let corners = [grid.get_corner(self.node, target), grid.get_corner(target, self.node)];
+        match corners.into_iter().find(|&corner| peers.get(corner).is_reachable(now)) {
+            Some(corner) => corner,
+            None if self.try_bypass(target, now) => target,
+            // The last row may be incomplete, but the lower corner always exists.
+            None => corners[0].min(corners[1]),
+        }
+    }
+
+    /// Returns whether `target` may be sent to directly now.
+    pub fn try_bypass(&mut self, target: NodeId, now: Duration) -> bool {
+        if self.grid.is_none_or(|grid| grid.are_neighbors(self.node, target)) {
+            return true;
+        }
+        if self.bypasses.get(&target).is_none_or(|&used| now >= used + BYPASS_LIFETIME) {
+            if now < self.next_new_bypass {
+                return false;
+            }
+            self.next_new_bypass = now + NEW_BYPASS_INTERVAL;
+        }
+        self.bypasses.insert(target, now);
+        true
     }
 }
 
@@ -131,6 +194,44 @@ impl Grid {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Node 0 of a 4 x 4 grid, with one shard.
+    fn create_router() -> Router {
+        let leader = LeaderHint { node: 5, term: 1 };
+        Router {
+            node: 0,
+            routing: Routing::Relay,
+            grid: Some(Grid { width: 4 }),
+            routes: vec![Route { leader, unanswered_since: None, timeout_count: 0 }],
+            bypasses: BTreeMap::new(),
+            next_new_bypass: Duration::ZERO,
+        }
+    }
+
+    #[test]
+    fn silent_relays_are_bypassed_one_target_at_a_time() {
+        let (mut router, mut peers) = (create_router(), Peers::default());
+        let mut choose_hops = |peers: &Peers, now| {
+            [5, 10, 15].map(|target| router.choose_first_hop(target, peers, now))
+        };
+        assert_eq!(choose_hops(&peers, Duration::ZERO), [5, 2, 3]);
+        assert_eq!(choose_hops(&peers, NEW_BYPASS_INTERVAL), [5, 10, 3]);
+        peers.get_mut(4).record_packet(NEW_BYPASS_INTERVAL);
+        assert_eq!(choose_hops(&peers, NEW_BYPASS_INTERVAL), [4, 10, 3]);
+    }
+
+    #[test]
+    fn relay_is_suspected_only_after_repeated_timeouts() {
+        use Suspect::*;
+        let mut router = create_router();
+        let send = |router: &mut Router, count| {
+            router.record_send(0, true, RELAYED_ANSWER_TIMEOUT * count)
+        };
+        let suspects = [0, 1, 1, 2].map(|count| send(&mut router, count));
+        assert_eq!(suspects, [Nothing, Leader, Nothing, LeaderOrRelay]);
+        router.record_answer(0);
+        assert_eq!([3, 4].map(|count| send(&mut router, count)), [Nothing, Leader]);
+    }
 
     #[test]
     fn an_existing_corner_connects_any_two_nodes() {

@@ -103,7 +103,7 @@ impl Node {
             RoutedMessage::FindLeader { shard, term, origin } if is_valid(shard) => {
                 let hint = self.host.router.get_leader(shard);
                 if hint.term > term {
-                    self.host.send_via(origin, origin, RoutedMessage::Leader { shard, hint });
+                    self.host.send_routed(origin, RoutedMessage::Leader { shard, hint });
                 }
             }
             RoutedMessage::Report(report) => self.receive_report(&report),
