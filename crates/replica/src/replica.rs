@@ -32,6 +32,7 @@ use crate::message::ShardMessage;
 use crate::raft_types::{Membership, ReplicaId, get_node};
 use crate::snapshot::SnapshotHeader;
 use crate::state_machine::StateMachine;
+use crate::wal_queue::Ticket;
 use crate::wal_record::{DurableState, Trust};
 
 /// The node ticks all its replicas together, so that their heartbeats share packets.
@@ -59,6 +60,8 @@ pub struct Replica {
     membership: Membership,
     /// An upper bound on the index of the last applied membership change.
     membership_index: u64,
+    /// Once this is durable, a restart applies that change again.
+    membership_ticket: Ticket,
     applied_index: u64,
     /// Entries up to here are committed and durable.
     apply_limit: u64,
@@ -118,6 +121,7 @@ impl Replica {
             is_loaded: machine.is_some(),
             machine,
             membership_index: base.index,
+            membership_ticket: 0,
             applied_index: base.index,
             apply_limit: commit,
             standing: Standing::new(state.trust, host),

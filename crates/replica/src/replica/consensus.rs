@@ -157,8 +157,13 @@ impl Replica {
     }
 
     fn send_raft_messages(&mut self, messages: Vec<eraftpb::Message>, host: &mut Host) {
-        for message in messages {
+        for mut message in messages {
             let peer = get_node(message.to);
+            if let MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse =
+                message.msg_type
+            {
+                message.commit = message.commit.min(self.get_reportable_commit(host));
+            }
             let message = match message.msg_type {
                 MessageType::MsgSnapshot => {
                     self.create_snapshot_offer(&message, host).map(ShardMessage::SnapshotOffer)
@@ -168,6 +173,15 @@ impl Replica {
             if let Some(message) = message {
                 host.send_to_replica(peer, self.shard, message);
             }
+        }
+    }
+
+    /// The leader takes a follower's commit index as proof that it knows the membership, so it
+    /// must not pass a membership change that a power loss could still undo.
+    fn get_reportable_commit(&self, host: &Host) -> u64 {
+        match host.wal.is_durable(self.membership_ticket) {
+            true => self.applied_index,
+            false => 0,
         }
     }
 
@@ -234,7 +248,7 @@ impl Replica {
                 self.raft.apply_conf_change(&change).map_err(|error| error.to_string())?.into();
             self.membership_index = self.applied_index;
             // A restart should not take the replica back to the previous membership.
-            self.write_state(host);
+            self.membership_ticket = self.write_state(host);
             if self.is_raft_leader() && !self.membership.is_voter(self.get_id()) {
                 // The library leaves it to the application to depose a removed leader.
                 self.raft.raft.become_follower(self.get_term(), raft::INVALID_ID);

@@ -6,7 +6,7 @@ use bursa_protocol::NodeId;
 
 use super::{ELECTION_TICKS_MAX, ELECTION_TICKS_MIN, Replica};
 use crate::host::Host;
-use crate::raft_types::get_node;
+use crate::raft_types::{ReplicaId, get_node};
 
 /// Early campaigns are staggered by this much per rank in the placement, to avoid split votes.
 const EARLY_CAMPAIGN_STAGGER: Duration = Duration::from_millis(40);
@@ -102,11 +102,19 @@ impl Replica {
             && !self.files.has_damage()
     }
 
-    /// Returns how many live nodes precede this one in the shard's placement.
+    /// Returns how many live voters precede this one: by placement, and then by id. Two voters of
+    /// equal rank would split the vote in every term.
     fn get_rank(&self, host: &Host) -> usize {
-        let preceding =
-            host.map.get_replica_nodes(self.shard).iter().take_while(|&&node| node != host.node);
-        preceding.filter(|&&node| !host.peers.get(node).is_down).count()
+        let placement = host.map.get_replica_nodes(self.shard);
+        let get_order = |voter: ReplicaId| {
+            let index = placement.iter().position(|&node| node == get_node(voter));
+            (index.unwrap_or(placement.len()), voter)
+        };
+        let voters = self.membership.get_members().filter(|&id| self.membership.is_voter(id));
+        voters
+            .filter(|&voter| get_order(voter) < get_order(self.get_id()))
+            .filter(|&voter| !host.peers.get(get_node(voter)).is_down)
+            .count()
     }
 
     /// Lets the preferred leader campaign without waiting for an election timeout.

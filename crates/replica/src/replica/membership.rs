@@ -78,7 +78,10 @@ impl Replica {
             .filter(|&voter| !is_placed(voter) && voter != self.get_id())
             .min_by_key(|&voter| self.is_caught_up(voter));
         let has_voter = |node| voters.iter().any(|&voter| get_node(voter) == node);
-        match learners.iter().copied().find(|&learner| self.is_caught_up(learner)) {
+        // An id can be admitted twice. Responses from its first membership may still arrive, and
+        // until it has applied its admission, it may yet conclude that it was removed.
+        let is_promotable = |&id: &ReplicaId| self.is_caught_up(id) && self.knows_membership(id);
+        match learners.iter().copied().find(is_promotable) {
             Some(learner) => {
                 let predecessor =
                     voters.iter().copied().find(|&voter| get_node(voter) == get_node(learner));
@@ -151,18 +154,16 @@ impl Replica {
     /// Whether every voter knows that the current membership is committed. Until then, a removed
     /// replica's vote may still be needed.
     pub(super) fn is_membership_final(&self) -> bool {
-        let raft = &self.raft.raft;
-        let knows = |&voter: &ReplicaId| {
-            voter == raft.id
-                || raft
-                    .prs()
-                    .get(voter)
-                    .is_some_and(|progress| progress.committed_index >= self.membership_index)
-        };
         self.is_leading()
             && !self.membership.is_joint()
-            && !raft.has_pending_conf()
-            && self.membership.voters.iter().all(knows)
+            && !self.raft.raft.has_pending_conf()
+            && self.membership.voters.iter().all(|&voter| self.knows_membership(voter))
+    }
+
+    fn knows_membership(&self, member: ReplicaId) -> bool {
+        let progress = self.raft.raft.prs().get(member);
+        member == self.get_id()
+            || progress.is_some_and(|progress| progress.committed_index >= self.membership_index)
     }
 
     /// Whether the voters are the placement's, and all caught up.
@@ -181,7 +182,8 @@ impl Replica {
             .map(|member| MemberStatus {
                 node: get_node(member),
                 voter: self.membership.is_voter(member),
-                caught_up: self.is_caught_up(member),
+                // Until it knows the membership, it cannot elect without the replaced replica.
+                caught_up: self.is_caught_up(member) && self.knows_membership(member),
             })
             .collect()
     }
