@@ -35,11 +35,15 @@ difference between their cumulative amounts becomes `recovery_adjustment`.
 | After that fix, a lost last probe would have left an idle destination marked as silent | Reading the fix | Timers stop when no answer is owed |
 | If the last grant to a source was lost, the window was never released | Reading the same code; the random-fault test now checks it | The destination repeats feedback to idle holders of shared window |
 | A destination rewound past an earlier resume was not noticed until the next transfer | Scripted test | Feedback of an older generation triggers a probe |
-| A resume lost receipts that a rewound source had saved, if its leader changed before the halt | Review, then a test that showed an adjustment of -670 instead of 30 | The first receipt saved without a confirmation is recorded in the replicated state |
+| A resume lost receipts that a rewound source had saved, if its leader changed before the halt | Review, then a test that showed an adjustment of -670 instead of 30 | `recover-shard` records each pair's `next_send` in the recovered state |
 
-One case remains inexact. If a source is rewound to an instant at which that mark was set, and the
-checksums cannot settle it, a resume credits the marked receipts again. The audit's adjustment shows
-the amount. The destination keeps only its latest checksum, so the exact point cannot be searched for.
+The first fix for the last bug had every leader log the first receipt that it saved before hearing
+from the destination. Another test failed with it: a rewind to an instant at which that mark was set
+credited an old receipt twice. Only the recovery knows where the histories part.
+
+A rewind that nobody announces, such as restored disk images of a majority, has no mark. The resume
+then assumes that the halting leader was the first after the rewind. If it was not, receipts can be
+skipped, and the audit's adjustment shows their amount.
 
 ## Cost
 

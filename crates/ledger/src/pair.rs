@@ -13,6 +13,8 @@ pub struct Outgoing {
     /// Counts resumes, so that a message from before one is recognized as stale.
     pub generation: u32,
     pub halt: Option<Halt>,
+    /// `next_send` when this shard was last rebuilt from an old replica.
+    pub recovered_end: Option<u64>,
     /// The destination has credited everything before this position.
     pub acknowledged: Position,
     pub outbox: VecDeque<SavedReceipt>,
@@ -72,6 +74,11 @@ impl Outgoing {
     #[inline]
     pub fn get_next_send(&self) -> u64 {
         self.acknowledged.sequence + self.outbox.len() as u64
+    }
+
+    /// Returns `recovered_end`, unless an acknowledgement has shown agreement beyond it.
+    pub fn get_possible_divergence(&self) -> Option<u64> {
+        self.recovered_end.filter(|&end| end >= self.acknowledged.sequence)
     }
 
     /// Returns the checksum of the receipts before `sequence`, if the outbox spans it.

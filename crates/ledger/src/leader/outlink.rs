@@ -26,7 +26,8 @@ pub struct Outlink {
     pub account_count: u64,
     pub is_halted: bool,
     pub is_resume_requested: bool,
-    /// `next_send` when this leader took over. A rewind always comes with a new leader.
+    /// `next_send` when this leader took over. The best guess at where an unannounced rewind
+    /// diverges, since a rewind always comes with a new leader.
     inherited_end: u64,
 
     /// Receipts below this sequence were sent and are presumed to arrive.
@@ -128,24 +129,27 @@ impl Outlink {
         if generation < pair.generation {
             return None;
         }
+        let is_checksum_equal = pair.get_checksum(next_expected) == Some(feedback.checksum);
         if let Some(Halt { common_end }) = pair.halt
             && generation == pair.generation
         {
             if !(feedback.is_halted && (self.is_resume_requested || feedback.is_resume_requested)) {
                 return None;
             }
-            self.acknowledged = common_end.min(next_expected).max(self.acknowledged);
+            let credited_end =
+                if is_checksum_equal { next_expected } else { common_end.min(next_expected) };
+            self.acknowledged = self.acknowledged.max(credited_end);
             self.next_transmit = self.acknowledged;
             (self.is_halted, self.is_resume_requested) = (false, false);
             return Some(PairUpdate::ResumeOutgoing { acknowledged: self.acknowledged });
         }
-        let is_consistent = next_expected < pair.acknowledged.sequence
-            || pair.get_checksum(next_expected) == Some(feedback.checksum);
+        let is_consistent = next_expected < pair.acknowledged.sequence || is_checksum_equal;
         if generation == pair.generation && is_consistent && !feedback.is_halted {
             return None;
         }
         self.is_halted = true;
-        let halt = pair.halt.unwrap_or(Halt { common_end: self.inherited_end });
+        let common_end = pair.get_possible_divergence().unwrap_or(self.inherited_end);
+        let halt = pair.halt.unwrap_or(Halt { common_end });
         Some(PairUpdate::HaltOutgoing { generation, halt })
     }
 

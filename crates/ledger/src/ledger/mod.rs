@@ -112,6 +112,14 @@ impl Ledger {
         Ok(ledger)
     }
 
+    /// Records that committed entries after this state may be lost, so that a resume can tell the
+    /// receipts saved from now on from older ones. Every replica must start from the result.
+    pub fn mark_recovered(&mut self) {
+        for pair in &mut self.outgoing {
+            pair.recovered_end = pair.get_possible_divergence().or(Some(pair.get_next_send()));
+        }
+    }
+
     /// Returns a running digest of every applied entry and of the balances that it left.
     pub fn get_digest(&self) -> u64 {
         self.progress.digest

@@ -96,3 +96,20 @@ fn a_rewind_past_an_earlier_resume_halts_the_pair_again() {
         check_recovery(&mut cluster, 0, adjustment);
     }
 }
+
+#[test]
+fn a_failover_before_the_rewind_is_detected_loses_no_receipt() {
+    let mut cluster = Cluster::new(2, 100);
+    cluster.run_blocks(2);
+    let mut backup = cluster.shards[0].clone();
+    send_transfer(&mut cluster, 1, 30);
+
+    cluster.network.blocked.extend([(0, 1), (1, 0)]);
+    backup.ledger.mark_recovered();
+    rewind_shard(&mut cluster, 0, backup);
+    cluster.execute_transfers(&[create_transfer(2, 0, 1, 700)], Wait::Saved);
+    cluster.start_leader(0);
+    cluster.network.blocked.clear();
+    check_recovery(&mut cluster, 0, 30);
+    assert_eq!(cluster.get_balance(1), BALANCE + 30 + 700 + 1);
+}

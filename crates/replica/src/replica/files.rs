@@ -291,6 +291,9 @@ impl Replica {
             let version = get_next_generation_term(host.map.version);
             machine.map = Some(Arc::new(ClusterMap { version, ..ClusterMap::clone(&host.map) }));
         }
+        if let Some(machine) = &mut self.machine {
+            machine.ledger.mark_recovered();
+        }
         self.files.recovery_request = Some(request);
         Ok(())
     }
