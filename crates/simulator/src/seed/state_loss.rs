@@ -143,8 +143,14 @@ impl SeedRun {
             return Ok(false);
         }
         let image = self.harness.cluster.get_disk(node).get_image();
+        let append_count = self.count_appends(node);
         let block_interval = self.harness.checker.model.config.get_block_interval();
-        self.run_with_load(MARK_EXCHANGE_TIME + block_interval)?;
+        self.run_with_load(2 * block_interval)?;
+        // The mark must pass the image, which may already hold the first of these appends.
+        if self.count_appends(node) < append_count + 2 {
+            return Ok(false);
+        }
+        self.run_with_load(MARK_EXCHANGE_TIME)?;
         if !self.commit_on_minority(node)? {
             return Ok(false);
         }
@@ -154,6 +160,10 @@ impl SeedRun {
         cluster.start_node(node);
         self.run_with_load(MARK_EXCHANGE_TIME)?;
         Ok(true)
+    }
+
+    fn count_appends(&self, node: NodeId) -> u64 {
+        self.harness.cluster.get_node_status(node).map_or(0, |status| status.counters.wal_writes)
     }
 
     pub(super) fn lose_state_after_minority_commit(&mut self, node: NodeId) -> Verdict<bool> {
