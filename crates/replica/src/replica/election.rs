@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bursa_protocol::NodeId;
+use rand::Rng;
 
 use super::{ELECTION_TICKS_MAX, ELECTION_TICKS_MIN, Replica};
 use crate::host::Host;
@@ -30,6 +31,8 @@ pub struct Election {
     started_at: Duration,
     /// Terms entered since a leader was last known, the current one included.
     leaderless_term_count: u32,
+    /// Ranks can tie, since nodes differ on which peers are down, and then every vote is split.
+    jitter: Duration,
 }
 
 struct EarlyCampaign {
@@ -52,17 +55,19 @@ impl Election {
             return Duration::ZERO;
         };
         let backoff = BACKOFF_MIN * ((1 << failure_count.min(BACKOFF_DOUBLINGS_MAX)) - 1);
-        self.started_at + backoff.max(append_latency * APPENDS_PER_ELECTION)
+        let jitter = self.jitter * failure_count.min(1);
+        self.started_at + backoff.max(append_latency * APPENDS_PER_ELECTION) + jitter
     }
 }
 
 impl Replica {
     /// Notes a change of term or leader.
-    pub(super) fn observe_election(&mut self, host: &Host) {
+    pub(super) fn observe_election(&mut self, host: &mut Host) {
         let (term, election) = (self.raft.raft.term, &mut self.election);
         if election.term != term {
             (election.term, election.started_at) = (term, host.get_time());
             election.leaderless_term_count += 1;
+            election.jitter = host.rng.random_range(Duration::ZERO..BACKOFF_MIN * 2);
         }
         if self.raft.raft.leader_id != raft::INVALID_ID {
             election.leaderless_term_count = 0;
