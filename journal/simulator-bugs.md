@@ -36,10 +36,12 @@ is flat apart from copying (15%) and allocation (8%), so it was not tuned.
 | 13 | A leader reported three caught-up voters before its followers knew that the joint configuration had ended. Losing its disk then left the shard without a majority. | 1 of 40,000 seeds. | A member is caught up only once it knows the membership. |
 | 14 | That knowledge was volatile, and a power loss of all nodes undid it. | 1 of 25,000 seeds, after the fix of 13. | A follower reports a commit only once its membership is durable. |
 | 15 | A change for slow disks delayed the handover from a stalled leader to 3.1 s. | The scripted stall test. | A shorter wait when the leader must leave. |
+| 16 | An id that was admitted a second time was promoted on a delayed response from its first membership, after it had given up its state, and it replaced a live voter. | 1 of 60,000 seeds. | A learner is promoted only once it has applied its admission. |
+| 17 | Ranks still tied when two voters differed on whether the third was down. The fix of 12 had treated one cause of a tie, not ties. | 1 of 40,000 seeds. | Random jitter after a failed election. |
 
 Most showed as a shard that made no progress, so the liveness phase found more than the safety
 checks did, and it led to the one loss of data. No seed found a bug in the ledger's rules or in
-the storage formats.
+the storage formats, but the seeds missed one, which the next section describes.
 
 ## Mistakes in the simulator
 
@@ -47,6 +49,13 @@ the storage formats.
   replica's backlog, which is always zero there, since only the leader knows it. The check now has
   three parts: the receipts in flight toward a shard fit its window budget, a block with a backlog
   uses its whole quota, and the reported delay is within the bound.
+- **A missing check.** A code review found that a resume could skip receipts that were saved after
+  `recover-shard` (journal/receipt-protocol.md). The disaster seeds had passed, because the audit's
+  adjustment absorbs such a loss. They now require a credit for every later debit, and with that
+  fix reverted, 1 of 2,000 fails.
+- **A rollback outside the fault model** showed as diverged replicas in 1 of 20,000 seeds. A delayed
+  append had kept the node's mark at the position of the image, which is the rollback that the
+  promises call undetectable. The fault now waits for two appends.
 - **Three infeasible configurations** failed the liveness check: one credit per entry against a
   quota of 1,000; 3,500 final resends against an intake of 64 per block; and 8-event segments at
   55 ms per fetch, which is 145 events/s against a load of 300. The configurations changed, and the

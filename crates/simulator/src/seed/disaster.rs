@@ -2,12 +2,16 @@
 //! recovers the shards and resumes the pairs.
 //!
 //! Committed transfers may be lost here, so the model no longer applies. What must still hold is
-//! that service resumes, replicas agree, the audit balances and no healthy pair is halted.
+//! that service resumes, later transfers are credited, replicas agree, the audit balances and no
+//! healthy pair is halted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
-use bursa_protocol::{Audit, LedgerOperation, NodeId, Operation, Request, Response, ShardId};
+use bursa_protocol::{
+    Audit, Event, LedgerOperation, NodeId, Operation, RecordKind, Request, Response, ShardId,
+};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
@@ -25,6 +29,8 @@ impl SeedRun {
         self.harness.cluster.counters.add("faults/loss of two nodes", 1);
         let returning_node = self.lose_two_nodes()?;
         let recovered_shards = self.recover_leaderless_shards()?;
+        let event_counts: Vec<_> =
+            self.get_shards().map(|shard| count_events(&self.harness, shard)).collect();
         if let Some(node) = returning_node {
             self.harness.cluster.start_node(node);
         }
@@ -49,6 +55,7 @@ impl SeedRun {
         self.harness.wait_until_resolved("liveness", CONVERGENCE_TIMEOUT, |harness| {
             harness.find_unsettled_shard().or_else(|| find_unequal_replicas(harness))
         })?;
+        self.verify_later_credits(&event_counts)?;
         self.verify_audit()
     }
 
@@ -78,8 +85,7 @@ impl SeedRun {
     }
 
     fn recover_leaderless_shards(&mut self) -> Verdict<BTreeSet<ShardId>> {
-        let mut shards: BTreeSet<_> =
-            (0..self.harness.cluster.get_map().ledger.shard_count).collect();
+        let mut shards: BTreeSet<_> = self.get_shards().collect();
         // A single sample could catch a healthy shard in the middle of a handover.
         for _ in 0..2 {
             self.run_with_load(OPERATOR_DELAY)?;
@@ -99,9 +105,8 @@ impl SeedRun {
     }
 
     fn resume_pairs(&mut self, recovered_shards: &BTreeSet<ShardId>) -> Verdict {
-        let shard_count = self.harness.cluster.get_map().ledger.shard_count;
         let mut operations = Vec::new();
-        for shard in 0..shard_count {
+        for shard in self.get_shards() {
             let cluster = &mut self.harness.cluster;
             let leader = cluster.find_leader(shard).and_then(|node| cluster.get_node(node));
             let pairs =
@@ -123,16 +128,43 @@ impl SeedRun {
         self.harness.execute_all(operations, timeout, Call::is_answered).map(drop)
     }
 
+    /// What was saved after the recovery is under P1 again. `event_counts` is indexed by shard.
+    fn verify_later_credits(&self, event_counts: &[usize]) -> Verdict {
+        let mut uncredited = BTreeMap::new();
+        let histories: Vec<_> = self
+            .get_shards()
+            .map(|shard| get_histories(&self.harness, shard).next().unwrap_or_default())
+            .collect();
+        for (events, &count) in histories.iter().zip(event_counts) {
+            let records = events.iter().skip(count).map(|event| event.record);
+            uncredited.extend(
+                records
+                    .filter(|record| record.kind == RecordKind::Debit)
+                    .map(|record| ((record.from, record.id), record)),
+            );
+        }
+        for Event { record, .. } in histories.iter().flatten() {
+            if record.kind == RecordKind::Credit {
+                uncredited.remove(&(record.from, record.id));
+            }
+        }
+        require!(uncredited.is_empty(), "P1", "after the recovery, {uncredited:?} were lost");
+        Ok(())
+    }
+
+    fn get_shards(&self) -> Range<ShardId> {
+        0..self.harness.cluster.get_map().ledger.shard_count
+    }
+
     fn verify_audit(&mut self) -> Verdict {
         let audit = Operation::Ledger(LedgerOperation::Audit {
             epoch: self.load.get_unused_audit_epoch() + 1,
         });
-        let shards = 0..self.harness.cluster.get_map().ledger.shard_count;
         let get_capture = |call: &Call| match &call.responses[..] {
             [Response::Audit { capture, .. }] => capture.clone(),
             _ => None,
         };
-        let operations = shards.map(|shard| (shard, audit.clone())).collect();
+        let operations = self.get_shards().map(|shard| (shard, audit.clone())).collect();
         let calls = self
             .harness
             .execute_all(operations, CONVERGENCE_TIMEOUT, |call| get_capture(call).is_some())?;
@@ -146,14 +178,22 @@ impl SeedRun {
 fn find_unequal_replicas(harness: &Harness) -> Option<String> {
     (0..harness.cluster.get_map().ledger.shard_count).find_map(|shard| {
         let replicas = harness.get_replicas(shard);
-        let histories = replicas.iter().filter_map(|&(node, _)| {
-            // A flipped bit may have made a segment unreadable.
-            harness.cluster.get_node(node)?.get_history(shard)?.get_events(0, usize::MAX >> 1).ok()
-        });
+        let histories = get_histories(harness, shard);
         let is_drained = replicas.iter().all(|(_, replica)| {
             replica.summary.is_some_and(|summary| summary.outbox_receipts == 0)
         });
         let is_equal = is_drained && histories.is_sorted_by(|first, second| first == second);
         (!is_equal).then(|| format!("the replicas of shard {shard} are {replicas:?}"))
     })
+}
+
+/// Returns the history of each replica of `shard`, unless a flipped bit has made it unreadable.
+fn get_histories(harness: &Harness, shard: ShardId) -> impl Iterator<Item = Vec<Event>> {
+    let nodes = harness.cluster.get_node_ids().filter_map(|node| harness.cluster.get_node(node));
+    nodes.filter_map(move |node| node.get_history(shard)?.get_events(0, usize::MAX >> 1).ok())
+}
+
+fn count_events(harness: &Harness, shard: ShardId) -> usize {
+    let counts = harness.get_replicas(shard).into_iter().map(|(_, replica)| replica.event_count);
+    counts.max().unwrap_or(0) as usize
 }
