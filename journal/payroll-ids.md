@@ -24,9 +24,16 @@ be a payment.
 
 A spreadsheet also rewrites references. Rewrites that keep the value (`007` to `7`) map to one key. For
 those that lose it (`1-2` to `2-Jan`, long digits to `1.2E+15`) the rewritten form is refused, which
-stops the second run before it pays. One hole remains: a 16-digit reference in a column formatted as a
-number comes back with its last digit zeroed. Keying on 15 digits would instead treat two different
-references as one, and leave somebody unpaid without a message. The manual states the limit.
+stops the second run before it pays.
+
+A 16-digit reference in a column formatted as a number comes back with its last digit zeroed, which
+looks like any other reference.
+
+| Option | Result |
+|---|---|
+| A warning in the manual | The first version. The row was paid twice under the defaults. |
+| Key on the first 15 digits | Two different references become one, and somebody stays unpaid without a message |
+| **Refuse every number of more than 15 digits** | Chosen. The first run already stops, at the cost of a prefix for users who never open a spreadsheet. |
 
 ## Reading a million results
 
@@ -51,6 +58,10 @@ per million earlier rows, because every request decoded every index of unordered
   column too, giving a valid account id. References such as `Total` are now refused. Recognizing a last
   row that equals the sum of the others was rejected, because accounts 1, 2, 3 with amounts 10, 20, 30
   are such a file. A label that is not on the list still passes; `--expected-total` catches it.
+- **More rewrites changed the key.** Found by reading the number parser against what a spreadsheet takes
+  for a number; no spreadsheet was run. `-007`, `.5` and `12E3` now share the key of `-7`, `0.5` and
+  `12000`. `1,234` had the key of 1.234 and not of 1234, so grouped digits are now refused, as are
+  currency signs, percentages and times.
 - Of the other variants, 52 gave the same ids and amounts, 15 were refused with their cause, and one
   failed in my comparison script. One of the 15 is an exact amount in scientific notation. It stays
   refused, since the text does not show whether digits were dropped.

@@ -159,6 +159,21 @@ fn a_malformed_file_or_a_wrong_control_total_moves_no_money() {
 }
 
 #[test]
+fn a_reference_that_a_spreadsheet_would_round_moves_no_money() {
+    let cluster = start_cluster("100", "");
+    for reference in [1_234_567_890_123_456, 1_234_567_890_123_450] {
+        write_rows(&cluster, [(1, 1, 5), (reference, 2, 5)]);
+        cluster
+            .run_command(&format!("payroll run {BATCH} --allow-partial"))
+            .assert_code(2)
+            .assert_contains(&format!("line 3: reference \"{reference}\""))
+            .assert_contains("more than 15 digits")
+            .assert_contains("add a letter prefix");
+    }
+    assert_eq!(cluster.get_balance(0), 10_000);
+}
+
+#[test]
 fn the_results_file_holds_no_formula_and_is_the_same_payroll() {
     let cluster = start_cluster("100", "");
     cluster.run_json("account create @ann", 0);

@@ -11,6 +11,9 @@ use crate::spreadsheet::{check_identifier, compile_pattern};
 
 const ID_DOMAIN: &[u8] = b"bursa payroll id, format 1";
 
+/// The digits of a number that a spreadsheet keeps.
+const NUMBER_DIGITS_MAX: usize = 15;
+
 const TOTAL_LABELS: [&str; 14] = [
     "total",
     "totals",
@@ -42,29 +45,64 @@ pub fn create_row_key(reference: &str) -> Result<String, &'static str> {
     if is_total_label(text) {
         return Err("marks a total row; delete the row, and pass its amount as --expected-total");
     }
+    if is_formatted_number(text) {
+        return Err(
+            "looks like a formatted number or a time, which a spreadsheet rewrites when it \
+                    saves the file; use plain digits, or a reference with a letter prefix",
+        );
+    }
+    if let Some(number) = normalize_number(text) {
+        // Trailing zeros count, because they may be what rounding left.
+        if number.bytes().filter(u8::is_ascii_digit).count() > NUMBER_DIGITS_MAX {
+            return Err("is a number of more than 15 digits, which a spreadsheet rounds, so a \
+                        rerun could pay the row twice; add a letter prefix, as in E1234");
+        }
+        return Ok(number);
+    }
     if text.is_ascii() {
-        return Ok(normalize_number(text).unwrap_or_else(|| text.into()));
+        return Ok(expand_exponent(text).unwrap_or_else(|| text.into()));
     }
     Ok(text.nfc().collect())
 }
 
-/// Returns `None` if `text` is not a number.
+/// Returns `None` if `text` is not a decimal number.
 fn normalize_number(text: &str) -> Option<String> {
-    let text = text.strip_prefix('+').unwrap_or(text);
-    let (integer, fraction) = text.split_once(['.', ',']).unwrap_or((text, ""));
-    if integer.is_empty()
-        || !integer.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit())
-    {
+    let magnitude = text.strip_prefix(['+', '-']).unwrap_or(text);
+    let (integer, fraction) = magnitude.split_once(['.', ',']).unwrap_or((magnitude, ""));
+    let mut digits = integer.bytes().chain(fraction.bytes()).peekable();
+    if digits.peek().is_none() || !digits.all(|byte| byte.is_ascii_digit()) {
         return None;
     }
-    let integer = match integer.trim_start_matches('0') {
-        "" => "0",
-        digits => digits,
-    };
-    Some(match fraction.trim_end_matches('0') {
-        "" => integer.into(),
-        fraction => format!("{integer}.{fraction}"),
+    let sign = if text.starts_with('-') { "-" } else { "" };
+    Some(match (integer.trim_start_matches('0'), fraction.trim_end_matches('0')) {
+        ("", "") => "0".into(),
+        (integer, "") => format!("{sign}{integer}"),
+        (integer, fraction) => format!("{sign}{integer:0>1}.{fraction}"),
     })
+}
+
+/// A spreadsheet reads a code such as `12E3` as 12000. A longer value needs no key, since both
+/// forms in which it is saved are refused.
+fn expand_exponent(text: &str) -> Option<String> {
+    let (mantissa, exponent) = text.split_once(['e', 'E'])?;
+    let scale = 10_u64.checked_pow(exponent.parse().ok()?)?;
+    let number = mantissa.parse::<u64>().ok()?.checked_mul(scale)?.to_string();
+    (number.len() <= NUMBER_DIGITS_MAX).then_some(number)
+}
+
+/// Matches the numbers whose value depends on the locale or on a cell format.
+fn is_formatted_number(text: &str) -> bool {
+    static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+        let number = "[0-9][0-9.,]*";
+        let forms = [
+            r"[1-9][0-9]{0,2}([.,'’\s][0-9]{3})+([.,][0-9]*)?".into(),
+            format!(r"\p{{Sc}}\s?{number}|{number}\s?[\p{{Sc}}%]"),
+            format!(r"\({number}\)"),
+            "[0-9]+(:[0-9]{1,2}){1,2}( [AP]M)?".into(),
+        ];
+        compile_pattern(&format!("^[-+]?({})$", forms.join("|")))
+    });
+    PATTERN.is_match(text)
 }
 
 /// A total row may sum the account column too, which makes it look like a payment.
@@ -113,6 +151,11 @@ mod tests {
             ("1.10", "1,1"),
             ("+4912", "4912"),
             ("000", "0"),
+            ("-007", "-7"),
+            ("-0", "0"),
+            (".50", "0.5"),
+            ("012E3", "12000"),
+            ("0000123456789012345", "123456789012345"),
             ("'007", "7"),
             ("=A1", "'=A1"),
             ("Jose\u{301}", "José"),
@@ -132,8 +175,36 @@ mod tests {
     }
 
     #[test]
+    fn a_number_that_a_spreadsheet_rounds_is_refused_before_and_after_rounding() {
+        let references = [
+            "1234567890123456",
+            "1234567890123450",
+            "'1234567890123456",
+            "-1234567890123456",
+            "12345678.12345678",
+        ];
+        for reference in references {
+            let cause = create_row_key(reference).unwrap_err();
+            assert!(cause.contains("more than 15 digits"), "{reference:?} {cause}");
+        }
+    }
+
+    #[test]
+    fn a_formatted_number_is_refused() {
+        let references =
+            ["1,234", "1.234.567,00", "1\u{A0}234", "$007", "7 €", "007%", "(007)", "01:05"];
+        for reference in references {
+            let cause = create_row_key(reference).unwrap_err();
+            assert!(cause.contains("formatted number"), "{reference:?} {cause}");
+        }
+    }
+
+    #[test]
     fn other_references_are_their_own_key() {
-        for reference in ["E-007", "100", "2026-01-001", "12E45", "#17", "March-1", "may-1017"] {
+        let long_references = ["123456789012345", "E1234567890123456"];
+        let references =
+            ["E-007", "100", "-", "2026-01-001", "12E45", "#17", "March-1", "may-1017"];
+        for reference in references.into_iter().chain(long_references) {
             assert_eq!(create_row_key(reference).as_deref(), Ok(reference));
         }
     }
