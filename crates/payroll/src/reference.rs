@@ -94,9 +94,11 @@ fn expand_exponent(text: &str) -> Option<String> {
 fn is_formatted_number(text: &str) -> bool {
     static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
         let number = "[0-9][0-9.,]*";
+        let space = "[ \u{A0}\u{202F}]";
+        let unit = "[%$£¥\u{20A0}-\u{20BF}]";
         let forms = [
-            r"[1-9][0-9]{0,2}([.,'’\s][0-9]{3})+([.,][0-9]*)?".into(),
-            format!(r"\p{{Sc}}\s?{number}|{number}\s?[\p{{Sc}}%]"),
+            format!("[1-9][0-9]{{0,2}}(([.,'’]|{space})[0-9]{{3}})+([.,][0-9]*)?"),
+            format!("{unit}{space}?{number}|{number}{space}?{unit}"),
             format!(r"\({number}\)"),
             "[0-9]+(:[0-9]{1,2}){1,2}( [AP]M)?".into(),
         ];
