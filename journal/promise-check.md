@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator and the crates' tests are written with knowledge of the code, and they replace the
-network, the disk or both. This check was written from the promises, the API reference and the brief,
+network, the disk or both. This check was written from the promises, the API reference and the requirements,
 without reading the implementation, and it drives real processes.
 
 ## How to check linearizability
