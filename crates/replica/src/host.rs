@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bursa_ledger::{PairMessage, RequestId};
 use bursa_protocol::{
-    ClusterMap, LatencyHistogram, NodeCounters, NodeId, Record, RequestError, Response, ShardId,
-    Time, TransferResult, TransferUpdates,
+    ClusterMap, LatencyHistogram, NodeCounters, NodeId, RequestError, Response, ShardId, Time,
+    TransferResult, TransferUpdates,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -50,8 +50,9 @@ pub struct Host {
     pub save_latency: LatencyHistogram,
     pub credit_latency: LatencyHistogram,
     pub rng: SmallRng,
-    /// Scratch space for applying entries.
-    pub records: Vec<Record>,
+    /// The node started without state and has not compared its map with a peer's, so the map may
+    /// list tokens that were revoked.
+    pub is_map_doubtful: bool,
 }
 
 impl Host {

@@ -22,6 +22,7 @@ mod snapshot;
 mod state_machine;
 mod wal_queue;
 mod wal_record;
+mod workers;
 
 pub use io::{Completion, Effect, Input, Job, JobClass, Lane};
 pub use message::{PACKET_BYTES_MAX, PEER_PROTOCOL_VERSION, Packet};

@@ -81,6 +81,7 @@ pub struct Mark {
 pub struct Health {
     /// Withheld until the peer has answered this boot's `MarkQuery`.
     pub mark: Option<Mark>,
+    /// Zero while the node doubts its map, which makes the peer send its own.
     pub map_version: u64,
     pub disk_full: bool,
     /// The node is fit to take over leaderships.

@@ -21,10 +21,13 @@ use crate::host::Host;
 use crate::io::Outcome;
 use crate::pacer::Pacer;
 use crate::replica::{Replica, complete_history_read};
+use crate::workers::run_steps;
 use crate::{Effect, Input};
 
 /// Bounds the time of one poll, and so the delay of heartbeats, under overload.
 const PROPOSED_BYTES_PER_POLL: usize = 1 << 20;
+
+const PARALLEL_BUILDS_MAX: usize = 12;
 
 pub struct Node {
     host: Host,
@@ -103,9 +106,9 @@ impl Node {
     fn poll_replicas(&mut self, now: Duration) {
         self.host.fetch_count =
             self.replicas.values().filter(|replica| replica.is_fetching()).count();
-        for replica in self.replicas.values_mut() {
-            replica.poll(&mut self.host);
-        }
+        self.replicas.values_mut().for_each(|replica| replica.begin_poll(&mut self.host));
+        self.apply_entries();
+        self.replicas.values_mut().for_each(|replica| replica.finish_poll(&mut self.host));
         while !self.host.loopback.is_empty() {
             for message in mem::take(&mut self.host.loopback) {
                 self.receive_routed_message(message);
@@ -117,15 +120,45 @@ impl Node {
         self.propose_entries(now);
     }
 
+    fn apply_entries(&mut self) {
+        let host = &mut self.host;
+        let mut replicas: Vec<_> =
+            self.replicas.values_mut().filter(|replica| replica.can_apply(host)).collect();
+        let results = run_steps(
+            host.options.workers.as_deref(),
+            &mut replicas,
+            |replica| replica.get_applicable_bytes(),
+            |replica| replica.apply_ledger_entries(),
+        );
+        for (replica, result) in replicas.into_iter().zip(results) {
+            replica.finish_applying(result, host);
+        }
+    }
+
     /// Lets each leader propose an entry. A large round takes several polls.
     fn propose_entries(&mut self, now: Duration) {
-        let (next_round, mut proposed_bytes) = (self.pacer.next_round, 0);
-        for (&shard, replica) in self.replicas.range_mut(self.round_cursor.unwrap_or(0)..) {
+        let (host, next_round, mut proposed_bytes) = (&mut self.host, self.pacer.next_round, 0);
+        let time = host.now;
+        let mut leaders: Vec<_> = (self.replicas.range_mut(self.round_cursor.unwrap_or(0)..))
+            .filter(|(_, replica)| {
+                replica.get_next_entry_time(next_round, host).is_some_and(|time| time <= now)
+            })
+            .collect();
+        let group_length = if host.options.workers.is_some() { PARALLEL_BUILDS_MAX } else { 1 };
+        for group in leaders.chunks_mut(group_length) {
             if proposed_bytes >= PROPOSED_BYTES_PER_POLL {
-                self.round_cursor = Some(shard);
+                self.round_cursor = Some(*group[0].0);
                 return;
             }
-            proposed_bytes += replica.propose_entry(next_round, &mut self.host);
+            let entries = run_steps(
+                host.options.workers.as_deref(),
+                group,
+                |(_, replica)| replica.get_last_entry_bytes(),
+                |(_, replica)| replica.build_entry(time),
+            );
+            for ((_, replica), entry) in group.iter_mut().zip(entries) {
+                proposed_bytes += replica.propose_entry(entry, host);
+            }
         }
         if (self.round_cursor.take().is_some() || proposed_bytes > 0) && now >= next_round {
             self.pacer.record_round(now);
@@ -261,6 +294,11 @@ impl Node {
 
     pub fn get_map(&self) -> &Arc<ClusterMap> {
         &self.host.map
+    }
+
+    /// Whether the map's tokens can be trusted. Until then the driver must admit no client.
+    pub fn is_map_confirmed(&self) -> bool {
+        !self.host.is_map_doubtful
     }
 
     /// Returns the local replica's applied state, which may be stale.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bursa_ledger::LeaderOptions;
 use bursa_protocol::{ClusterMap, NodeId};
 use bursa_storage::{HistoryOptions, WalOptions};
+use rayon::ThreadPool;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug)]
@@ -38,6 +39,11 @@ pub struct NodeOptions {
     /// The time between rounds of log entries. `None` adapts it to load and cluster size.
     pub entry_interval: Option<Duration>,
     pub routing: Routing,
+    /// Threads on which the replicas build and apply large entries side by side. They cut the core
+    /// thread's load to a third, but are off because they cost up to a fifth more CPU and raised
+    /// no measured rate. Turn them on where a node's core thread is saturated while its disk and
+    /// other cores are idle. See journal/performance.md.
+    pub workers: Option<Arc<ThreadPool>>,
     /// Messages between two shards that this node leads leave as packets to itself. Only for the
     /// simulator, which can then delay them like those of every other pair.
     pub sends_to_self: bool,
@@ -58,6 +64,7 @@ impl Default for NodeOptions {
             entry_interval: None,
             sends_to_self: false,
             routing: Routing::Automatic,
+            workers: None,
             dead_node_timeout: Duration::from_secs(300),
         }
     }

@@ -229,13 +229,18 @@ impl Replica {
         }
     }
 
-    /// Does what the inputs since the last call have made possible.
-    pub fn poll(&mut self, host: &mut Host) {
+    /// Does what the inputs since the last call have made possible, up to applying entries.
+    pub fn begin_poll(&mut self, host: &mut Host) {
         self.poll_comparison(host);
         if self.standing.is_active() {
             self.poll_early_campaign(host);
             self.process_ready(host);
-            self.apply_entries(host);
+        }
+    }
+
+    /// Does what the applied entries have made possible.
+    pub fn finish_poll(&mut self, host: &mut Host) {
+        if self.standing.is_active() {
             if self.is_preparing_to_lead() {
                 self.prepare_to_lead(host);
             }
@@ -244,7 +249,7 @@ impl Replica {
         self.start_file_job(host);
     }
 
-    /// Returns when `poll` next has work without further input.
+    /// Returns when a poll next has work without further input.
     pub fn get_deadline(&self, host: &Host) -> Option<Duration> {
         if !self.standing.is_active() {
             None

@@ -12,10 +12,10 @@ const CHUNK_BYTES: u64 = 4 << 20;
 const THREAD_COUNT_MAX: usize = 8;
 
 /// What a busy replica holds besides its balances: unwritten history, log entries and id tables.
-const WORKING_BYTES_PER_REPLICA: u64 = 16 << 20;
+const WORKING_BYTES_PER_REPLICA: u64 = 26 << 20;
 
 /// A replica with few accounts is unlikely to be busy, so it gets less.
-const WORKING_BYTES_PER_ACCOUNT: u64 = 32;
+const WORKING_BYTES_PER_ACCOUNT: u64 = 48;
 
 const TOTAL_BYTES_MAX: u64 = 1 << 30;
 

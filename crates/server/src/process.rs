@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bursa_api::ApiState;
-use bursa_replica::{Node, NodeConfig};
+use bursa_replica::{Node, NodeConfig, NodeOptions};
 use bursa_storage::StorageError;
 use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
@@ -113,7 +113,9 @@ impl Process {
 
         let jobs = JobPools::start(self.core_count, &inbox)?;
         let links = Links::new(network.clone(), peers.runtime.handle().clone());
-        let driver = Driver::new(core, clock, inbox.clone(), jobs, links, map_sender);
+        let (confirmation_sender, map_confirmation) = oneshot::channel();
+        let driver =
+            Driver::new(core, clock, inbox.clone(), jobs, links, map_sender, confirmation_sender);
         let (failure_sender, failure) = oneshot::channel();
         spawn_thread("core", move || drop(failure_sender.send(driver.run())))?;
 
@@ -130,10 +132,20 @@ impl Process {
             sessions.clone(),
             client_runtime,
         ));
+        // A node that lost its state has only its first map, whose tokens may have been revoked.
+        let _ = map_confirmation.blocking_recv();
         let _context = clients.runtime.enter();
         let api = ApiState { client: start_gateway(node, network, sessions.clone(), map), node };
         let http = HttpServer::start(clients.listener, client_tls, api, sessions);
         Ok(RunningNode { inbox, http, failure })
+    }
+
+    fn start_workers(&self) -> anyhow::Result<Option<Arc<rayon::ThreadPool>>> {
+        let count = self.directory.settings.tuning.worker_threads.unwrap_or(0);
+        let builder = rayon::ThreadPoolBuilder::new()
+            .num_threads(count as usize)
+            .thread_name(|_| "worker".into());
+        Ok((count > 1).then(|| builder.build()).transpose()?.map(Arc::new))
     }
 
     fn open_core(&self, clock: Clock, recover: bool) -> anyhow::Result<Node> {
@@ -142,7 +154,10 @@ impl Process {
             initial_map: Arc::clone(&self.directory.initial_map),
             recover,
             seed: rand::random(),
-            options: self.directory.settings.tuning.get_node_options(),
+            options: NodeOptions {
+                workers: self.start_workers()?,
+                ..self.directory.settings.tuning.get_node_options()
+            },
         };
         Node::open(config, self.directory.open_disk()?, clock.get_time())
             .context("cannot open the state directory")

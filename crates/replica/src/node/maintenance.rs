@@ -72,7 +72,7 @@ impl Node {
         let host = &mut self.host;
         let health = Health {
             mark: None,
-            map_version: host.map.version,
+            map_version: if host.is_map_doubtful { 0 } else { host.map.version },
             disk_full: host.is_disk_full(),
             can_lead: self.boot.is_running()
                 && host.can_lead()

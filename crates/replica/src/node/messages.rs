@@ -46,7 +46,10 @@ impl Node {
             Message::MarkPersisted { lineage, epoch } => {
                 self.boot.receive_persisted(peer, lineage, epoch)
             }
-            Message::ClusterMap(map) => host.adopt_map(&map),
+            Message::ClusterMap(map) => {
+                host.adopt_map(&map);
+                host.is_map_doubtful = false;
+            }
         }
     }
 
@@ -71,7 +74,8 @@ impl Node {
 
     fn send_map_if_newer(&mut self, peer: NodeId, peer_version: u64) {
         let (now, host) = (self.host.get_time(), &mut self.host);
-        if peer_version < host.map.version
+        if !host.is_map_doubtful
+            && peer_version < host.map.version
             && host.map.is_member(peer)
             && now >= host.peers.get(peer).next_map_send
         {

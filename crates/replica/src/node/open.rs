@@ -116,7 +116,7 @@ impl Node {
             save_latency: LatencyHistogram::default(),
             credit_latency: LatencyHistogram::default(),
             rng: SmallRng::seed_from_u64(seed),
-            records: Vec::new(),
+            is_map_doubtful: false,
             options,
             map,
         };
@@ -127,6 +127,7 @@ impl Node {
             (false, false) => Trust::Trusted,
         };
         let replicas = load_replicas(recovery, trust, &mut host)?;
+        host.is_map_doubtful = is_new_wal && replicas.is_empty();
         let mut node = Self {
             boot: Boot::new(origin, is_new_wal, &mut host),
             stored_map_version: host.map.version,

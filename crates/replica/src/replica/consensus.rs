@@ -4,7 +4,7 @@ use raft::eraftpb::{self, MessageType};
 
 use super::Replica;
 use crate::host::Host;
-use crate::log::StoredEntry;
+use crate::log::{Log, StoredEntry};
 use crate::message::{LeaderHint, ShardMessage};
 use crate::raft_types::{
     EntryKind, LogEntry, MembershipChange, RaftMessage, RaftMessageKind, get_node,
@@ -211,32 +211,66 @@ impl Replica {
             || self.apply_limit > self.applied_index && self.is_history_congested(host)
     }
 
-    pub(super) fn can_apply(&self, host: &Host) -> bool {
-        self.applied_index < self.apply_limit && !self.is_history_congested(host)
+    pub fn can_apply(&self, host: &Host) -> bool {
+        self.standing.is_active()
+            && self.applied_index < self.apply_limit
+            && !self.is_history_congested(host)
     }
 
-    pub(super) fn apply_entries(&mut self, host: &mut Host) {
-        let mut applied_bytes = 0;
-        while self.standing.is_active()
-            && self.can_apply(host)
-            && applied_bytes < APPLY_BYTES_PER_POLL
+    /// Returns the committed ledger entries that the next call to `apply_ledger_entries` applies.
+    fn get_applicable_entries(
+        log: &Log,
+        applied_index: u64,
+        apply_limit: u64,
+    ) -> impl Iterator<Item = &LogEntry> {
+        let mut size_bytes = 0;
+        log.get_entries_after(applied_index).take_while(move |entry| {
+            let has_room = size_bytes < APPLY_BYTES_PER_POLL;
+            size_bytes += entry.data.len();
+            has_room && entry.kind == EntryKind::Ledger && entry.position.index <= apply_limit
+        })
+    }
+
+    pub fn get_applicable_bytes(&self) -> usize {
+        let entries =
+            Self::get_applicable_entries(self.get_log(), self.applied_index, self.apply_limit);
+        entries.map(|entry| entry.data.len()).sum()
+    }
+
+    /// May run on any thread. [`Self::finish_applying`] must follow.
+    pub fn apply_ledger_entries(&mut self) -> Result<(), String> {
+        let machine = self.machine.as_mut().ok_or("an entry arrived before any snapshot")?;
+        for entry in
+            Self::get_applicable_entries(self.raft.store(), self.applied_index, self.apply_limit)
         {
-            let stored =
-                self.get_log().get(self.applied_index + 1).expect("unapplied entries are kept");
-            let entry = stored.entry.clone();
-            applied_bytes += entry.data.len();
-            if let Err(error) = self.apply_entry(&entry, host) {
+            machine.apply(entry)?;
+            self.applied_index = entry.position.index;
+        }
+        Ok(())
+    }
+
+    /// Acts on the applied ledger entries, and applies the entries of other kinds that follow.
+    pub fn finish_applying(&mut self, mut result: Result<(), String>, host: &mut Host) {
+        loop {
+            if let Err(error) = result {
                 return self.stop(&error, host);
             }
-            self.raft.advance_apply_to(self.applied_index);
-            self.update_leadership(host);
-            self.complete_entry(host);
+            if self.raft.raft.raft_log.applied < self.applied_index {
+                self.raft.advance_apply_to(self.applied_index);
+                self.update_leadership(host);
+                self.complete_entry(host);
+            }
+            let next = self.get_log().get(self.applied_index + 1).map(|stored| &stored.entry);
+            match next.filter(|entry| entry.kind != EntryKind::Ledger && self.can_apply(host)) {
+                Some(entry) => result = self.apply_entry(&entry.clone(), host),
+                None => return,
+            }
         }
     }
 
     pub(super) fn apply_entry(&mut self, entry: &LogEntry, host: &mut Host) -> Result<(), String> {
         let machine = self.machine.as_mut().ok_or("an entry arrived before any snapshot")?;
-        machine.apply(entry, &mut host.records)?;
+        machine.apply(entry)?;
         if let Some(map) = &machine.map {
             host.adopt_map(map);
         }

@@ -12,6 +12,7 @@ use bursa_ledger::{Leader, Output, PairMessage, RequestId};
 use bursa_protocol::wire::encode_value;
 use bursa_protocol::{
     CLUSTER_MAP_SHARD, ClusterMap, LedgerOperation, Operation, RequestError, Response, ShardId,
+    Time,
 };
 use bursa_storage::StorageError;
 
@@ -279,21 +280,36 @@ impl Replica {
         }
     }
 
-    /// Builds and proposes an entry if one is due. Returns its size, or zero.
-    pub fn propose_entry(&mut self, next_round: Duration, host: &mut Host) -> usize {
-        if self.get_next_entry_time(next_round, host).is_none_or(|time| time > host.get_time()) {
-            return 0;
-        }
-        let (Some(leadership), Some(machine)) = (&mut self.leadership, &mut self.machine) else {
-            return 0;
-        };
-        let Some(leader) = &mut leadership.leader else { return 0 };
+    /// Returns the size of the last entry, which predicts that of the next.
+    pub fn get_last_entry_bytes(&self) -> usize {
+        let last = self.get_log().get(self.get_log().get_last().index);
+        last.map_or(0, |stored| stored.entry.data.len())
+    }
+
+    /// Builds the entry that is due. May run on any thread. [`Self::propose_entry`] must follow.
+    pub fn build_entry(&mut self, now: Time) -> Result<Vec<u8>, StorageError> {
+        let leader = self.leadership.as_mut().and_then(|leadership| leadership.leader.as_mut());
+        let (leader, machine) =
+            leader.zip(self.machine.as_mut()).expect("only a leader has an entry due");
         let mut ids = HistoryIdIndex { history: &mut machine.history, error: None };
-        let Ok(data) = leader.build_entry(&machine.ledger, &mut ids, host.now) else {
-            let error = ids.error.expect("only the id index fails");
-            self.resign(&error, host);
-            return 0;
+        let result = leader.build_entry(&machine.ledger, &mut ids, now);
+        result.map_err(|_| ids.error.expect("only the id index fails"))
+    }
+
+    /// Returns the size of the proposed entry.
+    pub fn propose_entry(
+        &mut self,
+        entry: Result<Vec<u8>, StorageError>,
+        host: &mut Host,
+    ) -> usize {
+        let data = match entry {
+            Ok(data) => data,
+            Err(error) => {
+                self.resign(&error, host);
+                return 0;
+            }
         };
+        let leadership = self.leadership.as_mut().expect("a leader built the entry");
         let size_bytes = data.len();
         self.raft
             .propose(Vec::new(), data)

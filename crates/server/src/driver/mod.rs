@@ -11,7 +11,7 @@ use bursa_protocol::{ClusterMap, Response, Time};
 use bursa_replica::{Effect, Input, Node};
 use bursa_storage::StorageError;
 use foldhash::HashMap;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use self::inbox::Batch;
 pub use self::inbox::{Event, Inbox};
@@ -34,12 +34,14 @@ pub struct Driver {
     responders: HashMap<u64, Responder>,
     next_request_id: u64,
     handover: Option<Handover>,
+    /// Dropped once the core has confirmed its map.
+    map_confirmation: Option<oneshot::Sender<()>>,
 }
 
 struct Handover {
     deadline: Duration,
     /// Dropped when the handover ends.
-    _completion: tokio::sync::oneshot::Sender<()>,
+    _completion: oneshot::Sender<()>,
 }
 
 impl Driver {
@@ -50,6 +52,7 @@ impl Driver {
         jobs: JobPools,
         links: Links,
         map: watch::Sender<Arc<ClusterMap>>,
+        map_confirmation: oneshot::Sender<()>,
     ) -> Self {
         let responders = HashMap::default();
         Self {
@@ -62,6 +65,7 @@ impl Driver {
             responders,
             next_request_id: 0,
             handover: None,
+            map_confirmation: Some(map_confirmation),
         }
     }
 
@@ -82,6 +86,7 @@ impl Driver {
             effects.drain(..).for_each(|effect| self.execute_effect(effect));
             self.poll_handover(now);
 
+            self.map_confirmation.take_if(|_| self.node.is_map_confirmed());
             let deadline = self.clock.origin + self.node.get_deadline();
             load.measure_wait(|| self.inbox.take_batch(deadline, &mut batch));
             let now = self.clock.get_time();

@@ -50,6 +50,7 @@ pub struct Tuning {
     pub disk_reserve_mib: Option<u64>,
     pub client_threads: Option<u64>,
     pub peer_threads: Option<u64>,
+    pub worker_threads: Option<u64>,
 }
 
 impl Settings {
@@ -83,6 +84,7 @@ impl Tuning {
             ("wal_max_mib", self.wal_max_mib, 1..=MIB_MAX),
             ("disk_reserve_mib", self.disk_reserve_mib, 0..=MIB_MAX),
             ("client_threads", self.client_threads, 1..=256),
+            ("worker_threads", self.worker_threads, 0..=256),
             ("peer_threads", self.peer_threads, 1..=256),
         ];
         for (name, value, range) in fields {
