@@ -14,7 +14,7 @@ check linearizability, and it misses a state that was wrong only until the next 
 therefore has a second checker that looks at every replica after every poll. With that view,
 linearizability needs no search: a response must match one version between two known ones.
 
-**Cost.** About 0.05 s of CPU per seed, for about 14 simulated seconds and 26 faults. The profile
+**Cost.** About 0.03 s of CPU per seed, for about 14 simulated seconds and 26 faults. The profile
 is flat apart from copying (15%) and allocation (8%), so it was not tuned.
 
 ## Bugs in the product
