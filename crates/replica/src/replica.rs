@@ -91,6 +91,10 @@ pub struct StoredReplica {
 impl Replica {
     pub fn new(shard: ShardId, stored: StoredReplica, host: &mut Host) -> Self {
         let StoredReplica { state, snapshot, machine, entries } = stored;
+        // The snapshot's map can be newer than the one that the node has cached.
+        if let Some(map) = machine.as_ref().and_then(|machine| machine.map.as_ref()) {
+            host.adopt_map(map);
+        }
         let base = snapshot.last_entry;
         let last = entries.last().map_or(base, |stored| stored.entry.position);
         // An installed snapshot can be durable before the term in which it arrived.

@@ -126,11 +126,12 @@ impl Node {
             (false, true) => Trust::Suspect,
             (false, false) => Trust::Trusted,
         };
+        let stored_map_version = host.map.version;
         let replicas = load_replicas(recovery, trust, &mut host)?;
         host.is_map_doubtful = is_new_wal && replicas.is_empty();
         let mut node = Self {
             boot: Boot::new(origin, is_new_wal, &mut host),
-            stored_map_version: host.map.version,
+            stored_map_version,
             pushed_map_version: host.map.version,
             host,
             replicas,

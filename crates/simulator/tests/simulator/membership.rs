@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, NodeState, Operation, Response};
 use bursa_simulator::{Harness, Stop, create_node_info};
+use bursa_storage::Disk;
 
 use crate::scenario::{Scenario, TIMEOUT, create_options};
 
@@ -81,4 +82,17 @@ fn a_rolling_restart_costs_only_handovers() {
         pay_until(&mut scenario, |harness| harness.cluster.get_node_status(node).unwrap().ready);
     }
     scenario.assert_convergence();
+}
+
+#[test]
+fn a_map_that_only_the_snapshot_holds_survives_a_restart() {
+    let mut scenario = Scenario::new(1, 1);
+    update_map(&mut scenario, |map| map.tokens[0].name = "renamed".into());
+    scenario.pay(0, 1, 1000);
+    scenario.cluster.stop_node(0, Stop::Kill);
+    // A crash can come before this cache is written.
+    scenario.cluster.get_disk(0).remove_file("cluster-map").unwrap();
+    scenario.cluster.start_node(0);
+    let response = scenario.execute(CLUSTER_MAP_SHARD, Operation::GetClusterMap);
+    assert!(matches!(&response, Response::ClusterMap(map) if map.version == 2), "{response:?}");
 }
