@@ -3,14 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, Operation, Request, RequestError, Response, ShardId, UnknownReason};
+use bursa_protocol::{
+    LedgerOperation, NodeId, Operation, Request, RequestError, Response, ShardId, UnknownReason,
+};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::ClientError;
 use crate::backoff::Backoff;
 use crate::pool::create_closed_error;
 use crate::router::{Router, STALL_INTERVAL};
+use crate::window::WindowPermit;
 
 /// This many changes of leader are followed with no delay. More suggest a loop of stale hints.
 const IMMEDIATE_REDIRECTS_MAX: u32 = 2;
@@ -27,6 +30,8 @@ pub struct Attempts<'a> {
     redirect_count: u32,
     /// What to report if the deadline passes now.
     unknown_reason: UnknownReason,
+    /// Held across resends until a leader accepts the transfers, so that later ones do not overtake.
+    permit: Option<WindowPermit<'a>>,
 }
 
 /// How an attempt ended.
@@ -61,6 +66,7 @@ impl<'a> Attempts<'a> {
             needs_backoff: false,
             redirect_count: 0,
             unknown_reason: UnknownReason::Timeout,
+            permit: None,
         })
     }
 
@@ -78,21 +84,31 @@ impl<'a> Attempts<'a> {
         if std::mem::replace(&mut self.needs_backoff, true) {
             sleep_until(self.deadline.min(Instant::now() + self.backoff.take_delay())).await;
         }
+        if let Operation::Ledger(LedgerOperation::Transfer { transfers, .. }) = &operation {
+            self.wait_for_window(transfers.len()).await?;
+        }
         let node = self.wait_for_leader().await?;
 
         let (router, shard) = (self.router, self.shard);
         let mut is_sent = false;
+        let mut permit = self.permit.take();
         let exchange = async {
             let request = Request::Shard { shard, operation };
             let mut responses = router.pool.send_request(node, request).await?;
             is_sent = true;
             loop {
-                match responses.receive_response().await {
+                let response = match responses.receive_response().await {
                     None => return Err(create_closed_error(node)),
                     Some(Response::Failed(error)) => return Err(error.into()),
-                    Some(response) if response.is_last() => return on_response(response),
-                    Some(response) => on_response(response)?,
+                    Some(response) => response,
+                };
+                if let Some(permit) = permit.take() {
+                    permit.grow_window();
                 }
+                if response.is_last() {
+                    return on_response(response);
+                }
+                on_response(response)?;
             }
         };
         let result = tokio::select! {
@@ -100,6 +116,7 @@ impl<'a> Attempts<'a> {
             result = exchange => result,
             result = self.wait_for_replacement(node) => result.and(Err(create_closed_error(node))),
         };
+        self.permit = permit;
         match result {
             Ok(()) => Ok(AttemptEnd::Answered),
             Err(error) => self.handle_failure(node, error, is_sent),
@@ -125,6 +142,7 @@ impl<'a> Attempts<'a> {
             ClientError::Request(RequestError::Unavailable(_)) => self.redirect_request(node, None),
             ClientError::Request(RequestError::Overloaded) => {
                 self.unknown_reason = UnknownReason::Overloaded;
+                self.permit = self.permit.take().and_then(WindowPermit::shrink_window);
             }
             error => return Err(error),
         }
@@ -136,6 +154,22 @@ impl<'a> Attempts<'a> {
         self.needs_backoff = self.redirect_count > IMMEDIATE_REDIRECTS_MAX;
         self.unknown_reason = UnknownReason::NoLeader;
         self.router.report_failure(self.shard, failed, hint.filter(|_| !self.needs_backoff));
+    }
+
+    /// Waits for at most half of the remaining time. Under sustained overload, every batch would
+    /// otherwise be sent just before its deadline, and none would be answered in time.
+    async fn wait_for_window(&mut self, transfer_count: usize) -> Result<(), ClientError> {
+        if self.permit.is_none() {
+            let wait_max = self.deadline.saturating_duration_since(Instant::now()) / 2;
+            let permit = self.router.get_window(self.shard).acquire(transfer_count);
+            self.permit = Some(timeout(wait_max, permit).await.map_err(|_| {
+                let has_leader = self.leader.borrow().is_some();
+                self.unknown_reason =
+                    if has_leader { UnknownReason::Overloaded } else { UnknownReason::NoLeader };
+                self.create_timeout_error()
+            })?);
+        }
+        Ok(())
     }
 
     async fn wait_for_leader(&mut self) -> Result<NodeId, ClientError> {

@@ -31,6 +31,7 @@ mod statement;
 mod tokens;
 mod trace;
 mod transfers;
+mod window;
 
 pub use bursa_protocol as protocol;
 pub use client::{Client, DEFAULT_TIMEOUT};

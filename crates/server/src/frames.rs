@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
+use tokio_util::bytes::BytesMut;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 /// Queued frames are coalesced into one write until it reaches this size.
@@ -31,11 +32,18 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// Returns the next value and its encoded size. The end of the stream is an error.
     pub async fn read_frame<T: DeserializeOwned>(&mut self) -> io::Result<(T, usize)> {
-        let payload = self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
-        let value = wire::decode_value(&payload)
-            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-        Ok((value, payload.len()))
+        let payload = self.read_payload().await?;
+        Ok((decode_payload(&payload)?, payload.len()))
     }
+
+    /// Returns the next frame without decoding it. The end of the stream is an error.
+    pub async fn read_payload(&mut self) -> io::Result<BytesMut> {
+        self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)?
+    }
+}
+
+pub fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> io::Result<T> {
+    wire::decode_value(payload).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
 pub struct FrameWriter<W> {

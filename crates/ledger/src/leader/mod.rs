@@ -3,6 +3,7 @@
 mod admission;
 mod congestion;
 mod decisions;
+mod entry_limit;
 mod fair_share;
 mod inlink;
 mod operations;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use bursa_protocol::*;
 
 use self::decisions::{Attempt, Decisions};
+use self::entry_limit::EntryLimit;
 use self::operations::{Planner, Query};
 use self::receiver::Receiver;
 use self::requests::{OpenRequests, Slot};
@@ -43,6 +45,7 @@ pub struct Leader {
     /// The highest audit epoch that any pair message has carried.
     audit_epoch: u64,
     intake: Intake,
+    entry_limit: EntryLimit,
     requests: OpenRequests,
     /// Operations that an entry has covered, with the heights at which they time out.
     queries: Vec<(RequestId, Query, u64)>,
@@ -64,8 +67,9 @@ pub struct LeaderOptions {
     pub intake_transfers_max: usize,
     /// The most transfers that wait, unsaved, for their destinations.
     pub waiting_transfers_max: usize,
-    /// An entry takes no further request once it has this many transfers. Larger entries overflow
-    /// the CPU's caches, which slows a shard down just when it has fallen behind.
+    /// An entry takes no further request once it has this many transfers, or fewer while entries
+    /// commit slowly. Larger entries overflow the CPU's caches, which slows a shard down just when
+    /// it has fallen behind.
     pub entry_transfers_max: usize,
     /// The most credits in one entry.
     pub entry_credits_max: usize,
@@ -146,6 +150,10 @@ impl Leader {
             next_seal: get_next_seal(&ledger.config, now),
             audit_epoch: 0,
             intake: Intake::default(),
+            entry_limit: EntryLimit::new(
+                ledger.config.get_block_interval(),
+                options.entry_transfers_max,
+            ),
             requests: OpenRequests::new(ledger.config.shard_count),
             queries: Vec::new(),
             acknowledged_peers: Vec::new(),
@@ -237,7 +245,7 @@ impl Leader {
 
     /// Whether waiting would not make the next entry any larger.
     pub fn has_full_entry(&self) -> bool {
-        let has_transfers = self.intake.transfer_count >= self.options.entry_transfers_max;
+        let has_transfers = self.intake.transfer_count >= self.entry_limit.get_transfer_count();
         (has_transfers || self.receiver.has_full_entry()) && !self.options.seal_only
     }
 
@@ -282,6 +290,7 @@ impl Leader {
         self.receiver.finish_entry(ledger, &mut header);
 
         self.sender.process_feedback(ledger, &mut header);
+        self.entry_limit.record_build(self.intake.transfer_count, now.monotonic);
         let transfers = self.decide_requests(ledger, ids, &mut header)?;
         let acknowledgements = header.pair_updates.iter().filter(|(_, update)| {
             matches!(update, PairUpdate::Outgoing { .. } | PairUpdate::ResumeOutgoing { .. })
@@ -297,7 +306,7 @@ impl Leader {
         header: &mut Header,
     ) -> io::Result<Vec<Record>> {
         let transfer_count =
-            if self.options.seal_only { usize::MAX } else { self.options.entry_transfers_max };
+            if self.options.seal_only { usize::MAX } else { self.entry_limit.get_transfer_count() };
         let intake = self.intake.take_prefix(transfer_count);
         let peer_deadline = ledger.get_height() + ledger.limits.wait_timeout_blocks + 1;
         let credit_deadline = peer_deadline + ledger.limits.delay_bound_blocks;
@@ -336,7 +345,8 @@ impl Leader {
     }
 
     /// Releases the replies and messages of the entry that was just applied to `ledger`.
-    pub fn complete_entry(&mut self, ledger: &Ledger, _now: Time, output: &mut Output) {
+    pub fn complete_entry(&mut self, ledger: &Ledger, now: Time, output: &mut Output) {
+        self.entry_limit.record_commit(now.monotonic);
         for peer in self.acknowledged_peers.drain(..) {
             self.requests
                 .report_credits(peer, ledger.outgoing[peer as usize].acknowledged.sequence);

@@ -38,6 +38,9 @@ struct OpenRequest {
     uncredited_count: usize,
     updates: TransferUpdates,
     is_updated: bool,
+    /// The first response is sent even if it is empty, because it returns the sender's flow-control
+    /// permits. Transfers that only wait for their destination then block no others.
+    has_response: bool,
 }
 
 impl std::hash::Hash for OpenRequest {
@@ -76,6 +79,7 @@ impl OpenRequests {
             uncredited_count: 0,
             updates: TransferUpdates { results: Vec::with_capacity(length), ..Default::default() },
             is_updated: true,
+            has_response: false,
         })));
         self.updated_tickets.push(ticket);
         ticket
@@ -157,9 +161,10 @@ impl OpenRequests {
             let mut updates = std::mem::take(&mut request.updates);
             let id = request.id;
             updates.is_last = request.undecided_count == 0 && request.uncredited_count == 0;
+            let has_response = std::mem::replace(&mut request.has_response, true);
             if updates.is_last {
                 *element = None;
-            } else if updates.results.is_empty() && updates.credited.is_empty() {
+            } else if has_response && updates.results.is_empty() && updates.credited.is_empty() {
                 continue;
             }
             output.responses.push((id, Response::Transfers(updates)));

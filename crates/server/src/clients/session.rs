@@ -2,15 +2,16 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bursa_client::Connection;
-use bursa_protocol::wire::{REQUEST_FRAME_BYTES_MAX, RequestFrame, ResponseFrame};
-use bursa_protocol::{ClusterMap, NodeId, Request, RequestError, Response};
+use bursa_protocol::wire::{REQUEST_FRAME_BYTES_MAX, RequestFrame, ResponseFrame, take_value};
+use bursa_protocol::{ClusterMap, NodeId, Request, RequestError, Response, ShardId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::driver::{Inbox, QueuedRequest, Reply, RequestCost, Responder};
-use crate::frames::{FrameReader, FrameWriter};
+use crate::frames::{FrameReader, FrameWriter, decode_payload};
 use crate::peer::is_removed;
 use crate::usage::UsageMonitor;
 
@@ -19,6 +20,9 @@ const CONNECTION_BYTES_MAX: usize = 128 << 20;
 
 /// Memory for the open reads of all connections. At the limit, a read gets `Overloaded`.
 const READ_BYTES_MAX: usize = 512 << 20;
+
+/// What an unsent refusal takes of `CONNECTION_BYTES_MAX`.
+const REFUSAL_BYTES: u32 = 1024;
 
 const LOCAL_QUEUE_LENGTH_MAX: usize = 1024;
 
@@ -37,11 +41,13 @@ pub struct Sessions {
     map: watch::Receiver<Arc<ClusterMap>>,
     usage: Arc<UsageMonitor>,
     read_budget: Arc<Semaphore>,
+    next_connection_id: AtomicU64,
 }
 
 /// The request side of one connection.
 struct Session {
     sessions: Arc<Sessions>,
+    connection_id: u64,
     principal: Principal,
     budget: Arc<Semaphore>,
     replies: mpsc::UnboundedSender<Reply>,
@@ -53,7 +59,8 @@ impl Sessions {
         map: watch::Receiver<Arc<ClusterMap>>,
         usage: Arc<UsageMonitor>,
     ) -> Self {
-        Self { inbox, map, usage, read_budget: Arc::new(Semaphore::new(READ_BYTES_MAX)) }
+        let read_budget = Arc::new(Semaphore::new(READ_BYTES_MAX));
+        Self { inbox, map, usage, read_budget, next_connection_id: AtomicU64::new(0) }
     }
 
     /// Serves `stream` until it closes, sends a malformed frame or stops reading.
@@ -101,7 +108,11 @@ impl Sessions {
     ) -> (Session, mpsc::UnboundedReceiver<Reply>) {
         let (replies, receiver) = mpsc::unbounded_channel();
         let budget = Arc::new(Semaphore::new(CONNECTION_BYTES_MAX));
-        (Session { sessions: Arc::clone(self), principal, budget, replies }, receiver)
+        let connection_id = self.next_connection_id.fetch_add(1, Ordering::Relaxed);
+        (
+            Session { sessions: Arc::clone(self), connection_id, principal, budget, replies },
+            receiver,
+        )
     }
 
     /// Adds what the core cannot know, and releases the request's permits.
@@ -118,8 +129,8 @@ impl Session {
     async fn read_requests(self, reader: impl AsyncRead + Unpin) -> io::Result<()> {
         let mut reader = FrameReader::new(reader, REQUEST_FRAME_BYTES_MAX);
         let error = loop {
-            match reader.read_frame().await {
-                Ok((frame, _)) => self.submit_request(frame).await,
+            match self.read_request(&mut reader).await {
+                Ok(()) => {}
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => break error,
                 Err(error) => return Err(error),
             }
@@ -128,15 +139,31 @@ impl Session {
             "a frame must hold one request of at most {REQUEST_FRAME_BYTES_MAX} bytes: {error}"
         );
         // The frame's tag is unknown.
-        let responder = self.create_responder(u64::MAX);
+        let responder = Responder::new(u64::MAX, self.replies.clone());
         responder.send_last(Response::Failed(RequestError::Invalid(message)));
+        Ok(())
+    }
+
+    /// Refuses excess transfers before decoding them, so that a refusal costs only the read.
+    async fn read_request(
+        &self,
+        reader: &mut FrameReader<impl AsyncRead + Unpin>,
+    ) -> io::Result<()> {
+        let payload = reader.read_payload().await?;
+        if let Some((tag, shard)) = peek_transfer_header(&payload)
+            && !self.sessions.inbox.has_transfer_capacity(self.connection_id, shard)
+        {
+            let responder = self.create_responder(tag, REFUSAL_BYTES).await;
+            responder.send_last(Response::Failed(RequestError::Overloaded));
+        } else {
+            self.submit_request(decode_payload(&payload)?).await;
+        }
         Ok(())
     }
 
     async fn submit_request(&self, RequestFrame { tag, request }: RequestFrame) {
         let cost = RequestCost::estimate(&request);
-        let mut responder = self.create_responder(tag);
-        responder.permits[0] = Arc::clone(&self.budget).acquire_many_owned(cost.bytes).await.ok();
+        let mut responder = self.create_responder(tag, cost.bytes).await;
         let admission = self.authorize_request(&request).and_then(|()| {
             if !cost.is_write {
                 let budget = Arc::clone(&self.sessions.read_budget);
@@ -146,7 +173,10 @@ impl Session {
             Ok(())
         });
         match admission {
-            Ok(()) => self.sessions.inbox.push_request(QueuedRequest { request, cost, responder }),
+            Ok(()) => self
+                .sessions
+                .inbox
+                .push_request(self.connection_id, QueuedRequest { request, cost, responder }),
             Err(error) => responder.send_last(Response::Failed(error)),
         }
     }
@@ -170,7 +200,44 @@ impl Session {
         }
     }
 
-    fn create_responder(&self, tag: u64) -> Responder {
-        Responder { tag, replies: self.replies.clone(), permits: Default::default() }
+    /// Waits until the connection's memory budget has `bytes` free.
+    async fn create_responder(&self, tag: u64, bytes: u32) -> Responder {
+        let permit = Arc::clone(&self.budget).acquire_many_owned(bytes).await.ok();
+        Responder { permits: [permit, None], ..Responder::new(tag, self.replies.clone()) }
+    }
+}
+
+/// Returns the tag and the shard if `payload` starts like a `RequestFrame` of transfers.
+fn peek_transfer_header(mut payload: &[u8]) -> Option<(u64, ShardId)> {
+    // `Request::Shard`, `Operation::Ledger` and `LedgerOperation::Transfer` are each variant 0.
+    match take_value(&mut payload).ok()? {
+        (tag, 0_u32, shard, 0_u32, 0_u32) => Some((tag, shard)),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bursa_protocol::wire::encode_value;
+    use bursa_protocol::{HistoryQuery, LedgerOperation, Operation, Wait};
+
+    use super::*;
+
+    fn peek_operation(operation: Operation) -> Option<(u64, ShardId)> {
+        let request = Request::Shard { shard: 300, operation };
+        let mut payload = Vec::new();
+        encode_value(&RequestFrame { tag: 1 << 40, request }, &mut payload);
+        peek_transfer_header(&payload)
+    }
+
+    #[test]
+    fn only_transfers_have_a_transfer_header() {
+        let transfers = LedgerOperation::Transfer { transfers: Vec::new(), wait: Wait::Saved };
+        assert_eq!(peek_operation(Operation::Ledger(transfers)), Some((1 << 40, 300)));
+        let probe = LedgerOperation::GetBlocks { first_height: 0 };
+        assert_eq!(peek_operation(Operation::Ledger(probe)), None);
+        let query = HistoryQuery::GetEvents { first_index: 0, limit: 0 };
+        assert_eq!(peek_operation(Operation::History(query)), None);
+        assert_eq!(peek_transfer_header(&[]), None);
     }
 }

@@ -3,18 +3,24 @@
 //! A batch holds every waiting event but only a bounded amount of client work, so a heartbeat or
 //! a WAL completion never waits for more than one batch.
 
+mod budget;
+
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bursa_protocol::{RequestError, Response};
+use bursa_protocol::{LedgerOperation, Operation, Request, RequestError, Response, ShardId};
 use bursa_replica::Input;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+pub use self::budget::TransferPermit;
+use self::budget::{Flow, TransferBudget};
 use super::QueuedRequest;
 
 /// The limits on requests are in the units of `RequestCost::work`.
-const QUEUED_WORK_MAX: u32 = 1 << 19;
+const QUEUED_WRITE_WORK_MAX: u32 = 1 << 21;
+const QUEUED_READ_WORK_MAX: u32 = 1 << 19;
 const BATCH_WRITE_WORK_MAX: u32 = 1 << 16;
 const BATCH_READ_WORK_MAX: u32 = 1 << 12;
 
@@ -26,9 +32,12 @@ const READ_PACING_DURATION: Duration = Duration::from_millis(100);
 /// A request does not wake the thread if it will wake by itself this soon.
 const WAKE_DELAY_MAX: Duration = Duration::from_millis(1);
 
+const OVERLOADED: Response = Response::Failed(RequestError::Overloaded);
+
 pub struct Inbox {
     queues: Mutex<Queues>,
     wake: Condvar,
+    transfer_budget: Arc<TransferBudget>,
 }
 
 pub enum Event {
@@ -73,7 +82,7 @@ impl Inbox {
             pace_reads_until: now,
             waiting_until: None,
         };
-        Self { queues: Mutex::new(queues), wake: Condvar::new() }
+        Self { queues: Mutex::new(queues), wake: Condvar::new(), transfer_budget: Arc::default() }
     }
 
     pub fn push_event(&self, event: Event) {
@@ -82,13 +91,30 @@ impl Inbox {
         self.wake_thread(queues, |_| true);
     }
 
-    /// Answers with `Overloaded` if the request's queue is full.
-    pub fn push_request(&self, request: QueuedRequest) {
+    /// If false, `push_request` would refuse transfers, so they need not be decoded.
+    pub fn has_transfer_capacity(&self, connection_id: u64, shard: ShardId) -> bool {
+        self.transfer_budget.has_capacity(Flow { connection_id, shard })
+    }
+
+    /// Answers with `Overloaded` if the request's queue or the transfer budget is full.
+    pub fn push_request(&self, connection_id: u64, request: QueuedRequest) {
+        if let Request::Shard { shard, operation: Operation::Ledger(operation) } = &request.request
+            && let LedgerOperation::Transfer { transfers, .. } = operation
+        {
+            let flow = Flow { connection_id, shard: *shard };
+            match self.transfer_budget.try_acquire(flow, transfers.len() as u32) {
+                None => return request.responder.send_last(OVERLOADED),
+                permit => request.responder.transfer_permit.set(permit),
+            }
+        }
         let mut queues = self.queues.lock();
-        let queue = if request.cost.is_write { &mut queues.writes } else { &mut queues.reads };
-        if queue.work >= QUEUED_WORK_MAX {
+        let (queue, work_max) = match request.cost.is_write {
+            true => (&mut queues.writes, QUEUED_WRITE_WORK_MAX),
+            false => (&mut queues.reads, QUEUED_READ_WORK_MAX),
+        };
+        if queue.work >= work_max {
             drop(queues);
-            return request.responder.send_last(Response::Failed(RequestError::Overloaded));
+            return request.responder.send_last(OVERLOADED);
         }
         queue.work += request.cost.work;
         queue.requests.push_back(request);
@@ -150,7 +176,7 @@ impl RequestQueue {
 
 #[cfg(test)]
 mod tests {
-    use bursa_protocol::Request;
+    use bursa_protocol::{TransferUpdates, Wait};
     use tokio::sync::mpsc;
 
     use super::*;
@@ -164,9 +190,12 @@ mod tests {
     ) -> mpsc::UnboundedReceiver<Reply> {
         let (replies, receiver) = mpsc::unbounded_channel();
         for _ in 0..count {
-            let responder = Responder { tag: 0, replies: replies.clone(), permits: [None, None] };
+            let responder = Responder::new(0, replies.clone());
             let cost = RequestCost { is_write, work, bytes: 0 };
-            inbox.push_request(QueuedRequest { request: Request::GetNodeStatus, cost, responder });
+            inbox.push_request(
+                0,
+                QueuedRequest { request: Request::GetNodeStatus, cost, responder },
+            );
         }
         receiver
     }
@@ -182,12 +211,33 @@ mod tests {
     #[test]
     fn an_event_does_not_wait_behind_a_full_queue() {
         let inbox = Inbox::new();
-        let mut replies = push_requests(&inbox, true, BATCH_WRITE_WORK_MAX, 9);
+        let capacity = QUEUED_WRITE_WORK_MAX / BATCH_WRITE_WORK_MAX;
+        let mut replies = push_requests(&inbox, true, BATCH_WRITE_WORK_MAX, capacity + 1);
         inbox.push_event(Event::Input(Input::PeerDown(1)));
         assert_eq!(count_batch(&inbox, Instant::now()), (1, 1, 0));
         let refusal = replies.try_recv().unwrap().frame.response;
         assert_eq!(refusal, Response::Failed(RequestError::Overloaded));
         assert!(replies.try_recv().is_err());
+    }
+
+    #[test]
+    fn the_first_response_returns_the_transfer_budget() {
+        let inbox = Inbox::new();
+        let (replies, mut receiver) = mpsc::unbounded_channel();
+        while receiver.is_empty() {
+            let transfers = LedgerOperation::Transfer { transfers: Vec::new(), wait: Wait::Saved };
+            let request = Request::Shard { shard: 3, operation: Operation::Ledger(transfers) };
+            let cost = RequestCost { is_write: true, work: 1, bytes: 0 };
+            let responder = Responder::new(0, replies.clone());
+            inbox.push_request(7, QueuedRequest { request, cost, responder });
+        }
+        assert_eq!(receiver.try_recv().unwrap().frame.response, OVERLOADED);
+
+        let mut batch = Batch::default();
+        inbox.take_batch(Instant::now(), &mut batch);
+        assert!(!inbox.has_transfer_capacity(7, 3));
+        batch.requests[0].responder.send_update(Response::Transfers(TransferUpdates::default()));
+        assert!(inbox.has_transfer_capacity(7, 3));
     }
 
     #[test]

@@ -1,10 +1,14 @@
 //! A client request on its way through the core thread.
 
+use std::cell::Cell;
+
 use bursa_protocol::wire::ResponseFrame;
 use bursa_protocol::{
     BATCH_LENGTH_MAX, HistoryQuery, LedgerOperation, Operation, PAGE_LENGTH_MAX, Request, Response,
 };
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
+
+use super::inbox::TransferPermit;
 
 pub struct QueuedRequest {
     pub request: Request,
@@ -28,6 +32,8 @@ pub struct Responder {
     /// Bounded by `permits`.
     pub replies: mpsc::UnboundedSender<Reply>,
     pub permits: Permits,
+    /// Released by the first response, which follows the entry that covered the request.
+    pub transfer_permit: Cell<Option<TransferPermit>>,
 }
 
 /// The request's share of its connection's memory budget and, for a read, of the node's.
@@ -40,6 +46,10 @@ pub struct Reply {
 }
 
 impl Responder {
+    pub fn new(tag: u64, replies: mpsc::UnboundedSender<Reply>) -> Self {
+        Self { tag, replies, permits: Permits::default(), transfer_permit: Cell::new(None) }
+    }
+
     pub fn send_update(&self, response: Response) {
         self.send_reply(response, Permits::default());
     }
@@ -50,6 +60,7 @@ impl Responder {
     }
 
     fn send_reply(&self, response: Response, permits: Permits) {
+        self.transfer_permit.set(None);
         let frame = ResponseFrame { tag: self.tag, response };
         // The connection may have closed.
         let _ = self.replies.send(Reply { frame, _permits: permits });
