@@ -90,7 +90,7 @@ First run after the constants were fixed, in the simulator:
 - CPU overload, three nodes on one core. Offered 1.2 million/s they credited 1.18 and 0.57 million/s in
   two runs; offered 6 million, 0.59 and 0.23; offered 2 million, 0.36. The target was 90% of the peak
   at 10 times the load. At 6 million, 22% of the samples were decoding transfers, most of which were
-  then refused, and 48% were the kernel zeroing pages. Refusing before decoding is the next step.
+  then refused, and 48% were the kernel zeroing pages. overload.md has the fix.
   On a later build, alternating: 0.21 and 0.75 million/s at 1.2 million, 0.12 and 0.09 at 10 million.
 - A flood of status reads (1,960/s) next to 200,000 transfers/s on that core left goodput unchanged
   and moved p99 from 1.24 to 1.36 s, in one run each.

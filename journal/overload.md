@@ -1,0 +1,79 @@
+# Goodput under CPU overload
+
+## Problem
+
+Three nodes on one core credit about 1.1 million transfers/s, but credited 0.1 million when offered
+10 million. The target is 90% of the peak. A profile showed transfers being decoded and then refused.
+
+## Causes
+
+1. **Refusals were decoded**, and the client resent each refused batch within 250 ms.
+2. **Overload produced the largest entries**, of 131,072 transfers, which cost more CPU per transfer
+   and about 180 MB more memory per node.
+3. **The first touch of memory.** On nodes that had just started, 44% of the samples were the kernel
+   zeroing pages. One binary credited 0.36 million/s when new and 1.03 million/s in the next run. The
+   original figure of 0.1 million includes this, so later runs follow a warm-up on the same nodes.
+
+## Options, measured
+
+`overload.toml`, millions of transfers credited per second over 6 s of load and 1 s of drain. The
+machine's load average was 26 to 55 on 32 cores, which explains much of the spread.
+
+| Build | Offered | Goodput, each run | Peak memory, MB |
+|---|---|---|---|
+| Before | 1.2 | 1.03, which is everything | 750 |
+| Before | 10 | 0.37, 0.55, 0.31 | 910 |
+| Refusal from the header, and the client's window | 10 | 0.80, 0.58 | 760 |
+| The same | 2.5 | 0.76 | 760 |
+| The same with entries of 16,384, run at the same time | 2.5 | 1.12 | 560 |
+| Refusal from the header and adaptive entries, old client | 10 | 0.89 | 680 |
+| All three (chosen) | 10 | 1.07, 0.61, 1.19 | 720 |
+| All three | 1.2, 1.3 | 1.03, 0.78 | 650 |
+
+The median at 10 million is 91% of the best peak ever measured (1.18). The worst run is 52%, so the
+target is met in two runs of three. Several clients overloading one shard were not measured.
+
+The first guess was that cheap refusals would suffice. They recovered only about half of the loss.
+
+## Rejected without building
+
+- **Stop reading the connection.** Reads, leader probes and all shards share one connection per node,
+  so one full shard would block them and trigger the client's failover.
+- **Release the budget at the last response.** Transfers that wait for a dead destination would hold
+  it. The first response releases it instead, and is now sent even if it has no results.
+- **A fixed limit of 16,384 per entry.** With one entry in flight, a commit time of 30 ms would cap a
+  shard below 600,000/s. The limit follows the commit time beyond the term's shortest instead, so a
+  long round trip does not shrink it. A disk that becomes slower by over 200 ms within a term does.
+- **Shrink the credits per entry too.** A seal waits for them, and they finish accepted work.
+
+## Costs elsewhere
+
+One shard at 600,000/s with its leader killed, three nodes on six cores. Every transfer was credited,
+and none was refused.
+
+| Build | p50, ms | p99, ms | Resumed after, ms |
+|---|---|---|---|
+| After | 34 | 1,114 | 69 |
+| Before | 27 | 453 | 355 |
+| After | 32 | 146 | 133 |
+
+## Status reads
+
+HTTP reads of a transfer's status, on the same single core. Each read waits for a log entry, so the
+connections limit the rate.
+
+| Transfers offered per second | Reads | Credited | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 400,000 | None | All | 26, 37 | 138, 183 |
+| 400,000 | 256 connections, about 1,000/s | All | 55, 52 | 184, 184 |
+| 800,000 | None | 96% | 1,057 | 2,540 |
+| 800,000 | 900 connections, 250/s | 72% | 1,491 | 3,768 |
+
+The last row misses the target that reads do not slow transfers. It is one run, and was not profiled.
+
+## One entry per block
+
+`three-floods` at 10 Q with `--seal-only` has a save-to-credit p99 of 4 blocks at the client. By the
+timestamps of the debit and credit events, p50 is 1 block, p99 is 2 and the maximum is 3. The client
+hears of a credit only once the acknowledgement is committed at the source, which in this mode waits
+for a further seal. Reporting it earlier would let a status regress after a failover.
