@@ -11,8 +11,8 @@ Three nodes on one core credit about 1.1 million transfers/s, but credited 0.1 m
 2. **Overload produced the largest entries**, of 131,072 transfers, which cost more CPU per transfer
    and about 180 MB more memory per node.
 3. **The first touch of memory.** On nodes that had just started, 44% of the samples were the kernel
-   zeroing pages. One binary credited 0.36 million/s when new and 1.03 million/s in the next run. The
-   original figure of 0.1 million includes this, so later runs follow a warm-up on the same nodes.
+   zeroing pages. Offered 10 million/s, new nodes credited 0.15 million/s, and 0.58 million/s in the
+   next run. The original figure of 0.1 million includes this, so later runs follow a warm-up.
 
 ## Options, measured
 
