@@ -64,11 +64,13 @@ With the client, TLS and sockets, the generator used 37 CPU-seconds for 46.8 mil
   interval now grows with every 8 open requests. Results from before that change are not comparable.
 - **Parts were assigned shards by index.** Placement shuffles leaders, so nearly all load would have
   crossed the network. Parts now follow the preferred leader.
-- **A false lost credit.** The first 64-machine run reported one debit without a credit, although
-  its client had been told `credited` and both ends' counters agreed with their events. That cluster
-  had started late, so baselines were read in the last moments before the start. The likely cause is
-  that a machine whose clock was ahead sent a receipt into another part's baseline. The cluster's data
-  was gone before this could be confirmed. A part now fails unless it has a second to spare.
+- **A false lost credit, twice.** The first 64-machine run reported one debit without a credit,
+  although its client had been told `credited`. That cluster had started late, so the guess was clock
+  skew, and parts were made to fail unless they have a second to spare. The guess was wrong: the same
+  report came back on 1,000 machines. The clock reads zero before the start, so a transfer that was
+  due at exactly 0 µs was sent early, into another part's baseline. Regenerating both plans confirmed
+  it: each has a transfer at 0 µs with exactly the missing amount (3,471 from shard 10 to 48, and 8).
+  The sender now waits for the start. It takes about a million transfers per second to draw one.
 
 ## Showing that it can fail
 

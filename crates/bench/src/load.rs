@@ -29,6 +29,8 @@ impl Sender {
     /// Runs until every transfer has its last answer, or until `deadline`. Returns the first
     /// response that contradicted an earlier one of the same request.
     pub async fn run(self, deadline: Duration) -> Result<Option<String>, ClientError> {
+        // The clock reads zero until the start, and a transfer can be due at exactly zero.
+        self.clock.sleep_until(Duration::ZERO).await;
         let mut requests = FuturesUnordered::new();
         let mut contradiction = None;
         while self.clock.get_time() < deadline && !self.source.lock().is_done() {

@@ -199,6 +199,24 @@ fn parts_merge_into_one_verdict() {
 }
 
 #[test]
+fn nothing_is_sent_before_the_start_time() {
+    let cluster = start_cluster();
+    // Five transfers per microsecond, so that some are due at the very start.
+    let workload = WORKLOAD.replace("end_block = 30", "end_block = 1");
+    cluster.directory.write_file("load.toml", workload);
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(3600);
+    let arguments = format!("{EXISTING_RUN} --scale 5000 --start-at {}", start.as_millis());
+    let mut child = spawn_until_sending(&cluster.directory, &arguments);
+    std::thread::sleep(Duration::from_secs(1));
+    child.kill().unwrap();
+    child.wait().unwrap();
+    for shard in 0..4 {
+        let status = cluster.block_on(cluster.client.get_shard_status(shard)).unwrap();
+        assert_eq!(status.event_count, 0);
+    }
+}
+
+#[test]
 fn interrupt_deletes_the_data() {
     let directory = create_directory(&WORKLOAD.replace("end_block = 30", "end_block = 3000"));
     let mut child = spawn_until_sending(&directory, LOCAL_RUN);
