@@ -48,6 +48,21 @@ transfer for 70 to 89 s, and later for 45 s. Service returned 3 s, over 11 s and
 caps were lifted, with other short faults overlapping. No answer was wrong, so the run passed: only the
 log of outages showed it. One disk at 10 operations per second caused no outage of 2 s.
 
+After the fix, the same cap was applied twice more. The log still showed long outages, and in the first
+of the two runs 82% of the sends under the cap ended `unknown`. But the log counts only replies that
+beat the client's timeout, mostly 2 s, so it cannot tell a slow shard from a stopped one. The record can.
+A debit certainly committed under the cap if it was first sent under the cap and its height is at most that of
+one which a client saw confirmed under the cap. That gives a lower bound.
+
+| Commit | Cap | Longest outage | New debits per shard, at least | In blocks per shard, at least |
+|---|---|---|---|---|
+| `8f6a2c7` | 70 s | 33.3 s | 43 to 230 | 4 to 17 |
+| `4876473` | 60 s | 24.3 s | 65 to 276 | 7 to 22 |
+
+So no shard stops, and all accepted transfers again within about 2 s of the cap's end. But service is poor:
+in each run, the one shard whose status was read more than 30 s apart had advanced by only 14 to 16 blocks,
+and by two terms. So leaderships still move while every disk is slow.
+
 ## Runs
 
 Separate machines were six virtual servers with 2 cores and a client with 4, 8 shards, 100 ms blocks,
@@ -65,12 +80,27 @@ a quota of 128, and TLS. These runs preceded any fix for slow disks.
 
 The first of these used the original P4 check.
 
+The check was then repeated on separate machines after the last fixes, by a second tester who had not read
+the implementation either. It had the exact P4 deadline, and `worker_threads = 2` on two nodes. Whether any entry was
+large enough to use those threads is invisible from outside. Each run was made once.
+
+| Commit | Faults | Load | Operations | Violations |
+|---|---|---|---|---|
+| `dbc4259` | One round of `local`, on one machine | 57 s | 137,321 | 0 |
+| `8f6a2c7` | Two power losses of all nodes, and all disks slow | 130 s | 233,334 | 0 |
+| `4876473` | Every fault in the table of `docs/promise-check.md` | 470 s | 1,294,773 | 0 |
+
+Each node's count of starts matched the schedule, so the start script no longer skips restarts. The node
+with the full disk stayed up. Both runs on separate machines also logged an outage of about 2.5 s that begins
+when the load ends, with no fault in force. The log closes its last interval only once all clients have returned.
+
 ## Mistakes
 
 - I guessed that mint and burn were operations of their own. They are transfers with the issuer, so
   their separate model went, and they now get every check that a transfer gets.
 - One all-node power loss was planned for the first run but fell after its end, because replacing a
-  machine delayed the schedule. It is not counted above.
+  machine delayed the schedule. It is not counted above. In the last run the same delay moved one to
+  the moment the load ended, so it hit the settling of transfers instead.
 - In the third run the start script took a zombie for a live node, so one node stayed down through
   three intervals. That only made the run harder.
 - A batch waits for its slowest shard. So when some shards are unreachable, the log of outages shows
