@@ -2,7 +2,8 @@
 
 The baseline is commit `1941b88` (tag `baseline`): the first that builds, settles payday with the
 kill, and passes the test that kills every node. It already had sub-block entries, columnar records
-and direct I/O, so it is not a naive version.
+and direct I/O, so it is not a naive version. Its payday rate is 1,800,000/s (scale 12 in three runs of
+three; 13 and 14 failed once each), at 360,000 to 375,000 transfers per CPU-second.
 
 Unless said otherwise, the figures here are single 20-second runs of the payday mix on a 32-core
 virtual machine that was also compiling and testing (load average 25 to 90), with the benchmark
@@ -23,7 +24,8 @@ A payday transfer is 1.86 records, so 5.57 on three replicas.
 | Quota of a merchant shard | a fifth of the load | 1,000,000 receipts/s | 5 million/s |
 
 The CPU rows sum to 0.7 µs, or 1.4 million transfers per CPU-second. So the disk and the quota bind
-first, at 4 to 5 million/s, and the aggregate CPU never does.
+first, at 4 to 5 million/s, and the aggregate CPU never does. (The disk row turned out to be the
+burst rate. See "Full-length runs".)
 
 At 3 million/s the nodes used 1.9 µs per transfer. By thread: the core 0.83, peer sockets 0.25,
 segments 0.23, client sockets 0.20, the WAL 0.09, and the rest outside the sampled seconds. The gap
@@ -80,10 +82,46 @@ fraction was 0.80 and 0.81 without workers, and 0.89 and 0.44 with four. The cor
 the only limit, and the workers' spinning and cache migration cost CPU. They stay behind
 `worker_threads`, off.
 
+## Full-length runs
+
+The 20-second runs misled. They sustained 3 million/s with the kill, at 531,000 per CPU-second, but
+they write about 15 GB, which the host's cache absorbs. A raw test of 30 GB ran at 1.9 GB/s for the
+first 13 GB, at 410 MB/s for the next 22 s, and then fast again. At 260 bytes per transfer, 410 MB/s
+is 1.6 million/s, and only the cache lets a 60-second run exceed that.
+
+The first suspect was snapshots, since runs fell behind at about 26 s and again at 48 s. But at scale
+20 the busiest nodes reach their first snapshots much earlier, and on another machine the same scale
+passed 26 s unharmed. The disk's write latency explained it: it rose from 0.3 ms to 2 to 14 ms in
+every failed run that was sampled. The second slowdown coincides with the restarted node's catch-up,
+which adds to the writes.
+
+| Machine | Commit | Scale | Worst stream on time, each run |
+|---|---|---|---|
+| Idle, first | baseline | 5, 6, 7, 9, 11 | passed, once each |
+| | baseline | 8 | 91%: a stall in the first seconds after the build, the page faults above |
+| | baseline | 12 | 100% four times |
+| | baseline | 13, 14 | 75%, 95% |
+| | `54ae6d0` | 13, 14, 16, 20 | 99.99%, 74%, 84%, 29% |
+| | `fa445a6` | 14, 16 | 97%, 51% |
+| | `8f6a2c7` | 12 | 100%, 100%, 95% |
+| | `8f6a2c7` | 13 | 88%, 99.0%, 100% |
+| Second | baseline | 12 | 58%, 54%, with over 200 elections each |
+| | baseline | 16 | 11%, and one violation whose text was not kept |
+| | `8f6a2c7` | 17 | 99.99%, 5%, 73% |
+| | `8f6a2c7` | 20 | 80%: on schedule for 48 s, then not after the restart |
+
+So none of the CPU work raised the rate where the disk binds: both commits write the same bytes. What
+it bought is a third of the latency, and no storm of elections under overload. In the two failed runs
+at scale 17 the same binary used 20% and 33% more CPU time than in the one that passed, and one
+fell behind from its first second. That suggests a slower host, and that the two busiest core threads
+are the next limit, but neither was confirmed.
+
 ## Not built
 
 - **Writing a block once.** The WAL and the segments each hold every record. Making the log the
   history would remove about 40% of the disk traffic, and is the next step, since the disk binds
   first. It needs per-shard log files in place of one shared WAL, so more syncs per round.
+- **Catch-up that yields to the WAL.** A restarted node fetches at full speed, just when the disk
+  has the least to spare.
 - **Moving replicas by load.** Only leaderships move, so hot followers can share a node.
 - **Columns on the client protocol.** Decoding transfers is 2% of the nodes' CPU.
