@@ -17,7 +17,7 @@ use crate::message::{LeaderHint, Message, PairEnvelope, RoutedMessage, ShardMess
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::raft_types::{FIRST_INCARNATION, ReplicaId, create_replica_id};
-use crate::router::{Router, Suspect};
+use crate::router::Router;
 use crate::state_machine::StateStore;
 use crate::wal_queue::WalQueue;
 use crate::{Effect, Job, JobClass, NodeOptions};
@@ -124,7 +124,7 @@ impl Host {
 
     pub fn send_routed(&mut self, target: NodeId, message: RoutedMessage) {
         let now = self.get_time();
-        let hop = self.router.choose_first_hop(target, &self.peers, now);
+        let hop = self.router.choose_first_hop(target, message.get_direction(), &self.peers, now);
         // A node that this node's map does not list can be heard from, but not sent to.
         self.send_via(if self.map.is_member(hop) { hop } else { target }, target, message);
     }
@@ -152,16 +152,12 @@ impl Host {
         self.send_to_leader(destination, expects_answer, RoutedMessage::Pair(envelope));
     }
 
-    /// If `shard` has stopped answering, asks its replicas who leads, and later bypasses the relay.
+    /// If `shard` has stopped answering, also asks its replicas who leads.
     pub fn send_to_leader(&mut self, shard: ShardId, expects_answer: bool, message: RoutedMessage) {
         let (leader, now) = (self.router.get_leader(shard), self.get_time());
-        let suspect = self.router.record_send(shard, expects_answer, now);
-        if suspect == Suspect::LeaderOrRelay && self.router.try_bypass(leader.node, now) {
-            self.send_via(leader.node, leader.node, message);
-        } else {
-            self.send_routed(leader.node, message);
-        }
-        if suspect != Suspect::Nothing {
+        let has_timed_out = self.router.record_send(shard, expects_answer, now);
+        self.send_routed(leader.node, message);
+        if has_timed_out {
             for &node in self.map.clone().get_replica_nodes(shard) {
                 let query =
                     RoutedMessage::FindLeader { shard, term: leader.term, origin: self.node };

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Lane;
 use crate::raft_types::{LogPosition, Membership, RaftMessage, RaftMessageKind, ReplicaId};
+use crate::router::Direction;
 
 /// Changes whenever the encoding of [`Packet`] does.
 pub const PEER_PROTOCOL_VERSION: u32 = 1;
@@ -196,6 +197,28 @@ pub struct ShardReport {
     pub event_count: u64,
     /// The voters equal the placement and are caught up.
     pub is_settled: bool,
+}
+
+impl RoutedMessage {
+    pub fn get_direction(&self) -> Direction {
+        match self {
+            Self::Pair(envelope) if envelope.message.expects_answer() => Direction::Request,
+            Self::FindLeader { .. } | Self::Report(_) => Direction::Request,
+            Self::Pair(_) | Self::Leader { .. } | Self::ReportReceived => Direction::Reply,
+        }
+    }
+
+    /// Returns the node that awaits a reply, unless another node has forwarded the message.
+    pub fn get_requester(&self) -> Option<NodeId> {
+        match self {
+            Self::Pair(PairEnvelope { origin, is_forwarded: false, message, .. }) => {
+                message.expects_answer().then_some(origin.node)
+            }
+            Self::FindLeader { origin, .. } => Some(*origin),
+            Self::Report(report) => Some(report.node),
+            Self::Pair(_) | Self::Leader { .. } | Self::ReportReceived => None,
+        }
+    }
 }
 
 impl Message {

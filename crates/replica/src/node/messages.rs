@@ -30,6 +30,9 @@ impl Node {
                 }
             }
             Message::Routed { target, message } if target == host.node => {
+                if let Some(origin) = message.get_requester() {
+                    host.router.record_request(origin, peer);
+                }
                 self.receive_routed_message(message)
             }
             Message::Routed { target, .. } => host.send(target, message),
@@ -120,7 +123,8 @@ impl Node {
         let host = &mut self.host;
         let PairEnvelope { source, destination, origin, .. } = envelope;
         host.learn_leader(source, origin);
-        if origin.term > 0 {
+        // A delivery from `source` does not show that messages to it arrive.
+        if !envelope.message.expects_answer() {
             host.router.record_answer(source);
         }
         if let Some(replica) =

@@ -5,6 +5,7 @@ mod failover;
 mod membership;
 mod planted_bugs;
 mod recovery;
+mod routing;
 mod scenario;
 mod seeds;
 mod workloads;

@@ -1,0 +1,85 @@
+//! Relayed messages while links or shards are down.
+
+use std::time::Duration;
+
+use bursa_protocol::{AccountId, NodeId, ShardId, TransferResult, Wait};
+use bursa_simulator::{Routing, Stop};
+
+use crate::scenario::{Scenario, create_options, is_credited};
+
+/// On a 4 x 4 grid, the relays between these two are nodes 1 and 4.
+const SOURCE: NodeId = 0;
+const TARGET: NodeId = 5;
+
+/// Every node leads one shard.
+fn create_grid(node_count: u32) -> Scenario {
+    let mut options = create_options(node_count, node_count);
+    options.node.routing = Routing::Relay;
+    let mut scenario = Scenario::with_options(options);
+    scenario.advance(Duration::from_secs(2));
+    scenario
+}
+
+/// Returns an account of the shard that `node` leads.
+fn find_account(scenario: &Scenario, node: NodeId) -> AccountId {
+    let mut shards = 0..scenario.cluster.get_map().ledger.shard_count;
+    shards.find(|&shard| scenario.cluster.find_leader(shard) == Some(node)).unwrap().into()
+}
+
+/// Saves one transfer while `links` are blocked, and waits until its credit is acknowledged.
+fn assert_delivery_without(links: &[(NodeId, NodeId)]) {
+    let mut scenario = create_grid(16);
+    let [from, to] = [SOURCE, TARGET].map(|node| find_account(&scenario, node));
+    scenario.pay(from, to, 1);
+    for &(sender, receiver) in links {
+        scenario.cluster.network.set_blocked(sender, receiver, true);
+    }
+    let transfer = scenario.create_transfer(from, to, 5);
+    assert!(matches!(scenario.submit_transfers(&[transfer])[..], [TransferResult::Saved { .. }]));
+    for _ in 0..40 {
+        // Deliveries in the other direction must not pass for answers.
+        let reverse = scenario.create_transfer(to, from, 1);
+        scenario.send_transfers(&[reverse], Wait::Saved);
+        scenario.advance(Duration::from_millis(500));
+    }
+    assert!(is_credited(&scenario, &transfer), "{links:?}");
+    let summary = scenario.get_replica(SOURCE, from as ShardId).summary.unwrap();
+    assert_eq!(summary.outbox_receipts, 0, "{links:?}");
+}
+
+#[test]
+fn a_receipt_avoids_any_one_broken_link() {
+    for relay in [1, 4] {
+        for link in [(relay, TARGET), (SOURCE, relay), (TARGET, relay), (relay, SOURCE)] {
+            assert_delivery_without(&[link]);
+        }
+    }
+}
+
+#[test]
+fn a_receipt_bypasses_two_relays_that_cannot_reach_its_target() {
+    assert_delivery_without(&[(1, TARGET), (TARGET, 1), (4, TARGET), (TARGET, 4)]);
+}
+
+#[test]
+fn few_nodes_at_a_time_connect_to_a_shard_without_a_majority() {
+    const NODE_COUNT: u32 = 144;
+    let mut scenario = create_grid(NODE_COUNT);
+    let [leader, follower, _] = scenario.get_replica_nodes(7);
+    scenario.cluster.stop_node(leader, Stop::PowerLoss);
+    scenario.cluster.stop_node(follower, Stop::PowerLoss);
+    for _ in 0..12 {
+        let link_count = scenario.cluster.network.get_link_count();
+        for from in (0..NODE_COUNT).filter(|&shard| shard != 7) {
+            let transfer = scenario.create_transfer(from.into(), 7, 1);
+            scenario.send_transfers(&[transfer], Wait::Saved);
+        }
+        scenario.advance(Duration::from_secs(1));
+        let new_link_count = scenario.cluster.network.get_link_count() - link_count;
+        assert!(new_link_count < NODE_COUNT as usize / 4, "{new_link_count}");
+    }
+
+    scenario.cluster.start_node(leader);
+    scenario.cluster.start_node(follower);
+    scenario.assert_convergence();
+}
