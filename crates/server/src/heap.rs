@@ -17,13 +17,20 @@ const WORKING_BYTES_PER_REPLICA: u64 = 26 << 20;
 /// A replica with few accounts is unlikely to be busy, so it gets less.
 const WORKING_BYTES_PER_ACCOUNT: u64 = 48;
 
+/// What a busy node holds however few its replicas are: caches, and a hot leader's open requests.
+const SHARED_BYTES_MAX: u64 = 512 << 20;
+
+/// Any account of the cluster can send to a hot shard, so all of them count.
+const SHARED_BYTES_PER_ACCOUNT: u64 = 16;
+
 const TOTAL_BYTES_MAX: u64 = 1 << 30;
 
 pub fn estimate_working_bytes(map: &ClusterMap, node: NodeId) -> u64 {
     let account_count = map.ledger.account_count / u64::from(map.ledger.shard_count);
     let replica_bytes = account_count * size_of::<Amount>() as u64
         + WORKING_BYTES_PER_REPLICA.min(account_count * WORKING_BYTES_PER_ACCOUNT);
-    TOTAL_BYTES_MAX.min(replica_bytes * map.get_assigned_shards(node).count() as u64)
+    let shared_bytes = SHARED_BYTES_MAX.min(map.ledger.account_count * SHARED_BYTES_PER_ACCOUNT);
+    TOTAL_BYTES_MAX.min(shared_bytes + replica_bytes * map.get_assigned_shards(node).count() as u64)
 }
 
 /// Touches and frees `total_bytes`. The allocator keeps the pages for later use.
