@@ -5,8 +5,8 @@ mod support;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
-use bursa_client::{ClientConfig, create_transfer_id};
-use bursa_protocol::{Transfer, Wait};
+use bursa_client::{ClientConfig, ClientError, create_transfer_id};
+use bursa_protocol::{Audit, Query, Request, Response, Transfer, Wait};
 use bursa_server::find_free_base_port;
 use support::{TestCluster, TestDirectory, wait_until};
 
@@ -81,6 +81,36 @@ fn status_and_exit_codes_follow_the_loss_of_nodes() {
     cluster.nodes.start_node(0).unwrap();
     cluster.run_json(&format!("{transfer} --timeout 60s"), 0);
     assert_eq!(cluster.get_balance(2), 1_000_100);
+}
+
+#[test]
+fn a_delegate_returns_the_responses_of_other_nodes() {
+    let mut cluster = TestCluster::start(FUNDED);
+    // Makes node 1 younger than the delegate, which tells their process usage apart.
+    cluster.nodes.kill_node(1).unwrap();
+    let run_query = |cluster: &TestCluster, query| {
+        cluster.block_on(cluster.client.request_node(0, Request::Delegate(query)))
+    };
+    let invalid_shard = Query::Audit { shard: 4, epoch: 1 };
+    for query in [Query::NodeStatus { node: 1 }, Query::NodeStatus { node: 3 }, invalid_shard] {
+        assert!(matches!(run_query(&cluster, query), Err(ClientError::Request(_))), "{query:?}");
+    }
+    cluster.nodes.start_node(1).unwrap();
+    wait_until("the delegate reaches node 1", || {
+        run_query(&cluster, Query::NodeStatus { node: 1 }).is_ok()
+    });
+
+    let [own, other] = [0, 1].map(|node| match run_query(&cluster, Query::NodeStatus { node }) {
+        Ok(Response::NodeStatus(status)) if status.node == node => status.process,
+        result => panic!("expected the status of node {node}, but got {result:?}"),
+    });
+    assert!(other.uptime_ms < own.uptime_ms, "{other:?} against {own:?}");
+    let captures =
+        [0, 1, 2, 3].map(|shard| match run_query(&cluster, Query::Audit { shard, epoch: 1 }) {
+            Ok(Response::Audit { capture: Some(capture), .. }) => capture,
+            result => panic!("expected the capture of shard {shard}, but got {result:?}"),
+        });
+    assert_eq!(Audit::from_captures(&captures).balances, 8_000_000);
 }
 
 #[test]

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use bursa_protocol::{
     AccountId, Audit, AuditCapture, CLUSTER_MAP_SHARD, ClusterMap, LedgerOperation, NodeId,
-    NodeStatus, Operation, Quote, Request, RequestError, Response, ShardId, ShardStatus,
+    NodeStatus, Operation, Query, Quote, RequestError, Response, ShardId, ShardStatus,
     UnknownReason,
 };
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 
 use crate::backoff::Backoff;
+use crate::delegation::Delegation;
 use crate::error::match_response;
 use crate::{Client, ClientError};
 
@@ -32,14 +33,18 @@ impl Client {
     }
 
     pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus, ClientError> {
-        let response = self.request_node(node, Request::GetNodeStatus).await?;
-        match_response!(response, Response::NodeStatus(status) => *status)
+        parse_node_status(self.run_query(Query::NodeStatus { node }).await?)
     }
 
-    /// Asks every member once, concurrently. A silent node delays the call by the timeout.
+    /// Asks every member concurrently. A silent node delays the call by the timeout, and on a
+    /// large cluster by another second.
     pub async fn get_node_statuses(&self) -> Vec<(NodeId, Result<NodeStatus, ClientError>)> {
         let nodes: Vec<NodeId> = self.get_map().get_members().map(|(node, _)| node).collect();
-        let get_status = |node| async move { (node, self.get_node_status(node).await) };
+        let delegation = &Delegation::new(self);
+        let get_status = |node| async move {
+            let response = delegation.run_query(Query::NodeStatus { node }).await;
+            (node, response.and_then(parse_node_status))
+        };
         join_all(nodes.into_iter().map(get_status)).await
     }
 
@@ -51,7 +56,10 @@ impl Client {
             let (current_epoch, _) = self.fetch_capture(0, 0).await?;
             let epoch = current_epoch + 1;
             let first = self.fetch_capture(0, epoch).await?;
-            let others = (1..self.get_shard_count()).map(|shard| self.fetch_capture(shard, epoch));
+            let delegation = &Delegation::new(self);
+            let others = (1..self.get_shard_count()).map(|shard| async move {
+                parse_capture(delegation.run_query(Query::Audit { shard, epoch }).await?)
+            });
             let mut replies = try_join_all(others).await?;
             replies.insert(0, first);
 
@@ -71,11 +79,7 @@ impl Client {
         shard: ShardId,
         epoch: u64,
     ) -> Result<(u64, Option<AuditCapture>), ClientError> {
-        let response = self.execute_ledger(shard, LedgerOperation::Audit { epoch }).await?;
-        match_response!(
-            response,
-            Response::Audit { current_epoch, capture } => (current_epoch, capture)
-        )
+        parse_capture(self.run_query(Query::Audit { shard, epoch }).await?)
     }
 
     /// Reads the latest committed map, and caches it.
@@ -125,6 +129,15 @@ impl Client {
         self.set_map(Arc::clone(&map));
         Ok(map)
     }
+}
+
+fn parse_node_status(response: Response) -> Result<NodeStatus, ClientError> {
+    match_response!(response, Response::NodeStatus(status) => *status)
+}
+
+/// Returns the shard's current epoch, and its capture for the requested one.
+fn parse_capture(response: Response) -> Result<(u64, Option<AuditCapture>), ClientError> {
+    match_response!(response, Response::Audit { current_epoch, capture } => (current_epoch, capture))
 }
 
 /// Paces the repetitions of an operation that races with other clients.

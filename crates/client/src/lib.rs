@@ -21,6 +21,7 @@ mod cluster;
 mod config;
 mod connection;
 mod currency;
+mod delegation;
 mod error;
 mod history;
 mod http_connector;

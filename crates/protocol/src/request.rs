@@ -22,6 +22,17 @@ pub enum Request {
     GetClusterMap,
     /// Makes this node's replica the only voter of `shard`. Answered with `ShardRecovered`.
     RecoverShard { shard: ShardId },
+    /// The node runs the query as a client would, and returns its response.
+    Delegate(Query),
+}
+
+/// A read that is sent to every node or every shard at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// Stands for `Request::GetNodeStatus`.
+    NodeStatus { node: NodeId },
+    /// Stands for `LedgerOperation::Audit`.
+    Audit { shard: ShardId, epoch: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,7 +162,7 @@ impl Request {
         use LedgerOperation::*;
         let get_scope = |is_admin| if is_admin { Scope::Admin } else { Scope::Transfer };
         match self {
-            Self::GetNodeStatus | Self::GetClusterMap => Scope::Read,
+            Self::GetNodeStatus | Self::GetClusterMap | Self::Delegate(_) => Scope::Read,
             Self::RecoverShard { .. } => Scope::Admin,
             Self::Shard { operation, .. } => match operation {
                 Operation::UpdateClusterMap(_) => Scope::Admin,

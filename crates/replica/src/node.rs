@@ -203,6 +203,9 @@ impl Node {
             Request::GetClusterMap => {
                 self.host.respond(id, Response::ClusterMap(self.host.map.clone()))
             }
+            Request::Delegate(_) => {
+                return Err(RequestError::Invalid("only the server runs delegated queries".into()));
+            }
             Request::RecoverShard { .. } if !self.boot.is_running() => {
                 return Err(RequestError::Unavailable("the node is starting".into()));
             }

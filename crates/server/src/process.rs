@@ -136,6 +136,7 @@ impl Process {
         let _ = map_confirmation.blocking_recv();
         let _context = clients.runtime.enter();
         let api = ApiState { client: start_gateway(node, network, sessions.clone(), map), node };
+        sessions.set_gateway(&api.client);
         let http = HttpServer::start(clients.listener, client_tls, api, sessions);
         Ok(RunningNode { inbox, http, failure })
     }

@@ -1,12 +1,14 @@
 //! The binary protocol on one connection: authorization, admission and replies.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
-use bursa_client::Connection;
+use bursa_client::{Client, ClientError, Connection};
 use bursa_protocol::wire::{REQUEST_FRAME_BYTES_MAX, RequestFrame, ResponseFrame, take_value};
-use bursa_protocol::{ClusterMap, NodeId, Request, RequestError, Response, ShardId};
+use bursa_protocol::{
+    ClusterMap, NodeId, ProcessUsage, Query, Request, RequestError, Response, ShardId,
+};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Semaphore, mpsc, watch};
 
@@ -42,6 +44,8 @@ pub struct Sessions {
     usage: Arc<UsageMonitor>,
     read_budget: Arc<Semaphore>,
     next_connection_id: AtomicU64,
+    /// Runs delegated queries. Set later, since it connects to its own node through `Sessions`.
+    gateway: OnceLock<Client>,
 }
 
 /// The request side of one connection.
@@ -60,7 +64,18 @@ impl Sessions {
         usage: Arc<UsageMonitor>,
     ) -> Self {
         let read_budget = Arc::new(Semaphore::new(READ_BYTES_MAX));
-        Self { inbox, map, usage, read_budget, next_connection_id: AtomicU64::new(0) }
+        Self {
+            inbox,
+            map,
+            usage,
+            read_budget,
+            next_connection_id: AtomicU64::new(0),
+            gateway: OnceLock::new(),
+        }
+    }
+
+    pub fn set_gateway(&self, gateway: &Client) {
+        self.gateway.get_or_init(|| gateway.clone());
     }
 
     /// Serves `stream` until it closes, sends a malformed frame or stops reading.
@@ -115,9 +130,27 @@ impl Sessions {
         )
     }
 
+    /// The permits of `responder` bound the number of these tasks.
+    fn spawn_query(&self, query: Query, responder: Responder) {
+        let Some(gateway) = self.gateway.get().cloned() else {
+            let error = RequestError::Unavailable("the node is starting".into());
+            return responder.send_last(Response::Failed(error));
+        };
+        tokio::spawn(async move {
+            responder.send_last(match gateway.run_query(query).await {
+                Ok(response) => response,
+                Err(ClientError::Request(error)) => Response::Failed(error),
+                Err(error) => Response::Failed(RequestError::Unavailable(error.to_string())),
+            });
+        });
+    }
+
     /// Adds what the core cannot know, and releases the request's permits.
     fn finish_reply(&self, mut reply: Reply) -> ResponseFrame {
-        if let Response::NodeStatus(status) = &mut reply.frame.response {
+        // The status of a delegated query already has the usage of its own node.
+        if let Response::NodeStatus(status) = &mut reply.frame.response
+            && status.process == ProcessUsage::default()
+        {
             status.process = self.usage.get_usage();
         }
         reply.frame
@@ -172,12 +205,13 @@ impl Session {
             }
             Ok(())
         });
-        match admission {
-            Ok(()) => self
+        match (admission, request) {
+            (Ok(()), Request::Delegate(query)) => self.sessions.spawn_query(query, responder),
+            (Ok(()), request) => self
                 .sessions
                 .inbox
                 .push_request(self.connection_id, QueuedRequest { request, cost, responder }),
-            Err(error) => responder.send_last(Response::Failed(error)),
+            (Err(error), _) => responder.send_last(Response::Failed(error)),
         }
     }
 
