@@ -103,7 +103,7 @@ fn run_entry(
     totals: &mut Totals,
 ) {
     let (leader, ledger) = &mut shards[shard as usize];
-    let (mut output, mut records) = (Output::default(), Vec::new());
+    let mut output = Output::default();
     let start = Instant::now();
     leader.submit(
         0,
@@ -113,7 +113,9 @@ fn run_entry(
     );
     let entry = leader.build_entry(ledger, &mut EmptyIndex, now).expect("the index cannot fail");
     let built = Instant::now();
-    ledger.apply(&entry, &mut records).expect("the leader's own entry applies");
+    ledger
+        .apply(&entry, &mut |_, records| totals.record_count += records.len())
+        .expect("the leader's own entry applies");
     let applied = Instant::now();
     leader.complete_entry(ledger, now, &mut output);
     totals.message_count += output.messages.len();
@@ -124,6 +126,5 @@ fn run_entry(
     totals.build += built - start;
     totals.apply += applied - built;
     totals.exchange += applied.elapsed();
-    totals.record_count += records.len();
     totals.entry_bytes += entry.len();
 }

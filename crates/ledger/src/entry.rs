@@ -1,6 +1,6 @@
 //! The format of a log entry: a header, then the transfers and the credits as columns.
 
-use bursa_protocol::columns::encode_column;
+use bursa_protocol::columns::{KindColumn, encode_column};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_protocol::{AccountId, Amount, Record, RecordKind, ShardId};
 use serde::{Deserialize, Serialize};
@@ -90,33 +90,27 @@ pub fn encode_entry(header: &Header, transfers: &[Record], credits: &[Receipt]) 
     output
 }
 
-/// Appends the transfers and then the credits to `records`, without their sequences. Returns the
-/// header and the number of transfers.
-pub fn decode_entry(
-    mut input: &[u8],
-    records: &mut Vec<Record>,
-) -> Result<(Header, usize), DecodeError> {
+/// Returns the header, the transfers and the credits. The records have no sequences yet, and are
+/// decoded on demand, so that a large entry never leaves the CPU cache between two steps.
+pub fn decode_entry(mut input: &[u8]) -> Result<(Header, impl Section, impl Section), DecodeError> {
     take_version(&mut input)?;
     let header = take_value(&mut input)?;
     let transfers = take_receipts(&mut input, SECTION_LENGTH_MAX)?;
-    let transfer_count = transfers.len();
-    let kinds = take_column(&mut input, transfer_count)?;
-    let fees = take_column(&mut input, transfer_count)?;
+    let kinds = KindColumn::new(take_column(&mut input, transfers.len())?, transfers.len())?;
+    let fees = take_column(&mut input, transfers.len())?;
     let credits = take_receipts(&mut input, SECTION_LENGTH_MAX)?;
     if !input.is_empty() {
         return Err(DecodeError(format!("{} trailing bytes", input.len())));
     }
-
-    records.reserve(transfer_count + credits.len());
-    for (index, receipt) in transfers.enumerate() {
-        let code = kinds.get(index);
-        let kind = RecordKind::from_code(code)
-            .ok_or_else(|| DecodeError(format!("record kind {code}")))?;
-        records.push(receipt.to_record(kind, fees.get(index), 0));
-    }
-    records.extend(credits.map(|receipt| receipt.to_record(RecordKind::Credit, 0, 0)));
-    Ok((header, transfer_count))
+    let transfers = (transfers.enumerate())
+        .map(move |(index, receipt)| receipt.to_record(kinds.get(index), fees.get(index), 0));
+    Ok((header, transfers, credits.map(|receipt| receipt.to_record(RecordKind::Credit, 0, 0))))
 }
+
+/// The transfers or the credits of an entry.
+pub trait Section: ExactSizeIterator<Item = Record> {}
+
+impl<T: ExactSizeIterator<Item = Record>> Section for T {}
 
 pub fn take_version(input: &mut &[u8]) -> Result<(), DecodeError> {
     match take_value(input)? {

@@ -140,7 +140,8 @@ impl Shard {
         let Applied { ledger, records, .. } = &self.committed;
         let entry = self.leader.build_entry(ledger, &mut Records(records), self.now).unwrap();
         let mut next = self.committed.clone();
-        next.violation = next.ledger.apply(&entry, &mut next.records).err();
+        next.violation =
+            next.ledger.apply(&entry, &mut |_, applied| next.records.extend(applied)).err();
         self.in_flight = Some(next);
     }
 

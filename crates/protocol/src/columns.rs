@@ -3,6 +3,7 @@
 //! A column stores its minimum, a bit width, and each value's distance from the minimum in that
 //! many bits. The caller stores the length. Values can be read in any order.
 
+use crate::RecordKind;
 use crate::wire::{DecodeError, encode_value, take_value};
 
 /// Above this width, a value and its bit offset may not fit in one 64-bit load.
@@ -81,12 +82,41 @@ impl<'a> Column<'a> {
     #[inline]
     pub fn get(&self, index: usize) -> u64 {
         let bit = index * self.width;
-        let rest = &self.bytes[bit / 8..];
-        let word = match rest.first_chunk() {
+        let word = match self.bytes.get(bit / 8..bit / 8 + 8).and_then(<[u8]>::first_chunk) {
             Some(word) => u64::from_le_bytes(*word),
-            None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+            None => read_partial_word(&self.bytes[bit / 8..]),
         };
         self.min.wrapping_add(word >> (bit % 8) & self.mask)
+    }
+
+    fn get_upper_bound(&self) -> u64 {
+        self.min.saturating_add(self.mask)
+    }
+}
+
+#[cold]
+fn read_partial_word(bytes: &[u8]) -> u64 {
+    bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+/// A column whose values are all codes of record kinds.
+#[derive(Clone, Copy, Debug)]
+pub struct KindColumn<'a>(Column<'a>);
+
+impl<'a> KindColumn<'a> {
+    pub fn new(codes: Column<'a>, length: usize) -> Result<Self, DecodeError> {
+        let is_unknown = |&code: &u64| RecordKind::from_code(code).is_none();
+        // The column's range usually proves it without reading the values.
+        let length = if is_unknown(&codes.get_upper_bound()) { length } else { 0 };
+        match (0..length).map(|index| codes.get(index)).find(is_unknown) {
+            Some(code) => Err(DecodeError(format!("record kind {code}"))),
+            None => Ok(Self(codes)),
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> RecordKind {
+        RecordKind::from_code(self.0.get(index)).expect("`new` checked the codes")
     }
 }
 

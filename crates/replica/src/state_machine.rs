@@ -1,6 +1,5 @@
 //! The replicated state of one shard: its ledger, its history and, on one shard, the cluster map.
 
-use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
 
@@ -10,11 +9,6 @@ use bursa_protocol::{ClusterMap, LedgerConfig, Record, ShardId, Transfer};
 use bursa_storage::{Disk, History, HistoryCache, HistoryOptions, HistoryView, StorageError};
 
 use crate::raft_types::{EntryKind, LogEntry};
-
-thread_local! {
-    /// Scratch space for applying an entry. One per thread stays in that thread's cache.
-    static RECORDS: RefCell<Vec<Record>> = const { RefCell::new(Vec::new()) };
-}
 
 pub struct StateMachine {
     pub ledger: Ledger,
@@ -69,13 +63,10 @@ impl StateMachine {
     /// Applies anything but a membership change.
     pub fn apply(&mut self, entry: &LogEntry) -> Result<(), String> {
         match entry.kind {
-            EntryKind::Ledger if !entry.data.is_empty() => RECORDS.with_borrow_mut(|records| {
-                records.clear();
-                let stamp = self.ledger.apply(&entry.data, records);
-                stamp
-                    .map(|stamp| self.history.append(stamp, records))
-                    .map_err(|error| error.to_string())
-            })?,
+            EntryKind::Ledger if !entry.data.is_empty() => {
+                let mut append = |stamp, records: &[Record]| self.history.append(stamp, records);
+                self.ledger.apply(&entry.data, &mut append).map_err(|error| error.to_string())?;
+            }
             EntryKind::ClusterMap => {
                 self.map = Some(decode_value(&entry.data).map_err(|error| error.to_string())?);
             }

@@ -6,7 +6,7 @@ use bursa_protocol::*;
 
 use super::{Ledger, RETAINED_BLOCK_COUNT};
 use crate::accounts::PRELOAD_LENGTH;
-use crate::entry::{AccountUpdate, CreditRun, Header, PairUpdate, decode_entry};
+use crate::entry::{AccountUpdate, CreditRun, Header, PairUpdate, Section, decode_entry};
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::receipt::{Receipt, mix};
 
@@ -31,37 +31,30 @@ fn create_violation(message: std::fmt::Arguments) -> InvariantViolation {
 }
 
 impl Ledger {
-    /// Applies `entry` and appends its records to `records`.
-    pub fn apply(&mut self, entry: &[u8], records: &mut Vec<Record>) -> Result<Stamp> {
-        let first = records.len();
-        let (header, transfer_count) =
-            decode_entry(entry, records).map_err(|error| InvariantViolation(error.to_string()))?;
+    /// Applies `entry`, and passes its records to `emit`, in order and a few at a time.
+    pub fn apply(&mut self, entry: &[u8], emit: &mut dyn FnMut(Stamp, &[Record])) -> Result {
+        let (header, transfers, credits) =
+            decode_entry(entry).map_err(|error| InvariantViolation(error.to_string()))?;
         let (digest, expected) = (self.progress.digest, header.previous_digest);
         ensure!(digest == expected, "state digest {digest:#x}, but the leader's is {expected:#x}");
         self.progress.digest = mix(digest, crc32fast::hash(entry).into());
-        self.progress.stamp = Stamp { height: self.get_height(), unix_ms: header.unix_ms };
+        let stamp = Stamp { height: self.get_height(), unix_ms: header.unix_ms };
+        self.progress.stamp = stamp;
+        let mut emit = |records: &[Record]| emit(stamp, records);
 
         if header.audit_epoch > self.audit.epoch {
             self.enter_audit_epoch(header.audit_epoch);
         }
-        let mut recovery_records = Vec::new();
         for &(peer, update) in &header.pair_updates {
-            self.apply_pair_update(peer, update, &mut recovery_records)?;
+            self.apply_pair_update(peer, update, &mut emit)?;
         }
-        let (transfers, credits) = records[first..].split_at_mut(transfer_count);
-        for records in transfers.chunks_mut(PRELOAD_LENGTH) {
-            self.accounts
-                .preload_balances(records.iter().flat_map(|record| [record.from, record.to]));
-            records.iter_mut().try_for_each(|record| self.apply_transfer(record))?;
-        }
-        self.apply_credits(&header.credit_runs, credits)?;
-        self.plant_credit_bug(records, first + transfer_count)?;
-        records.splice(first..first, recovery_records);
+        self.apply_transfers(transfers, &mut emit)?;
+        self.apply_credits(&header.credit_runs, credits, &mut emit)?;
         for update in &header.account_updates {
-            records.push(self.apply_account_update(update)?);
+            emit(&[self.apply_account_update(update)?]);
         }
         self.advance_block(&header);
-        Ok(self.progress.stamp)
+        Ok(())
     }
 
     /// Sums the real balances and receipts, so that the audit cannot agree by construction.
@@ -88,7 +81,7 @@ impl Ledger {
         &mut self,
         peer: ShardId,
         update: PairUpdate,
-        records: &mut Vec<Record>,
+        mut emit: impl FnMut(&[Record]),
     ) -> Result {
         ensure!(self.is_peer(peer), "{update:?} for shard {peer}, which is not a peer");
         let outgoing = &mut self.outgoing[peer as usize];
@@ -113,7 +106,7 @@ impl Ledger {
             PairUpdate::ResumeOutgoing { acknowledged } => {
                 ensure!(outgoing.halt.take().is_some(), "the pair to shard {peer} is not halted");
                 outgoing.generation += 1;
-                records.push(create_resume_record(self.shard, peer, acknowledged));
+                emit(&[create_resume_record(self.shard, peer, acknowledged)]);
             }
             PairUpdate::ResumeIncoming { generation, credited, window, account_count } => {
                 ensure!(incoming.is_halted, "the pair from shard {peer} is not halted");
@@ -122,14 +115,38 @@ impl Ledger {
                 self.audit.recovery_adjustment += i128::from(surplus);
                 *incoming =
                     crate::pair::Incoming { generation, is_halted: false, credited, window };
-                records.push(create_resume_record(peer, self.shard, credited.sequence));
+                emit(&[create_resume_record(peer, self.shard, credited.sequence)]);
                 // The source may hold receipts for accounts that this shard lost in a rewind.
                 while self.accounts.get_count() < account_count {
-                    records.push(self.create_account(None));
+                    emit(&[self.create_account(None)]);
                 }
             }
         }
         Ok(())
+    }
+
+    fn apply_transfers(
+        &mut self,
+        mut transfers: impl Section,
+        mut emit: impl FnMut(&[Record]),
+    ) -> Result {
+        let mut records = Vec::new();
+        while self.take_chunk(&mut transfers, &mut records) {
+            records.iter_mut().try_for_each(|record| self.apply_transfer(record))?;
+            emit(&records);
+        }
+        Ok(())
+    }
+
+    /// Replaces `records` with the next few of `section`, and preloads their balances. Returns
+    /// whether there were any.
+    #[inline]
+    fn take_chunk(&self, section: &mut impl Section, records: &mut Vec<Record>) -> bool {
+        records.clear();
+        records.extend(section.take(PRELOAD_LENGTH).inspect(|record| {
+            self.accounts.preload_balances([record.from, record.to].into_iter());
+        }));
+        !records.is_empty()
     }
 
     #[inline]
@@ -192,47 +209,60 @@ impl Ledger {
         Ok(())
     }
 
-    fn apply_credits(&mut self, runs: &[CreditRun], credits: &mut [Record]) -> Result {
+    fn apply_credits(
+        &mut self,
+        runs: &[CreditRun],
+        mut credits: impl Section,
+        mut emit: impl FnMut(&[Record]),
+    ) -> Result {
         self.progress.credit_count += credits.len() as u64;
         self.progress.open_block.credited += credits.len() as u64;
         let (credited, quota) = (self.progress.open_block.credited, self.limits.quota);
         ensure!(credited <= quota, "{credited} credits in one block exceed the quota of {quota}");
-        let mut start = 0;
+        let run_total = runs.iter().fold(0, |total, run| run.length.saturating_add(total));
+        ensure!(run_total == credits.len(), "runs of {run_total} for {} credits", credits.len());
+
+        // Chunks span runs, because most runs are too short to hide the latency of a preload.
+        let (mut records, mut start) = (Vec::new(), 0);
         for run in runs {
-            ensure!(
-                self.is_peer(run.source) && run.length <= credits.len() - start,
-                "malformed {run:?}"
-            );
+            ensure!(self.is_peer(run.source), "malformed {run:?}");
             let pair = &self.incoming[run.source as usize];
             let mut position = pair.credited;
             let is_next = !pair.is_halted && run.first_sequence == position.sequence;
             ensure!(is_next, "{run:?} does not continue {pair:?}");
-            for index in start..start + run.length {
-                if index % PRELOAD_LENGTH == 0 {
-                    let upcoming = credits[index..].iter().take(PRELOAD_LENGTH);
-                    self.accounts.preload_balances(upcoming.map(|record| record.to));
+            let mut remaining_count = run.length;
+            while remaining_count > 0 {
+                if start == 0 {
+                    self.take_chunk(&mut credits, &mut records);
                 }
-                let record = &mut credits[index];
-                record.sequence = position.sequence;
-                position.advance(&Receipt::from_record(record));
-                self.credit_payee(record)?;
+                let end = records.len().min(start + remaining_count);
+                for record in &mut records[start..end] {
+                    record.sequence = position.sequence;
+                    position.advance(&Receipt::from_record(record));
+                    self.credit_payee(record)?;
+                }
+                remaining_count -= end - start;
+                start = end;
+                if end == records.len() {
+                    self.plant_credit_bug(&mut records)?;
+                    emit(&records);
+                    start = 0;
+                }
             }
             self.incoming[run.source as usize].credited = position;
-            start += run.length;
         }
-        ensure!(start == credits.len(), "{} credits have no source", credits.len() - start);
         Ok(())
     }
 
-    /// Corrupts the credit at `records[index]`, if there is one and a bug is planted.
-    fn plant_credit_bug(&mut self, records: &mut Vec<Record>, index: usize) -> Result {
-        let Some(&record) = records.get(index) else { return Ok(()) };
+    /// Corrupts the first of the credits in `records`, if a bug is planted.
+    fn plant_credit_bug(&mut self, records: &mut Vec<Record>) -> Result {
+        let record = records[0];
         if is_planted(PlantedBug::ReceiptCreditedTwice) {
-            records.insert(index, record);
+            records.insert(0, record);
             return self.credit_payee(&record);
         }
         if is_planted(PlantedBug::SkippedReceipt) {
-            records.remove(index);
+            records.remove(0);
         } else if !is_planted(PlantedBug::CounterWithoutCredit) {
             return Ok(());
         }

@@ -169,9 +169,9 @@ fn a_replica_with_another_state_refuses_the_entry() {
     let config = create_config(2, 100);
     let entry = build_first_entry(config);
     let mut ledger = Ledger::new(config, 0);
-    ledger.apply(&entry, &mut Vec::new()).unwrap();
+    ledger.apply(&entry, &mut |_, _| {}).unwrap();
     for mut diverged in [ledger, Ledger::new(LedgerConfig { initial_balance: 999, ..config }, 0)] {
-        let error = diverged.apply(&entry, &mut Vec::new()).unwrap_err();
+        let error = diverged.apply(&entry, &mut |_, _| {}).unwrap_err();
         assert!(error.to_string().contains("digest"), "{error}");
     }
 }
@@ -182,7 +182,7 @@ fn a_damaged_entry_is_refused_or_changes_the_digest() {
     let entry = build_first_entry(config);
     let apply = |entry: &[u8]| {
         let mut ledger = Ledger::new(config, 0);
-        ledger.apply(entry, &mut Vec::new()).map(|_| ledger.get_digest())
+        ledger.apply(entry, &mut |_, _| {}).map(|_| ledger.get_digest())
     };
     for bit in 0..8 * entry.len() {
         let mut damaged = entry.clone();

@@ -1,24 +1,33 @@
 //! A block of consecutive events: the unit of sharing in memory and of reading on disk.
 
-use std::slice::Chunks;
+use std::ops::Range;
+use std::sync::Arc;
 
-use bursa_protocol::columns::{Column, encode_column};
+use bursa_protocol::columns::{Column, KindColumn, encode_column};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
-use bursa_protocol::{Event, Record, RecordKind, Stamp, TransferId, is_system_account};
-use prefetch_index::prefetch_index;
+use bursa_protocol::{Event, Record, Stamp, TransferId, is_system_account};
 
 use super::selector::Selector;
 
+/// The block that events are appended to.
 #[derive(Clone, Debug)]
-pub struct Block {
-    pub records: Vec<Record>,
+pub struct OpenBlock {
+    records: Vec<Record>,
     positions: Positions,
+}
+
+/// An encoded block in memory, which takes under a third of the space of its records.
+#[derive(Clone)]
+pub struct SealedBlock {
+    pub first_index: u64,
+    pub length: usize,
+    pub bytes: Arc<[u8]>,
 }
 
 /// A block that is decoded on demand, since most queries need one record of it.
 pub struct EncodedBlock<'a> {
     length: usize,
-    kind: Column<'a>,
+    kind: KindColumn<'a>,
     id_high: Column<'a>,
     id_low: Column<'a>,
     from: Column<'a>,
@@ -38,10 +47,13 @@ struct Positions {
     stamps: Vec<(Stamp, usize)>,
 }
 
-impl Block {
-    pub fn new(first_index: u64, capacity: usize) -> Self {
-        let positions = Positions { first_index, stamps: Vec::new() };
-        Self { records: Vec::with_capacity(capacity), positions }
+impl OpenBlock {
+    pub fn new(first_index: u64) -> Self {
+        Self { records: Vec::new(), positions: Positions { first_index, stamps: Vec::new() } }
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.records.len()
     }
 
     pub fn append(&mut self, stamp: Stamp, records: &[Record]) {
@@ -50,54 +62,33 @@ impl Block {
         self.positions.stamps.push((stamp, self.records.len()));
     }
 
-    /// Returns the records, grouped by stamp.
-    pub fn get_runs(&self) -> impl Iterator<Item = (Stamp, &[Record])> {
-        let mut start = 0;
-        self.positions.stamps.iter().map(move |&(stamp, end)| {
-            (stamp, &self.records[std::mem::replace(&mut start, end)..end])
-        })
+    /// Becomes the empty block that follows this one.
+    pub fn advance(&mut self) {
+        self.positions.first_index += self.records.len() as u64;
+        self.positions.stamps.clear();
+        self.records.clear();
     }
 
-    /// Returns the selected events at or after `first_index`.
-    pub fn find_events(&self, first_index: u64, selector: Selector) -> impl Iterator<Item = Event> {
-        (self.positions.get_offset(first_index)..self.records.len())
-            .filter(move |&offset| selector.is_match(&self.records[offset]))
-            .map(|offset| self.positions.get_event(offset, self.records[offset]))
-    }
-
-    /// Appends the block to `output`, without its length and first index.
-    ///
-    /// Blocks are encoded long after they left the processor's cache, so a part of `next` is
-    /// prefetched with each column.
-    pub fn encode(&self, next: Option<&Self>, output: &mut Vec<u8>) {
-        let next_records = next.map_or(&[][..], |next| &next.records);
-        let next_parts = next_records.chunks(next_records.len().div_ceil(8).max(1));
-        next.inspect(|next| prefetch_index(&next.positions.stamps, 0));
-        let mut columns = ColumnWriter { records: &self.records, next_parts, output };
-        columns.add_column(|record| record.kind.to_code());
-        columns.add_column(|record| record.id.as_u64_pair().0);
-        columns.add_column(|record| record.id.as_u64_pair().1);
-        columns.add_column(|record| record.from);
-        columns.add_column(|record| record.to);
-        columns.add_column(|record| record.amount);
-        columns.add_column(|record| record.fee);
-        columns.add_column(|record| record.sequence);
+    pub fn seal(&self) -> SealedBlock {
+        let (records, length) = (self.records.iter(), self.records.len());
+        let output = &mut Vec::with_capacity(128 + 32 * length);
+        encode_column(records.clone().map(|record| record.kind.to_code()), output);
+        encode_column(records.clone().map(|record| record.id.as_u64_pair().0), output);
+        encode_column(records.clone().map(|record| record.id.as_u64_pair().1), output);
+        encode_column(records.clone().map(|record| record.from), output);
+        encode_column(records.clone().map(|record| record.to), output);
+        encode_column(records.clone().map(|record| record.amount), output);
+        encode_column(records.clone().map(|record| record.fee), output);
+        encode_column(records.map(|record| record.sequence), output);
         self.positions.encode(output);
+        SealedBlock { first_index: self.positions.first_index, length, bytes: output[..].into() }
     }
 }
 
-struct ColumnWriter<'a> {
-    records: &'a [Record],
-    next_parts: Chunks<'a, Record>,
-    output: &'a mut Vec<u8>,
-}
-
-impl ColumnWriter<'_> {
-    #[inline]
-    fn add_column(&mut self, get_value: impl Fn(&Record) -> u64 + Clone) {
-        let part = self.next_parts.next().unwrap_or_default();
-        (0..part.len()).for_each(|offset| prefetch_index(part, offset));
-        encode_column(self.records.iter().map(get_value), self.output);
+impl SealedBlock {
+    pub fn parse(&self) -> EncodedBlock<'_> {
+        EncodedBlock::take(&mut &self.bytes[..], self.first_index, self.length)
+            .expect("this process encoded the block")
     }
 }
 
@@ -108,9 +99,9 @@ impl<'a> EncodedBlock<'a> {
         first_index: u64,
         length: usize,
     ) -> Result<Self, DecodeError> {
-        let block = Self {
+        Ok(Self {
             length,
-            kind: Column::take(input, length)?,
+            kind: KindColumn::new(Column::take(input, length)?, length)?,
             id_high: Column::take(input, length)?,
             id_low: Column::take(input, length)?,
             from: Column::take(input, length)?,
@@ -119,11 +110,20 @@ impl<'a> EncodedBlock<'a> {
             fee: Column::take(input, length)?,
             sequence: Column::take(input, length)?,
             positions: Positions::take(input, first_index, length)?,
-        };
-        let code_max = (0..length).map(|offset| block.kind.get(offset)).max().unwrap_or(0);
-        RecordKind::from_code(code_max)
-            .ok_or_else(|| DecodeError(format!("record kind {code_max}")))?;
-        Ok(block)
+        })
+    }
+
+    /// Replaces the contents of `records` with the block's.
+    pub fn decode_records(&self, records: &mut Vec<Record>) {
+        records.clear();
+        records.extend((0..self.length).map(|offset| self.get_record(offset)));
+    }
+
+    /// Returns each stamp with the offsets of its records.
+    pub fn get_runs(&self) -> impl Iterator<Item = (Stamp, Range<usize>)> {
+        let mut start = 0;
+        (self.positions.stamps.iter())
+            .map(move |&(stamp, end)| (stamp, std::mem::replace(&mut start, end)..end))
     }
 
     /// Returns the selected events at or after `first_index`.
@@ -146,9 +146,10 @@ impl<'a> EncodedBlock<'a> {
         }
     }
 
+    #[inline]
     fn get_record(&self, offset: usize) -> Record {
         Record {
-            kind: RecordKind::from_code(self.kind.get(offset)).expect("`take` checked the codes"),
+            kind: self.kind.get(offset),
             id: TransferId::from_u64_pair(self.id_high.get(offset), self.id_low.get(offset)),
             from: self.from.get(offset),
             to: self.to.get(offset),

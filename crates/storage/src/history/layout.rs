@@ -47,4 +47,19 @@ impl Layout {
         let offset = (index % segment_length) as usize;
         (index / segment_length, offset / self.block_length, offset % self.block_length)
     }
+
+    /// Splits `events`, which start at `first_index`, into parts with their segment and block.
+    pub fn split_by_block<T>(
+        self,
+        mut first_index: u64,
+        mut events: &[T],
+    ) -> impl Iterator<Item = (u64, usize, &[T])> {
+        std::iter::from_fn(move || {
+            events.first()?;
+            let (segment, block, offset) = self.locate_event(first_index);
+            let length = events.len().min(self.get_block_length(block) - offset);
+            first_index += length as u64;
+            Some((segment, block, events.split_off(..length)?))
+        })
+    }
 }

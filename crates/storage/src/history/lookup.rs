@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bursa_protocol::{AccountId, Event, TransferId};
 
 use super::HistoryView;
+use super::block::{EncodedBlock, SealedBlock};
 use super::key::Probe;
 use super::segment::{IndexKind, visit_blocks};
 use super::selector::Selector;
@@ -21,8 +22,8 @@ pub struct IdLookup {
 /// Where the ids of a batch may be.
 #[derive(Default)]
 pub struct Candidates {
-    /// An id's index in the batch, the position of an unwritten segment, and a block of it.
-    pub unwritten: Vec<(usize, usize, usize)>,
+    /// An id's index in the batch, and a block that may hold it.
+    pub in_memory: Vec<(usize, SealedBlock)>,
     pub written: WrittenCandidates,
 }
 
@@ -52,7 +53,7 @@ impl Candidates {
     /// Returns the index in the batch and the first event of each settled id, in batch order.
     /// Reads each page and each block at most once per index.
     pub fn find_events(
-        self,
+        mut self,
         view: &HistoryView,
         get_id: impl Fn(usize) -> (AccountId, TransferId),
     ) -> Result<Vec<(usize, Event)>, StorageError> {
@@ -61,9 +62,16 @@ impl Candidates {
             Selector::Transfer { from, id }
         };
         let mut matches = Vec::new();
-        for (index, position, block) in self.unwritten {
-            let events = view.unwritten[position][block].find_events(0, get_selector(index));
+        let mut search_block = |block: &EncodedBlock, index| {
+            let events = block.find_events(0, get_selector(index));
             matches.extend(events.take(1).map(|event| (index, event)));
+        };
+        self.in_memory.sort_unstable_by_key(|(_, block)| block.first_index);
+        for group in
+            self.in_memory.chunk_by(|left, right| left.1.first_index == right.1.first_index)
+        {
+            let block = group[0].1.parse();
+            group.iter().for_each(|&(index, _)| search_block(&block, index));
         }
         for (SegmentIndex { segment, kind }, mut probes) in self.written {
             probes.sort_unstable_by_key(|probe| probe.key.hash);
@@ -73,10 +81,8 @@ impl Candidates {
             let mut groups = listed.chunk_by(|left, right| left.0 == right.0);
             let blocks: Vec<_> = groups.clone().map(|group| (&reader, group[0].0)).collect();
             visit_blocks(&blocks, |block| {
-                for &(_, index) in groups.next().expect("each block has a group") {
-                    let events = block.find_events(0, get_selector(index));
-                    matches.extend(events.take(1).map(|event| (index, event)));
-                }
+                let group = groups.next().expect("each block has a group");
+                group.iter().for_each(|&(_, index)| search_block(block, index));
             })?;
         }
         matches.sort_unstable_by_key(|(index, event)| (*index, event.index));

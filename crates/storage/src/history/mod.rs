@@ -74,6 +74,9 @@ impl History {
 
     /// Appends `records` in memory.
     pub fn append(&mut self, stamp: Stamp, records: &[Record]) {
+        if let Some(id_index) = &mut self.id_index {
+            id_index.add_records(&self.view, self.view.event_count, records);
+        }
         self.view.append(stamp, records);
     }
 
@@ -105,10 +108,10 @@ impl History {
             return;
         };
         if self.has_full_segment() {
+            let blocks = self.view.unwritten.pop_front().expect("a segment is full");
             if let Some(id_index) = &mut self.id_index {
-                id_index.complete_segment(&self.view, &segment);
+                id_index.complete_segment(&segment, blocks);
             }
-            self.view.unwritten.pop_front();
             Arc::make_mut(&mut self.view.segments).push(segment);
         }
     }

@@ -14,10 +14,7 @@ impl HistoryView {
     pub fn encode_snapshot(&self, output: &mut Vec<u8>) {
         encode_value(&FORMAT_VERSION, output);
         encode_value(&(self.layout.segment_length, &self.segments[..], self.event_count), output);
-        let mut blocks = self.get_unwritten_blocks().peekable();
-        while let Some(block) = blocks.next() {
-            block.encode(blocks.peek().map(|next| next.as_ref()), output);
-        }
+        self.get_unwritten_blocks().for_each(|block| output.extend_from_slice(&block.bytes));
     }
 
     pub(super) fn decode_snapshot(

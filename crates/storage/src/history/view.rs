@@ -1,11 +1,12 @@
 //! Queries on an immutable copy of a history.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bursa_protocol::{AccountId, Event, Record, ShardId, Stamp, TransferId};
 
-use super::block::Block;
+use super::block::{OpenBlock, SealedBlock};
 use super::key::{IdKey, hash_account};
 use super::segment::{IndexKind, SegmentReader, search_indexes, visit_blocks};
 use super::selector::Selector;
@@ -15,8 +16,8 @@ use crate::{Disk, StorageError};
 /// The most segments that a query has open, and the most blocks that it reads at once.
 const WINDOW_LENGTH_MAX: usize = 64;
 
-/// The blocks of a segment that is still in memory. Copied on write while a view shares them.
-pub type UnwrittenSegment = Arc<Vec<Arc<Block>>>;
+/// The full blocks of a segment in memory. Copied on write while a view shares them.
+pub type SegmentBlocks = Arc<Vec<SealedBlock>>;
 
 /// A history at one moment. Cheap to clone, and usable on any thread.
 #[derive(Clone)]
@@ -25,7 +26,9 @@ pub struct HistoryView {
     pub(super) shard: ShardId,
     pub(super) layout: Layout,
     pub(super) segments: Arc<Vec<SegmentInfo>>,
-    pub(super) unwritten: VecDeque<UnwrittenSegment>,
+    pub(super) unwritten: VecDeque<SegmentBlocks>,
+    /// Follows the blocks of `unwritten`. Copied on write too.
+    pub(super) open_block: Arc<OpenBlock>,
     pub(super) event_count: u64,
 }
 
@@ -115,33 +118,32 @@ impl HistoryView {
     ) -> Self {
         let event_count = layout.get_first_index(segments.len() as u64, 0);
         let segments = Arc::new(segments);
-        Self { disk, shard, layout, segments, unwritten: VecDeque::new(), event_count }
+        let open_block = Arc::new(OpenBlock::new(event_count));
+        Self { disk, shard, layout, segments, unwritten: VecDeque::new(), open_block, event_count }
     }
 
-    pub(super) fn append(&mut self, stamp: Stamp, mut records: &[Record]) {
-        while !records.is_empty() {
-            let (_, block, offset) = self.layout.locate_event(self.event_count);
-            if (block, offset) == (0, 0) {
-                self.unwritten.push_back(UnwrittenSegment::default());
+    pub(super) fn append(&mut self, stamp: Stamp, records: &[Record]) {
+        for (segment, block, records) in self.layout.split_by_block(self.event_count, records) {
+            let position = segment as usize - self.segments.len();
+            self.unwritten.resize_with(position + 1, SegmentBlocks::default);
+            let open_block = Arc::make_mut(&mut self.open_block);
+            open_block.append(stamp, records);
+            if open_block.get_length() == self.layout.get_block_length(block) {
+                Arc::make_mut(&mut self.unwritten[position]).push(open_block.seal());
+                open_block.advance();
             }
-            let blocks = Arc::make_mut(self.unwritten.back_mut().expect("a segment was started"));
-            let block_length = self.layout.get_block_length(block);
-            if offset == 0 {
-                blocks.push(Arc::new(Block::new(self.event_count, block_length)));
-            }
-            let (head, tail) = records.split_at(records.len().min(block_length - offset));
-            Arc::make_mut(&mut blocks[block]).append(stamp, head);
-            self.event_count += head.len() as u64;
-            records = tail;
         }
+        self.event_count += records.len() as u64;
     }
 
     pub(super) fn get_unwritten_count(&self) -> u64 {
         self.event_count - self.layout.get_first_index(self.segments.len() as u64, 0)
     }
 
-    pub(super) fn get_unwritten_blocks(&self) -> impl Iterator<Item = &Arc<Block>> {
-        self.unwritten.iter().flat_map(|blocks| blocks.iter())
+    pub(super) fn get_unwritten_blocks(&self) -> impl Iterator<Item = Cow<'_, SealedBlock>> {
+        let open_block = Some(&self.open_block).filter(|block| block.get_length() > 0);
+        let full_blocks = self.unwritten.iter().flat_map(|blocks| blocks.iter().map(Cow::Borrowed));
+        full_blocks.chain(open_block.into_iter().map(|block| Cow::Owned(block.seal())))
     }
 
     pub(super) fn open_segment<'a>(
@@ -195,7 +197,9 @@ impl Query {
     /// Continues with the events in memory.
     fn finish(mut self, view: &HistoryView) -> Vec<Event> {
         for block in view.get_unwritten_blocks() {
-            self.add_events(block.find_events(self.first_index, self.selector));
+            if !self.is_complete() && self.first_index < block.first_index + block.length as u64 {
+                self.add_events(block.parse().find_events(self.first_index, self.selector));
+            }
         }
         self.events
     }

@@ -10,10 +10,11 @@ mod segment_table;
 mod unloaded;
 mod unordered;
 
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bursa_protocol::{AccountId, TransferId};
+use bursa_protocol::{AccountId, Record, TransferId};
 
 use self::ordered::OrderedIds;
 use self::segment_table::SegmentTable;
@@ -21,14 +22,13 @@ use self::unordered::UnorderedIds;
 use super::key::{IdKey, IdRange, Probe};
 use super::lookup::{Candidates, SegmentIndex};
 use super::segment::IndexKind;
+use super::view::SegmentBlocks;
 use super::{HistoryCache, HistoryView, SegmentInfo};
 use crate::StorageError;
 
 pub struct IdIndex {
     /// One per unwritten segment.
     tables: VecDeque<(SegmentTable, IdRange)>,
-    /// The tables cover the events before this index.
-    next_index: u64,
     ordered: OrderedIds,
     unordered: UnorderedIds,
     hashes: Vec<u64>,
@@ -38,19 +38,22 @@ impl IdIndex {
     pub fn new(view: &HistoryView, cache: &Arc<HistoryCache>) -> Self {
         let mut id_index = Self {
             tables: VecDeque::new(),
-            next_index: view.event_count - view.get_unwritten_count(),
             ordered: OrderedIds::new(cache.clone(), view.layout.segment_length),
             unordered: UnorderedIds::new(cache.clone()),
             hashes: Vec::new(),
         };
         view.segments.iter().for_each(|segment| id_index.add_segment(segment, None));
+        let mut records = Vec::new();
+        for block in view.get_unwritten_blocks() {
+            block.parse().decode_records(&mut records);
+            id_index.add_records(view, block.first_index, &records);
+        }
         id_index
     }
 
-    /// Call while `segment` is still the first unwritten segment of `view`.
-    pub fn complete_segment(&mut self, view: &HistoryView, segment: &SegmentInfo) {
-        self.index_new_events(view);
-        let table = self.tables.pop_front().map(|(table, _)| table);
+    /// Takes over the first unwritten segment, which is now on disk.
+    pub fn complete_segment(&mut self, segment: &SegmentInfo, blocks: SegmentBlocks) {
+        let table = self.tables.pop_front().map(|(table, _)| (table, blocks));
         self.add_segment(segment, table);
     }
 
@@ -65,37 +68,36 @@ impl IdIndex {
         view: &HistoryView,
         ids: impl Iterator<Item = (AccountId, TransferId)>,
     ) -> Result<Candidates, StorageError> {
-        self.index_new_events(view);
         let probes = Probe::create_batch(ids);
         let mut candidates = Candidates::default();
-        for (position, (table, range)) in self.tables.iter().enumerate() {
+        let open_block = LazyCell::new(|| view.open_block.seal());
+        for ((table, range), blocks) in self.tables.iter().zip(&view.unwritten) {
             table.find(&range.select(&probes), |probe, block| {
-                candidates.unwritten.push((probe.index, position, block));
+                let block = blocks.get(block).unwrap_or_else(|| &open_block);
+                candidates.in_memory.push((probe.index, block.clone()));
             });
         }
-        self.ordered.find_candidates(view, &probes, &mut candidates.written)?;
+        self.ordered.find_candidates(view, &probes, &mut candidates)?;
         self.unordered.find_candidates(view, &probes, &mut candidates.written)?;
         Ok(candidates)
     }
 
-    fn add_segment(&mut self, info: &SegmentInfo, table: Option<SegmentTable>) {
+    fn add_segment(&mut self, info: &SegmentInfo, table: Option<(SegmentTable, SegmentBlocks)>) {
         let [ordered, unordered] =
             IndexKind::IDS.map(|kind| SegmentIndex { segment: info.number as usize, kind });
         self.ordered.add_index(ordered, *info.get_index(ordered.kind), table);
         self.unordered.add_index(unordered, *info.get_index(unordered.kind));
     }
 
-    /// Indexing here keeps `History::append` the same on leaders and followers.
-    fn index_new_events(&mut self, view: &HistoryView) {
-        while self.next_index < view.event_count {
-            let (segment, block, offset) = view.layout.locate_event(self.next_index);
+    /// Indexes the unwritten `records`, whose events start at `first_index`.
+    pub fn add_records(&mut self, view: &HistoryView, first_index: u64, records: &[Record]) {
+        for (segment, block, records) in view.layout.split_by_block(first_index, records) {
             let position = segment as usize - view.segments.len();
             if position == self.tables.len() {
                 let table = SegmentTable::new(view.layout.segment_length);
                 self.tables.push_back((table, IdRange::default()));
             }
             let (table, range) = &mut self.tables[position];
-            let records = &view.unwritten[position][block].records[offset..];
             self.hashes.clear();
             for record in records.iter().filter(|record| record.kind.settles_id()) {
                 let key = IdKey::new(record.from, record.id);
@@ -103,7 +105,6 @@ impl IdIndex {
                 self.hashes.push(key.hash);
             }
             table.insert(&self.hashes, block);
-            self.next_index += records.len() as u64;
         }
     }
 }

@@ -2,7 +2,7 @@ use bursa_protocol::{AccountId, Record, ShardId, Stamp};
 
 use super::index::IndexEntry;
 use super::{IndexInfo, IndexKind};
-use crate::history::block::Block;
+use crate::history::block::EncodedBlock;
 use crate::history::key::{IdKey, IdRange, get_changed_accounts, hash_account};
 
 /// How far the time of an ordered id may be from the stamp of its event.
@@ -18,6 +18,7 @@ pub struct Indexer<'a> {
     id_ranges: [IdRange; 3],
     /// Recent account entries by hash, so that a busy account gets about one entry per block.
     recent_entries: [IndexEntry; RECENT_ENTRY_COUNT],
+    records: Vec<Record>,
     /// Buffers for selections. Record kinds are unpredictable, so branching on them is slow.
     keys: Vec<IdKey>,
     accounts: Vec<AccountId>,
@@ -33,15 +34,19 @@ impl<'a> Indexer<'a> {
             entries,
             id_ranges: Default::default(),
             recent_entries: [IndexEntry::NONE; RECENT_ENTRY_COUNT],
+            records: Vec::new(),
             keys: Vec::new(),
             accounts: Vec::new(),
             account_entries: Vec::new(),
         }
     }
 
-    pub fn add_block(&mut self, number: usize, block: &Block) {
-        block.get_runs().for_each(|(stamp, records)| self.add_ids(number, stamp, records));
-        self.add_accounts(number, &block.records);
+    pub fn add_block(&mut self, number: usize, block: &EncodedBlock) {
+        let mut records = std::mem::take(&mut self.records);
+        block.decode_records(&mut records);
+        block.get_runs().for_each(|(stamp, run)| self.add_ids(number, stamp, &records[run]));
+        self.add_accounts(number, &records);
+        self.records = records;
     }
 
     pub fn get_index(&self, kind: IndexKind) -> (IndexInfo, &[IndexEntry]) {

@@ -9,7 +9,7 @@ use super::indexer::Indexer;
 use super::{IndexKind, PageEntry, SegmentInfo};
 use crate::checksum::compute_checksum;
 use crate::history::HistoryView;
-use crate::history::view::UnwrittenSegment;
+use crate::history::view::SegmentBlocks;
 use crate::{Disk, StorageError, write_file};
 
 thread_local! {
@@ -17,12 +17,12 @@ thread_local! {
     static BUFFERS: RefCell<Buffers> = RefCell::default();
 }
 
-/// Encodes, indexes and writes one full segment, on any thread.
+/// Indexes and writes one full segment, on any thread.
 pub struct SegmentWriter {
     disk: Arc<dyn Disk>,
     shard: ShardId,
     number: u64,
-    blocks: UnwrittenSegment,
+    blocks: SegmentBlocks,
 }
 
 #[derive(Default)]
@@ -64,9 +64,8 @@ impl SegmentWriter {
         let mut indexer = Indexer::new(self.shard, self.number, entries);
         // One pass, so that each block is loaded from memory once.
         for (number, block) in self.blocks.iter().enumerate() {
-            let next = self.blocks.get(number + 1).map(Arc::as_ref);
-            pages.add_page(|output| block.encode(next, output));
-            indexer.add_block(number, block);
+            pages.add_page(|output| output.extend_from_slice(&block.bytes));
+            indexer.add_block(number, &block.parse());
         }
         let indexes = IndexKind::ALL.map(|kind| {
             let (info, entries) = indexer.get_index(kind);
