@@ -13,7 +13,7 @@ pub fn open_history(
     snapshot: Option<&[u8]>,
 ) -> Result<History, StorageError> {
     let (disk, cache) = (Arc::new(disk.clone()), Arc::new(HistoryCache::new(cache_bytes)));
-    History::open(disk, cache, 0, HistoryOptions { segment_length: 20 }, snapshot)
+    History::open(disk, cache, 0, 4, HistoryOptions { segment_length: 20 }, snapshot)
 }
 
 /// Returns the disk and the snapshot.
@@ -21,7 +21,7 @@ pub fn create_history() -> (MemoryDisk, Vec<u8>) {
     let disk = MemoryDisk::new();
     let mut history = open_history(&disk, 0, None).unwrap();
     for index in 0..EVENT_COUNT {
-        history.append(Stamp { height: index / 7, unix_ms: index / 3 }, &[create_record(index)]);
+        history.append(Stamp { height: index / 7, unix_ms: index / 3 }, &create_record(index).into());
     }
     write_segments(&mut history);
     let mut snapshot = Vec::new();
@@ -51,7 +51,7 @@ pub fn check_operations(history: &mut History) {
         history.prepare_id_index().err(),
     ];
     errors.iter().flatten().for_each(|error| assert!(error.is_damage(), "{error}"));
-    history.append(Stamp::default(), &records);
+    history.append(Stamp::default(), &records.iter().copied().collect());
     write_segments(history);
 }
 

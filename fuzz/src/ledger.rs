@@ -71,7 +71,7 @@ impl Shard {
         self.now.monotonic += Duration::from_millis(60);
         let entry = self.leader.build_entry(&self.ledger, &mut self.records, self.now).unwrap();
         let mut records = Vec::new();
-        self.ledger.apply(&entry, &mut |_, applied| records.extend(applied)).unwrap();
+        self.ledger.apply(&entry, &mut |_, applied| records.extend(applied.iter())).unwrap();
         self.records.0.append(&mut records);
         let mut output = Output::default();
         self.leader.complete_entry(&self.ledger, self.now, &mut output);

@@ -114,7 +114,7 @@ fn run_entry(
     let entry = leader.build_entry(ledger, &mut EmptyIndex, now).expect("the index cannot fail");
     let built = Instant::now();
     ledger
-        .apply(&entry, &mut |_, records| totals.record_count += records.len())
+        .apply(&entry, &mut |_, records| totals.record_count += records.get_length())
         .expect("the leader's own entry applies");
     let applied = Instant::now();
     leader.complete_entry(ledger, now, &mut output);

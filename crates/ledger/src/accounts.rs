@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bursa_protocol::columns::{Column, encode_column};
+use bursa_protocol::columns::{Column, ColumnWriter};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_protocol::*;
 use prefetch_index::prefetch_index;
@@ -82,20 +82,17 @@ impl Accounts {
     /// their misses overlap, which they cannot in the long loops that use the balances.
     #[inline]
     pub fn preload_balances(&self, accounts: impl Iterator<Item = AccountId>) {
-        let shard_count = u64::from(self.shard_count);
         accounts.for_each(|account| {
+            let (index, shard) = split_account(account, self.shard_count);
             // Multiplying keeps the unpredictable test for this shard from becoming a branch.
-            let is_local = account % shard_count == u64::from(self.shard);
-            prefetch_index(&self.balances, (account / shard_count * u64::from(is_local)) as usize);
+            prefetch_index(&self.balances, (index * u64::from(shard == self.shard)) as usize);
         });
     }
 
     #[inline]
     fn get_index(&self, account: AccountId) -> Option<usize> {
-        let shard_count = u64::from(self.shard_count);
-        let index = account / shard_count;
-        (account % shard_count == u64::from(self.shard) && index < self.get_count())
-            .then_some(index as usize)
+        let (index, shard) = split_account(account, self.shard_count);
+        (shard == self.shard && index < self.get_count()).then_some(index as usize)
     }
 
     fn is_own_issuer(&self, account: AccountId) -> bool {
@@ -142,7 +139,7 @@ impl Accounts {
     pub fn encode(&self, output: &mut Vec<u8>) {
         let external_ids = &self.created.external_ids;
         encode_value(&(self.fee_balance, self.issuer_balance, &self.frozen, external_ids), output);
-        encode_column(self.balances.iter().copied(), output);
+        ColumnWriter::new(output).write_column(self.balances.iter().copied());
     }
 
     /// Replaces the genesis state with what [`Self::encode`] wrote.
@@ -152,10 +149,9 @@ impl Accounts {
         for external_id in external_ids {
             self.create_account(external_id);
         }
-        let column = Column::take(input, self.balances.len())?;
-        for (index, balance) in self.balances.iter_mut().enumerate() {
-            *balance = column.get(index);
-        }
+        let count = self.balances.len();
+        Column::take(input, count)?.unpack(0..count, &mut self.balances);
+        self.balances.shrink_to_fit();
         Ok(())
     }
 }

@@ -1,12 +1,14 @@
 //! The format of a log entry: a header, then the transfers and the credits as columns.
 
-use bursa_protocol::columns::{KindColumn, encode_column};
+use std::ops::Range;
+
+use bursa_protocol::columns::{Column, ColumnWriter, KindColumn};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
-use bursa_protocol::{AccountId, Amount, Record, RecordKind, ShardId};
+use bursa_protocol::{AccountId, Amount, Record, RecordBatch, RecordKind, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::pair::{Halt, Window};
-use crate::receipt::{Position, Receipt, encode_receipts, take_column, take_receipts};
+use crate::receipt::{EncodedReceipts, Position, Receipt, encode_receipts, take_column};
 
 pub const FORMAT_VERSION: u8 = 1;
 
@@ -81,36 +83,59 @@ pub struct Seal {
 pub fn encode_entry(header: &Header, transfers: &[Record], credits: &[Receipt]) -> Vec<u8> {
     let mut output = Vec::with_capacity(128 + 32 * (transfers.len() + credits.len()));
     encode_value(&(FORMAT_VERSION, header), &mut output);
-    encode_receipts(transfers.iter().map(Receipt::from_record), &mut output);
+    let mut writer = ColumnWriter::new(&mut output);
+    encode_receipts(transfers.iter().map(Receipt::from_record), &mut writer);
     if !transfers.is_empty() {
-        encode_column(transfers.iter().map(|record| record.kind.to_code()), &mut output);
-        encode_column(transfers.iter().map(|record| record.fee), &mut output);
+        writer.write_column(transfers.iter().map(|record| record.kind.to_code()));
+        writer.write_column(transfers.iter().map(|record| record.fee));
     }
-    encode_receipts(credits.iter().copied(), &mut output);
+    encode_receipts(credits.iter().copied(), &mut writer);
     output
 }
 
-/// Returns the header, the transfers and the credits. The records have no sequences yet, and are
-/// decoded on demand, so that a large entry never leaves the CPU cache between two steps.
-pub fn decode_entry(mut input: &[u8]) -> Result<(Header, impl Section, impl Section), DecodeError> {
+/// The records of an entry. They are unpacked a part at a time, which stays in the CPU cache.
+pub struct EncodedRecords<'a> {
+    pub transfers: EncodedReceipts<'a>,
+    kinds: KindColumn<'a>,
+    fees: Column<'a>,
+    pub credits: EncodedReceipts<'a>,
+}
+
+pub fn decode_entry(mut input: &[u8]) -> Result<(Header, EncodedRecords<'_>), DecodeError> {
     take_version(&mut input)?;
     let header = take_value(&mut input)?;
-    let transfers = take_receipts(&mut input, SECTION_LENGTH_MAX)?;
-    let kinds = KindColumn::new(take_column(&mut input, transfers.len())?, transfers.len())?;
-    let fees = take_column(&mut input, transfers.len())?;
-    let credits = take_receipts(&mut input, SECTION_LENGTH_MAX)?;
+    let transfers = EncodedReceipts::take(&mut input, SECTION_LENGTH_MAX)?;
+    let kinds = KindColumn::new(take_column(&mut input, transfers.length)?, transfers.length)?;
+    let fees = take_column(&mut input, transfers.length)?;
+    let credits = EncodedReceipts::take(&mut input, SECTION_LENGTH_MAX)?;
     if !input.is_empty() {
         return Err(DecodeError(format!("{} trailing bytes", input.len())));
     }
-    let transfers = (transfers.enumerate())
-        .map(move |(index, receipt)| receipt.to_record(kinds.get(index), fees.get(index), 0));
-    Ok((header, transfers, credits.map(|receipt| receipt.to_record(RecordKind::Credit, 0, 0))))
+    Ok((header, EncodedRecords { transfers, kinds, fees, credits }))
 }
 
-/// The transfers or the credits of an entry.
-pub trait Section: ExactSizeIterator<Item = Record> {}
+impl EncodedRecords<'_> {
+    /// Replaces `records` with the transfers at `indexes`, with sequences of zero.
+    pub fn unpack_transfers(&self, indexes: Range<usize>, records: &mut RecordBatch) {
+        self.transfers.unpack(indexes.clone(), records);
+        self.kinds.unpack(indexes.clone(), &mut records.kind, &mut records.fee);
+        self.fees.unpack(indexes.clone(), &mut records.fee);
+        fill_column(&mut records.sequence, indexes.len(), 0);
+    }
 
-impl<T: ExactSizeIterator<Item = Record>> Section for T {}
+    /// Replaces `records` with the credits at `indexes`, with sequences of zero.
+    pub fn unpack_credits(&self, indexes: Range<usize>, records: &mut RecordBatch) {
+        self.credits.unpack(indexes.clone(), records);
+        fill_column(&mut records.kind, indexes.len(), RecordKind::Credit);
+        fill_column(&mut records.fee, indexes.len(), 0);
+        fill_column(&mut records.sequence, indexes.len(), 0);
+    }
+}
+
+fn fill_column<T: Clone>(column: &mut Vec<T>, length: usize, value: T) {
+    column.clear();
+    column.resize(length, value);
+}
 
 pub fn take_version(input: &mut &[u8]) -> Result<(), DecodeError> {
     match take_value(input)? {

@@ -5,11 +5,12 @@
 //! may be lost, duplicated, delayed or reordered.
 
 use bursa_protocol::Amount;
+use bursa_protocol::columns::ColumnWriter;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::pair::{Outgoing, Window};
-use crate::receipt::{Receipt, encode_receipts, take_receipts};
+use crate::receipt::{EncodedReceipts, Receipt, encode_receipts};
 
 const MESSAGE_RECEIPTS_MAX: usize = 8192;
 
@@ -145,12 +146,12 @@ impl Delivery {
 
 fn serialize_receipts<S: Serializer>(receipts: &[Receipt], output: S) -> Result<S::Ok, S::Error> {
     let mut columns = Vec::with_capacity(64 + 32 * receipts.len());
-    encode_receipts(receipts.iter().copied(), &mut columns);
+    encode_receipts(receipts.iter().copied(), &mut ColumnWriter::new(&mut columns));
     output.serialize_bytes(&columns)
 }
 
 fn deserialize_receipts<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Receipt>, D::Error> {
     let columns = Bytes::deserialize(input)?;
-    let receipts = take_receipts(&mut &columns[..], MESSAGE_RECEIPTS_MAX);
-    Ok(receipts.map_err(serde::de::Error::custom)?.collect())
+    let receipts = EncodedReceipts::take(&mut &columns[..], MESSAGE_RECEIPTS_MAX);
+    Ok(receipts.map_err(serde::de::Error::custom)?.decode_all())
 }

@@ -1,8 +1,10 @@
 //! Receipts, their running checksum and their columnar encoding.
 
-use bursa_protocol::columns::{Column, encode_column};
+use std::ops::Range;
+
+use bursa_protocol::columns::{Column, ColumnWriter};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
-use bursa_protocol::{AccountId, Amount, Record, RecordKind, TransferId};
+use bursa_protocol::{AccountId, Amount, Record, RecordBatch};
 use serde::{Deserialize, Serialize};
 
 /// The part of a transfer that travels to the destination shard.
@@ -24,12 +26,6 @@ impl Receipt {
             to: record.to,
             amount: record.amount,
         }
-    }
-
-    #[inline]
-    pub fn to_record(self, kind: RecordKind, fee: Amount, sequence: u64) -> Record {
-        let Self { id: (high, low), from, to, amount } = self;
-        Record { kind, id: TransferId::from_u64_pair(high, low), from, to, amount, fee, sequence }
     }
 
     #[inline]
@@ -65,39 +61,56 @@ impl Position {
 
 pub fn encode_receipts(
     receipts: impl ExactSizeIterator<Item = Receipt> + Clone,
-    output: &mut Vec<u8>,
+    writer: &mut ColumnWriter,
 ) {
-    encode_value(&receipts.len(), output);
+    encode_value(&receipts.len(), writer.output);
     if receipts.len() > 0 {
-        encode_column(receipts.clone().map(|receipt| receipt.id.0), output);
-        encode_column(receipts.clone().map(|receipt| receipt.id.1), output);
-        encode_column(receipts.clone().map(|receipt| receipt.from), output);
-        encode_column(receipts.clone().map(|receipt| receipt.to), output);
-        encode_column(receipts.map(|receipt| receipt.amount), output);
+        writer.write_column(receipts.clone().map(|receipt| receipt.id.0));
+        writer.write_column(receipts.clone().map(|receipt| receipt.id.1));
+        writer.write_column(receipts.clone().map(|receipt| receipt.from));
+        writer.write_column(receipts.clone().map(|receipt| receipt.to));
+        writer.write_column(receipts.map(|receipt| receipt.amount));
     }
 }
 
-/// Reads at most `length_max` receipts written by [`encode_receipts`].
-pub fn take_receipts<'a>(
-    input: &mut &'a [u8],
-    length_max: usize,
-) -> Result<impl ExactSizeIterator<Item = Receipt> + use<'a>, DecodeError> {
-    let length: usize = take_value(input)?;
-    if length > length_max {
-        return Err(DecodeError(format!("{length} receipts exceed the limit of {length_max}")));
+/// A borrowed view of what [`encode_receipts`] wrote.
+pub struct EncodedReceipts<'a> {
+    pub length: usize,
+    columns: [Column<'a>; 5],
+}
+
+impl<'a> EncodedReceipts<'a> {
+    /// Reads at most `length_max` receipts and advances `input` past them.
+    pub fn take(input: &mut &'a [u8], length_max: usize) -> Result<Self, DecodeError> {
+        let length: usize = take_value(input)?;
+        if length > length_max {
+            return Err(DecodeError(format!("{length} receipts exceed the limit of {length_max}")));
+        }
+        let mut take = || take_column(input, length);
+        Ok(Self { length, columns: [take()?, take()?, take()?, take()?, take()?] })
     }
-    let mut take = || take_column(input, length);
-    let (high, low, from, to, amount) = (take()?, take()?, take()?, take()?, take()?);
-    Ok((0..length).map(move |index| Receipt {
-        id: (high.get(index), low.get(index)),
-        from: from.get(index),
-        to: to.get(index),
-        amount: amount.get(index),
-    }))
+
+    pub fn decode_all(&self) -> Vec<Receipt> {
+        let [high, low, from, to, amount] = &self.columns;
+        let decode_receipt = |index| Receipt {
+            id: (high.get(index), low.get(index)),
+            from: from.get(index),
+            to: to.get(index),
+            amount: amount.get(index),
+        };
+        (0..self.length).map(decode_receipt).collect()
+    }
+
+    /// Replaces the columns of `records` that a receipt has with the receipts at `indexes`.
+    pub fn unpack(&self, indexes: Range<usize>, records: &mut RecordBatch) {
+        let RecordBatch { id_high, id_low, from, to, amount, .. } = records;
+        for (column, values) in self.columns.iter().zip([id_high, id_low, from, to, amount]) {
+            column.unpack(indexes.clone(), values);
+        }
+    }
 }
 
 /// Reads a column that is omitted when `length` is zero.
 pub fn take_column<'a>(input: &mut &'a [u8], length: usize) -> Result<Column<'a>, DecodeError> {
-    const EMPTY_COLUMN: &[u8] = &[0, 0];
-    if length == 0 { Column::take(&mut &*EMPTY_COLUMN, 0) } else { Column::take(input, length) }
+    if length == 0 { Ok(Column::default()) } else { Column::take(input, length) }
 }

@@ -141,7 +141,7 @@ impl Shard {
         let entry = self.leader.build_entry(ledger, &mut Records(records), self.now).unwrap();
         let mut next = self.committed.clone();
         next.violation =
-            next.ledger.apply(&entry, &mut |_, applied| next.records.extend(applied)).err();
+            next.ledger.apply(&entry, &mut |_, applied| next.records.extend(applied.iter())).err();
         self.in_flight = Some(next);
     }
 

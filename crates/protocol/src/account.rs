@@ -35,7 +35,19 @@ pub const fn get_shard(account: AccountId, shard_count: u32) -> ShardId {
     } else {
         account
     };
-    (key % shard_count as u64) as ShardId
+    split_account(key, shard_count).1
+}
+
+/// Returns the index of an ordinary account within its shard, and that shard.
+#[inline]
+pub const fn split_account(account: AccountId, shard_count: u32) -> (u64, ShardId) {
+    let divisor = shard_count as u64;
+    // A transfer needs about 20 of these over its replicas, so the usual case avoids dividing.
+    if divisor & (divisor - 1) == 0 {
+        (account >> divisor.trailing_zeros(), (account & (divisor - 1)) as ShardId)
+    } else {
+        (account / divisor, (account % divisor) as ShardId)
+    }
 }
 
 /// Returns the shard that owns the account created with `external_id`.

@@ -1,102 +1,90 @@
 //! Bit-packed integer columns, the bulk encoding of log entries, snapshots and history.
 //!
-//! A column stores its minimum, a bit width, and each value's distance from the minimum in that
-//! many bits. The caller stores the length. Values can be read in any order.
+//! A column stores a [`Frame`], and each value's offset in that frame in a fixed number of bits.
+//! The caller stores the length. Values can be read in any order.
 
+mod frame;
+mod packing;
+
+use std::ops::Range;
+
+use self::frame::Frame;
+use self::packing::{GROUP_LENGTH, pack_groups, read_packed, unpack_groups};
 use crate::RecordKind;
-use crate::wire::{DecodeError, encode_value, take_value};
+use crate::wire::DecodeError;
 
-/// Above this width, a value and its bit offset may not fit in one 64-bit load.
-const PACKED_WIDTH_MAX: u32 = 56;
-
-/// Appends `values` to `output` as one column.
-#[inline]
-pub fn encode_column(values: impl Iterator<Item = u64> + Clone, output: &mut Vec<u8>) {
-    let (length, min, max) = values.clone().fold((0, u64::MAX, 0), |(length, min, max), value| {
-        (length + 1, min.min(value), max.max(value))
-    });
-    let min = min.min(max);
-    let width = match u64::BITS - (max - min).leading_zeros() {
-        width @ ..=PACKED_WIDTH_MAX => width,
-        _ => u64::BITS,
-    };
-    encode_value(&(min, width as u8), output);
-    if width == 0 {
-        return;
-    }
-
-    let start = output.len();
-    let end = start + (length * width as usize).div_ceil(8);
-    // The padding lets the output be written in whole words.
-    output.resize(end + 8, 0);
-    let (words, _) = output[start..].as_chunks_mut::<8>();
-    let (mut index, mut pending, mut pending_bits) = (0, 0_u64, 0);
-    for value in values {
-        let distance = value - min;
-        pending |= distance << pending_bits;
-        pending_bits += width;
-        if pending_bits >= u64::BITS {
-            words[index] = pending.to_le_bytes();
-            index += 1;
-            pending_bits -= u64::BITS;
-            pending = distance.unbounded_shr(width - pending_bits);
-        }
-    }
-    words[index] = pending.to_le_bytes();
-    output.truncate(end);
+/// Appends columns to a buffer.
+pub struct ColumnWriter<'a> {
+    pub output: &'a mut Vec<u8>,
+    /// Makes a column's values contiguous, which vector instructions need.
+    values: Vec<u64>,
 }
 
-/// A borrowed view of one encoded column.
-#[derive(Clone, Copy, Debug)]
+impl<'a> ColumnWriter<'a> {
+    pub fn new(output: &'a mut Vec<u8>) -> Self {
+        Self { output, values: Vec::new() }
+    }
+
+    #[inline]
+    pub fn write_column(&mut self, values: impl ExactSizeIterator<Item = u64>) {
+        self.values.clear();
+        self.values.reserve(values.len() + GROUP_LENGTH);
+        self.values.extend(values);
+        self.encode_values();
+    }
+
+    fn encode_values(&mut self) {
+        let (length, frame) = (self.values.len(), Frame::fit(&self.values));
+        frame.encode(self.output);
+        if frame.width > 0 {
+            frame.convert_to_offsets(&mut self.values);
+            self.values.resize(length.next_multiple_of(GROUP_LENGTH), 0);
+            let end = self.output.len() + (length * frame.width).div_ceil(8);
+            pack_groups(frame.width, self.values.as_chunks().0, self.output);
+            self.output.truncate(end);
+        }
+    }
+}
+
+/// A borrowed view of one encoded column. The default has only zeros.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Column<'a> {
     /// Starts at the first value, and may extend past the last.
     bytes: &'a [u8],
-    min: u64,
-    mask: u64,
-    width: usize,
+    frame: Frame,
 }
 
 impl<'a> Column<'a> {
     /// Reads a column of `length` values and advances `input` past it. A constant column has no
     /// data to check `length` against, so the caller must bound it.
     pub fn take(input: &mut &'a [u8], length: usize) -> Result<Self, DecodeError> {
-        let (min, width): (u64, u8) = take_value(input)?;
-        let width = u32::from(width);
-        if width > PACKED_WIDTH_MAX && width != u64::BITS {
-            return Err(DecodeError(format!("column width {width}")));
-        }
+        let frame = Frame::take(input)?;
         let bytes = *input;
         *input = length
-            .checked_mul(width as usize)
+            .checked_mul(frame.width)
             .and_then(|bits| bytes.get(bits.div_ceil(8)..))
             .ok_or_else(|| DecodeError(format!("column of {length} values is truncated")))?;
-        Ok(Self {
-            bytes,
-            min,
-            mask: u64::MAX.unbounded_shr(u64::BITS - width),
-            width: width as usize,
-        })
+        Ok(Self { bytes, frame })
     }
 
     /// Returns the value at `index`, which must be below the column's length.
     #[inline]
     pub fn get(&self, index: usize) -> u64 {
-        let bit = index * self.width;
-        let word = match self.bytes.get(bit / 8..bit / 8 + 8).and_then(<[u8]>::first_chunk) {
-            Some(word) => u64::from_le_bytes(*word),
-            None => read_partial_word(&self.bytes[bit / 8..]),
-        };
-        self.min.wrapping_add(word >> (bit % 8) & self.mask)
+        self.frame.get_value(read_packed(self.frame.width, self.bytes, index))
     }
 
-    fn get_upper_bound(&self) -> u64 {
-        self.min.saturating_add(self.mask)
+    /// Replaces `values` with those at `indexes`. Several times faster than [`Self::get`].
+    ///
+    /// # Panics
+    /// Unless `indexes` starts at a multiple of 8.
+    pub fn unpack(&self, indexes: Range<usize>, values: &mut Vec<u64>) {
+        assert!(indexes.start.is_multiple_of(GROUP_LENGTH), "{indexes:?} starts within a group");
+        values.resize(indexes.len().next_multiple_of(GROUP_LENGTH), 0);
+        let bytes = &self.bytes[indexes.start / GROUP_LENGTH * self.frame.width..];
+        unpack_groups(self.frame.width, bytes, values.as_chunks_mut().0);
+        self.frame.convert_to_values(values);
+        values.truncate(indexes.len());
     }
-}
-
-#[cold]
-fn read_partial_word(bytes: &[u8]) -> u64 {
-    bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
 }
 
 /// A column whose values are all codes of record kinds.
@@ -106,8 +94,8 @@ pub struct KindColumn<'a>(Column<'a>);
 impl<'a> KindColumn<'a> {
     pub fn new(codes: Column<'a>, length: usize) -> Result<Self, DecodeError> {
         let is_unknown = |&code: &u64| RecordKind::from_code(code).is_none();
-        // The column's range usually proves it without reading the values.
-        let length = if is_unknown(&codes.get_upper_bound()) { length } else { 0 };
+        // The frame usually proves it without reading the values.
+        let length = if is_unknown(&codes.frame.get_upper_bound()) { length } else { 0 };
         match (0..length).map(|index| codes.get(index)).find(is_unknown) {
             Some(code) => Err(DecodeError(format!("record kind {code}"))),
             None => Ok(Self(codes)),
@@ -116,8 +104,25 @@ impl<'a> KindColumn<'a> {
 
     #[inline]
     pub fn get(&self, index: usize) -> RecordKind {
-        RecordKind::from_code(self.0.get(index)).expect("`new` checked the codes")
+        get_checked_kind(self.0.get(index))
     }
+
+    /// Like [`Column::unpack`]. Overwrites `buffer`.
+    pub fn unpack(
+        &self,
+        indexes: Range<usize>,
+        kinds: &mut Vec<RecordKind>,
+        buffer: &mut Vec<u64>,
+    ) {
+        self.0.unpack(indexes, buffer);
+        kinds.clear();
+        kinds.extend(buffer.iter().copied().map(get_checked_kind));
+    }
+}
+
+#[inline]
+fn get_checked_kind(code: u64) -> RecordKind {
+    RecordKind::from_code(code).expect("`KindColumn::new` checked the codes")
 }
 
 #[cfg(test)]
@@ -126,20 +131,35 @@ mod tests {
 
     use super::*;
 
+    fn encode_column(values: &[u64]) -> Vec<u8> {
+        let mut encoded = Vec::new();
+        ColumnWriter::new(&mut encoded).write_column(values.iter().copied());
+        encoded
+    }
+
+    #[test]
+    fn constant_bits_take_no_space() {
+        let accounts_of_one_shard: Vec<u64> = (0..256).map(|index| index * 64 + 29).collect();
+        assert_eq!(encode_column(&accounts_of_one_shard).len(), 4 + 256);
+        let around_version: Vec<u64> =
+            (0..256).map(|index| (index / 16) << 8 | 0x70 | (index % 16)).collect();
+        assert_eq!(encode_column(&around_version).len(), 4 + 256);
+    }
+
     proptest! {
         #[test]
-        fn columns_round_trip(raw: Vec<u64>, base: u64, shift in 0..=64_u32) {
-            let values: Vec<u64> =
-                raw.iter().map(|value| base.saturating_add(value.unbounded_shr(shift))).collect();
-            let mut encoded = Vec::new();
-            for _ in 0..2 {
-                encode_column(values.iter().copied(), &mut encoded);
-            }
-            let mut input = &encoded[..];
-            for _ in 0..2 {
+        fn columns_round_trip(raw: Vec<u64>, base: u64, shift in 0..=64_u32, gap in (0..64_u32, 0..64_u32)) {
+            let gap_bits = ((1_u64 << gap.1) - 1) << gap.0;
+            let create_value = |raw: &u64| base.saturating_add(raw.unbounded_shr(shift)) | gap_bits;
+            let values: Vec<u64> = raw.iter().map(create_value).collect();
+            let encoded = [encode_column(&values), encode_column(&values)].concat();
+            let (mut input, mut unpacked) = (&encoded[..], vec![7; 3]);
+            for start in [0, values.len() / 16 * 8] {
                 let column = Column::take(&mut input, values.len()).unwrap();
                 let decoded: Vec<u64> = (0..values.len()).map(|index| column.get(index)).collect();
                 prop_assert_eq!(&decoded, &values);
+                column.unpack(start..values.len(), &mut unpacked);
+                prop_assert_eq!(&unpacked, &values[start..]);
             }
             prop_assert!(input.is_empty());
         }
@@ -148,7 +168,10 @@ mod tests {
         fn arbitrary_input_is_refused_or_readable(bytes: Vec<u8>, length in 1..100_usize) {
             let mut input = &bytes[..];
             if let Ok(column) = Column::take(&mut input, length) {
-                prop_assert!(column.get(length - 1).wrapping_sub(column.min) <= column.mask);
+                let mut values = Vec::new();
+                column.unpack(0..length, &mut values);
+                prop_assert_eq!(values[length - 1], column.get(length - 1));
+                prop_assert!(values.iter().all(|&value| value <= column.frame.get_upper_bound()));
             }
         }
     }

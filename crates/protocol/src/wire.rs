@@ -3,6 +3,7 @@
 //! A frame is a little-endian `u32` payload length followed by a postcard payload. A client
 //! opens the stream with an HTTP upgrade to [`UPGRADE_PROTOCOL`], which names the format version.
 
+use postcard::ser_flavors::Flavor;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +34,33 @@ pub struct DecodeError(pub String);
 
 /// Appends `value` to `output` without a length prefix.
 pub fn encode_value(value: &impl Serialize, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("writing to a Vec cannot fail");
+    postcard::serialize_with_flavor(value, Appender(output)).expect("writing to a Vec cannot fail");
+}
+
+/// Most values are varints of a few bytes, for which `postcard::to_io` would call `memcpy`.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes.len() {
+            ..=4 => bytes.iter().for_each(|&byte| self.0.push(byte)),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Appends `value` to `output` as one frame.

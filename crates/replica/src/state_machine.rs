@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bursa_ledger::{IdIndex, Ledger};
 use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
-use bursa_protocol::{ClusterMap, LedgerConfig, Record, ShardId, Transfer};
+use bursa_protocol::{ClusterMap, LedgerConfig, Record, RecordBatch, ShardId, Transfer};
 use bursa_storage::{Disk, History, HistoryCache, HistoryOptions, HistoryView, StorageError};
 
 use crate::raft_types::{EntryKind, LogEntry};
@@ -45,6 +45,7 @@ impl StateMachine {
                 store.disk.clone(),
                 store.cache.clone(),
                 shard,
+                store.ledger_config.shard_count,
                 store.history_options,
                 snapshot,
             )
@@ -64,7 +65,7 @@ impl StateMachine {
     pub fn apply(&mut self, entry: &LogEntry) -> Result<(), String> {
         match entry.kind {
             EntryKind::Ledger if !entry.data.is_empty() => {
-                let mut append = |stamp, records: &[Record]| self.history.append(stamp, records);
+                let mut append = |stamp, records: &RecordBatch| self.history.append(stamp, records);
                 self.ledger.apply(&entry.data, &mut append).map_err(|error| error.to_string())?;
             }
             EntryKind::ClusterMap => {

@@ -1,14 +1,18 @@
 //! Applies a log entry. The leader has made every decision; this code checks the invariants.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bursa_protocol::*;
 
 use super::{Ledger, RETAINED_BLOCK_COUNT};
-use crate::accounts::PRELOAD_LENGTH;
-use crate::entry::{AccountUpdate, CreditRun, Header, PairUpdate, Section, decode_entry};
+use crate::entry::{AccountUpdate, CreditRun, Header, PairUpdate, decode_entry};
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::receipt::{Receipt, mix};
+
+/// This many records and their balances fit in the L1 cache.
+const BATCH_LENGTH: usize = 128;
 
 /// The entry is inconsistent with the state. The ledger may be partly updated and must be dropped.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,15 +36,15 @@ fn create_violation(message: std::fmt::Arguments) -> InvariantViolation {
 
 impl Ledger {
     /// Applies `entry`, and passes its records to `emit`, in order and a few at a time.
-    pub fn apply(&mut self, entry: &[u8], emit: &mut dyn FnMut(Stamp, &[Record])) -> Result {
-        let (header, transfers, credits) =
+    pub fn apply(&mut self, entry: &[u8], emit: &mut dyn FnMut(Stamp, &RecordBatch)) -> Result {
+        let (mut header, encoded) =
             decode_entry(entry).map_err(|error| InvariantViolation(error.to_string()))?;
         let (digest, expected) = (self.progress.digest, header.previous_digest);
         ensure!(digest == expected, "state digest {digest:#x}, but the leader's is {expected:#x}");
         self.progress.digest = mix(digest, crc32fast::hash(entry).into());
         let stamp = Stamp { height: self.get_height(), unix_ms: header.unix_ms };
         self.progress.stamp = stamp;
-        let mut emit = |records: &[Record]| emit(stamp, records);
+        let mut emit = |records: &RecordBatch| emit(stamp, records);
 
         if header.audit_epoch > self.audit.epoch {
             self.enter_audit_epoch(header.audit_epoch);
@@ -48,10 +52,21 @@ impl Ledger {
         for &(peer, update) in &header.pair_updates {
             self.apply_pair_update(peer, update, &mut emit)?;
         }
-        self.apply_transfers(transfers, &mut emit)?;
-        self.apply_credits(&header.credit_runs, credits, &mut emit)?;
+        let mut records = RecordBatch::default();
+        for indexes in split_into_batches(encoded.transfers.length) {
+            encoded.unpack_transfers(indexes, &mut records);
+            self.apply_transfers(&mut records)?;
+            emit(&records);
+        }
+        self.charge_quota(&header.credit_runs, encoded.credits.length)?;
+        let mut runs = VecDeque::from(std::mem::take(&mut header.credit_runs));
+        for indexes in split_into_batches(encoded.credits.length) {
+            encoded.unpack_credits(indexes, &mut records);
+            self.apply_credits(&mut runs, &mut records)?;
+            emit(&records);
+        }
         for update in &header.account_updates {
-            emit(&[self.apply_account_update(update)?]);
+            emit(&self.apply_account_update(update)?.into());
         }
         self.advance_block(&header);
         Ok(())
@@ -81,7 +96,7 @@ impl Ledger {
         &mut self,
         peer: ShardId,
         update: PairUpdate,
-        mut emit: impl FnMut(&[Record]),
+        mut emit: impl FnMut(&RecordBatch),
     ) -> Result {
         ensure!(self.is_peer(peer), "{update:?} for shard {peer}, which is not a peer");
         let outgoing = &mut self.outgoing[peer as usize];
@@ -106,7 +121,7 @@ impl Ledger {
             PairUpdate::ResumeOutgoing { acknowledged } => {
                 ensure!(outgoing.halt.take().is_some(), "the pair to shard {peer} is not halted");
                 outgoing.generation += 1;
-                emit(&[create_resume_record(self.shard, peer, acknowledged)]);
+                emit(&create_resume_record(self.shard, peer, acknowledged).into());
             }
             PairUpdate::ResumeIncoming { generation, credited, window, account_count } => {
                 ensure!(incoming.is_halted, "the pair from shard {peer} is not halted");
@@ -115,38 +130,24 @@ impl Ledger {
                 self.audit.recovery_adjustment += i128::from(surplus);
                 *incoming =
                     crate::pair::Incoming { generation, is_halted: false, credited, window };
-                emit(&[create_resume_record(peer, self.shard, credited.sequence)]);
+                emit(&create_resume_record(peer, self.shard, credited.sequence).into());
                 // The source may hold receipts for accounts that this shard lost in a rewind.
                 while self.accounts.get_count() < account_count {
-                    emit(&[self.create_account(None)]);
+                    emit(&self.create_account(None).into());
                 }
             }
         }
         Ok(())
     }
 
-    fn apply_transfers(
-        &mut self,
-        mut transfers: impl Section,
-        mut emit: impl FnMut(&[Record]),
-    ) -> Result {
-        let mut records = Vec::new();
-        while self.take_chunk(&mut transfers, &mut records) {
-            records.iter_mut().try_for_each(|record| self.apply_transfer(record))?;
-            emit(&records);
+    fn apply_transfers(&mut self, records: &mut RecordBatch) -> Result {
+        self.accounts.preload_balances(records.from.iter().chain(&records.to).copied());
+        for index in 0..records.get_length() {
+            let mut record = records.get_record(index);
+            self.apply_transfer(&mut record)?;
+            records.sequence[index] = record.sequence;
         }
         Ok(())
-    }
-
-    /// Replaces `records` with the next few of `section`, and preloads their balances. Returns
-    /// whether there were any.
-    #[inline]
-    fn take_chunk(&self, section: &mut impl Section, records: &mut Vec<Record>) -> bool {
-        records.clear();
-        records.extend(section.take(PRELOAD_LENGTH).inspect(|record| {
-            self.accounts.preload_balances([record.from, record.to].into_iter());
-        }));
-        !records.is_empty()
     }
 
     #[inline]
@@ -209,60 +210,55 @@ impl Ledger {
         Ok(())
     }
 
-    fn apply_credits(
-        &mut self,
-        runs: &[CreditRun],
-        mut credits: impl Section,
-        mut emit: impl FnMut(&[Record]),
-    ) -> Result {
-        self.progress.credit_count += credits.len() as u64;
-        self.progress.open_block.credited += credits.len() as u64;
+    fn charge_quota(&mut self, runs: &[CreditRun], credit_count: usize) -> Result {
+        let run_total = runs.iter().fold(0, |total, run| run.length.saturating_add(total));
+        ensure!(run_total == credit_count, "the runs cover {run_total} of {credit_count} credits");
+        self.progress.credit_count += credit_count as u64;
+        self.progress.open_block.credited += credit_count as u64;
         let (credited, quota) = (self.progress.open_block.credited, self.limits.quota);
         ensure!(credited <= quota, "{credited} credits in one block exceed the quota of {quota}");
-        let run_total = runs.iter().fold(0, |total, run| run.length.saturating_add(total));
-        ensure!(run_total == credits.len(), "runs of {run_total} for {} credits", credits.len());
+        Ok(())
+    }
 
-        // Chunks span runs, because most runs are too short to hide the latency of a preload.
-        let (mut records, mut start) = (Vec::new(), 0);
-        for run in runs {
+    /// Credits `records`, and removes them from the front of `runs`.
+    fn apply_credits(
+        &mut self,
+        runs: &mut VecDeque<CreditRun>,
+        records: &mut RecordBatch,
+    ) -> Result {
+        self.accounts.preload_balances(records.to.iter().copied());
+        let mut start = 0;
+        while start < records.get_length() {
+            let run = runs.front_mut().expect("the runs cover the credits");
             ensure!(self.is_peer(run.source), "malformed {run:?}");
             let pair = &self.incoming[run.source as usize];
             let mut position = pair.credited;
             let is_next = !pair.is_halted && run.first_sequence == position.sequence;
             ensure!(is_next, "{run:?} does not continue {pair:?}");
-            let mut remaining_count = run.length;
-            while remaining_count > 0 {
-                if start == 0 {
-                    self.take_chunk(&mut credits, &mut records);
-                }
-                let end = records.len().min(start + remaining_count);
-                for record in &mut records[start..end] {
-                    record.sequence = position.sequence;
-                    position.advance(&Receipt::from_record(record));
-                    self.credit_payee(record)?;
-                }
-                remaining_count -= end - start;
-                start = end;
-                if end == records.len() {
-                    self.plant_credit_bug(&mut records)?;
-                    emit(&records);
-                    start = 0;
-                }
+            let length = run.length.min(records.get_length() - start);
+            for index in start..start + length {
+                records.sequence[index] = position.sequence;
+                let record = records.get_record(index);
+                position.advance(&Receipt::from_record(&record));
+                self.credit_payee(&record)?;
             }
             self.incoming[run.source as usize].credited = position;
+            (run.first_sequence, run.length) = (position.sequence, run.length - length);
+            runs.pop_front_if(|run| run.length == 0);
+            start += length;
         }
-        Ok(())
+        self.plant_credit_bug(records)
     }
 
     /// Corrupts the first of the credits in `records`, if a bug is planted.
-    fn plant_credit_bug(&mut self, records: &mut Vec<Record>) -> Result {
-        let record = records[0];
+    fn plant_credit_bug(&mut self, records: &mut RecordBatch) -> Result {
+        let record = records.get_record(0);
         if is_planted(PlantedBug::ReceiptCreditedTwice) {
-            records.insert(0, record);
+            *records = std::iter::once(record).chain(records.iter()).collect();
             return self.credit_payee(&record);
         }
         if is_planted(PlantedBug::SkippedReceipt) {
-            records.remove(0);
+            *records = records.iter().skip(1).collect();
         } else if !is_planted(PlantedBug::CounterWithoutCredit) {
             return Ok(());
         }
@@ -304,6 +300,10 @@ impl Ledger {
         *block =
             BlockSummary { height: block.height + 1, credited: 0, max_delay_blocks: 0, ..*block };
     }
+}
+
+fn split_into_batches(length: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..length).step_by(BATCH_LENGTH).map(move |start| start..length.min(start + BATCH_LENGTH))
 }
 
 fn create_record(kind: RecordKind, from: AccountId, to: AccountId) -> Record {

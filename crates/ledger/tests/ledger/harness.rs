@@ -83,7 +83,7 @@ impl Shard {
         let Some(entry) = self.entry_in_flight.take() else { return false };
         let History { records, settled } = &mut self.history;
         let first = records.len();
-        self.ledger.apply(&entry, &mut |_, applied| records.extend(applied)).unwrap();
+        self.ledger.apply(&entry, &mut |_, applied| records.extend(applied.iter())).unwrap();
         for record in records[first..].iter().filter(|record| record.kind.settles_id()) {
             let previous = settled.insert((record.from, record.id), *record);
             assert_eq!(previous, None, "{record:?} settles its id a second time");

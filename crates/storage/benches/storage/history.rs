@@ -25,7 +25,7 @@ impl Shard {
     fn new(traffic: Traffic, cache_bytes: usize) -> Self {
         let ((directory, disk), cache) = (create_disk(), Arc::new(HistoryCache::new(cache_bytes)));
         let history =
-            History::open(disk, cache.clone(), 0, HistoryOptions::default(), None).unwrap();
+            History::open(disk, cache.clone(), 0, 64, HistoryOptions::default(), None).unwrap();
         let (samples, append_timer, write_timer) = Default::default();
         Self { directory, cache, history, traffic, samples, append_timer, write_timer }
     }
@@ -37,7 +37,8 @@ impl Shard {
             if let Some(timer) = &mut id_timer {
                 assert_eq!(self.count_settled(&records, timer), 0);
             }
-            self.append_timer.measure(|| self.history.append(self.traffic.stamp, &records));
+            let batch = records.iter().copied().collect();
+            self.append_timer.measure(|| self.history.append(self.traffic.stamp, &batch));
             self.samples.extend(records.iter().find(|record| record.kind.settles_id()));
             if let Some(writer) = self.history.take_segment_writer() {
                 let segment = self.write_timer.measure(|| writer.write()).unwrap();

@@ -17,7 +17,8 @@ pub struct Traffic {
     pub random: SmallRng,
     random_id_ratio: f64,
     credit_ratio: f64,
-    sequence: u64,
+    /// Of each peer, for credits and for debits.
+    last_sequences: [[u64; 64]; 2],
 }
 
 impl Traffic {
@@ -28,7 +29,7 @@ impl Traffic {
             random: SmallRng::seed_from_u64(1),
             random_id_ratio,
             credit_ratio,
-            sequence: 0,
+            last_sequences: [[0; 64]; 2],
         }
     }
 
@@ -50,17 +51,22 @@ impl Traffic {
             1..6667 => to = HOT_ACCOUNT,
             _ => {}
         }
-        self.sequence += 1;
         let (mut kind, mut sequence) = (RecordKind::Local, 0);
         if self.random.random_bool(self.credit_ratio) {
-            (kind, sequence) = (RecordKind::Credit, self.sequence / 64);
             from += self.random.random_range(1..64);
+            (kind, sequence) = (RecordKind::Credit, self.take_sequence(0, from));
         } else if self.random.random_bool(0.35) {
-            (kind, sequence) = (RecordKind::Debit, self.sequence / 64);
             to += self.random.random_range(1..64);
+            (kind, sequence) = (RecordKind::Debit, self.take_sequence(1, to));
         }
         let amount = self.random.random_range(1..100_000);
         Record { kind, id: self.create_id(), from, to, amount, fee: 0, sequence }
+    }
+
+    fn take_sequence(&mut self, direction: usize, counterparty: AccountId) -> u64 {
+        let last = &mut self.last_sequences[direction][counterparty as usize % 64];
+        *last += 1;
+        *last
     }
 
     fn create_id(&mut self) -> TransferId {

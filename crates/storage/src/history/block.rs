@@ -1,18 +1,32 @@
 //! A block of consecutive events: the unit of sharing in memory and of reading on disk.
+//!
+//! The plain encoding has one column per field. The paired encoding swaps the accounts of each
+//! credit, so that one column holds only accounts of this shard, and stores only the first sequence
+//! of each pair. It needs consecutive sequences, which a resumed pair can break.
 
+use std::cell::OnceCell;
+use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bursa_protocol::columns::{Column, KindColumn, encode_column};
+use bursa_protocol::columns::{Column, ColumnWriter, KindColumn};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
-use bursa_protocol::{Event, Record, Stamp, TransferId, is_system_account};
+use bursa_protocol::{
+    AccountId, Event, Record, RecordBatch, RecordKind, SHARD_COUNT_MAX, Stamp, TransferId,
+    is_system_account,
+};
 
 use super::selector::Selector;
+use super::sequences::SequenceTracker;
+
+/// Starts a paired block. A plain one starts with the lowest code of its kinds.
+const PAIRED_MARKER: u8 = 0x7F;
 
 /// The block that events are appended to.
 #[derive(Clone, Debug)]
 pub struct OpenBlock {
-    records: Vec<Record>,
+    shard_count: u32,
+    records: RecordBatch,
     positions: Positions,
 }
 
@@ -36,6 +50,15 @@ pub struct EncodedBlock<'a> {
     fee: Column<'a>,
     sequence: Column<'a>,
     positions: Positions,
+    pairing: Option<Pairing>,
+}
+
+struct Pairing {
+    shard_count: u32,
+    /// The length of the `sequence` column.
+    pair_count: usize,
+    /// Of every record, derived on first use.
+    sequences: OnceCell<Vec<u64>>,
 }
 
 /// What turns a block's records into events.
@@ -48,40 +71,74 @@ struct Positions {
 }
 
 impl OpenBlock {
-    pub fn new(first_index: u64) -> Self {
-        Self { records: Vec::new(), positions: Positions { first_index, stamps: Vec::new() } }
+    pub fn new(shard_count: u32, first_index: u64) -> Self {
+        let positions = Positions { first_index, stamps: Vec::new() };
+        Self { shard_count, records: RecordBatch::default(), positions }
     }
 
     pub fn get_length(&self) -> usize {
-        self.records.len()
+        self.records.get_length()
     }
 
-    pub fn append(&mut self, stamp: Stamp, records: &[Record]) {
-        self.records.extend_from_slice(records);
+    pub fn append(&mut self, stamp: Stamp, records: &RecordBatch, indexes: Range<usize>) {
+        self.records.append_range(records, indexes);
         self.positions.stamps.pop_if(|(last, _)| *last == stamp);
-        self.positions.stamps.push((stamp, self.records.len()));
+        self.positions.stamps.push((stamp, self.records.get_length()));
     }
 
     /// Becomes the empty block that follows this one.
     pub fn advance(&mut self) {
-        self.positions.first_index += self.records.len() as u64;
+        self.positions.first_index += self.records.get_length() as u64;
         self.positions.stamps.clear();
         self.records.clear();
     }
 
     pub fn seal(&self) -> SealedBlock {
-        let (records, length) = (self.records.iter(), self.records.len());
-        let output = &mut Vec::with_capacity(128 + 32 * length);
-        encode_column(records.clone().map(|record| record.kind.to_code()), output);
-        encode_column(records.clone().map(|record| record.id.as_u64_pair().0), output);
-        encode_column(records.clone().map(|record| record.id.as_u64_pair().1), output);
-        encode_column(records.clone().map(|record| record.from), output);
-        encode_column(records.clone().map(|record| record.to), output);
-        encode_column(records.clone().map(|record| record.amount), output);
-        encode_column(records.clone().map(|record| record.fee), output);
-        encode_column(records.map(|record| record.sequence), output);
-        self.positions.encode(output);
-        SealedBlock { first_index: self.positions.first_index, length, bytes: output[..].into() }
+        let (records, length) = (&self.records, self.get_length());
+        let mut output = Vec::with_capacity(128 + 32 * length);
+        let first_sequences = self.find_first_sequences();
+        if let Some(sequences) = &first_sequences {
+            encode_value(&(PAIRED_MARKER, self.shard_count, sequences.len()), &mut output);
+        }
+        let (mut from, mut to) = (records.from.clone(), records.to.clone());
+        if first_sequences.is_some() {
+            swap_credit_accounts(&records.kind, &mut from, &mut to);
+        }
+        let sequences = first_sequences.as_ref().unwrap_or(&records.sequence);
+        let RecordBatch { kind, id_high, id_low, amount, fee, .. } = records;
+        let mut writer = ColumnWriter::new(&mut output);
+        writer.write_column(kind.iter().map(|kind| kind.to_code()));
+        for values in [id_high, id_low, &from, &to, amount, fee, sequences] {
+            writer.write_column(values.iter().copied());
+        }
+        self.positions.encode(&mut writer);
+        SealedBlock { first_index: self.positions.first_index, length, bytes: output.into() }
+    }
+
+    /// Returns the first sequence of each pair, in order of appearance, if the others follow.
+    fn find_first_sequences(&self) -> Option<Vec<u64>> {
+        let mut tracker = SequenceTracker::new(self.shard_count);
+        let mut first_sequences = Vec::with_capacity(self.get_length());
+        for Record { kind, from, to, sequence, .. } in self.records.iter() {
+            let (_, counterparty) = swap_if_credit(kind, from, to);
+            let store_first = || *first_sequences.push_mut(sequence);
+            if tracker.take_sequence(kind, counterparty, store_first) != sequence {
+                return None;
+            }
+        }
+        Some(first_sequences)
+    }
+}
+
+#[inline]
+fn swap_if_credit(kind: RecordKind, from: AccountId, to: AccountId) -> (AccountId, AccountId) {
+    let difference = select_unpredictable(matches!(kind, RecordKind::Credit), from ^ to, 0);
+    (from ^ difference, to ^ difference)
+}
+
+fn swap_credit_accounts(kinds: &[RecordKind], from: &mut [AccountId], to: &mut [AccountId]) {
+    for ((&kind, from), to) in kinds.iter().zip(from).zip(to) {
+        (*from, *to) = swap_if_credit(kind, *from, *to);
     }
 }
 
@@ -99,8 +156,11 @@ impl<'a> EncodedBlock<'a> {
         first_index: u64,
         length: usize,
     ) -> Result<Self, DecodeError> {
+        let pairing = Pairing::take(input, length)?;
+        let sequence_count = pairing.as_ref().map_or(length, |pairing| pairing.pair_count);
         Ok(Self {
             length,
+            pairing,
             kind: KindColumn::new(Column::take(input, length)?, length)?,
             id_high: Column::take(input, length)?,
             id_low: Column::take(input, length)?,
@@ -108,15 +168,24 @@ impl<'a> EncodedBlock<'a> {
             to: Column::take(input, length)?,
             amount: Column::take(input, length)?,
             fee: Column::take(input, length)?,
-            sequence: Column::take(input, length)?,
+            sequence: Column::take(input, sequence_count)?,
             positions: Positions::take(input, first_index, length)?,
         })
     }
 
-    /// Replaces the contents of `records` with the block's.
-    pub fn decode_records(&self, records: &mut Vec<Record>) {
-        records.clear();
-        records.extend((0..self.length).map(|offset| self.get_record(offset)));
+    /// Replaces `records` with the block's, for an index. Amounts and sequences are left out.
+    pub fn decode_keys(&self, records: &mut RecordBatch) {
+        let RecordBatch { kind, id_high, id_low, from, to, amount, fee, sequence } = records;
+        self.kind.unpack(0..self.length, kind, fee);
+        let columns = [self.id_high, self.id_low, self.from, self.to, self.fee];
+        for (column, values) in columns.iter().zip([id_high, id_low, &mut *from, &mut *to, fee]) {
+            column.unpack(0..self.length, values);
+        }
+        amount.resize(self.length, 0);
+        sequence.resize(self.length, 0);
+        if self.pairing.is_some() {
+            swap_credit_accounts(kind, from, to);
+        }
     }
 
     /// Returns each stamp with the offsets of its records.
@@ -146,17 +215,43 @@ impl<'a> EncodedBlock<'a> {
         }
     }
 
-    #[inline]
     fn get_record(&self, offset: usize) -> Record {
-        Record {
-            kind: self.kind.get(offset),
-            id: TransferId::from_u64_pair(self.id_high.get(offset), self.id_low.get(offset)),
-            from: self.from.get(offset),
-            to: self.to.get(offset),
-            amount: self.amount.get(offset),
-            fee: self.fee.get(offset),
-            sequence: self.sequence.get(offset),
+        let (kind, from, to) = (self.kind.get(offset), self.from.get(offset), self.to.get(offset));
+        let ((from, to), sequence) = match &self.pairing {
+            Some(pairing) => (swap_if_credit(kind, from, to), self.get_sequences(pairing)[offset]),
+            None => ((from, to), self.sequence.get(offset)),
+        };
+        let id = TransferId::from_u64_pair(self.id_high.get(offset), self.id_low.get(offset));
+        let (amount, fee) = (self.amount.get(offset), self.fee.get(offset));
+        Record { kind, id, from, to, amount, fee, sequence }
+    }
+
+    fn get_sequences<'p>(&self, pairing: &'p Pairing) -> &'p [u64] {
+        pairing.sequences.get_or_init(|| {
+            let (mut kinds, mut counterparties) = (Vec::new(), Vec::new());
+            self.kind.unpack(0..self.length, &mut kinds, &mut counterparties);
+            self.to.unpack(0..self.length, &mut counterparties);
+            let mut tracker = SequenceTracker::new(pairing.shard_count);
+            let mut first_sequences = (0..pairing.pair_count).map(|index| self.sequence.get(index));
+            let take_sequence = |(counterparty, kind)| {
+                tracker.take_sequence(kind, counterparty, || first_sequences.next().unwrap_or(0))
+            };
+            counterparties.into_iter().zip(kinds).map(take_sequence).collect()
+        })
+    }
+}
+
+impl Pairing {
+    /// Reads the prefix of a block of `length` events, if it is paired.
+    fn take(input: &mut &[u8], length: usize) -> Result<Option<Self>, DecodeError> {
+        if input.first() != Some(&PAIRED_MARKER) {
+            return Ok(None);
         }
+        let (_, shard_count, pair_count): (u8, u32, usize) = take_value(input)?;
+        if !(1..=SHARD_COUNT_MAX).contains(&shard_count) || pair_count > length {
+            return Err(DecodeError(format!("{pair_count} pairs with {shard_count} shards")));
+        }
+        Ok(Some(Self { shard_count, pair_count, sequences: OnceCell::new() }))
     }
 }
 
@@ -170,12 +265,12 @@ impl Positions {
         Event { index: self.first_index + offset as u64, stamp, record }
     }
 
-    fn encode(&self, output: &mut Vec<u8>) {
+    fn encode(&self, writer: &mut ColumnWriter) {
         let stamps = self.stamps.iter();
-        encode_value(&stamps.len(), output);
-        encode_column(stamps.clone().map(|(stamp, _)| stamp.height), output);
-        encode_column(stamps.clone().map(|(stamp, _)| stamp.unix_ms), output);
-        encode_column(stamps.map(|&(_, end)| end as u64), output);
+        encode_value(&stamps.len(), writer.output);
+        writer.write_column(stamps.clone().map(|(stamp, _)| stamp.height));
+        writer.write_column(stamps.clone().map(|(stamp, _)| stamp.unix_ms));
+        writer.write_column(stamps.map(|&(_, end)| end as u64));
     }
 
     fn take(input: &mut &[u8], first_index: u64, length: usize) -> Result<Self, DecodeError> {

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 /// With 100 million ids in a shard, one new id in 44,000 has the hash of an old one.
 pub const ID_HASH_BITS: u32 = 42;
 
+/// An ordered id is compared only with a few segments, each of which matches one in 33,000.
+pub const ORDERED_ID_HASH_BITS: u32 = u32::BITS;
+
 /// About one segment in 300 has another account with the same hash.
 pub const ACCOUNT_HASH_BITS: u32 = 26;
 

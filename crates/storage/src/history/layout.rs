@@ -1,5 +1,7 @@
 //! How events are divided into segments and blocks.
 
+use std::ops::Range;
+
 use bursa_protocol::wire::DecodeError;
 
 /// Indexes refer to a block of a segment with this many bits.
@@ -48,18 +50,19 @@ impl Layout {
         (index / segment_length, offset / self.block_length, offset % self.block_length)
     }
 
-    /// Splits `events`, which start at `first_index`, into parts with their segment and block.
-    pub fn split_by_block<T>(
+    /// Splits `count` events from `first_index` on into the segment, block and offsets of each part.
+    pub fn split_by_block(
         self,
-        mut first_index: u64,
-        mut events: &[T],
-    ) -> impl Iterator<Item = (u64, usize, &[T])> {
+        first_index: u64,
+        count: usize,
+    ) -> impl Iterator<Item = (u64, usize, Range<usize>)> {
+        let mut start = 0;
         std::iter::from_fn(move || {
-            events.first()?;
-            let (segment, block, offset) = self.locate_event(first_index);
-            let length = events.len().min(self.get_block_length(block) - offset);
-            first_index += length as u64;
-            Some((segment, block, events.split_off(..length)?))
+            (start < count).then(|| {
+                let (segment, block, offset) = self.locate_event(first_index + start as u64);
+                let end = count.min(start + self.get_block_length(block) - offset);
+                (segment, block, std::mem::replace(&mut start, end)..end)
+            })
         })
     }
 }

@@ -8,12 +8,13 @@ mod layout;
 mod lookup;
 mod segment;
 mod selector;
+mod sequences;
 mod snapshot;
 mod view;
 
 use std::sync::Arc;
 
-use bursa_protocol::{AccountId, Record, ShardId, Stamp, Transfer, TransferId};
+use bursa_protocol::{AccountId, Record, RecordBatch, ShardId, Stamp, Transfer, TransferId};
 
 pub use self::cache::HistoryCache;
 use self::ids::IdIndex;
@@ -53,16 +54,17 @@ impl History {
         disk: Arc<dyn Disk>,
         cache: Arc<HistoryCache>,
         shard: ShardId,
+        shard_count: u32,
         options: HistoryOptions,
         snapshot: Option<&[u8]>,
     ) -> Result<Self, StorageError> {
         let view = match snapshot {
-            Some(snapshot) => HistoryView::decode_snapshot(disk, shard, snapshot)?,
+            Some(snapshot) => HistoryView::decode_snapshot(disk, shard, shard_count, snapshot)?,
             None => {
                 let layout = Layout::new(options.segment_length).map_err(|error| {
                     std::io::Error::new(std::io::ErrorKind::InvalidInput, error)
                 })?;
-                HistoryView::new(disk, shard, layout, Vec::new())
+                HistoryView::new(disk, shard, shard_count, layout, Vec::new())
             }
         };
         for name in view.get_segment_files() {
@@ -73,7 +75,7 @@ impl History {
     }
 
     /// Appends `records` in memory.
-    pub fn append(&mut self, stamp: Stamp, records: &[Record]) {
+    pub fn append(&mut self, stamp: Stamp, records: &RecordBatch) {
         if let Some(id_index) = &mut self.id_index {
             id_index.add_records(&self.view, self.view.event_count, records);
         }

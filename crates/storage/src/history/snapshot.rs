@@ -20,18 +20,20 @@ impl HistoryView {
     pub(super) fn decode_snapshot(
         disk: Arc<dyn Disk>,
         shard: ShardId,
+        shard_count: u32,
         mut input: &[u8],
     ) -> Result<Self, StorageError> {
         let name = format!("history snapshot of shard {shard}");
         let damaged = |error| StorageError::damaged(&name, error);
         StorageError::check_version(&name, take_value(&mut input).map_err(damaged)?)?;
-        decode_view(disk, shard, input).map_err(damaged)
+        decode_view(disk, shard, shard_count, input).map_err(damaged)
     }
 }
 
 fn decode_view(
     disk: Arc<dyn Disk>,
     shard: ShardId,
+    shard_count: u32,
     mut input: &[u8],
 ) -> Result<HistoryView, DecodeError> {
     let (segment_length, segments, event_count): (usize, Vec<SegmentInfo>, u64) =
@@ -41,14 +43,15 @@ fn decode_view(
         segment.validate(shard, number, layout)?;
     }
 
-    let mut view = HistoryView::new(disk, shard, layout, segments);
+    let mut view = HistoryView::new(disk, shard, shard_count, layout, segments);
     while view.event_count < event_count {
         let (_, block, _) = layout.locate_event(view.event_count);
         let length = (layout.get_block_length(block) as u64).min(event_count - view.event_count);
         let block = EncodedBlock::take(&mut input, view.event_count, length as usize)?;
-        block
-            .find_events(0, Selector::All)
-            .for_each(|event| view.append(event.stamp, &[event.record]));
+        let mut records = block.find_events(0, Selector::All).map(|event| event.record);
+        for (stamp, offsets) in block.get_runs() {
+            view.append(stamp, &records.by_ref().take(offsets.len()).collect());
+        }
     }
     if view.event_count != event_count || !input.is_empty() {
         return Err(DecodeError(format!("the contents do not match event_count {event_count}")));

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bursa_protocol::{AccountId, Event, Record, ShardId, Stamp, TransferId};
+use bursa_protocol::{AccountId, Event, RecordBatch, ShardId, Stamp, TransferId};
 
 use super::block::{OpenBlock, SealedBlock};
 use super::key::{IdKey, hash_account};
@@ -113,27 +113,29 @@ impl HistoryView {
     pub(super) fn new(
         disk: Arc<dyn Disk>,
         shard: ShardId,
+        shard_count: u32,
         layout: Layout,
         segments: Vec<SegmentInfo>,
     ) -> Self {
         let event_count = layout.get_first_index(segments.len() as u64, 0);
         let segments = Arc::new(segments);
-        let open_block = Arc::new(OpenBlock::new(event_count));
+        let open_block = Arc::new(OpenBlock::new(shard_count, event_count));
         Self { disk, shard, layout, segments, unwritten: VecDeque::new(), open_block, event_count }
     }
 
-    pub(super) fn append(&mut self, stamp: Stamp, records: &[Record]) {
-        for (segment, block, records) in self.layout.split_by_block(self.event_count, records) {
+    pub(super) fn append(&mut self, stamp: Stamp, records: &RecordBatch) {
+        let count = records.get_length();
+        for (segment, block, indexes) in self.layout.split_by_block(self.event_count, count) {
             let position = segment as usize - self.segments.len();
             self.unwritten.resize_with(position + 1, SegmentBlocks::default);
             let open_block = Arc::make_mut(&mut self.open_block);
-            open_block.append(stamp, records);
+            open_block.append(stamp, records, indexes);
             if open_block.get_length() == self.layout.get_block_length(block) {
                 Arc::make_mut(&mut self.unwritten[position]).push(open_block.seal());
                 open_block.advance();
             }
         }
-        self.event_count += records.len() as u64;
+        self.event_count += count as u64;
     }
 
     pub(super) fn get_unwritten_count(&self) -> u64 {

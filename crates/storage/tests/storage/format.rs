@@ -35,7 +35,7 @@ fn the_wal_format_is_unchanged() {
 fn the_segment_and_snapshot_formats_are_unchanged() {
     let (disk, cache) = (Arc::new(MemoryDisk::new()), Arc::new(HistoryCache::new(0)));
     let options = HistoryOptions { segment_length: 1000 };
-    let mut history = History::open(disk.clone(), cache, 5, options, None).unwrap();
+    let mut history = History::open(disk.clone(), cache, 5, 8, options, None).unwrap();
     for index in 0..1020 {
         let record = Record {
             kind: RecordKind::from_code(index % 14).unwrap(),
@@ -46,7 +46,7 @@ fn the_segment_and_snapshot_formats_are_unchanged() {
             fee: index % 2,
             sequence: index / 2,
         };
-        history.append(Stamp { height: index / 50, unix_ms: index / 5 }, &[record]);
+        history.append(Stamp { height: index / 50, unix_ms: index / 5 }, &record.into());
     }
     let segment = history.take_segment_writer().unwrap().write().unwrap();
     history.complete_segment(Some(segment));

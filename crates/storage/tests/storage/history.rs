@@ -8,7 +8,7 @@ use bursa_storage::{
 use proptest::prelude::{ProptestConfig, any, prop, proptest};
 use rand::Rng;
 
-use crate::history_model::{HistoryModel, SHARD};
+use crate::history_model::{HistoryModel, SHARD, SHARD_COUNT};
 
 const CACHE_BYTES: usize = 1 << 30;
 
@@ -96,7 +96,7 @@ fn replicas_write_identical_segments_whatever_their_batches_and_restarts() {
     let leader = create_written_model(1, 100, 1000);
     let mut follower = HistoryModel::new(2, 100, 0);
     for event in &leader.events {
-        follower.history.append(event.stamp, &[event.record]);
+        follower.history.append(event.stamp, &event.record.into());
         if event.index % 37 == 0 {
             follower.restore(&follower.encode_snapshot()).unwrap();
         }
@@ -210,11 +210,24 @@ fn new_ids_are_checked_without_reading_segments() {
 }
 
 #[test]
+fn a_resend_to_a_recently_written_segment_is_answered_without_reading_it() {
+    let mut model = HistoryModel::new(0, 1000, CACHE_BYTES);
+    model.unordered_ratio = 0.0;
+    model.check_settled(1).unwrap();
+    model.append(3000);
+    model.write_segments().unwrap();
+    assert_eq!(model.history.get_unwritten_count(), 0);
+    model.disk.wipe();
+    model.check_settled(200).unwrap();
+}
+
+#[test]
 fn a_default_segment_on_a_real_disk_takes_under_40_bytes_per_record() {
     let directory = tempfile::tempdir().unwrap();
     let disk = Arc::new(OsDisk::open(directory.path()).unwrap());
     let (cache, options) = (Arc::new(HistoryCache::new(0)), HistoryOptions::default());
-    let mut history = History::open(disk.clone(), cache, SHARD, options, None).unwrap();
+    let mut history =
+        History::open(disk.clone(), cache, SHARD, SHARD_COUNT, options, None).unwrap();
     let random = &mut HistoryModel::new(0, 1, 0).random;
     let create_record = |_| Record {
         kind: RecordKind::Local,
@@ -226,7 +239,7 @@ fn a_default_segment_on_a_real_disk_takes_under_40_bytes_per_record() {
         sequence: 0,
     };
     let records: Vec<Record> = (0..options.segment_length).map(create_record).collect();
-    history.append(Stamp::default(), &records);
+    history.append(Stamp::default(), &records.iter().copied().collect());
     let segment = history.take_segment_writer().unwrap().write().unwrap();
     assert!(read_file(&*disk, &segment.get_file_name()).unwrap().len() < 40 * records.len());
     history.complete_segment(Some(segment));

@@ -1,10 +1,11 @@
 //! Runs seeded operations on a history and on a plain list of its events.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use bursa_protocol::{
     AccountId, Event, ISSUER_ACCOUNT, Record, RecordKind, ShardId, Stamp, Transfer, TransferId,
-    get_fee_account,
+    get_fee_account, get_shard,
 };
 use bursa_storage::{History, HistoryCache, HistoryOptions, HistoryView, MemoryDisk, StorageError};
 use rand::rngs::SmallRng;
@@ -12,6 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 pub const SHARD: ShardId = 3;
+pub const SHARD_COUNT: u32 = 6;
 
 pub struct HistoryModel {
     pub disk: MemoryDisk,
@@ -22,19 +24,22 @@ pub struct HistoryModel {
     pub unordered_ratio: f64,
     pub random: SmallRng,
     stamp: Stamp,
+    sequences: HashMap<(RecordKind, ShardId), u64>,
 }
 
 impl HistoryModel {
     pub fn new(seed: u64, segment_length: usize, cache_bytes: usize) -> Self {
         let (disk, cache) = (MemoryDisk::new(), Arc::new(HistoryCache::new(cache_bytes)));
         let options = HistoryOptions { segment_length };
-        let history = History::open(Arc::new(disk.clone()), cache.clone(), SHARD, options, None);
+        let history =
+            History::open(Arc::new(disk.clone()), cache.clone(), SHARD, SHARD_COUNT, options, None);
         Self {
             disk,
             cache,
             history: history.unwrap(),
             events: Vec::new(),
             unordered_ratio: 0.2,
+            sequences: HashMap::new(),
             random: SmallRng::seed_from_u64(seed),
             stamp: Stamp { height: 0, unix_ms: 1_800_000_000_000 },
         }
@@ -48,7 +53,7 @@ impl HistoryModel {
             let record = self.create_record();
             self.events.push(Event { index, stamp: self.stamp, record });
         }
-        let records: Vec<Record> = self.events[first..].iter().map(|event| event.record).collect();
+        let records = self.events[first..].iter().map(|event| event.record).collect();
         self.history.append(self.stamp, &records);
     }
 
@@ -69,7 +74,8 @@ impl HistoryModel {
 
     pub fn restore(&mut self, snapshot: &[u8]) -> Result<(), StorageError> {
         let (disk, options) = (Arc::new(self.disk.clone()), HistoryOptions::default());
-        self.history = History::open(disk, self.cache.clone(), SHARD, options, Some(snapshot))?;
+        self.history =
+            History::open(disk, self.cache.clone(), SHARD, SHARD_COUNT, options, Some(snapshot))?;
         self.events.truncate(self.history.get_event_count() as usize);
         Ok(())
     }
@@ -138,15 +144,30 @@ impl HistoryModel {
             Some(event) if self.random.random_ratio(1, 50) => (event.record.from, event.record.id),
             _ => (self.choose_account(), self.create_id()),
         };
+        let kind = RecordKind::from_code(self.random.random_range(0..code_end)).unwrap();
+        let to = self.choose_account();
         Record {
-            kind: RecordKind::from_code(self.random.random_range(0..code_end)).unwrap(),
+            kind,
             id,
             from,
-            to: self.choose_account(),
+            to,
             amount: self.random.random::<u64>() >> self.random.random_range(0..64),
             fee: self.random.random_range(0..2),
-            sequence: self.events.len() as u64,
+            sequence: self.take_sequence(kind, from, to),
         }
+    }
+
+    /// A few sequences jump, as after a resume, so that both block encodings occur.
+    fn take_sequence(&mut self, kind: RecordKind, from: AccountId, to: AccountId) -> u64 {
+        let counterparty = match kind {
+            RecordKind::Debit => to,
+            RecordKind::Credit => from,
+            RecordKind::PairResumed => return self.random.random_range(0..100),
+            _ => return 0,
+        };
+        let last = self.sequences.entry((kind, get_shard(counterparty, SHARD_COUNT))).or_default();
+        *last += if self.random.random_ratio(1, 50) { 7 } else { 1 };
+        *last
     }
 
     fn create_id(&mut self) -> TransferId {

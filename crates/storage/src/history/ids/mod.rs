@@ -14,7 +14,7 @@ use std::cell::LazyCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bursa_protocol::{AccountId, Record, TransferId};
+use bursa_protocol::{AccountId, RecordBatch, TransferId};
 
 use self::ordered::OrderedIds;
 use self::segment_table::SegmentTable;
@@ -43,9 +43,9 @@ impl IdIndex {
             hashes: Vec::new(),
         };
         view.segments.iter().for_each(|segment| id_index.add_segment(segment, None));
-        let mut records = Vec::new();
+        let mut records = RecordBatch::default();
         for block in view.get_unwritten_blocks() {
-            block.parse().decode_records(&mut records);
+            block.parse().decode_keys(&mut records);
             id_index.add_records(view, block.first_index, &records);
         }
         id_index
@@ -90,8 +90,10 @@ impl IdIndex {
     }
 
     /// Indexes the unwritten `records`, whose events start at `first_index`.
-    pub fn add_records(&mut self, view: &HistoryView, first_index: u64, records: &[Record]) {
-        for (segment, block, records) in view.layout.split_by_block(first_index, records) {
+    pub fn add_records(&mut self, view: &HistoryView, first_index: u64, records: &RecordBatch) {
+        for (segment, block, indexes) in
+            view.layout.split_by_block(first_index, records.get_length())
+        {
             let position = segment as usize - view.segments.len();
             if position == self.tables.len() {
                 let table = SegmentTable::new(view.layout.segment_length);
@@ -99,7 +101,7 @@ impl IdIndex {
             }
             let (table, range) = &mut self.tables[position];
             self.hashes.clear();
-            for record in records.iter().filter(|record| record.kind.settles_id()) {
+            for record in records.get_records(indexes).filter(|record| record.kind.settles_id()) {
                 let key = IdKey::new(record.from, record.id);
                 range.insert(key);
                 self.hashes.push(key.hash);

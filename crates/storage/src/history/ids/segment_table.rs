@@ -1,7 +1,7 @@
 use super::buckets::{
     BUCKET_BYTES, Buckets, Location, PREFETCH_LENGTH, find_values, get_fingerprint,
 };
-use crate::history::key::{ID_HASH_BITS, Probe};
+use crate::history::key::{ID_HASH_BITS, ORDERED_ID_HASH_BITS, Probe};
 use crate::history::layout::BLOCK_BITS;
 
 /// Ids per bucket at capacity. Low, because every transfer would pay for overflows.
@@ -37,6 +37,6 @@ impl SegmentTable {
 
 #[inline]
 fn locate(hash: u64) -> Location {
-    let position = (hash >> (ID_HASH_BITS - u32::BITS)) as u32;
-    Location { position, fingerprint: get_fingerprint((hash as u32) << BLOCK_BITS) }
+    let position = (hash >> (ID_HASH_BITS - ORDERED_ID_HASH_BITS)) as u32;
+    Location { position, fingerprint: get_fingerprint(position << BLOCK_BITS) }
 }

@@ -3,11 +3,11 @@
 //! Entries are partitioned into pages by hash, and unsorted within a page. A page is one column,
 //! which drops the leading bits that its hashes share.
 
-use bursa_protocol::columns::{Column, encode_column};
+use bursa_protocol::columns::{Column, ColumnWriter};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use serde::{Deserialize, Serialize};
 
-use crate::history::key::{ACCOUNT_HASH_BITS, ID_HASH_BITS, IdRange};
+use crate::history::key::{ACCOUNT_HASH_BITS, ID_HASH_BITS, IdRange, ORDERED_ID_HASH_BITS};
 use crate::history::layout::BLOCK_BITS;
 
 const PAGE_LENGTH_MEAN: usize = 256;
@@ -26,6 +26,13 @@ impl IndexKind {
     pub const ALL: [Self; 3] = [Self::OrderedIds, Self::UnorderedIds, Self::Accounts];
 
     pub const IDS: [Self; 2] = [Self::OrderedIds, Self::UnorderedIds];
+
+    /// Clears the bits of `hash` that the index does not compare, and need not store.
+    #[inline]
+    pub fn truncate_hash(self, hash: u64) -> u64 {
+        let shift = if self == Self::OrderedIds { ID_HASH_BITS - ORDERED_ID_HASH_BITS } else { 0 };
+        hash >> shift << shift
+    }
 
     /// Returns which of the index's `page_count` pages holds `hash`.
     #[inline]
@@ -67,6 +74,11 @@ impl IndexEntry {
     }
 
     #[inline]
+    pub fn has_hash(self, kind: IndexKind, hash: u64) -> bool {
+        kind.truncate_hash(self.get_hash() ^ hash) == 0
+    }
+
+    #[inline]
     pub fn get_block(self) -> usize {
         (self.0 % (1 << BLOCK_BITS)) as usize
     }
@@ -102,7 +114,7 @@ pub fn partition_entries(
 
 pub fn encode_page(entries: &[IndexEntry], output: &mut Vec<u8>) {
     encode_value(&entries.len(), output);
-    encode_column(entries.iter().map(|entry| entry.0), output);
+    ColumnWriter::new(output).write_column(entries.iter().map(|entry| entry.0));
 }
 
 /// Appends the entries of the page in `input` to `entries`, which may hold `length_max` in all.

@@ -1,4 +1,6 @@
-use bursa_protocol::{AccountId, Record, ShardId, Stamp};
+use std::ops::Range;
+
+use bursa_protocol::{AccountId, RecordBatch, ShardId, Stamp};
 
 use super::index::IndexEntry;
 use super::{IndexInfo, IndexKind};
@@ -18,7 +20,7 @@ pub struct Indexer<'a> {
     id_ranges: [IdRange; 3],
     /// Recent account entries by hash, so that a busy account gets about one entry per block.
     recent_entries: [IndexEntry; RECENT_ENTRY_COUNT],
-    records: Vec<Record>,
+    records: RecordBatch,
     /// Buffers for selections. Record kinds are unpredictable, so branching on them is slow.
     keys: Vec<IdKey>,
     accounts: Vec<AccountId>,
@@ -34,7 +36,7 @@ impl<'a> Indexer<'a> {
             entries,
             id_ranges: Default::default(),
             recent_entries: [IndexEntry::NONE; RECENT_ENTRY_COUNT],
-            records: Vec::new(),
+            records: RecordBatch::default(),
             keys: Vec::new(),
             accounts: Vec::new(),
             account_entries: Vec::new(),
@@ -43,8 +45,8 @@ impl<'a> Indexer<'a> {
 
     pub fn add_block(&mut self, number: usize, block: &EncodedBlock) {
         let mut records = std::mem::take(&mut self.records);
-        block.decode_records(&mut records);
-        block.get_runs().for_each(|(stamp, run)| self.add_ids(number, stamp, &records[run]));
+        block.decode_keys(&mut records);
+        block.get_runs().for_each(|(stamp, run)| self.add_ids(number, stamp, &records, run));
         self.add_accounts(number, &records);
         self.records = records;
     }
@@ -54,30 +56,29 @@ impl<'a> Indexer<'a> {
         (IndexInfo { entry_count: entries.len(), id_range }, entries)
     }
 
-    fn add_ids(&mut self, block: usize, stamp: Stamp, records: &[Record]) {
-        let mut keys = Selection::new(&mut self.keys, records.len());
-        for record in records {
+    fn add_ids(&mut self, block: usize, stamp: Stamp, records: &RecordBatch, run: Range<usize>) {
+        let mut keys = Selection::new(&mut self.keys, run.len());
+        for record in records.get_records(run) {
             keys.push(IdKey::new(record.from, record.id), record.kind.settles_id());
         }
         let ([ordered, unordered, _], [mut ordered_range, mut unordered_range, _]) =
             (&mut *self.entries, self.id_ranges);
         for &key in keys.finish() {
-            let entry = IndexEntry::new(key.hash, block);
             if key.unix_ms.abs_diff(stamp.unix_ms) <= ORDERED_SKEW_MS_MAX {
-                ordered.push(entry);
+                ordered.push(IndexEntry::new(IndexKind::OrderedIds.truncate_hash(key.hash), block));
                 ordered_range.insert(key);
             } else {
-                unordered.push(entry);
+                unordered.push(IndexEntry::new(key.hash, block));
                 unordered_range.insert(key);
             }
         }
         self.id_ranges = [ordered_range, unordered_range, IdRange::default()];
     }
 
-    fn add_accounts(&mut self, block: usize, records: &[Record]) {
-        let mut accounts = Selection::new(&mut self.accounts, 3 * records.len());
-        for record in records {
-            let [from, to, fee] = get_changed_accounts(record, self.shard);
+    fn add_accounts(&mut self, block: usize, records: &RecordBatch) {
+        let mut accounts = Selection::new(&mut self.accounts, 3 * records.get_length());
+        for record in records.iter() {
+            let [from, to, fee] = get_changed_accounts(&record, self.shard);
             accounts.push(from.0, from.1);
             accounts.push(to.0, to.1);
             accounts.push(fee.0, fee.1);

@@ -9,7 +9,7 @@ use crate::checksum::compute_checksum;
 use crate::file::PAYLOAD_OFFSET;
 use crate::history::Layout;
 use crate::history::block::EncodedBlock;
-use crate::history::key::Probe;
+use crate::history::key::{ID_HASH_BITS, ORDERED_ID_HASH_BITS, Probe};
 use crate::{Disk, DiskFile, OpenMode, StorageError};
 
 /// One read of a whole index costs as much as separate reads of this fraction of its pages.
@@ -78,7 +78,7 @@ impl<'a> SegmentReader<'a> {
         for (&(page, group), pages) in groups.iter().zip(pages.iter().cycle()) {
             entries.clear();
             self.decode_index_page(kind, pages, page, &mut entries)?;
-            join_entries(&entries, group, &mut blocks);
+            join_entries(kind, &entries, group, &mut blocks);
         }
         Ok(blocks)
     }
@@ -171,7 +171,7 @@ pub fn search_indexes<'r, 'a>(
     for ((reader, kind, hash), pages) in probes.into_iter().zip(read_pages(&requests)?) {
         entries.clear();
         reader.decode_index_page(kind, &pages, pages.first, &mut entries)?;
-        let matches = entries.iter().filter(|entry| entry.get_hash() == hash);
+        let matches = entries.iter().filter(|entry| entry.has_hash(kind, hash));
         blocks.extend(matches.map(|entry| (reader, entry.get_block())));
     }
     blocks.sort_unstable_by_key(|(reader, block)| (reader.info.number, *block));
@@ -193,13 +193,18 @@ pub fn visit_blocks(
 }
 
 /// Pushes `(block, index in the batch)` for each entry and probe that have the same hash.
-fn join_entries(entries: &[IndexEntry], probes: &[Probe], blocks: &mut Vec<(usize, usize)>) {
+fn join_entries(
+    kind: IndexKind,
+    entries: &[IndexEntry],
+    probes: &[Probe],
+    blocks: &mut Vec<(usize, usize)>,
+) {
     // Nearly no entry matches, and this filter keeps the cost of a miss the same for any batch.
     let mut has_probe = [false; 1024];
-    let get_slot = |hash: u64| hash as usize % 1024;
+    let get_slot = |hash: u64| (hash >> (ID_HASH_BITS - ORDERED_ID_HASH_BITS)) as usize % 1024;
     probes.iter().for_each(|probe| has_probe[get_slot(probe.key.hash)] = true);
     for entry in entries.iter().filter(|entry| has_probe[get_slot(entry.get_hash())]) {
-        let matches = probes.iter().filter(|probe| probe.key.hash == entry.get_hash());
+        let matches = probes.iter().filter(|probe| entry.has_hash(kind, probe.key.hash));
         blocks.extend(matches.map(|probe| (entry.get_block(), probe.index)));
     }
 }

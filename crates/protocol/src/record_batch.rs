@@ -1,0 +1,103 @@
+//! Records as one array per field, the form in which they pass from a log entry to the history.
+
+use std::ops::Range;
+
+use crate::{AccountId, Amount, Record, RecordKind, TransferId};
+
+/// All columns have the same length.
+#[derive(Clone, Debug, Default)]
+pub struct RecordBatch {
+    pub kind: Vec<RecordKind>,
+    pub id_high: Vec<u64>,
+    pub id_low: Vec<u64>,
+    pub from: Vec<AccountId>,
+    pub to: Vec<AccountId>,
+    pub amount: Vec<Amount>,
+    pub fee: Vec<Amount>,
+    pub sequence: Vec<u64>,
+}
+
+impl RecordBatch {
+    #[inline]
+    pub fn get_length(&self) -> usize {
+        self.kind.len()
+    }
+
+    #[inline]
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = Record> {
+        self.get_records(0..self.get_length())
+    }
+
+    #[inline(always)]
+    pub fn get_record(&self, index: usize) -> Record {
+        assemble_record(&self.kind, self.get_integer_columns(), index)
+    }
+
+    #[inline(always)]
+    pub fn get_records(&self, indexes: Range<usize>) -> impl ExactSizeIterator<Item = Record> {
+        // Slices of one length let the compiler drop the bounds checks.
+        let kinds = &self.kind[indexes.clone()];
+        let columns = self.get_integer_columns().map(|column| &column[indexes.clone()]);
+        (0..kinds.len()).map(move |index| assemble_record(kinds, columns, index))
+    }
+
+    pub fn append_range(&mut self, source: &Self, indexes: Range<usize>) {
+        self.kind.extend_from_slice(&source.kind[indexes.clone()]);
+        for (column, source) in
+            self.get_integer_columns_mut().into_iter().zip(source.get_integer_columns())
+        {
+            column.extend_from_slice(&source[indexes.clone()]);
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.kind.clear();
+        self.get_integer_columns_mut().into_iter().for_each(Vec::clear);
+    }
+
+    #[inline(always)]
+    fn get_integer_columns(&self) -> [&[u64]; 7] {
+        let Self { kind: _, id_high, id_low, from, to, amount, fee, sequence } = self;
+        [id_high, id_low, from, to, amount, fee, sequence]
+    }
+
+    fn get_integer_columns_mut(&mut self) -> [&mut Vec<u64>; 7] {
+        let Self { kind: _, id_high, id_low, from, to, amount, fee, sequence } = self;
+        [id_high, id_low, from, to, amount, fee, sequence]
+    }
+}
+
+#[inline(always)]
+fn assemble_record(kinds: &[RecordKind], columns: [&[u64]; 7], index: usize) -> Record {
+    let [id_high, id_low, from, to, amount, fee, sequence] = columns;
+    Record {
+        kind: kinds[index],
+        id: TransferId::from_u64_pair(id_high[index], id_low[index]),
+        from: from[index],
+        to: to[index],
+        amount: amount[index],
+        fee: fee[index],
+        sequence: sequence[index],
+    }
+}
+
+impl FromIterator<Record> for RecordBatch {
+    fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
+        let mut batch = Self::default();
+        for Record { kind, id, from, to, amount, fee, sequence } in records {
+            let (id_high, id_low) = id.as_u64_pair();
+            let values = [id_high, id_low, from, to, amount, fee, sequence];
+            batch.kind.push(kind);
+            for (column, value) in batch.get_integer_columns_mut().into_iter().zip(values) {
+                column.push(value);
+            }
+        }
+        batch
+    }
+}
+
+impl From<Record> for RecordBatch {
+    fn from(record: Record) -> Self {
+        Self::from_iter([record])
+    }
+}
