@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bursa_protocol::Amount;
+use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 
 use crate::receipt::{Position, Receipt};
@@ -99,12 +100,10 @@ impl Outgoing {
     pub fn push_receipt(&mut self, receipt: Receipt, height: u64) {
         let mut end = self.get_position(self.outbox.len());
         end.advance(&receipt);
-        self.outbox.push_back(SavedReceipt {
-            receipt,
-            checksum: end.checksum,
-            total_amount: end.amount,
-            height,
-        });
+        push_with_prefetch(
+            &mut self.outbox,
+            SavedReceipt { receipt, checksum: end.checksum, total_amount: end.amount, height },
+        );
     }
 
     /// Removes the receipts before `sequence`, which the outbox must span.
@@ -117,7 +116,16 @@ impl Outgoing {
             self.outbox.clear();
         }
         trim_capacity(&mut self.outbox);
+        // The transfers of the same entry are likely to append.
+        self.outbox.back().inspect(|last| prefetch_index(std::slice::from_ref(&last.checksum), 0));
     }
+}
+
+/// Appends `item`. A shard appends to more queues at once than the CPU's own prefetcher follows.
+#[inline(always)]
+pub fn push_with_prefetch<T>(queue: &mut VecDeque<T>, item: T) {
+    const PREFETCH_DISTANCE: usize = 6;
+    prefetch_index(std::slice::from_ref(queue.push_back_mut(item)), PREFETCH_DISTANCE);
 }
 
 /// Frees the memory that a burst left in `queue`.

@@ -37,7 +37,10 @@ impl RecordBatch {
     pub fn get_records(&self, indexes: Range<usize>) -> impl ExactSizeIterator<Item = Record> {
         // Slices of one length let the compiler drop the bounds checks.
         let kinds = &self.kind[indexes.clone()];
-        let columns = self.get_integer_columns().map(|column| &column[indexes.clone()]);
+        let mut columns = self.get_integer_columns();
+        for column in &mut columns {
+            *column = &column[indexes.clone()];
+        }
         (0..kinds.len()).map(move |index| assemble_record(kinds, columns, index))
     }
 

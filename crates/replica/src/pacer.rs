@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use crate::replica::TICK_INTERVAL;
+
 const INTERVAL_MIN: Duration = Duration::from_millis(3);
 
 /// Up to this many peers, packets are too few to be worth delaying.
@@ -20,11 +22,20 @@ const ROUNDS_PER_BLOCK_MIN: u32 = 5;
 const BUSY_PERCENT_THRESHOLD: u32 = 20;
 const BUSY_PERCENT_STEP: u32 = 4;
 
+/// A round's wake-ups and pair messages mostly cost other threads and nodes, so the core's own load
+/// understates them. The interval therefore also follows the log's rate above this threshold.
+const LOG_RATE_THRESHOLD_MB_PER_S: u32 = 8;
+const INTERVAL_PER_MB_PER_S: Duration = Duration::from_millis(1);
+const LOG_RATE_INTERVAL_MAX: Duration = Duration::from_millis(40);
+
 pub struct Pacer {
     fixed_interval: Option<Duration>,
     interval_max: Duration,
     /// A moving average.
     busy_percent: u32,
+    /// A moving average, with the time and the total of its last sample.
+    log_bytes_per_second: f64,
+    last_log_sample: (Duration, u64),
     peer_count: u32,
     pub next_round: Duration,
     pub next_flush: Duration,
@@ -36,6 +47,8 @@ impl Pacer {
             fixed_interval,
             interval_max: (block_interval / ROUNDS_PER_BLOCK_MIN).max(INTERVAL_MIN),
             busy_percent: 0,
+            log_bytes_per_second: 0.0,
+            last_log_sample: (Duration::ZERO, 0),
             peer_count: 0,
             next_round: Duration::ZERO,
             next_flush: Duration::ZERO,
@@ -50,6 +63,20 @@ impl Pacer {
         self.busy_percent = (3 * self.busy_percent + u32::from(busy_percent)) / 4;
     }
 
+    pub fn record_log_bytes(&mut self, total_bytes: u64, now: Duration) {
+        let (last_time, last_total) =
+            std::mem::replace(&mut self.last_log_sample, (now, total_bytes));
+        let rate =
+            (total_bytes - last_total) as f64 / (now - last_time).max(TICK_INTERVAL).as_secs_f64();
+        self.log_bytes_per_second += (rate - self.log_bytes_per_second) / 4.0;
+    }
+
+    fn get_log_rate_interval(&self) -> Duration {
+        let mb_per_second = (self.log_bytes_per_second / 1e6) as u32;
+        let excess = mb_per_second.saturating_sub(LOG_RATE_THRESHOLD_MB_PER_S);
+        (INTERVAL_PER_MB_PER_S * excess).min(LOG_RATE_INTERVAL_MAX)
+    }
+
     pub fn get_interval(&self) -> Duration {
         let idle_interval = match self.peer_count {
             ..=SMALL_PEER_COUNT => INTERVAL_MIN,
@@ -57,7 +84,8 @@ impl Pacer {
         };
         let excess_percent = self.busy_percent.saturating_sub(BUSY_PERCENT_THRESHOLD);
         let interval = idle_interval + idle_interval * excess_percent / BUSY_PERCENT_STEP;
-        self.fixed_interval.unwrap_or(interval.min(self.interval_max))
+        self.fixed_interval
+            .unwrap_or(interval.max(self.get_log_rate_interval()).min(self.interval_max))
     }
 
     pub fn record_round(&mut self, now: Duration) {

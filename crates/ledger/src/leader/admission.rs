@@ -54,7 +54,7 @@ impl<'a> Gate<'a> {
             self.refuse(decisions, &waiting, RetryReason::DestinationUnavailable);
         } else if self.is_known_payee(payee) {
             self.offer_verified(decisions, waiting);
-        } else if payee / u64::from(self.ledger.config.shard_count) >= ACCOUNTS_PER_SHARD_MAX {
+        } else if split_account(payee, self.ledger.config.shard_count).0 >= ACCOUNTS_PER_SHARD_MAX {
             decisions.reject(attempt, RejectReason::UnknownAccount);
         } else if self.is_unavailable() {
             self.refuse(decisions, &waiting, RetryReason::DestinationUnavailable);
@@ -65,7 +65,7 @@ impl<'a> Gate<'a> {
 
     #[inline]
     fn is_known_payee(&self, payee: AccountId) -> bool {
-        payee / u64::from(self.ledger.config.shard_count) < self.link.account_count
+        split_account(payee, self.ledger.config.shard_count).0 < self.link.account_count
             || payee == get_fee_account(self.peer)
             || payee == ISSUER_ACCOUNT
     }

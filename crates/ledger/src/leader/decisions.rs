@@ -223,7 +223,7 @@ impl<'a> Decisions<'a> {
         self.requests.report_result(attempt.slot, result, self.ledger.shard);
     }
 
-    #[inline]
+    #[inline(always)]
     fn push_record(
         &mut self,
         transfer: &Transfer,

@@ -1,11 +1,11 @@
 //! Transfer requests that still have results to report.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bursa_protocol::{Response, ShardId, TransferResult, TransferUpdates, Wait};
 
 use super::{Output, RequestId};
-use crate::pair::trim_capacity;
+use crate::pair::{push_with_prefetch, trim_capacity};
 
 /// Beyond this many transfers that await their credit, further ones are left at `Saved`.
 const WATCHER_COUNT_MAX: usize = 1 << 22;
@@ -23,7 +23,7 @@ pub struct OpenRequests {
 }
 
 /// One transfer of one open request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Slot {
     pub ticket: u64,
     pub index: u32,
@@ -53,8 +53,8 @@ impl std::hash::Hash for OpenRequest {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Watchers {
     queue: VecDeque<(u64, Slot)>,
-    /// A replayed transfer was appended out of order.
-    is_unsorted: bool,
+    /// Resent transfers, which do not come in the order of their sequences.
+    replayed: BTreeSet<(u64, Slot)>,
 }
 
 impl OpenRequests {
@@ -96,40 +96,41 @@ impl OpenRequests {
         request
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn report_result(&mut self, slot: Slot, result: TransferResult, destination: ShardId) {
         let can_watch = self.watcher_count < WATCHER_COUNT_MAX;
         let request = self.get_for_update(slot.ticket);
         request.updates.results.push((slot.index, result));
         request.undecided_count -= 1;
-        if let TransferResult::Saved { sequence, .. } = result
+        if let TransferResult::Saved { sequence, replayed, .. } = result
             && request.wait == Wait::Credited
             && can_watch
         {
             request.uncredited_count += 1;
             let watchers = &mut self.watchers[destination as usize];
-            watchers.is_unsorted |= watchers.queue.back().is_some_and(|last| last.0 > sequence);
-            watchers.queue.push_back((sequence, slot));
+            if replayed {
+                watchers.replayed.insert((sequence, slot));
+            } else {
+                push_with_prefetch(&mut watchers.queue, (sequence, slot));
+            }
             self.watcher_count += 1;
         }
     }
 
     /// Reports the credit of every watched transfer to `destination` below `acknowledged`.
     pub fn report_credits(&mut self, destination: ShardId, acknowledged: u64) {
-        let Watchers { mut queue, is_unsorted } =
+        let Watchers { mut queue, mut replayed } =
             std::mem::take(&mut self.watchers[destination as usize]);
-        if is_unsorted {
-            queue.make_contiguous().sort_by_key(|&(sequence, _)| sequence);
-        }
-        let count = queue.partition_point(|&(sequence, _)| sequence < acknowledged);
-        for (_, slot) in queue.drain(..count) {
+        let count = queue.iter().take_while(|&&(sequence, _)| sequence < acknowledged).count();
+        let replayed_end = (acknowledged, Slot { ticket: 0, index: 0 });
+        for (_, slot) in queue.drain(..count).chain(replayed.extract_if(..replayed_end, |_| true)) {
+            self.watcher_count -= 1;
             let request = self.get_for_update(slot.ticket);
             request.updates.credited.push(slot.index);
             request.uncredited_count -= 1;
         }
         trim_capacity(&mut queue);
-        self.watcher_count -= count;
-        self.watchers[destination as usize].queue = queue;
+        self.watchers[destination as usize] = Watchers { queue, replayed };
     }
 
     /// Stops waiting for the credits of requests whose deadline has passed.
@@ -147,10 +148,12 @@ impl OpenRequests {
                 self.get_for_update(ticket).uncredited_count = 0;
             }
         }
-        for watchers in &mut self.watchers {
-            watchers.queue.retain(|(_, slot)| slot.ticket >= live_ticket);
+        self.watcher_count = 0;
+        for Watchers { queue, replayed } in &mut self.watchers {
+            queue.retain(|(_, slot)| slot.ticket >= live_ticket);
+            replayed.retain(|(_, slot)| slot.ticket >= live_ticket);
+            self.watcher_count += queue.len() + replayed.len();
         }
-        self.watcher_count = self.watchers.iter().map(|watchers| watchers.queue.len()).sum();
     }
 
     pub fn flush(&mut self, output: &mut Output) {

@@ -31,6 +31,7 @@ impl Node {
         self.tick_count += 1;
         self.update_replica_set();
         self.pacer.set_peer_count(self.host.router.get_peer_count(&self.host.map));
+        self.pacer.record_log_bytes(self.host.counters.wal_bytes, self.host.get_time());
         self.send_health();
         self.store_map();
         if self.tick_count % TICKS_PER_DISK_CHECK == 1 {
