@@ -43,6 +43,9 @@ pub struct Host {
     pub read_job_count: usize,
     /// Snapshot parts that local replicas are waiting for.
     pub fetch_count: usize,
+    /// The shard that is writing a fetched segment. With one at a time, catching up slows down with
+    /// the disk, and so yields to live traffic.
+    pub downloading_shard: Option<ShardId>,
     /// Absent until it has been measured.
     pub disk_free_bytes: Option<u64>,
     pub is_shutting_down: bool,

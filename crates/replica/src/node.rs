@@ -255,6 +255,7 @@ impl Node {
             }
             Outcome::FileJobDone { shard, replica: id, outcome } => {
                 host.busy_shards.remove(&shard);
+                host.downloading_shard.take_if(|downloading| *downloading == shard);
                 if let Some(replica) =
                     self.replicas.get_mut(&shard).filter(|replica| replica.get_id() == id)
                 {

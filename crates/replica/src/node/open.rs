@@ -110,6 +110,7 @@ impl Node {
             busy_shards: BTreeSet::new(),
             read_job_count: 0,
             fetch_count: 0,
+            downloading_shard: None,
             disk_free_bytes: None,
             is_shutting_down: false,
             counters: NodeCounters::default(),

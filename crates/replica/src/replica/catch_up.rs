@@ -272,14 +272,15 @@ impl Replica {
         });
         let Some(download) = &mut self.download else { return false };
         match std::mem::replace(&mut download.step, Step::Writing) {
-            Step::Fetched { file, data } => {
+            Step::Fetched { file, data } if host.downloading_shard.is_none() => {
+                host.downloading_shard = Some(self.shard);
                 self.write_segment_copy(file, data, host);
                 return true;
             }
             // No job of this shard is running, so a download that was writing has finished or failed.
             Step::Idle | Step::Writing | Step::Installing => download.step = Step::Idle,
-            fetching @ Step::Fetching { .. } => {
-                download.step = fetching;
+            waiting @ (Step::Fetching { .. } | Step::Fetched { .. }) => {
+                download.step = waiting;
                 return false;
             }
         }

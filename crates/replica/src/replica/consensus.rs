@@ -15,8 +15,9 @@ use crate::wal_record::{DurableState, encode_entry, encode_state};
 /// Bounds the time of one poll, and so the delay of heartbeats, while a replica catches up.
 const APPLY_BYTES_PER_POLL: usize = 512 << 10;
 
-/// Applying pauses while this many segments wait for the disk.
-const UNWRITTEN_SEGMENTS_MAX: u64 = 8;
+/// Applying pauses while this many segments wait for the disk. They take about 80 MB, and let the
+/// busiest shard continue through a slowdown of several seconds.
+const UNWRITTEN_SEGMENTS_MAX: u64 = 32;
 
 /// A follower that is this far from having applied its log drops further appends.
 const UNAPPLIED_ENTRIES_MAX: u64 = 4096;

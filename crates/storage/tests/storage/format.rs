@@ -31,8 +31,8 @@ fn the_wal_format_is_unchanged() {
     assert_eq!(compute_checksums(&*disk), expected.map(|(name, sum)| (name.to_owned(), sum)));
 }
 
-#[test]
-fn the_segment_and_snapshot_formats_are_unchanged() {
+/// Returns the checksums of the segment and of the snapshot of a history of 1,020 events.
+fn compute_history_checksums(adjust_record: impl Fn(u64, Record) -> Record) -> (u32, u32) {
     let (disk, cache) = (Arc::new(MemoryDisk::new()), Arc::new(HistoryCache::new(0)));
     let options = HistoryOptions { segment_length: 1000 };
     let mut history = History::open(disk.clone(), cache, 5, 8, options, None).unwrap();
@@ -46,12 +46,33 @@ fn the_segment_and_snapshot_formats_are_unchanged() {
             fee: index % 2,
             sequence: index / 2,
         };
-        history.append(Stamp { height: index / 50, unix_ms: index / 5 }, &record.into());
+        history.append(
+            Stamp { height: index / 50, unix_ms: index / 5 },
+            &adjust_record(index, record).into(),
+        );
     }
     let segment = history.take_segment_writer().unwrap().write().unwrap();
     history.complete_segment(Some(segment));
     let mut snapshot = Vec::new();
     history.get_view().encode_snapshot(&mut snapshot);
-    assert_eq!(compute_checksums(&*disk), [("segment-0005-00000000".to_owned(), 3810741015)]);
-    assert_eq!(crc32fast::hash(&snapshot), 89119466);
+    let [(name, checksum)] = &compute_checksums(&*disk)[..] else { panic!("expected one file") };
+    assert_eq!(name, "segment-0005-00000000");
+    (*checksum, crc32fast::hash(&snapshot))
+}
+
+#[test]
+fn the_history_format_with_plain_blocks_is_unchanged() {
+    assert_eq!(compute_history_checksums(|_, record| record), (3044703487, 593940067));
+}
+
+#[test]
+fn the_history_format_with_paired_blocks_is_unchanged() {
+    let checksums = compute_history_checksums(|index, record| {
+        let (own_account, counterparty) = (record.from * 8 + 5, record.to * 8 + 2);
+        match index % 2 {
+            0 => Record { kind: RecordKind::Debit, from: own_account, to: counterparty, ..record },
+            _ => Record { kind: RecordKind::Credit, from: counterparty, to: own_account, ..record },
+        }
+    });
+    assert_eq!(checksums, (3894599136, 1335453588));
 }
