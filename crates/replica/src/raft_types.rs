@@ -32,7 +32,7 @@ pub const fn get_generation(term: u64) -> u64 {
     term >> 32
 }
 
-pub const fn get_next_generation_term(term: u64) -> u64 {
+pub const fn get_next_generation_start(term: u64) -> u64 {
     (get_generation(term) + 1) << 32
 }
 

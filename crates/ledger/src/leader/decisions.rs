@@ -13,7 +13,7 @@ use crate::ledger::Ledger;
 use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// The largest entries come from a few busy payers, so a larger table would mostly stay empty.
-const BALANCE_CAPACITY_MAX: usize = 1024;
+const BALANCE_CAPACITY_MAX: usize = 4096;
 
 /// An overlay on the applied ledger. Each decision sees exactly the records before it, so the
 /// history justifies every rejection. The maps are never iterated.

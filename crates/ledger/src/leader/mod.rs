@@ -318,7 +318,7 @@ impl Leader {
 
         let mut decisions = Decisions::new(ledger, ids, &mut self.requests, intake.transfer_count);
         for (ticket, (_, transfers, _)) in tickets.into_iter().zip(&intake.batches) {
-            let get_slot = |index| Slot { ticket, index: index as u32 };
+            let get_slot = |index| Slot::new(ticket, index);
             decisions.deduplicate(transfers, get_slot, |decisions, index| {
                 let attempt = Attempt { transfer: transfers[index], slot: get_slot(index) };
                 let destination = decisions.get_shard(attempt.transfer.to);

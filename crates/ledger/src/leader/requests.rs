@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use bursa_protocol::{Response, ShardId, TransferResult, TransferUpdates, Wait};
+use bursa_protocol::{BATCH_LENGTH_MAX, Response, ShardId, TransferResult, TransferUpdates, Wait};
 
 use super::{Output, RequestId};
 use crate::pair::{push_with_prefetch, trim_capacity};
@@ -22,11 +22,25 @@ pub struct OpenRequests {
     watcher_count: usize,
 }
 
-/// One transfer of one open request.
+/// One transfer of one open request. One word, so that a watcher is passed in registers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Slot {
-    pub ticket: u64,
-    pub index: u32,
+pub struct Slot(u64);
+
+impl Slot {
+    #[inline]
+    pub fn new(ticket: u64, index: usize) -> Self {
+        Self(ticket * BATCH_LENGTH_MAX as u64 + index as u64)
+    }
+
+    #[inline]
+    fn get_ticket(self) -> u64 {
+        self.0 / BATCH_LENGTH_MAX as u64
+    }
+
+    #[inline]
+    fn get_index(self) -> u32 {
+        (self.0 % BATCH_LENGTH_MAX as u64) as u32
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,6 +84,7 @@ impl OpenRequests {
 
     /// Returns the ticket of the new request, which stops waiting for credits at `deadline_height`.
     pub fn open(&mut self, id: RequestId, wait: Wait, length: usize, deadline_height: u64) -> u64 {
+        assert!(length <= BATCH_LENGTH_MAX, "a request has {length} transfers");
         let ticket = self.first_ticket + self.requests.len() as u64;
         self.requests.push_back(Some(Box::new(OpenRequest {
             id,
@@ -99,8 +114,8 @@ impl OpenRequests {
     #[inline(always)]
     pub fn report_result(&mut self, slot: Slot, result: TransferResult, destination: ShardId) {
         let can_watch = self.watcher_count < WATCHER_COUNT_MAX;
-        let request = self.get_for_update(slot.ticket);
-        request.updates.results.push((slot.index, result));
+        let request = self.get_for_update(slot.get_ticket());
+        request.updates.results.push((slot.get_index(), result));
         request.undecided_count -= 1;
         if let TransferResult::Saved { sequence, replayed, .. } = result
             && request.wait == Wait::Credited
@@ -122,11 +137,11 @@ impl OpenRequests {
         let Watchers { mut queue, mut replayed } =
             std::mem::take(&mut self.watchers[destination as usize]);
         let count = queue.iter().take_while(|&&(sequence, _)| sequence < acknowledged).count();
-        let replayed_end = (acknowledged, Slot { ticket: 0, index: 0 });
+        let replayed_end = (acknowledged, Slot::new(0, 0));
         for (_, slot) in queue.drain(..count).chain(replayed.extract_if(..replayed_end, |_| true)) {
             self.watcher_count -= 1;
-            let request = self.get_for_update(slot.ticket);
-            request.updates.credited.push(slot.index);
+            let request = self.get_for_update(slot.get_ticket());
+            request.updates.credited.push(slot.get_index());
             request.uncredited_count -= 1;
         }
         trim_capacity(&mut queue);
@@ -150,8 +165,8 @@ impl OpenRequests {
         }
         self.watcher_count = 0;
         for Watchers { queue, replayed } in &mut self.watchers {
-            queue.retain(|(_, slot)| slot.ticket >= live_ticket);
-            replayed.retain(|(_, slot)| slot.ticket >= live_ticket);
+            queue.retain(|(_, slot)| slot.get_ticket() >= live_ticket);
+            replayed.retain(|(_, slot)| slot.get_ticket() >= live_ticket);
             self.watcher_count += queue.len() + replayed.len();
         }
     }

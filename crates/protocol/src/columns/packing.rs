@@ -49,7 +49,8 @@ pub fn read_packed(width: usize, bytes: &[u8], index: usize) -> u64 {
     let word = rest
         .first_chunk()
         .map_or_else(|| read_partial_word(rest), |word| u128::from_le_bytes(*word));
-    (word >> (bit % 8)) as u64 & !u64::MAX.unbounded_shl(width as u32)
+    let shifted = if width <= 56 { word as u64 >> (bit % 8) } else { (word >> (bit % 8)) as u64 };
+    shifted & !u64::MAX.unbounded_shl(width as u32)
 }
 
 #[cold]

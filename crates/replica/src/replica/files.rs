@@ -15,7 +15,7 @@ use crate::JobClass;
 use crate::host::Host;
 use crate::io::Outcome;
 use crate::message::{Part, ShardMessage};
-use crate::raft_types::{LogPosition, Membership, get_generation, get_next_generation_term};
+use crate::raft_types::{LogPosition, Membership, get_generation, get_next_generation_start};
 use crate::snapshot::{SnapshotHeader, get_snapshot_name, write_snapshot};
 use crate::state_machine::StateMachine;
 use crate::wal_record::{DurableState, Trust};
@@ -288,7 +288,7 @@ impl Replica {
         if let Some(machine) = self.machine.as_mut().filter(|_| self.shard == CLUSTER_MAP_SHARD) {
             // An unreachable node may hold a map that this replica never saw. The jump keeps
             // that map from sharing a version with, or replacing, the maps that follow.
-            let version = get_next_generation_term(host.map.version);
+            let version = get_next_generation_start(host.map.version);
             machine.map = Some(Arc::new(ClusterMap { version, ..ClusterMap::clone(&host.map) }));
         }
         if let Some(machine) = &mut self.machine {
@@ -301,7 +301,7 @@ impl Replica {
     fn start_recovery(&mut self, host: &mut Host) {
         let last_index = self.get_log().get_last().index.max(self.files.snapshot_position.index);
         let last_entry =
-            LogPosition { term: get_next_generation_term(self.get_term()), index: last_index + 1 };
+            LogPosition { term: get_next_generation_start(self.get_term()), index: last_index + 1 };
         let header =
             self.prepare_snapshot(last_entry, Membership::from_voters(vec![self.get_id()]), host);
         self.write_own_snapshot(header, FileOutcome::Recovery, host);

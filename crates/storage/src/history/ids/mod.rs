@@ -6,6 +6,7 @@
 mod buckets;
 mod merged_table;
 mod ordered;
+mod recent;
 mod segment_table;
 mod unloaded;
 mod unordered;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use bursa_protocol::{AccountId, RecordBatch, TransferId};
 
 use self::ordered::OrderedIds;
+use self::recent::RecentSegments;
 use self::segment_table::SegmentTable;
 use self::unordered::UnorderedIds;
 use super::key::{IdKey, IdRange, Probe};
@@ -31,6 +33,7 @@ pub struct IdIndex {
     tables: VecDeque<(SegmentTable, IdRange)>,
     ordered: OrderedIds,
     unordered: UnorderedIds,
+    recent: RecentSegments,
     hashes: Vec<u64>,
 }
 
@@ -40,6 +43,7 @@ impl IdIndex {
             tables: VecDeque::new(),
             ordered: OrderedIds::new(cache.clone(), view.layout.segment_length),
             unordered: UnorderedIds::new(cache.clone()),
+            recent: RecentSegments::new(cache.clone()),
             hashes: Vec::new(),
         };
         view.segments.iter().for_each(|segment| id_index.add_segment(segment, None));
@@ -53,8 +57,9 @@ impl IdIndex {
 
     /// Takes over the first unwritten segment, which is now on disk.
     pub fn complete_segment(&mut self, segment: &SegmentInfo, blocks: SegmentBlocks) {
-        let table = self.tables.pop_front().map(|(table, _)| (table, blocks));
-        self.add_segment(segment, table);
+        let table = Arc::new(self.tables.pop_front().expect("the segment was indexed").0);
+        self.recent.add_segment(segment.number as usize, table.clone(), blocks);
+        self.add_segment(segment, Some(table));
     }
 
     /// Loads one index ahead of its use, and returns whether there was one to load.
@@ -77,12 +82,13 @@ impl IdIndex {
                 candidates.in_memory.push((probe.index, block.clone()));
             });
         }
-        self.ordered.find_candidates(view, &probes, &mut candidates)?;
+        self.ordered.find_candidates(view, &probes, &mut candidates.written)?;
         self.unordered.find_candidates(view, &probes, &mut candidates.written)?;
+        self.recent.resolve_candidates(&mut candidates);
         Ok(candidates)
     }
 
-    fn add_segment(&mut self, info: &SegmentInfo, table: Option<(SegmentTable, SegmentBlocks)>) {
+    fn add_segment(&mut self, info: &SegmentInfo, table: Option<Arc<SegmentTable>>) {
         let [ordered, unordered] =
             IndexKind::IDS.map(|kind| SegmentIndex { segment: info.number as usize, kind });
         self.ordered.add_index(ordered, *info.get_index(ordered.kind), table);
