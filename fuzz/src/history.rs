@@ -21,7 +21,8 @@ pub fn create_history() -> (MemoryDisk, Vec<u8>) {
     let disk = MemoryDisk::new();
     let mut history = open_history(&disk, 0, None).unwrap();
     for index in 0..EVENT_COUNT {
-        history.append(Stamp { height: index / 7, unix_ms: index / 3 }, &create_record(index).into());
+        history
+            .append(Stamp { height: index / 7, unix_ms: index / 3 }, &create_record(index).into());
     }
     write_segments(&mut history);
     let mut snapshot = Vec::new();
