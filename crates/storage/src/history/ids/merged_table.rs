@@ -1,3 +1,5 @@
+use prefetch_index::prefetch_index;
+
 use super::buckets::{
     BUCKET_BYTES, Buckets, FINGERPRINT_BITS, Location, PREFETCH_LENGTH, VALUE_COUNT, find_values,
     get_fingerprint,
@@ -66,12 +68,18 @@ impl MergedTable {
         }
     }
 
-    pub fn find(&self, probes: &[Probe], on_match: impl FnMut(&Probe, usize)) {
+    pub fn find(&self, probes: &[Probe], mut on_match: impl FnMut(&Probe, usize)) {
         let locate = |hash| {
             let (index, location) = self.locate(hash);
             (&self.partitions[index].buckets, location)
         };
-        find_values(probes, locate, on_match);
+        for probes in probes.chunks(4 * PREFETCH_LENGTH) {
+            // The address of a bucket depends on its partition, which is a cache miss too.
+            for probe in probes {
+                prefetch_index(&self.partitions, self.locate(probe.key.hash).0);
+            }
+            find_values(probes, locate, &mut on_match);
+        }
     }
 
     #[inline]
