@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 const ROW_LENGTH: usize = 32;
-const NODE_COUNT: usize = ROW_LENGTH * ROW_LENGTH;
+const MEMBER_COUNT: usize = ROW_LENGTH * ROW_LENGTH;
 
 /// Returns how long a node takes to answer for another, or for itself. `None` is no answer.
 type GetDelay = fn(NodeId, NodeId) -> Option<Duration>;
@@ -62,10 +62,13 @@ fn create_client(get_delay: GetDelay) -> (Client, Arc<MockGrid>) {
     let map = ClusterMap {
         cluster_id: create_transfer_id(),
         version: 1,
-        ledger: LedgerConfig::new(NODE_COUNT as u32, 500),
+        ledger: LedgerConfig::new(MEMBER_COUNT as u32, 500),
         currency_decimals: 2,
-        nodes: vec![NodeInfo { host, client_port: 0, peer_port: 0, zone: None, state }; NODE_COUNT],
-        placement: (0..NODE_COUNT as NodeId).map(|node| vec![node]).collect(),
+        nodes: vec![
+            NodeInfo { host, client_port: 0, peer_port: 0, zone: None, state };
+            MEMBER_COUNT
+        ],
+        placement: (0..MEMBER_COUNT as NodeId).map(|node| vec![node]).collect(),
         tokens: Vec::new(),
     };
     let grid = Arc::new(MockGrid { get_delay, connected_nodes: Mutex::default() });
@@ -77,8 +80,8 @@ async fn count_connections(get_delay: GetDelay) -> usize {
     let (client, grid) = create_client(get_delay);
     let statuses = client.get_node_statuses().await.into_iter();
     let nodes = statuses.map(|(node, status)| (node, status.unwrap().node));
-    assert!(nodes.eq((0..NODE_COUNT as NodeId).map(|node| (node, node))));
-    assert_eq!(client.audit().await.unwrap().balances, (0..NODE_COUNT as u128).sum());
+    assert!(nodes.eq((0..MEMBER_COUNT as NodeId).map(|node| (node, node))));
+    assert_eq!(client.audit().await.unwrap().balances, (0..MEMBER_COUNT as u128).sum());
     grid.connected_nodes.lock().len()
 }
 

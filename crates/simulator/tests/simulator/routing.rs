@@ -63,20 +63,20 @@ fn a_receipt_bypasses_two_relays_that_cannot_reach_its_target() {
 
 #[test]
 fn few_nodes_at_a_time_connect_to_a_shard_without_a_majority() {
-    const NODE_COUNT: u32 = 144;
-    let mut scenario = create_grid(NODE_COUNT);
+    const MEMBER_COUNT: u32 = 144;
+    let mut scenario = create_grid(MEMBER_COUNT);
     let [leader, follower, _] = scenario.get_replica_nodes(7);
     scenario.cluster.stop_node(leader, Stop::PowerLoss);
     scenario.cluster.stop_node(follower, Stop::PowerLoss);
     for _ in 0..12 {
         let link_count = scenario.cluster.network.get_link_count();
-        for from in (0..NODE_COUNT).filter(|&shard| shard != 7) {
+        for from in (0..MEMBER_COUNT).filter(|&shard| shard != 7) {
             let transfer = scenario.create_transfer(from.into(), 7, 1);
             scenario.send_transfers(&[transfer], Wait::Saved);
         }
         scenario.advance(Duration::from_secs(1));
         let new_link_count = scenario.cluster.network.get_link_count() - link_count;
-        assert!(new_link_count < NODE_COUNT as usize / 4, "{new_link_count}");
+        assert!(new_link_count < MEMBER_COUNT as usize / 4, "{new_link_count}");
     }
 
     scenario.cluster.start_node(leader);
