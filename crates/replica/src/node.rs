@@ -14,6 +14,7 @@ use bursa_protocol::{
     ClusterMap, NodeId, NodeStatus, ProcessUsage, Request, RequestError, Response, ShardId, Time,
 };
 use bursa_storage::{HistoryView, StorageError};
+use rayon::ThreadPool;
 
 pub use self::open::create_state;
 use crate::boot::Boot;
@@ -120,12 +121,18 @@ impl Node {
         self.propose_entries(now);
     }
 
+    /// Workers cost more CPU in total, so they run only while the core thread cannot keep up.
+    fn get_active_workers(&self) -> Option<Arc<ThreadPool>> {
+        self.host.options.workers.clone().filter(|_| self.pacer.is_core_saturated())
+    }
+
     fn apply_entries(&mut self) {
+        let workers = self.get_active_workers();
         let host = &mut self.host;
         let mut replicas: Vec<_> =
             self.replicas.values_mut().filter(|replica| replica.can_apply(host)).collect();
         let results = run_steps(
-            host.options.workers.as_deref(),
+            workers.as_deref(),
             &mut replicas,
             |replica| replica.get_applicable_bytes(),
             |replica| replica.apply_ledger_entries(),
@@ -137,6 +144,7 @@ impl Node {
 
     /// Lets each leader propose an entry. A large round takes several polls.
     fn propose_entries(&mut self, now: Duration) {
+        let workers = self.get_active_workers();
         let (host, next_round, mut proposed_bytes) = (&mut self.host, self.pacer.next_round, 0);
         let time = host.now;
         let mut leaders: Vec<_> = (self.replicas.range_mut(self.round_cursor.unwrap_or(0)..))
@@ -144,14 +152,14 @@ impl Node {
                 replica.get_next_entry_time(next_round, host).is_some_and(|time| time <= now)
             })
             .collect();
-        let group_length = if host.options.workers.is_some() { PARALLEL_BUILDS_MAX } else { 1 };
+        let group_length = if workers.is_some() { PARALLEL_BUILDS_MAX } else { 1 };
         for group in leaders.chunks_mut(group_length) {
             if proposed_bytes >= PROPOSED_BYTES_PER_POLL {
                 self.round_cursor = Some(*group[0].0);
                 return;
             }
             let entries = run_steps(
-                host.options.workers.as_deref(),
+                workers.as_deref(),
                 group,
                 |(_, replica)| replica.get_last_entry_bytes(),
                 |(_, replica)| replica.build_entry(time),

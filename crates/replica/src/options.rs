@@ -39,10 +39,8 @@ pub struct NodeOptions {
     /// The time between rounds of log entries. `None` adapts it to load and cluster size.
     pub entry_interval: Option<Duration>,
     pub routing: Routing,
-    /// Threads on which the replicas build and apply large entries side by side. They cut the core
-    /// thread's load to a third, but are off because they cost up to a fifth more CPU and raised
-    /// no measured rate. Turn them on where a node's core thread is saturated while its disk and
-    /// other cores are idle. See journal/performance.md.
+    /// Threads on which the replicas build and apply large entries side by side, while the core
+    /// thread is saturated. See journal/performance.md.
     pub workers: Option<Arc<ThreadPool>>,
     /// Messages between two shards that this node leads leave as packets to itself. Only for the
     /// simulator, which can then delay them like those of every other pair.

@@ -22,6 +22,8 @@ const ROUNDS_PER_BLOCK_MIN: u32 = 5;
 const BUSY_PERCENT_THRESHOLD: u32 = 20;
 const BUSY_PERCENT_STEP: u32 = 4;
 
+const SATURATED_PERCENT: u32 = 65;
+
 /// A round's wake-ups and pair messages mostly cost other threads and nodes, so the core's own load
 /// understates them. The interval therefore also follows the log's rate above this threshold.
 const LOG_RATE_THRESHOLD_MB_PER_S: u32 = 8;
@@ -69,6 +71,10 @@ impl Pacer {
         let rate =
             (total_bytes - last_total) as f64 / (now - last_time).max(TICK_INTERVAL).as_secs_f64();
         self.log_bytes_per_second += (rate - self.log_bytes_per_second) / 4.0;
+    }
+
+    pub fn is_core_saturated(&self) -> bool {
+        self.busy_percent >= SATURATED_PERCENT
     }
 
     fn get_log_rate_interval(&self) -> Duration {

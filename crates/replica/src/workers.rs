@@ -25,3 +25,22 @@ pub fn run_steps<T: Send, R: Send>(
         None => items.iter_mut().map(step).collect(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rayon::ThreadPoolBuilder;
+
+    use super::*;
+
+    #[test]
+    fn only_several_large_steps_use_the_pool_and_results_keep_their_order() {
+        let pool = ThreadPoolBuilder::new().num_threads(2).build().unwrap();
+        let large = PARALLEL_BYTES_MIN;
+        for (mut sizes, is_parallel) in [([1, 9 * large, 2], false), ([large, 1, 2 * large], true)]
+        {
+            let step = |size: &mut usize| (*size, pool.current_thread_index().is_some());
+            let results = run_steps(Some(&pool), &mut sizes, |&size| size, step);
+            assert_eq!(results, sizes.map(|size| (size, is_parallel)));
+        }
+    }
+}

@@ -29,6 +29,9 @@ use crate::usage::UsageMonitor;
 
 const LOG_FILTER_VARIABLE: &str = "BURSA_LOG";
 
+/// A node rarely has large entries of more shards than this at once.
+const WORKER_COUNT_DEFAULT_MAX: u64 = 4;
+
 /// Lets the last replies and handover messages leave before the process exits.
 const EXIT_DELAY: Duration = Duration::from_millis(50);
 
@@ -142,7 +145,8 @@ impl Process {
     }
 
     fn start_workers(&self) -> anyhow::Result<Option<Arc<rayon::ThreadPool>>> {
-        let count = self.directory.settings.tuning.worker_threads.unwrap_or(0);
+        let default_count = (self.core_count as u64 / 2).min(WORKER_COUNT_DEFAULT_MAX);
+        let count = self.directory.settings.tuning.worker_threads.unwrap_or(default_count);
         let builder = rayon::ThreadPoolBuilder::new()
             .num_threads(count as usize)
             .thread_name(|_| "worker".into());
