@@ -7,7 +7,7 @@ use bursa_protocol::wire::{RequestFrame, ResponseFrame};
 use bursa_protocol::{Request, Response};
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
 
 use crate::Connection;
@@ -30,8 +30,8 @@ pub struct Session {
 
 #[derive(Default)]
 struct RequestTable {
-    /// A request has at most two responses per transfer, which bounds its channel.
-    senders: HashMap<u64, mpsc::UnboundedSender<Response>>,
+    /// The sender of each open request's next response.
+    senders: HashMap<u64, oneshot::Sender<Delivery>>,
     next_tag: u64,
     /// Watchdog intervals since the last response or, if later, the first request after it.
     quiet_intervals: u32,
@@ -43,7 +43,15 @@ struct RequestTable {
 pub struct ResponseStream {
     session: Arc<Session>,
     tag: u64,
-    receiver: mpsc::UnboundedReceiver<Response>,
+    /// `None` once `tag` is known to have left the table.
+    receiver: Option<oneshot::Receiver<Delivery>>,
+}
+
+/// An element of a linked list of responses, of which a request has at most two per transfer.
+/// Most requests have one, for which an `mpsc` channel would allocate a block of 32.
+struct Delivery {
+    response: Response,
+    next: Option<oneshot::Receiver<Self>>,
 }
 
 impl Session {
@@ -67,15 +75,15 @@ impl Session {
     /// nothing was sent.
     pub async fn send_request(self: Arc<Self>, request: Request) -> Option<ResponseStream> {
         let permit = self.requests.reserve().await.ok()?;
-        let (sender, receiver) = mpsc::unbounded_channel();
+        let (sender, receiver) = oneshot::channel();
         let tag = self.table.lock().register_sender(sender)?;
         permit.send(RequestFrame { tag, request });
-        Some(ResponseStream { session: self, tag, receiver })
+        Some(ResponseStream { session: self, tag, receiver: Some(receiver) })
     }
 }
 
 impl RequestTable {
-    fn register_sender(&mut self, sender: mpsc::UnboundedSender<Response>) -> Option<u64> {
+    fn register_sender(&mut self, sender: oneshot::Sender<Delivery>) -> Option<u64> {
         if self.is_closed {
             return None;
         }
@@ -89,10 +97,14 @@ impl RequestTable {
 
     fn deliver_responses(&mut self, frames: impl Iterator<Item = ResponseFrame>) {
         for ResponseFrame { tag, response } in frames {
-            if let Some(sender) = self.senders.get(&tag) {
-                // The receiver outlives its entry in `senders`.
-                let _ = sender.send(response);
-            }
+            let Some(sender) = self.senders.remove(&tag) else { continue };
+            let next = (!response.is_last()).then(|| {
+                let (next_sender, next_receiver) = oneshot::channel();
+                self.senders.insert(tag, next_sender);
+                next_receiver
+            });
+            // The receiver outlives its entry in `senders`.
+            let _ = sender.send(Delivery { response, next });
         }
         self.quiet_intervals = 0;
         self.is_response_due = false;
@@ -128,14 +140,20 @@ async fn dispatch_responses(
 }
 
 impl ResponseStream {
-    /// Returns `None` once the connection is closed.
+    /// Returns `None` after the last response, or once the connection is closed.
     pub async fn receive_response(&mut self) -> Option<Response> {
-        self.receiver.recv().await
+        let delivery = self.receiver.as_mut()?.await;
+        self.receiver = None;
+        let Delivery { response, next } = delivery.ok()?;
+        self.receiver = next;
+        Some(response)
     }
 }
 
 impl Drop for ResponseStream {
     fn drop(&mut self) {
-        self.session.table.lock().senders.remove(&self.tag);
+        if self.receiver.is_some() {
+            self.session.table.lock().senders.remove(&self.tag);
+        }
     }
 }
