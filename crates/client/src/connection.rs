@@ -1,6 +1,7 @@
 //! A stream of frames to one node, independent of the transport.
 
 use std::io;
+use std::time::Duration;
 
 use bursa_protocol::wire::{self, RESPONSE_FRAME_BYTES_MAX, RequestFrame, ResponseFrame};
 use bursa_protocol::{NodeId, NodeInfo};
@@ -8,6 +9,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::codec::LengthDelimitedCodec;
 
 /// Frames queued in each direction. A full queue makes senders wait.
@@ -15,6 +17,12 @@ const QUEUE_LENGTH_MAX: usize = 1024;
 
 /// Queued requests are coalesced into one write until it reaches this size.
 const WRITE_BYTES_TARGET: usize = 256 << 10;
+
+/// A write of this size amortizes its system call, so pacing does not apply to it.
+const UNPACED_BYTES_MIN: usize = 4 << 10;
+
+/// Small writes that a quiet connection makes before pacing delays one.
+const BURST_WRITE_COUNT: u32 = 16;
 
 /// Opens connections to nodes.
 pub trait Connector: Send + Sync {
@@ -31,12 +39,21 @@ pub struct Connection {
 impl Connection {
     /// Frames `stream` on a new task, which ends when the stream or the connection is closed.
     pub fn from_stream(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Self {
+        Self::with_pacing(stream, Duration::ZERO)
+    }
+
+    /// Like [`Self::from_stream`], but makes at most one small write per `write_interval` on
+    /// average. Requests that arrive faster share a write, which saves CPU time at both ends.
+    pub fn with_pacing(
+        stream: impl AsyncRead + AsyncWrite + Send + 'static,
+        write_interval: Duration,
+    ) -> Self {
         let (requests, request_receiver) = mpsc::channel(QUEUE_LENGTH_MAX);
         let (response_sender, responses) = mpsc::channel(QUEUE_LENGTH_MAX);
         tokio::spawn(async move {
             let (reader, writer) = tokio::io::split(stream);
             tokio::select! {
-                _ = write_requests(writer, request_receiver) => {}
+                _ = write_requests(writer, request_receiver, write_interval) => {}
                 () = read_responses(reader, &response_sender) => {}
                 () = response_sender.closed() => {}
             }
@@ -48,20 +65,47 @@ impl Connection {
 async fn write_requests(
     mut writer: impl AsyncWrite + Unpin,
     mut requests: mpsc::Receiver<RequestFrame>,
+    write_interval: Duration,
 ) -> io::Result<()> {
     let mut buffer = Vec::new();
+    let mut bucket = TokenBucket { refill_interval: write_interval, full_at: Instant::now() };
     while let Some(frame) = requests.recv().await {
         buffer.clear();
         wire::encode_frame(&frame, &mut buffer);
-        while buffer.len() < WRITE_BYTES_TARGET
-            && let Ok(frame) = requests.try_recv()
-        {
-            wire::encode_frame(&frame, &mut buffer);
+        encode_queued_frames(&mut requests, &mut buffer);
+        if buffer.len() < UNPACED_BYTES_MIN {
+            bucket.take_token().await;
+            encode_queued_frames(&mut requests, &mut buffer);
         }
         writer.write_all(&buffer).await?;
         writer.flush().await?;
     }
     Ok(())
+}
+
+fn encode_queued_frames(requests: &mut mpsc::Receiver<RequestFrame>, buffer: &mut Vec<u8>) {
+    while buffer.len() < WRITE_BYTES_TARGET
+        && let Ok(frame) = requests.try_recv()
+    {
+        wire::encode_frame(&frame, buffer);
+    }
+}
+
+/// Holds up to `BURST_WRITE_COUNT` tokens.
+struct TokenBucket {
+    refill_interval: Duration,
+    full_at: Instant,
+}
+
+impl TokenBucket {
+    async fn take_token(&mut self) {
+        let now = Instant::now();
+        let fill_time = self.refill_interval * BURST_WRITE_COUNT;
+        self.full_at = self.full_at.max(now) + self.refill_interval;
+        if self.full_at > now + fill_time {
+            sleep_until(self.full_at - fill_time).await;
+        }
+    }
 }
 
 async fn read_responses(reader: impl AsyncRead + Unpin, responses: &mpsc::Sender<ResponseFrame>) {
@@ -73,4 +117,71 @@ async fn read_responses(reader: impl AsyncRead + Unpin, responses: &mpsc::Sender
         && let Ok(frame) = wire::decode_value(&payload)
         && responses.send(frame).await.is_ok()
     {}
+}
+
+#[cfg(test)]
+mod tests {
+    use bursa_protocol::{LedgerOperation, Operation, Request};
+    use tokio::io::{AsyncReadExt, DuplexStream, duplex};
+
+    use super::*;
+
+    const WRITE_INTERVAL: Duration = Duration::from_millis(10);
+
+    struct Fixture {
+        connection: Connection,
+        node: DuplexStream,
+    }
+
+    impl Fixture {
+        fn new(write_interval: Duration) -> Self {
+            let (stream, node) = duplex(WRITE_BYTES_TARGET);
+            Self { connection: Connection::with_pacing(stream, write_interval), node }
+        }
+
+        /// Returns the size of the frame, which exceeds `account_count` bytes.
+        async fn send_request(&self, account_count: usize) -> usize {
+            let operation = LedgerOperation::GetAccounts { accounts: vec![0; account_count] };
+            let request = Request::Shard { shard: 0, operation: Operation::Ledger(operation) };
+            let (frame, mut bytes) = (RequestFrame { tag: 0, request }, Vec::new());
+            wire::encode_frame(&frame, &mut bytes);
+            self.connection.requests.send(frame).await.unwrap();
+            bytes.len()
+        }
+
+        async fn read_byte_count(&mut self) -> usize {
+            self.node.read(&mut vec![0; WRITE_BYTES_TARGET]).await.unwrap()
+        }
+
+        /// Sends each request after the previous one has arrived, and returns the total delay.
+        async fn measure_delay(&mut self, request_count: u32, account_count: usize) -> Duration {
+            let started_at = Instant::now();
+            for _ in 0..request_count {
+                assert_eq!(self.send_request(account_count).await, self.read_byte_count().await);
+            }
+            started_at.elapsed()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_small_writes_beyond_a_burst_are_delayed() {
+        let mut fixture = Fixture::new(WRITE_INTERVAL);
+        for _ in 0..2 {
+            assert_eq!(fixture.measure_delay(BURST_WRITE_COUNT, 1).await, Duration::ZERO);
+            assert_eq!(fixture.measure_delay(3, UNPACED_BYTES_MIN).await, Duration::ZERO);
+            assert_eq!(fixture.measure_delay(3, 1).await, 3 * WRITE_INTERVAL);
+            tokio::time::sleep(100 * WRITE_INTERVAL).await;
+        }
+        assert_eq!(Fixture::new(Duration::ZERO).measure_delay(100, 1).await, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_joins_a_delayed_write() {
+        let mut fixture = Fixture::new(WRITE_INTERVAL);
+        fixture.measure_delay(BURST_WRITE_COUNT, 1).await;
+        let first_bytes = fixture.send_request(1).await;
+        tokio::time::sleep(WRITE_INTERVAL / 2).await;
+        let second_bytes = fixture.send_request(2).await;
+        assert_eq!(fixture.read_byte_count().await, first_bytes + second_bytes);
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bursa_client::{Client, Connection, Connector};
 use bursa_protocol::{ClusterMap, NodeId, NodeInfo};
@@ -10,6 +11,10 @@ use tokio::sync::watch;
 
 use super::{Principal, Sessions};
 use crate::peer::{Network, Purpose};
+
+/// Without pacing, nearly every forwarded request costs a TLS record, two system calls and a
+/// wake-up at the leader (journal/http-gateway.md).
+const WRITE_INTERVAL: Duration = Duration::from_micros(500);
 
 /// Returns a client that follows `map`. Must be called within the client runtime.
 pub fn start_gateway(
@@ -44,7 +49,8 @@ impl Connector for GatewayConnector {
         }
         let (network, info) = (Arc::clone(&self.network), info.clone());
         Box::pin(async move {
-            network.dial_peer(node, &info, Purpose::Gateway).await.map(Connection::from_stream)
+            let stream = network.dial_peer(node, &info, Purpose::Gateway).await?;
+            Ok(Connection::with_pacing(stream, WRITE_INTERVAL))
         })
     }
 }
