@@ -49,7 +49,11 @@ pub fn run_node(node_directory: &Path, recover: bool) -> anyhow::Result<()> {
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let (tuning, info) = (&directory.settings.tuning, directory.get_node_info());
     let peer_threads = tuning.peer_threads.unwrap_or(1);
-    let client_threads = tuning.client_threads.unwrap_or((core_count as u64).div_ceil(4).min(16));
+    let client_threads = tuning.client_threads.unwrap_or_else(|| {
+        let members = directory.initial_map.get_members();
+        let host_node_count = members.filter(|(_, member)| member.host == info.host).count();
+        get_client_thread_count(core_count, host_node_count) as u64
+    });
     let peers = Port::open("peer", peer_threads, &directory, info.peer_port)?;
     let clients = Port::open("client", client_threads, &directory, info.client_port)?;
     let client_runtime = clients.runtime;
@@ -57,6 +61,12 @@ pub fn run_node(node_directory: &Path, recover: bool) -> anyhow::Result<()> {
     let process = Process { directory, tls, usage, core_count };
     let node = process.start_node(peers, clients, recover)?;
     client_runtime.block_on(node.wait_for_shutdown())
+}
+
+/// A node takes a quarter of the cores, and the nodes of one host together about half. More client
+/// threads delay the threads that commit (journal/http-gateway.md).
+fn get_client_thread_count(core_count: usize, host_node_count: usize) -> usize {
+    core_count.div_ceil(2 * host_node_count.max(2)).min(16)
 }
 
 /// A listener with the runtime that serves it. Peers and clients have separate threads, so that
