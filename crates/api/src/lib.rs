@@ -11,12 +11,18 @@ mod openapi;
 mod problem;
 mod routes;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::Request;
+use axum::handler::Handler;
 use axum::http::{Method, StatusCode};
+use axum::response::Response;
 use bursa_client::Client;
 use bursa_protocol::NodeId;
+use futures::FutureExt;
+use tower_service::Service;
 
 pub use crate::auth::authenticate;
 use crate::budget::Budget;
@@ -40,19 +46,49 @@ struct GatewayState {
     openapi_json: bytes::Bytes,
 }
 
-/// Returns every HTTP route except the upgrade to the binary protocol.
-pub fn create_router(state: ApiState) -> Router {
-    let (router, document) = routes::create_routes().split_for_parts();
-    let gateway = Arc::new(GatewayState {
-        monitor: Monitor::new(&state.client, state.node),
-        client: state.client,
-        budget: Budget::default(),
-        openapi_json: openapi::complete_document(document).into(),
-    });
-    dashboard::add_routes(router)
-        .fallback(async || Problem::not_found("path", "no such route; /openapi.json lists them"))
-        .method_not_allowed_fallback(async |method: Method| {
-            Problem::new(StatusCode::METHOD_NOT_ALLOWED, format!("{method} is not allowed here"))
-        })
-        .with_state(gateway)
+#[derive(Clone)]
+pub struct Api {
+    router: Router,
+    gateway: Gateway,
+}
+
+impl Api {
+    pub fn new(state: ApiState, extra_routes: Router) -> Self {
+        let (router, document) = routes::create_routes().split_for_parts();
+        let gateway = Arc::new(GatewayState {
+            monitor: Monitor::new(&state.client, state.node),
+            client: state.client,
+            budget: Budget::default(),
+            openapi_json: openapi::complete_document(document).into(),
+        });
+        let router = dashboard::add_routes(router)
+            .fallback(async || {
+                Problem::not_found("path", "no such route; /openapi.json lists them")
+            })
+            .method_not_allowed_fallback(async |method: Method| {
+                Problem::new(
+                    StatusCode::METHOD_NOT_ALLOWED,
+                    format!("{method} is not allowed here"),
+                )
+            })
+            .with_state(Arc::clone(&gateway))
+            .merge(extra_routes);
+        Self { router, gateway }
+    }
+
+    /// Calls the handler of transfers directly, because the router adds 4% to the CPU time of a
+    /// single transfer (journal/http-gateway.md). A layer on the router would not apply to them.
+    pub fn serve_request(
+        &self,
+        request: Request,
+    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
+        if request.method() == Method::POST && request.uri().path() == routes::TRANSFERS_PATH {
+            Handler::call(routes::submit_transfers, request, Arc::clone(&self.gateway))
+                .map(Ok)
+                .left_future()
+        } else {
+            // A router is always ready.
+            self.router.clone().call(request).right_future()
+        }
+    }
 }

@@ -14,6 +14,7 @@ use bursa_protocol::{PAGE_LENGTH_MAX, ShardId};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub(crate) use self::transfers::{TRANSFERS_PATH, submit_transfers};
 use crate::{Gateway, Problem};
 
 const DEFAULT_PAGE_LENGTH: u32 = 1000;

@@ -16,12 +16,14 @@ use crate::extract::{Json, Path, Query};
 use crate::json::{AmountInput, Batch, Decimal, Object};
 use crate::{Gateway, Problem};
 
+pub(crate) const TRANSFERS_PATH: &str = "/v1/transfers";
+
 /// Covers a typical result, so that the response buffer does not grow.
 const RESULT_BYTES_ESTIMATE: usize = 128;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub(super) struct TransferBatch {
+pub(crate) struct TransferBatch {
     #[schema(value_type = Vec<NewTransfer>, max_items = 16384)]
     transfers: Batch<Object<NewTransfer>>,
 }
@@ -42,7 +44,7 @@ struct NewTransfer {
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-pub(super) struct WaitQuery {
+pub(crate) struct WaitQuery {
     /// The stage to wait for. Defaults to `saved`.
     #[serde(default)]
     #[param(value_type = String, pattern = "^(saved|credited)$")]
@@ -113,9 +115,9 @@ impl ResultView {
 /// Submit a batch of transfers
 ///
 /// The batch is not atomic and may span shards. Resending an id never moves money twice.
-#[utoipa::path(post, path = "/v1/transfers", tag = "transfers", security(("token" = ["transfer"])),
+#[utoipa::path(post, path = TRANSFERS_PATH, tag = "transfers", security(("token" = ["transfer"])),
     params(WaitQuery), request_body = TransferBatch, responses((status = OK, body = TransferResults)))]
-pub(super) async fn submit_transfers(
+pub(crate) async fn submit_transfers(
     _: TransferAccess,
     State(gateway): State<Gateway>,
     Query(WaitQuery { wait }): Query<WaitQuery>,

@@ -5,16 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use bursa_api::{ApiState, Problem};
+use bursa_api::{Api, ApiState, Problem};
 use bursa_client::Client;
 use bursa_protocol::wire::{UPGRADE_PATH, UPGRADE_PROTOCOL};
 use hyper::server::conn::http1;
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
@@ -61,10 +62,10 @@ impl HttpServer {
     ) -> Self {
         let connections = Arc::new(Semaphore::new(BINARY_CONNECTION_COUNT_MAX));
         let state = UpgradeState { gateway: api.client.clone(), sessions, connections };
-        let router = bursa_api::create_router(api)
-            .route(UPGRADE_PATH, get(upgrade_connection).with_state(state));
+        let upgrade = get(upgrade_connection).with_state(state);
+        let api = Api::new(api, Router::new().route(UPGRADE_PATH, upgrade));
         let (shutdown, mut receiver) = watch::channel(());
-        let accept_loop = accept_connections(listener, tls, router, receiver.clone());
+        let accept_loop = accept_connections(listener, tls, api, receiver.clone());
         tokio::spawn(async move {
             tokio::select! {
                 () = accept_loop => {}
@@ -85,13 +86,13 @@ impl HttpServer {
 async fn accept_connections(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
-    router: Router,
+    api: Api,
     shutdown: watch::Receiver<()>,
 ) {
     let connections = Arc::new(Semaphore::new(HTTP_CONNECTION_COUNT_MAX));
     while let Ok(permit) = Arc::clone(&connections).acquire_owned().await {
         let (socket, address) = accept_connection(&listener).await;
-        let connection = serve_socket(socket, tls.clone(), router.clone(), shutdown.clone());
+        let connection = serve_socket(socket, tls.clone(), api.clone(), shutdown.clone());
         tokio::spawn(async move {
             if let Err(error) = connection.await {
                 tracing::debug!(%address, %error, "client connection failed");
@@ -104,26 +105,27 @@ async fn accept_connections(
 async fn serve_socket(
     socket: TcpStream,
     tls: Option<TlsAcceptor>,
-    router: Router,
+    api: Api,
     shutdown: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
     configure_stream(&socket, SILENCE_TIMEOUT)?;
-    let Some(tls) = tls else { return serve_http(socket, router, shutdown).await };
+    let Some(tls) = tls else { return serve_http(socket, api, shutdown).await };
     let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
     let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
     stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
-    serve_http(stream, router, shutdown).await
+    serve_http(stream, api, shutdown).await
 }
 
 async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    router: Router,
+    api: Api,
     mut shutdown: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
+    let service = service_fn(move |request| api.serve_request(request.map(Body::new)));
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_HEAD_TIMEOUT)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(stream), service)
         .with_upgrades();
     let mut connection = pin!(connection);
     tokio::select! {
