@@ -17,7 +17,7 @@ The handlers call the same `Client` that outside Rust programs use, so routing a
   because most load arrives through the binary protocol.
 - Cluster polls and audits are shared by all viewers, and run only on request.
 
-## Throughput
+## Throughput of the first version
 
 `crates/api/examples/http_load.rs`: closed loop, 4 s, 64 shards, 1,000,000 log-uniform accounts, unique ids, every result
 and every final balance checked. The machine was shared (load average 30 to 95), and that dominates the spread.
@@ -56,6 +56,77 @@ The guess was that one small write per forwarded request explained the gap to th
 10% of the CPU and lowers the rate, so it does not. Merging requests per shard was not built: at 150,000/s a gateway sees 0.4
 transfers per shard per millisecond, so it would need to add 10 ms or more to merge much. The largest single function
 outside the kernel takes 5%.
+
+## Single transfers
+
+The first version missed 150,000/s in most runs. Much of that was the machine: with no other process running, the unchanged
+code made 169k and 170k, and beside a build 115k. Each run below therefore recorded other processes' CPU time and steal time.
+The host matters too. The load program's own cost, for identical work, moved between 17 and 30 µs per request.
+
+A transfer took 81 µs on client threads, 13 on the core thread, 10 on the peer thread, 5 on the WAL thread and 23 in the load
+program, so 32 cores allow 240,000/s. Two causes stood out:
+
+- Six nodes ran 48 client threads, which waited 43 µs per transfer on run queues.
+- Socket writes were 31 to 35% of those threads, about twice what the load program pays for its one write. A handler wakes
+  the task that writes to the leader, and tokio runs a woken task next, so it rarely finds a second request to merge.
+
+### Each change by itself
+
+Whole runs were too noisy for effects of a few percent: two randomized series of 44 and 49 runs had standard errors of 6 to
+11% in the rate. What worked was to give each of the six nodes its own random switches in the same run, and to regress on the
+differences between nodes (40 runs, 4,096 connections, 3 client threads). It cannot see what a switch saves on other nodes.
+
+| Change | The node's rate, ±0.4% | Its client CPU per transfer, ±1.1% | Kept |
+|---|---|---|---|
+| `oneshot` instead of `mpsc` for responses | +1.8% | -1.3% | yes |
+| Call the transfer handler without axum's router | +1.1% | -4.1% | yes |
+| At least 0.5 ms between writes to a leader | -1.6% | -4.4% | as a token bucket |
+| Yield before each write to a leader | +0.2% | -1.0% | no |
+| One buffer instead of `writev` for HTTP responses | +0.2% | +0.1% | no |
+| HTTP connections on three more single-threaded runtimes | -4.9% | +3.1% | no |
+| No shutdown signal per connection | -0.3% | -2.4% | no |
+| No detection of a closed connection during a request | +0.3% | -1.6% | no |
+| No timeout for the request head | +0.2% | -1.8% | no |
+| No leader watch and stall timer per attempt | +0.2% | -1.1% | no |
+
+The last four remove a guard, and were run only to bound what a cheaper guard could gain. These need whole runs:
+
+| Change | Transfers/s, without and with | Client µs, without and with | Kept |
+|---|---|---|---|
+| 3 client threads instead of 8, on the old code | 154k, 145k, 129k; 172k, 158k, 123k | 92, 94, 97; 81, 85, 95 | yes |
+| Token bucket of 0.5 ms (the 3 undisturbed pairs of 8) | 198k, 197k, 171k; 190k, 188k, 188k | 73, 72, 75; 71, 67, 67 | yes |
+| The three code changes, at 8 threads | 154k, 145k, 129k; 163k, 155k, 112k | 92, 94, 97; 78, 81, 94 | |
+| The three code changes, at 3 threads | 172k, 158k, 123k; 177k, 181k, 141k | 81, 85, 95; 69, 68, 77 | yes |
+| 10 threads instead of 6 in the load program | 177k, 181k, 141k; 175k, 141k, 170k | | no |
+
+Every figure of 141k or less in this table had over 3 cores of steal time. The token bucket saves CPU, but a gain in rate is
+not shown. It replaced the fixed gap, which would also delay the second write of a lone batch. Intervals of 0.25 and 1 ms made
+172k and 189k in one undisturbed run each, and 1 ms made 53k instead of 57k at 512 connections. Inconclusive, from one or two
+runs each: 1, 2 and 4 client threads (80k, 150k, 114k to 123k, most beside other load), a yield before the leader writes replies
+(156k), and nice 10 for 8 client threads (178k and 217k against 155k and 146k). The last deserves more runs, but it would also
+put clients behind every other process.
+
+### Old and new, alternately
+
+| Batch | Connections | Old, transfers/s | New, transfers/s |
+|---|---|---|---|
+| 1 | 4,096 | 158k, 160k, 150k | 194k, 193k, 156k |
+| 1 | 4,096, a slower host | 154k, 145k, 129k | 177k, 181k, **141k** |
+| 1 | 4,096, a faster host | 221k, 217k, 217k | 271k, 221k and 173k (other processes took 8 and 14 cores) |
+| 1 | 4,096, for 20 s | 175k | 198k |
+| 1 | 512 | 49.5k, 52.6k, 52.9k | 55.3k, 53.2k, 52.9k |
+| 1 | 64 | 10.1k, 9.6k, 10.2k | 9.8k, 10.6k, 10.5k |
+| 1 | 1 (p50) | 3.6, 3.4, 3.6 ms | 3.5, 3.5, 3.3 ms |
+| 1,000 | 192 | 2,220k, 2,368k, 2,146k | 2,260k, 2,092k, 2,188k |
+| 1,000 | 192, a faster host | 2,910k, 3,279k, 3,201k | 3,255k, 3,261k, 3,194k |
+| 1,000 | 1 (p50) | 12.4, 11.1, 11.7 ms | 11.2, 11.4, 11.0 ms |
+
+The binary protocol shares the client threads. Payday for 6 s at 2,400,000/s, with 1,000,000 accounts and no fault, credited
+323k, 290k and 314k per CPU-second before, and 383k, 345k and 321k after.
+
+Wrong guesses: the load program is not the limit, the core thread takes only a tenth of the CPU time, and a runtime per
+thread loses. A transfer still takes about 66 µs on client threads. About 15 are the kernel's one read and one write, and 6
+the allocator; no other part stands out. Up to 512 connections, commit latency sets the rate and most cores are idle.
 
 ## Each feature, through JSON and Python
 
