@@ -39,6 +39,7 @@ is flat apart from copying (15%) and allocation (8%), so it was not tuned.
 | 16 | An id that was admitted a second time was promoted on a delayed response from its first membership, after it had given up its state, and it replaced a live voter. | 1 of 60,000 seeds. | A learner is promoted only once it has applied its admission. |
 | 17 | Ranks still tied when two voters differed on whether the third was down. The fix of 12 had treated one cause of a tie, not ties. | 1 of 40,000 seeds. | Random jitter after a failed election. |
 | 18 | A refactoring of the apply loop stopped adopting the map in a loaded snapshot. After a crash before the map's cache was written, a node went back to an older map and committed a second one under the same version. | 100,000 seeds had just passed. The next 100,000, on that change, failed at seed 135,872. | A replica adopts its snapshot's map when it is created. Test: `a_map_that_only_the_snapshot_holds_survives_a_restart`. |
+| 19 | **One broken link blocked a pair's receipts** for as long as it lasted, if it led from a relay to the destination. Only a probe took the bypass, its answer sent the receipts back to the relay, and any delivery in the other direction counted as an answer. | No seed: they require progress only after the network has healed. Found by reading the router, and then scripted. | A path stays until it times out, and replies return on it (transport.md). Tests: `simulator/routing.rs`. |
 
 Most showed as a shard that made no progress, so the liveness phase found more than the safety
 checks did, and it led to the one loss of data. No seed found a bug in the ledger's rules or in

@@ -59,9 +59,77 @@ number was rejected: when a third of the nodes are down, many pairs need a bypas
 run then had 99.99% on time, no election and a p99 of 860 ms. The four changes were measured only
 together.
 
+## The storm toward a shard without a majority
+
+That limit is per sender. When a shard lost its majority, every node ended up dialing its last
+leader, and on 1,000 machines the shard resumed about 20 s after its replicas restarted. In the
+simulator, 116 new links opened within one second among 144 nodes.
+
+| Option | Verdict |
+|---|---|
+| Never bypass a relay that is up | Two broken links would cut off a pair that could talk directly |
+| Relays report whom they cannot hear | Misses a link that is broken in one direction, and needs a new message |
+| A longer dial backoff | Also delays the Raft peers, which must connect first |
+| **The other relay first, then the direct path in turns** | Chosen: about 8 nodes dial a silent node per timeout, at any size |
+
+Only the last was built. Its price is that a pair whose two relays are both up but cut off from the
+destination waits for its turn, which is up to 3 minutes at 1,000 nodes.
+
+Measured with 196 node processes on 12 shared cores at 45,000 transfers/s, alternately. Two replicas
+of a shard were frozen for 30 s, killed and restarted:
+
+| | Sockets at the frozen leader | 2 s after it resumed | Restart to first answer |
+|---|---|---|---|
+| Before (`79428b2`) | 838, 862, 826 | 227, 200, 225 | 6.3, 4.0, 3.2 s |
+| After (`e4c6a3a`) | 158, 161 | 72, 74 | 2.1, 3.6 s |
+
+About 65 are normal. The third run of the new code needed over 60 s to become healthy, with
+handshakes timing out, and hit its time limit before the restart. Another job started and ended on
+that machine at the same times, which is the likely cause; the idle nodes alone fill most of 12 cores.
+
+So the storm is gone, but the gain in time is within the noise at this size, and **it is not proven
+that the storm caused the 20 s**. A second cause showed on 64 machines with the fix in place: the
+shard credited again after 2 to 4 s, but its node was ready only after 10 s, and the backlog took 18 s
+to clear. The shard's load generator shared that core, with 1.4 million open transfers. It did so on
+1,000 machines too. With the generators moved away, one of 1,024 shards on 256 machines answered 5.3 s
+after the restart at 70% median CPU, and 1.9 s after it without load. The boot check and the dial
+backoff were suspects, but are bounded by 2 s and 0.5 s.
+
+## A bypass that never carried a receipt
+
+Reading the router for the storm showed that the bypass did not work at all (simulator-bugs.md, 19).
+It applied to the one message that noticed the timeout, which is a probe. Three changes were needed:
+
+- The path to a node stays until it times out again. A direct one also expires after 2 minutes, or
+  every overload would leave some pairs direct for good.
+- Only feedback counts as an answer. Deliveries from the peer say nothing about the way to it.
+- Replies return on the path of the request. They used the other relay, and their sender has no
+  timeout, so no choice of the requester could avoid a broken link on the way back.
+
+Two nodes in one row or column have only their own link, as on a small cluster.
+
+## Status and audit through delegates
+
+The caller opened a TLS connection to every node. On 1,000 machines `status` took 5 to 8 s, and the
+audit exceeded its 10 s.
+
+| Option | Verdict |
+|---|---|
+| Route the queries as peer messages | No new connection, but they would wait for rounds, and megabytes of captures would queue in front of receipts |
+| Delegates that sum their row | The receipts in flight need the destination's `next_expected`, so it takes a second round, and the caller no longer sees the receipts |
+| **Delegates that forward single queries** | Chosen: one request variant, and a silent node delays nothing else |
+
+Only the last was built. What a delegate does not return is fetched directly. That starts after a
+second without any response, not after a fixed time: a busy caller would otherwise dial everyone.
+
+With 1,024 mock nodes the caller opens 32 connections. In the runs with 196 processes, `status` went
+from 0.68-1.76 s to 0.83-0.96 s for the first call and 0.27-0.34 s once the delegates were connected,
+and the audit from 1.07-1.75 s to 0.81-1.02 s. docs/scaling.md has the figures for 256 machines.
+
 ## What remains
 
-The limit is per sender. When a shard loses its majority, every node ends up dialing its last
-leader. On 1,000 machines that shard resumed about 20 s after its replicas restarted, and the
-restarted leader's peers logged connection timeouts meanwhile. A thousand handshakes on one core are
-the likely cause; it was not profiled. Trying the other relay before a bypass should remove them.
+- Neither change ran on 1,000 machines, where the first packet to a new peer can take seconds.
+- The audit still carries `next_expected` for every pair and every unacknowledged receipt to one
+  caller. With 1,024 shards it took 0.6 s without load and up to 5.4 s on a loaded one-core machine.
+- A row's delegate is always its first member. While that node is silent, each call takes a second
+  longer and connects to the whole row.
