@@ -34,7 +34,10 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
     shards.sort_by_key(|&shard| get_load(shard));
     let cold_limit = COLD_LOAD_LIMIT_MIN.max(get_load(shards[shards.len() / 2]) * 3 / 2);
 
-    for shard in shards.into_iter().rev().filter(|&shard| observation.settled[shard as usize]) {
+    let is_movable = |shard: &ShardId| {
+        observation.settled[*shard as usize] && !observation.surging_shards.contains(shard)
+    };
+    for shard in shards.into_iter().rev().filter(is_movable) {
         let (load, members) = (get_load(shard), layout.get_members(shard));
         let get_totals = |node: NodeId| totals[node as usize];
         let source = get_totals(members[0]);

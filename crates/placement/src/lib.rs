@@ -21,6 +21,8 @@ pub struct Observation {
     pub settled: Vec<bool>,
     /// Per shard: smoothed records per second.
     pub load: Vec<u64>,
+    /// Shards whose load has just jumped. Other nodes may not have reported the same burst yet.
+    pub surging_shards: BTreeSet<ShardId>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -27,6 +27,8 @@ struct ShardObservation {
     map_version: u64,
     received: Duration,
     events_per_second: u64,
+    /// The last report more than doubled `events_per_second`.
+    is_surging: bool,
 }
 
 impl Controller {
@@ -47,12 +49,15 @@ impl Controller {
                 (previous.events_per_second * LOAD_TIME_CONSTANT_MS + event_count * 1000)
                     / (LOAD_TIME_CONSTANT_MS + elapsed_ms)
             });
+            let is_surging = observation
+                .is_some_and(|previous| events_per_second > 2 * previous.events_per_second);
             let map_version = report.map_version;
             *observation = Some(ShardObservation {
                 report: shard_report,
                 map_version,
                 received: now,
                 events_per_second,
+                is_surging,
             });
         }
     }
@@ -76,6 +81,12 @@ impl Controller {
                 .shards
                 .iter()
                 .map(|shard| shard.map_or(0, |shard| shard.events_per_second))
+                .collect(),
+            surging_shards: (0..)
+                .zip(&self.shards)
+                .filter_map(|(shard, observation)| {
+                    observation.as_ref()?.is_surging.then_some(shard)
+                })
                 .collect(),
         };
         let placement = plan_placement(map, &observation)?;
