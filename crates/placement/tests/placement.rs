@@ -214,7 +214,7 @@ fn hot_leaders_move_apart_and_do_not_flap() {
 fn a_leader_does_not_move_on_the_first_report_of_a_burst() {
     let map = create_map(64, 6, 0);
     let reported: BTreeSet<_> =
-        (0..64).filter(|&shard| map.get_replica_nodes(shard)[0] == 0).collect();
+        (0..64).filter(|&shard| map.get_replica_nodes(shard)[0] == 0).take(2).collect();
     let mut observation = create_observation(&map);
     reported.iter().for_each(|&shard| observation.load[shard as usize] = 5_000);
     assert!(plan_placement(&map, &observation).is_some());
