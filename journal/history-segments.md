@@ -16,7 +16,7 @@ Measured before this work:
 | Raw records and three sorted indexes | 210 ns | 88 |
 | Parquet with zstd, no index | 180 ns | 26 |
 
-The chosen design, bit-packed columns with hash-partitioned indexes, takes 59 to 78 ns and 28 to 37 bytes.
+The chosen design, bit-packed columns with hash-partitioned indexes, first took 59 to 78 ns and 28 to 37 bytes.
 
 - An index entry names a block of 256 events, not an event. That saves 8 bits, and a hot account needs
   one entry per block.
@@ -55,7 +55,29 @@ benchmark to interleave 16 shards:
 In one run on real nodes, the background threads now used 54% of a core for 8.4 million records a second. That
 is about 65 ns, snapshots included, and still above the budget. Encoding each block as it fills would avoid the
 misses and cut memory by more than half, but it moves about 20 ns per record onto the core thread, which
-is the bottleneck. I did not build it.
+is the bottleneck. I did not build it then.
+
+## Encoded in memory, and smaller
+
+It was built later, to keep recent segments in memory for resends (performance.md). Times are per record,
+from profiles of real nodes on a busy machine:
+
+| Version | Encoding a block | Indexing it, with decoding |
+|---|---|---|
+| Records in memory, encoded in the background | 30 ns | 15 ns |
+| Encoded on the core thread, a row at a time | 22 ns | 39 ns |
+| One array per field, vector instructions, one packing loop per width | 10 ns and the packing loops | 15 ns and the packing loops |
+
+The same change cut a payday segment from about 26 to about 22 bytes per record. The parts are computed,
+not measured apart:
+
+| Change | Bits per record |
+|---|---|
+| Only the first sequence of each pair in a block | 16 |
+| No bits that all values share: the UUID's version and variant, and the shard of own accounts | 12, in the WAL too |
+| 32 hash bits instead of 42 for ordered ids, which are compared with few segments | 5 |
+
+Each is an addition to the format, so files from before it still decode. The fixture proves that.
 
 ## Queries
 

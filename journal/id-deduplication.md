@@ -63,3 +63,13 @@ files on all replicas. I left it, and the manual says to use version 7 ids or a 
 Payroll status first used only the files, off the core thread, and read every unordered index for each
 batch. Runs of a million rows took 4.1, 5.5, 7.3 and 9.1 s as history grew. `plan_lookup` now asks the
 leader's tables where to look, and only the reads leave the core thread.
+
+## Resends
+
+I had treated a positive answer as rare enough to read from disk. At 600,000 transfers/s and 1% resends
+it is 6,000 lookups a second on the core thread (performance.md). The leader now keeps the blocks of its
+last segments. The first version tied them to the ordered index. Covering random ids too cut the worst
+p50 at 2.4 million/s from 1,376 and 762 ms to 864 and 251 ms (alternating, on a very busy machine).
+
+In that profile a ninth of the core thread was one load: the partition's header, on which the bucket's
+address depends. Prefetching the headers in a pass of their own took that function from 1,712 samples to 478.

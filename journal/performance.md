@@ -79,8 +79,8 @@ With 6 nodes, two of them happen to hold a replica of all four hot shards, and t
 were the busiest. Applying and building touch only one replica, so they can run side by side while
 the node stays a sequential state machine. Alternating at scale 23, the worst stream's on-time
 fraction was 0.80 and 0.81 without workers, and 0.89 and 0.44 with four. The core thread was not
-the only limit, and the workers' spinning and cache migration cost CPU. They stay behind
-`worker_threads`, off.
+the only limit, and the workers' spinning and cache migration cost CPU. They stayed behind
+`worker_threads`, off, until the second round.
 
 ## Full-length runs
 
@@ -116,12 +116,95 @@ at scale 17 the same binary used 20% and 33% more CPU time than in the one that 
 fell behind from its first second. That suggests a slower host, and that the two busiest core threads
 are the next limit, but neither was confirmed.
 
+## Second round: the disk was only half of it
+
+I had blamed the disk's write rate alone. But a failing run at scale 20 also *read* 30 MB/s, and while
+it collapsed its busiest core threads fell from 80% to 55% busy. They were waiting. A payroll shard
+fills a segment every 0.2 s, 1% of its ids are resent within 0.5 s, and segments bypass the page cache.
+So most resends were answered by blocking reads on the core thread, and any rise in disk latency
+stopped the whole node.
+
+Each row adds to those above it. Runs of 12 s at 3 million/s without the kill, once each, while other
+work used up to 12 cores:
+
+| Change | Worst stream's p50 | Per CPU-second | Written | Kept |
+|---|---|---|---|---|
+| None (two runs) | 725 ms | 431,000, 446,000 | 700 to 800 MB/s | |
+| Blocks are encoded as they fill, recent segments stay in memory, entries apply 64 records at a time | 186 ms | 409,000 | | Yes |
+| A shard with 8,192 or 4,096 queued records does not wait for the round | 105, 110 ms | 400,000, 396,000 | | No |
+| Records as columns, one packing loop per width, smaller encodings (history-segments.md) | 148 ms | 422,000 | 620 to 640 MB/s | Yes |
+| Fixed rounds of 25, 50 and 100 ms | 96, 196, 379 ms | 464,000, 539,000, 595,000 | | No |
+| Rounds follow the log's rate; pair queues are prefetched; resent transfers no longer cause a sort | 151 ms | 452,000 | | Yes |
+| Fat LTO and one codegen unit, three alternating runs | | 487,000 against 465,000 to 492,000 | | No: a 5-minute build |
+
+The rows without a profiler attached (fixed rounds and LTO) are not strictly comparable with the others.
+
+**Wrong guess: cheaper records would raise the rate per CPU-second.** They barely did. The pacer saw an
+idler core thread and shortened the rounds, and wake-ups and pair messages took what was saved. The
+fixed intervals showed it: 25 ms on every node beat the adaptive interval in CPU *and* latency. So the
+interval now also grows by 1 ms per MB/s of log above 8 MB/s, up to 40 ms. Normal load is below that.
+
+**Wrong guess: decoding a row at a time is fine once it is in the cache.** It cost 36 ns per record,
+against 15 ns for the whole-entry loop before it, since seven columns' state does not fit in registers.
+
+Full runs at scale 20, with the kill:
+
+| Change | Result |
+|---|---|
+| The above | 89% on time. The disk slowed to 510 MB/s during the catch-up |
+| 32 unwritten segments instead of 8; catch-up limited to 1 MiB per WAL append latency | 100%, but **invalid**: the restarted node fetched only 11 MB/s and never caught up. It had nothing to append, so presumably one slow sample from its start stayed the estimate |
+| 32 segments; one fetched segment written at a time | 100%, and the restarted node led its shards again before the end |
+
+The last design needs no estimate: its own write is the measurement. The disk was also faster in the
+last two runs, so they do not show how much either change gains.
+
+### Worker threads, again
+
+With the blocking reads gone they help. They now run only while the core thread is over 65% busy, so
+they cost nothing below that, and are on by default. Alternating runs of 12 s at 4.2 million/s:
+
+| Workers | Worst stream on time | Its p50 | Per CPU-second |
+|---|---|---|---|
+| None | 81%, 99.98%, 100% | 1,466, 393, 416 ms | 534,000 to 577,000 |
+| Four | 100% three times | 287, 262, 215 ms | 509,000 to 550,000 |
+
+At 4.5 million/s a merchant shard gets 90% of its quota. The one run there, without workers, stalled,
+went into auctions and did not recover.
+
+### Roofline now
+
+| Limit | Transfers/s |
+|---|---|
+| Disk at 217 bytes per transfer: 400 to 600 MB/s once the host's cache is full | 1.8 to 2.8 million |
+| The same disk for the first 13 to 35 GB, by machine | over 4.2 million |
+| Quota of a merchant shard, with nothing left to recover from a failover | 5 million |
+| CPU at 2 µs per transfer and 0.7 µs in the load generator, on 32 cores | 12 million |
+
+A 60-second run therefore passes or fails with the size of the host's cache. On a third machine, whose
+disk fell to 300 to 450 MB/s after 15 to 20 GB, `fd7a966` failed scale 20 three times (42%, 53% and 59% on
+time). The baseline had 4% twice there and aborted once. One of its runs reported 14 violations, with 166
+elections; those that were kept were P4 by one block. That commit predates the P4 fixes of promise-check.md.
+
 ## Not built
 
-- **Writing a block once.** The WAL and the segments each hold every record. Making the log the
-  history would remove about 40% of the disk traffic, and is the next step, since the disk binds
-  first. It needs per-shard log files in place of one shared WAL, so more syncs per round.
-- **Catch-up that yields to the WAL.** A restarted node fetches at full speed, just when the disk
-  has the least to spare.
-- **Moving replicas by load.** Only leaderships move, so hot followers can share a node.
-- **Columns on the client protocol.** Decoding transfers is 2% of the nodes' CPU.
+- **Writing a block once.** A record costs about 17 bytes in the WAL and 22 in a segment, of which 5 are
+  indexes, so up to 45% could go. Both ways to get there cost I/O operations instead. Measured with six
+  processes, direct I/O and a sync per file and round, 4 s each:
+
+  | Pattern | Result | Consequence |
+  |---|---|---|
+  | One file per node, 1.2 MB per round | 535 MB/s | Today's WAL |
+  | 32 files per node, 36 KB each | 372 MB/s | Per-shard logs keep only about 1.3 of the 1.8 times gain |
+  | 4 KB to one file, and to each of 32 | 868 and 95 rounds/s | At normal load a commit would take 10 ms instead of 1, so the shared WAL would have to stay as well |
+  | Random reads of 8 KB | 16,000/s | If history stayed inside the shared WAL, a catch-up of 15 s would take the whole disk for over 10 s |
+
+  Either way, segments would stop being identical files on all replicas, which repair and catch-up
+  rely on. A third more on a throttled disk that six nodes share did not justify a second storage path.
+- **Dictionaries or two widths per column**, for hot accounts and small amounts. An estimated 4 to 7% of
+  the bytes, much of it only because the workload's hot accounts have the lowest ids.
+- **Moving replicas by load.** Nodes 1 and 2 hold all four hot shards and lead both payroll shards.
+  Moving leaders cannot fix that once a node is down, and copying a hot shard at its peak adds disk
+  writes. The workers cover it.
+- **Skipping the leader's balance overlay** when a payer's balance exceeds all debits of the entry. It is
+  nearly half of building an entry, but the shortcut would apply only to the benchmark's huge balances.
+- **Columns on the client protocol.** Decoding transfers is 2 to 3% of the nodes' CPU.

@@ -60,7 +60,14 @@ have a replica on nodes 1 and 2, where an even spread has two per node. (The rin
 node 5.) Another hash constant would fix this one workload and no other, so it was left. The general
 fix is to move replicas by load. That was not built: it copies the busiest shards at their peak.
 
-## Bug found
+## Bug found: flapping at the start of a burst
+
+Most fault-free payday runs had 2 to 4 elections, which I had taken for useful handovers. The log showed
+a payroll shard moving away and back within 3 s. Nodes report at different moments of each second, so
+the first to report a burst looks like the only busy one. A shard whose load has just more than doubled
+now keeps its leader until the next report. Requiring the same plan twice would have slowed every drain.
+
+## Bug found: a recovered shard stayed at one voter
 
 After the shard of the cluster map was recovered and its lost nodes were removed, the shard stayed at
 one voter for the test's whole 60 s. The nodes that should take the new replicas shared no shard with
