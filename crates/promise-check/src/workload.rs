@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -32,6 +32,8 @@ const MAX_OLD_TRANSFERS: usize = 4096;
 const MAX_UNRESOLVED_TRANSFERS: usize = 256;
 const MAX_BATCH_SIZE: usize = 8;
 const FLOOD_BATCH_SIZE: usize = 250;
+/// Twice the documented 10 s within which a version 7 id enters the ordered index.
+const MAX_ID_SKEW_MS: i64 = 20_000;
 
 /// What the clients share.
 pub struct Workload {
@@ -100,9 +102,17 @@ impl Workload {
     }
 }
 
-/// Ids are random and unordered, which is the harder case for the cluster's index of ids.
+/// Half of the ids are version 4 and half version 7, because the cluster indexes them separately.
+/// One version 7 id in four has a skewed timestamp, which can select either index.
 pub fn generate_id() -> Uuid {
-    uuid::Builder::from_random_bytes(rand::random()).into_uuid()
+    let skew_ms = match rand::random_range(0..8) {
+        0..4 => return uuid::Builder::from_random_bytes(rand::random()).into_uuid(),
+        4..7 => 0,
+        _ => rand::random_range(-MAX_ID_SKEW_MS..=MAX_ID_SKEW_MS),
+    };
+    let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let timestamp_ms = unix_ms.saturating_add_signed(skew_ms);
+    uuid::Builder::from_unix_timestamp_millis(timestamp_ms, &rand::random()).into_uuid()
 }
 
 struct Client<'a, 'w> {
