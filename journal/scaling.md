@@ -4,8 +4,8 @@
 
 The goals were 1,500,000 transfers/s of payday on 64 one-core machines, and `scale.toml` on 1,000 at
 30,000,000/s and at least 70% of the 64-machine rate per machine. docs/scaling.md has the results.
-The absolute rate was passed (43,500,000/s). Payday on 64 machines was missed, and the 70% was not
-demonstrated.
+The first round passed the absolute rate (43,500,000/s), but missed payday on 64 machines and did not
+demonstrate the 70%. The second, at the end of this file, passed both on up to 256 machines.
 
 ## What limited each size
 
@@ -44,6 +44,59 @@ demonstrated.
 - The first flood on 1,000 machines reported a lost credit, which was a bug in the load generator
   (checker.md). The published flood is the rerun with that one-line fix.
 
-## Not done
+## Second round: the payroll leader was not core-bound
 
-A hundred node processes on one machine, and membership changes on separate machines.
+"One hot shard is one core" above was a wrong guess, made from averages. A whole-machine profile of both
+payroll leaders, cut into 2 s slices, showed them 25-45% idle for most of a failing run. They fell behind
+only in the first seconds, when about 40% of the core went to first-touch page faults, and one needed
+14 s to catch up. The prefault (performance.md) was sized per replica: 93 MB with three replicas, while a
+hot leader grows to 570 MB. It now adds up to 512 MiB per node.
+
+Payday at 1,500,000/s, on 62 nodes and 2 generator machines:
+
+| Build | Worst stream on time | Payroll leaders' CPU | Their core thread |
+|---|---|---|---|
+| `79428b2` | 95.6%, 93.4% | 65-79% | 21-30% |
+| With the prefault (and transport.md's changes), same machines | 98.9% | 61%, 76% | 19%, 25% |
+| With the cheaper leader too (`e3e78b5`), other machines | 100% | 59%, 56% | 15% |
+| `b0faeb1`, other machines again | 100%, 99.99%, 100% | 48-67% | 12-16% |
+
+The prefault alone removed the stall at the start, but one leader's machine was then saturated from 38
+to 48 s at an unchanged load, probably by a neighbor on its host. So both changes were needed. The
+cheaper leader was not run without the prefault, and the builds were not alternated, to save machine time.
+
+The prefault has a price. Resident memory on payday rose from 23 to 45 GB over 62 nodes, and the killed
+node's restart from 1.3-1.8 s to 2.7 s. Its gain in transfers per CPU-second, from 186,000 to 207,000,
+is work that moved to before the measurement, not work saved.
+
+Relieving the hot leader of relay duty or of its follower replicas was not tried: a machine that only
+does those is a third busy, and half of that is the tunnels. The generators were 20% busy.
+
+## Second round: every other run
+
+| Machines | Build | Run | Result |
+|---|---|---|---|
+| 64 | With the prefault | `scale.toml`, 6,000,000/s | 100% on time, 48% median CPU |
+| 64 | `e3e78b5` | 10,500,000/s; 13,500,000/s | 99.95%; 98.4% |
+| 64 | `b0faeb1` | 12,000,000/s three times; 13,500,000/s | 99.48-99.99%; 98.4% |
+| 64 | `b0faeb1` | Payday, 2,100,000/s three times | 99.98% or more |
+| 256 | `e3e78b5` | 33,600,000/s twice | 99.24%, 99.47%, with 14 and 20 new terms |
+| 64 | Before the prefault | A majority lost at 3,000,000/s | transport.md |
+| 256 | `e3e78b5` | A majority lost, 1,024 shards, 5,100,000/s | 99.89%, with 116 new terms |
+| 38 | `e4c6a3a` | Membership changes | Everything credited |
+
+The first round's "highest rate" of 4,800,000/s came from a failed 12 s run at 5,400,000/s, which
+probably measured the same page faults.
+
+Three 256-machine runs sent no load: distributing the files took up to a minute longer than on 64
+machines, and the start time had passed. They cost a fifth of the machine time, which is why that size
+has two runs, on an earlier commit. The idle figures for `status` and the audit come from one of them.
+
+## What limits it now
+
+- **The slowest machines.** When the median machine is 70% busy, a few are saturated. Placement looks
+  at records per second, not at a node's spare CPU, so it does not relieve them.
+- **Pairs, not transfers.** On 256 machines, 1,024 shards at 20,000/s per machine took as much CPU as
+  256 shards at 131,000/s. Idle, they took 36% against 24-26%.
+
+Nothing of the second round ran on 1,000 machines.
