@@ -94,6 +94,40 @@ Each node's count of starts matched the schedule, so the start script no longer 
 with the full disk stayed up. Both runs on separate machines also logged an outage of about 2.5 s that begins
 when the load ends, with no fault in force. The log closes its last interval only once all clients have returned.
 
+### After the changes to history, catch-up, relays, audits and the gateway
+
+A third tester, who had not read the implementation either, compared the documents with the checks. Each of
+the twelve promises still had its check, but the load missed three documented paths.
+
+| Gap | Change |
+|---|---|
+| All ids were version 4, so nothing reached the ordered id index | Half are now version 7, a quarter of them skewed by up to 20 s, on both sides of the 10 s limit. No check or limit changed. |
+| A segment holds 131,072 events, about as many as an average shard gets in a whole run | `bursa bench` first writes history, so that segments are written, read and fetched during the faults. |
+| Delegates are used only above 32 nodes | A run on 36 servers |
+
+| Commit | Where | Load | Operations | Violations |
+|---|---|---|---|---|
+| `d7f14fe` | One machine, 6 nodes with relays: two kills, damaged segments, a wipe | 35 s | 185,239 | 0 |
+| `d7f14fe` | One machine, 36 nodes: one kill | 20 s | 82,894 | 0 |
+| `d7f14fe` | One round of `local` | 56 s | 111,452 | 0 |
+| `25dc73c` | Six servers | 470 s | 1,278,149 | 0 |
+| `25dc73c` | Nine servers, with relays | 240 s | 511,769 | 0 |
+| `25dc73c` | 36 servers | 130 s | 466,910 | 0 |
+
+Each run was made once. `docs/promise-check.md` lists the faults of the last three.
+
+- With all disks slow, the longest outage fell from 24.3 s to 8.0 s. The partition that ends in a power
+  loss rose from 7.1 s to 8.9 s, and three nodes against three from 10.0 s to 10.9 s. These are single
+  runs with different settings, so none of the differences is attributed to the code.
+- Only two of the four damaged segments were reported and repaired, the first after 337 s, when a wiped
+  peer began its rebuild. That agrees with the documents, which promise a repair at the next read. It also means
+  that damage to a segment that is never read stays undetected.
+- The snapshot counts come from `/metrics`, sampled once a second, so they are lower bounds. Only nine of
+  the 36 servers were sampled.
+- The 16.9 s of the flooded shard on nine servers are two consecutive intervals in the log, of 3.0 and 13.9 s.
+- Replacing a machine again delayed the schedule. The last power loss came 33 s into the 42 s of
+  settling and final reads, instead of 2 s.
+
 ## Mistakes
 
 - I guessed that mint and burn were operations of their own. They are transfers with the issuer, so
