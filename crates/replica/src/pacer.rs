@@ -25,10 +25,10 @@ const BUSY_PERCENT_STEP: u32 = 4;
 const SATURATED_PERCENT: u32 = 65;
 
 /// A round's wake-ups and pair messages mostly cost other threads and nodes, so the core's own load
-/// understates them. The interval therefore also follows the log's rate above this threshold.
-const LOG_RATE_THRESHOLD_MB_PER_S: u32 = 8;
-const INTERVAL_PER_MB_PER_S: Duration = Duration::from_millis(1);
-const LOG_RATE_INTERVAL_MAX: Duration = Duration::from_millis(40);
+/// understates them. The interval therefore also follows the records that the node applies.
+const RECORDS_PER_SECOND_LOW: f64 = 400_000.0;
+const RECORDS_PER_SECOND_HIGH: f64 = 2_800_000.0;
+const INTERVAL_AT_HIGH_RATE: Duration = Duration::from_millis(40);
 
 pub struct Pacer {
     fixed_interval: Option<Duration>,
@@ -36,8 +36,8 @@ pub struct Pacer {
     /// A moving average.
     busy_percent: u32,
     /// A moving average, with the time and the total of its last sample.
-    log_bytes_per_second: f64,
-    last_log_sample: (Duration, u64),
+    records_per_second: f64,
+    last_sample: (Duration, u64),
     peer_count: u32,
     pub next_round: Duration,
     pub next_flush: Duration,
@@ -49,8 +49,8 @@ impl Pacer {
             fixed_interval,
             interval_max: (block_interval / ROUNDS_PER_BLOCK_MIN).max(INTERVAL_MIN),
             busy_percent: 0,
-            log_bytes_per_second: 0.0,
-            last_log_sample: (Duration::ZERO, 0),
+            records_per_second: 0.0,
+            last_sample: (Duration::ZERO, 0),
             peer_count: 0,
             next_round: Duration::ZERO,
             next_flush: Duration::ZERO,
@@ -65,22 +65,22 @@ impl Pacer {
         self.busy_percent = (3 * self.busy_percent + u32::from(busy_percent)) / 4;
     }
 
-    pub fn record_log_bytes(&mut self, total_bytes: u64, now: Duration) {
-        let (last_time, last_total) =
-            std::mem::replace(&mut self.last_log_sample, (now, total_bytes));
-        let rate =
-            (total_bytes - last_total) as f64 / (now - last_time).max(TICK_INTERVAL).as_secs_f64();
-        self.log_bytes_per_second += (rate - self.log_bytes_per_second) / 4.0;
+    /// Takes the total of the node's replicas, which jumps when one is installed or removed.
+    pub fn record_event_count(&mut self, event_count: u64, now: Duration) {
+        let (last_time, last_count) = std::mem::replace(&mut self.last_sample, (now, event_count));
+        let elapsed = (now - last_time).max(TICK_INTERVAL);
+        let rate = event_count.saturating_sub(last_count) as f64 / elapsed.as_secs_f64();
+        let average = (3.0 * self.records_per_second + rate) / 4.0;
+        self.records_per_second = average.min(RECORDS_PER_SECOND_HIGH);
     }
 
     pub fn is_core_saturated(&self) -> bool {
         self.busy_percent >= SATURATED_PERCENT
     }
 
-    fn get_log_rate_interval(&self) -> Duration {
-        let mb_per_second = (self.log_bytes_per_second / 1e6) as u32;
-        let excess = mb_per_second.saturating_sub(LOG_RATE_THRESHOLD_MB_PER_S);
-        (INTERVAL_PER_MB_PER_S * excess).min(LOG_RATE_INTERVAL_MAX)
+    fn get_rate_interval(&self) -> Duration {
+        let excess = (self.records_per_second - RECORDS_PER_SECOND_LOW).max(0.0);
+        INTERVAL_AT_HIGH_RATE.mul_f64(excess / (RECORDS_PER_SECOND_HIGH - RECORDS_PER_SECOND_LOW))
     }
 
     pub fn get_interval(&self) -> Duration {
@@ -90,8 +90,7 @@ impl Pacer {
         };
         let excess_percent = self.busy_percent.saturating_sub(BUSY_PERCENT_THRESHOLD);
         let interval = idle_interval + idle_interval * excess_percent / BUSY_PERCENT_STEP;
-        self.fixed_interval
-            .unwrap_or(interval.max(self.get_log_rate_interval()).min(self.interval_max))
+        self.fixed_interval.unwrap_or(interval.max(self.get_rate_interval()).min(self.interval_max))
     }
 
     pub fn record_round(&mut self, now: Duration) {
@@ -102,5 +101,22 @@ impl Pacer {
         if self.peer_count > SMALL_PEER_COUNT {
             self.next_flush = now + self.get_interval();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_high_record_rate_lengthens_the_interval() {
+        let get_interval_ms = |records_per_tick: u64| {
+            let mut pacer = Pacer::new(None, Duration::from_millis(500));
+            for tick in 1..100 {
+                pacer.record_event_count(records_per_tick * u64::from(tick), TICK_INTERVAL * tick);
+            }
+            pacer.get_interval().as_millis()
+        };
+        assert_eq!([0, 40_000, 161_000, 900_000].map(get_interval_ms), [3, 3, 20, 40]);
     }
 }

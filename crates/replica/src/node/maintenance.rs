@@ -31,7 +31,9 @@ impl Node {
         self.tick_count += 1;
         self.update_replica_set();
         self.pacer.set_peer_count(self.host.router.get_peer_count(&self.host.map));
-        self.pacer.record_log_bytes(self.host.counters.wal_bytes, self.host.get_time());
+        let machines = self.replicas.values().filter_map(Replica::get_machine);
+        let event_count = machines.map(|machine| machine.history.get_event_count()).sum();
+        self.pacer.record_event_count(event_count, self.host.get_time());
         self.send_health();
         self.store_map();
         if self.tick_count % TICKS_PER_DISK_CHECK == 1 {
