@@ -128,6 +128,25 @@ Each run was made once. `docs/promise-check.md` lists the faults of the last thr
 - Replacing a machine again delayed the schedule. The last power loss came 33 s into the 42 s of
   settling and final reads, instead of 2 s.
 
+### After the fix to the timing of log entries on small clusters
+
+A fourth tester, who had not read the implementation either, ran the check once on six servers with
+default tuning. `docs/promise-check.md` lists the faults.
+
+| Commit | Where | Load | Operations | Violations |
+|---|---|---|---|---|
+| `132e335` | Six servers | 200 s | 563,701 | 0 |
+
+All eleven faults ran on schedule, and the last ended 175 s into the run. Each node's count of starts
+matched the schedule. The run had no earlier history and about 291,000 transfers over 8 shards, so it
+is no evidence about history segments. It did not repeat full disks, wrong clocks or a cap on all disks.
+
+The same tester, who had not written it, reviewed `d7f14fe`, which adds version 7 ids, and found the
+check as strict as before. Only `generate_id` changed: no check, limit, timeout or required case did. It
+does not draw from the clients' seeded generators, so it does not shift their sequences. A version 7 id
+keeps 74 random bits, so accidental collisions stay negligible. The cost is that the unordered index gets
+about 56% of the ids instead of all of them.
+
 ## Mistakes
 
 - I guessed that mint and burn were operations of their own. They are transfers with the issuer, so
