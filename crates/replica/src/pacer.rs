@@ -18,10 +18,15 @@ const INTERVAL_PER_PEER: Duration = Duration::from_millis(6);
 /// A cross-shard transfer takes three rounds and up to four flushes, which must fit in 4 blocks.
 const ROUNDS_PER_BLOCK_MIN: u32 = 5;
 
-/// Above this load the interval grows, by its idle length for each further step.
+/// Above this load the interval grows. On a small cluster, the short rounds of light traffic keep
+/// the core a third busy by themselves.
 const BUSY_PERCENT_THRESHOLD: u32 = 20;
-const BUSY_PERCENT_STEP: u32 = 4;
+const SMALL_BUSY_PERCENT_THRESHOLD: u32 = 45;
 
+/// What full load adds to the interval, in multiples of its idle length.
+const GROWTH_AT_FULL_LOAD: u32 = 20;
+
+/// From this load on, the node uses its worker threads.
 const SATURATED_PERCENT: u32 = 65;
 
 /// A round's wake-ups and pair messages mostly cost other threads and nodes, so the core's own load
@@ -84,12 +89,13 @@ impl Pacer {
     }
 
     pub fn get_interval(&self) -> Duration {
-        let idle_interval = match self.peer_count {
-            ..=SMALL_PEER_COUNT => INTERVAL_MIN,
-            count => INTERVAL_PER_PEER * count,
+        let (idle_interval, threshold) = match self.peer_count {
+            ..=SMALL_PEER_COUNT => (INTERVAL_MIN, SMALL_BUSY_PERCENT_THRESHOLD),
+            count => (INTERVAL_PER_PEER * count, BUSY_PERCENT_THRESHOLD),
         };
-        let excess_percent = self.busy_percent.saturating_sub(BUSY_PERCENT_THRESHOLD);
-        let interval = idle_interval + idle_interval * excess_percent / BUSY_PERCENT_STEP;
+        let excess_percent = self.busy_percent.saturating_sub(threshold);
+        let interval = idle_interval
+            + idle_interval * GROWTH_AT_FULL_LOAD * excess_percent / (100 - threshold);
         self.fixed_interval.unwrap_or(interval.max(self.get_rate_interval()).min(self.interval_max))
     }
 
