@@ -131,7 +131,7 @@ Each run was made once. `docs/promise-check.md` lists the faults of the last thr
 ### After the fix to the timing of log entries on small clusters
 
 A fourth tester, who had not read the implementation either, ran the check once on six servers with
-default tuning. `docs/promise-check.md` lists the faults.
+default tuning. The faults were of the kinds that `docs/promise-check.md` lists for the short run.
 
 | Commit | Where | Load | Operations | Violations |
 |---|---|---|---|---|
@@ -146,6 +146,24 @@ check as strict as before. Only `generate_id` changed: no check, limit, timeout 
 does not draw from the clients' seeded generators, so it does not shift their sequences. A version 7 id
 keeps 74 random bits, so accidental collisions stay negligible. The cost is that the unordered index gets
 about 56% of the ids instead of all of them.
+
+### After the second fix to that timing
+
+A fifth tester, who had not read the implementation either, repeated that run once, with the same kinds
+of fault, but with `wal_max_mib = 8` and `log_cache_mib = 1` so that snapshots occur.
+
+| Commit | Where | Load | Operations | Violations |
+|---|---|---|---|---|
+| `638234b` | Six servers | 200 s | 554,411 | 0 |
+
+- All eleven faults ran on schedule, and the last ended 176 s into the run. Each node's count of starts
+  matched the schedule, and no node logged an error.
+- `/metrics`, sampled about once a second, showed at least 948 snapshots written and 4 installed. All 4
+  were on the wiped node, so the run is no evidence about a snapshot sent to a follower that only lags.
+- The longest outages were 3.3 s for a power loss of all nodes and 9.8 s for three nodes against three,
+  against 4.0 s and 10.8 s at `132e335`. These are single runs with different settings, so the differences
+  are not attributed to the code. The log again showed an outage at the end of the load, of 2.3 s, with no fault in force.
+- Like the previous run, it had no earlier history, full disks, wrong clocks or cap on all disks.
 
 ## Mistakes
 
