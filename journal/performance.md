@@ -142,7 +142,8 @@ The rows without a profiler attached (fixed rounds and LTO) are not strictly com
 **Wrong guess: cheaper records would raise the rate per CPU-second.** They barely did. The pacer saw an
 idler core thread and shortened the rounds, and wake-ups and pair messages took what was saved. The
 fixed intervals showed it: 25 ms on every node beat the adaptive interval in CPU *and* latency. So the
-interval now also grows by 1 ms per MB/s of log above 8 MB/s, up to 40 ms. Normal load is below that.
+interval now also grows by 1 ms per MB/s of log above 8 MB/s, up to 40 ms. (It now counts records;
+see "Latency at normal load".)
 
 **Wrong guess: decoding a row at a time is fine once it is in the cache.** It cost 36 ns per record,
 against 15 ns for the whole-entry loop before it, since seven columns' state does not fit in registers.
@@ -170,6 +171,19 @@ they cost nothing below that, and are on by default. Alternating runs of 12 s at
 
 At 4.5 million/s a merchant shard gets 90% of its quota. The one run there, without workers, stalled,
 went into auctions and did not recover.
+
+### Latency at normal load
+
+The final runs had a cross-shard p50 of 19.2, 21.2 and 26.5 ms, over the 20 ms goal. **Wrong guess:** the new
+log-rate term, since at that load the WAL is mostly padding and passed its threshold. Counting records
+instead is the better measure, and stayed, but gave 20.6 to 22.1 ms. Only then did I run the older
+commit on the same machine: 20.6 and 21.8 ms. A fixed 3 ms interval gave 16.9 ms.
+
+The cause was the load term, which began at 20% busy, less than short rounds cost by themselves. With
+the record term covering high rates, small clusters now start it at 45%. That gave 15.1 to 15.6 ms, for
+20,000 transfers per CPU-second instead of 25,000. Payday went from 475,000 to 507,000 per CPU-second to
+447,000 to 470,000, in runs that were not alternated. Its third run missed, at 97.9%, when the disk
+slowed in the last 6 s. The one run of the commit in between passed.
 
 ### Roofline now
 
