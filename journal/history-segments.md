@@ -79,6 +79,11 @@ not measured apart:
 
 Each is an addition to the format, so files from before it still decode. The fixture proves that.
 
+The microbenchmark does not show the gain that real nodes did: one run beside the test suite took 87 ns
+per record for both steps, against 62 to 86 before on another machine. Its scattered page of 1,000 events
+took 17 to 20 ms cached instead of 13 to 14, and each match now derives its block's sequences. Neither was
+timed alternately.
+
 ## Queries
 
 A quiet account's statement needs two dependent reads in each of 300 segments, about 0.1 ms each when cold.

@@ -73,3 +73,6 @@ p50 at 2.4 million/s from 1,376 and 762 ms to 864 and 251 ms (alternating, on a 
 
 In that profile a ninth of the core thread was one load: the partition's header, on which the bucket's
 address depends. Prefetching the headers in a pass of their own took that function from 1,712 samples to 478.
+
+The cost: recent segments share the cache with the random id tables, so those overflow sooner. The
+benchmark's case with a 172 MiB cache lost about 10 MiB to them, and went from 2 to 13 µs per id.
