@@ -37,6 +37,23 @@ impl HistoryView {
         self.event_count
     }
 
+    /// Returns the number of segments that have been written.
+    pub fn get_segment_count(&self) -> u64 {
+        self.segments.len() as u64
+    }
+
+    /// Returns the segments that are described in memory, which are the newest ones, in order.
+    pub fn get_resident_segments(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = &SegmentInfo> + ExactSizeIterator {
+        self.segments.iter()
+    }
+
+    /// Returns the description of segment `number`, which must be below the segment count.
+    pub fn get_segment(&self, number: u64) -> Result<SegmentInfo, StorageError> {
+        Ok(self.segments[number as usize].clone())
+    }
+
     /// Returns the files that a snapshot of this view needs.
     pub fn get_segment_files(&self) -> Vec<String> {
         self.segments.iter().map(SegmentInfo::get_file_name).collect()
