@@ -1,7 +1,7 @@
 //! Detects a rolled-back disk before the node votes or answers.
 //!
-//! Every node reports its durable [`Mark`] to its Raft peers, which persist it. At start a node
-//! asks for those marks, and a mark above its own proves that it has lost writes. It then raises
+//! Every node reports its durable [`DiskWatermark`] to its Raft peers, which persist it. At start a node
+//! asks for those watermarks, and a watermark above its own proves that it has lost writes. It then raises
 //! its boot epoch and has the peers persist that, so that any earlier copy is behind from then on.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 use crate::JobClass;
 use crate::host::Host;
 use crate::io::Outcome;
-use crate::message::{Mark, Message};
-use crate::wal_queue::Ticket;
+use crate::message::{DiskWatermark, Message};
+use crate::wal_queue::AppendSequence;
 
 const NODE_FILE: &str = "node";
 
@@ -27,35 +27,35 @@ const IDENTITY_FILE: &str = "identity";
 /// How long each phase waits for peers, so that a restart succeeds with any majority.
 const PHASE_TIMEOUT: Duration = Duration::from_millis(1000);
 
-const MARK_WRITE_INTERVAL: Duration = Duration::from_millis(500);
-const LINEAGES_PER_PEER_MAX: usize = 4;
+const WATERMARK_WRITE_INTERVAL: Duration = Duration::from_millis(500);
+const DISK_INCARNATIONS_PER_PEER_MAX: usize = 4;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct NodeFile {
-    lineage: u64,
+    disk_incarnation: u64,
     epoch: u64,
     identity: u128,
-    /// The highest mark of each of a peer's recent lineages, oldest lineage first.
-    marks: BTreeMap<NodeId, Vec<Mark>>,
+    /// The highest watermark of each of a peer's recent disk incarnations, oldest disk incarnation first.
+    watermarks: BTreeMap<NodeId, Vec<DiskWatermark>>,
 }
 
 pub struct Boot {
     phase: Phase,
     file: NodeFile,
-    /// The disk's mark at start, which the peers' marks are compared with.
-    start_mark: Mark,
-    /// The lineage and epoch that are on disk.
+    /// The disk's watermark at start, which the peers' watermarks are compared with.
+    start_watermark: DiskWatermark,
+    /// The disk incarnation and epoch that are on disk.
     durable: (u64, u64),
     nonce: u64,
     answered_peers: BTreeSet<NodeId>,
     /// The file may be written once this is durable, since it erases the evidence against
-    /// replicas whose distrust is still on its way to the WAL.
-    required_ticket: Ticket,
+    /// replicas whose loss of trust is still on its way to the WAL.
+    required_sequence: AppendSequence,
     /// Set while the file has unwritten changes.
     write_at: Option<Duration>,
     writing: Option<NodeFile>,
     /// What the last write holds.
-    written_marks: BTreeMap<NodeId, Vec<Mark>>,
+    written_watermarks: BTreeMap<NodeId, Vec<DiskWatermark>>,
 }
 
 enum Phase {
@@ -104,25 +104,25 @@ fn write_node_file(disk: &dyn Disk, file: &NodeFile) -> Result<(), StorageError>
 impl Boot {
     /// `is_new_wal` says that WAL positions have started over.
     pub fn new(origin: DiskOrigin, is_new_wal: bool, host: &mut Host) -> Self {
-        let is_new_lineage = is_new_wal || origin.file.is_none();
+        let is_new_disk_incarnation = is_new_wal || origin.file.is_none();
         let mut file = NodeFile { identity: origin.identity, ..origin.file.unwrap_or_default() };
-        if is_new_lineage {
-            file.lineage = host.rng.random();
+        if is_new_disk_incarnation {
+            file.disk_incarnation = host.rng.random();
         }
         Self {
             phase: Phase::Checking { deadline: host.get_time() + PHASE_TIMEOUT },
-            start_mark: Mark {
-                lineage: file.lineage,
+            start_watermark: DiskWatermark {
+                disk_incarnation: file.disk_incarnation,
                 epoch: file.epoch,
-                wal_position: host.wal.get_position(),
+                wal_position: host.context.wal.position,
             },
-            durable: (file.lineage, file.epoch),
+            durable: (file.disk_incarnation, file.epoch),
             nonce: host.rng.random(),
             answered_peers: BTreeSet::new(),
-            required_ticket: 0,
+            required_sequence: 0,
             write_at: None,
             writing: None,
-            written_marks: file.marks.clone(),
+            written_watermarks: file.watermarks.clone(),
             file,
         }
     }
@@ -135,15 +135,15 @@ impl Boot {
         self.durable.1
     }
 
-    /// Returns the mark to report to `peer`. A peer gets none before it has answered, so that
+    /// Returns the watermark to report to `peer`. A peer gets none before it has answered, so that
     /// its answer, however late, is about earlier boots.
-    pub fn get_mark_for(&self, peer: NodeId, host: &Host) -> Option<Mark> {
+    pub fn get_watermark_for(&self, peer: NodeId, host: &Host) -> Option<DiskWatermark> {
         let is_raised = matches!(self.phase, Phase::Announcing { .. } | Phase::Running);
-        let (lineage, epoch) = self.durable;
-        (is_raised && self.answered_peers.contains(&peer)).then(|| Mark {
-            lineage,
+        let (disk_incarnation, epoch) = self.durable;
+        (is_raised && self.answered_peers.contains(&peer)).then_some(DiskWatermark {
+            disk_incarnation,
             epoch,
-            wal_position: host.wal.get_position(),
+            wal_position: host.context.wal.position,
         })
     }
 
@@ -151,47 +151,61 @@ impl Boot {
         if !self.answered_peers.contains(&peer) {
             host.send(
                 peer,
-                Message::MarkQuery { nonce: self.nonce, lineage: self.start_mark.lineage },
+                Message::WatermarkQuery {
+                    nonce: self.nonce,
+                    disk_incarnation: self.start_watermark.disk_incarnation,
+                },
             );
         }
     }
 
-    pub fn answer_query(&self, peer: NodeId, nonce: u64, lineage: u64, host: &mut Host) {
-        let mark = find_mark(&self.file.marks, peer, lineage);
-        host.send(peer, Message::MarkReply { nonce, mark });
+    pub fn answer_query(&self, peer: NodeId, nonce: u64, disk_incarnation: u64, host: &mut Host) {
+        let watermark = find_watermark(&self.file.watermarks, peer, disk_incarnation);
+        host.send(peer, Message::WatermarkReply { nonce, watermark });
     }
 
     /// Returns whether the reply proves that the disk was rolled back. The caller must then
-    /// distrust the replicas that it loaded, and call [`Self::start_new_lineage`].
-    pub fn receive_reply(&mut self, peer: NodeId, nonce: u64, mark: Option<Mark>) -> bool {
-        nonce == self.nonce && self.answered_peers.insert(peer) && mark > Some(self.start_mark)
+    /// mark the replicas that it loaded as lost, and call [`Self::start_new_disk incarnation`].
+    pub fn receive_reply(
+        &mut self,
+        peer: NodeId,
+        nonce: u64,
+        watermark: Option<DiskWatermark>,
+    ) -> bool {
+        nonce == self.nonce
+            && self.answered_peers.insert(peer)
+            && watermark > Some(self.start_watermark)
     }
 
-    pub fn start_new_lineage(&mut self, host: &mut Host) {
-        self.file.lineage = host.rng.random();
-        self.required_ticket = host.wal.get_last_ticket();
+    pub fn start_new_disk_incarnation(&mut self, host: &mut Host) {
+        self.file.disk_incarnation = host.rng.random();
+        self.required_sequence = host.wal.get_last_sequence();
         self.write_at = Some(host.get_time());
     }
 
-    pub fn record_peer_mark(&mut self, peer: NodeId, mark: Mark, host: &Host) {
-        let marks = self.file.marks.entry(peer).or_default();
-        let is_new_epoch = match marks.iter_mut().find(|known| known.lineage == mark.lineage) {
-            Some(known) if *known >= mark => return,
-            Some(known) => std::mem::replace(known, mark).epoch < mark.epoch,
+    pub fn record_peer_watermark(&mut self, peer: NodeId, watermark: DiskWatermark, host: &Host) {
+        let watermarks = self.file.watermarks.entry(peer).or_default();
+        let is_new_epoch = match watermarks
+            .iter_mut()
+            .find(|known| known.disk_incarnation == watermark.disk_incarnation)
+        {
+            Some(known) if *known >= watermark => return,
+            Some(known) => std::mem::replace(known, watermark).epoch < watermark.epoch,
             None => {
-                marks.drain(..marks.len().saturating_sub(LINEAGES_PER_PEER_MAX - 1));
-                marks.push(mark);
+                watermarks
+                    .drain(..watermarks.len().saturating_sub(DISK_INCARNATIONS_PER_PEER_MAX - 1));
+                watermarks.push(watermark);
                 true
             }
         };
         let time =
-            host.get_time() + if is_new_epoch { Duration::ZERO } else { MARK_WRITE_INTERVAL };
+            host.get_time() + if is_new_epoch { Duration::ZERO } else { WATERMARK_WRITE_INTERVAL };
         self.write_at = Some(self.write_at.map_or(time, |earlier| earlier.min(time)));
     }
 
-    pub fn receive_persisted(&mut self, peer: NodeId, lineage: u64, epoch: u64) {
+    pub fn receive_persisted(&mut self, peer: NodeId, disk_incarnation: u64, epoch: u64) {
         if let Phase::Announcing { waiting_peers, .. } = &mut self.phase
-            && (lineage, epoch) == self.durable
+            && (disk_incarnation, epoch) == self.durable
         {
             waiting_peers.remove(&peer);
         }
@@ -200,17 +214,19 @@ impl Boot {
     /// Advances the phases and writes the node file. Returns whether the phase changed.
     pub fn poll(&mut self, raft_peers: &BTreeSet<NodeId>, host: &mut Host) -> bool {
         let now = host.get_time();
-        let is_down = |peer: &NodeId| host.peers.get(*peer).is_down;
+        let is_down = |peer: &NodeId| host.context.peers.get(*peer).is_down;
         let next_phase = match &self.phase {
             Phase::Checking { deadline }
                 if now >= *deadline || raft_peers.difference(&self.answered_peers).all(is_down) =>
             {
                 self.file.epoch += 1;
-                self.required_ticket = host.wal.get_last_ticket();
+                self.required_sequence = host.wal.get_last_sequence();
                 self.write_at = Some(now);
                 Some(Phase::RaisingEpoch)
             }
-            Phase::RaisingEpoch if self.durable == (self.file.lineage, self.file.epoch) => {
+            Phase::RaisingEpoch
+                if self.durable == (self.file.disk_incarnation, self.file.epoch) =>
+            {
                 Some(Phase::Announcing {
                     deadline: now + PHASE_TIMEOUT,
                     waiting_peers: self.answered_peers.clone(),
@@ -237,9 +253,9 @@ impl Boot {
         if is_due
             && is_checked
             && self.writing.is_none()
-            && host.wal.is_durable(self.required_ticket)
+            && host.context.wal.is_durable(self.required_sequence)
         {
-            let (disk, file) = (host.store.disk.clone(), self.file.clone());
+            let (disk, file) = (host.context.store.disk.clone(), self.file.clone());
             (self.writing, self.write_at) = (Some(file.clone()), None);
             host.run_job(JobClass::Background, move || {
                 Outcome::NodeFileWritten(write_node_file(&*disk, &file))
@@ -250,22 +266,31 @@ impl Boot {
     pub fn complete_write(&mut self, is_written: bool, host: &mut Host) {
         let file = self.writing.take().expect("a write was started");
         if !is_written {
-            self.write_at = Some(host.get_time() + MARK_WRITE_INTERVAL);
+            self.write_at = Some(host.get_time() + WATERMARK_WRITE_INTERVAL);
             return;
         }
-        self.durable = (file.lineage, file.epoch);
-        for (&peer, marks) in &file.marks {
-            for &Mark { lineage, epoch, .. } in marks {
-                if find_mark(&self.written_marks, peer, lineage).is_none_or(|old| old.epoch < epoch)
+        self.durable = (file.disk_incarnation, file.epoch);
+        for (&peer, watermarks) in &file.watermarks {
+            for &DiskWatermark { disk_incarnation, epoch, .. } in watermarks {
+                if find_watermark(&self.written_watermarks, peer, disk_incarnation)
+                    .is_none_or(|old| old.epoch < epoch)
                 {
-                    host.send(peer, Message::MarkPersisted { lineage, epoch });
+                    host.send(peer, Message::WatermarkPersisted { disk_incarnation, epoch });
                 }
             }
         }
-        self.written_marks = file.marks;
+        self.written_watermarks = file.watermarks;
     }
 }
 
-fn find_mark(marks: &BTreeMap<NodeId, Vec<Mark>>, peer: NodeId, lineage: u64) -> Option<Mark> {
-    marks.get(&peer)?.iter().find(|mark| mark.lineage == lineage).copied()
+fn find_watermark(
+    watermarks: &BTreeMap<NodeId, Vec<DiskWatermark>>,
+    peer: NodeId,
+    disk_incarnation: u64,
+) -> Option<DiskWatermark> {
+    watermarks
+        .get(&peer)?
+        .iter()
+        .find(|watermark| watermark.disk_incarnation == disk_incarnation)
+        .copied()
 }

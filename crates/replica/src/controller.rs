@@ -6,10 +6,10 @@ use std::time::Duration;
 use bursa_placement::{Observation, plan_placement};
 use bursa_protocol::{ClusterMap, NodeId};
 
-use crate::host::Host;
+use crate::context::NodeContext;
 use crate::message::{Report, ShardReport};
 
-/// A shard whose last report is older than this is not settled.
+/// A shard whose last report is older than this has not converged.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The time over which load is averaged, long enough that a burst moves no leader.
@@ -63,20 +63,21 @@ impl Controller {
     }
 
     /// Returns the next map, if the placement should change.
-    pub fn plan_map(&mut self, host: &Host) -> Option<ClusterMap> {
-        let (map, now) = (&host.map, host.get_time());
+    pub fn plan_map(&mut self, context: &NodeContext) -> Option<ClusterMap> {
+        let (map, now) = (&context.map, context.get_time());
         let members = map.get_members().map(|(node, _)| node);
         let is_dead = |node: &NodeId| {
-            now >= *self.last_reports.entry(*node).or_insert(now) + host.options.dead_node_timeout
+            now >= *self.last_reports.entry(*node).or_insert(now)
+                + context.options.dead_node_timeout
         };
-        let is_settled = |shard: ShardObservation| {
-            shard.report.is_settled
+        let is_converged = |shard: ShardObservation| {
+            shard.report.is_converged
                 && shard.map_version == map.version
                 && now < shard.received + REPORT_TIMEOUT
         };
         let observation = Observation {
             dead_nodes: members.filter(is_dead).collect(),
-            settled: self.shards.iter().map(|shard| shard.is_some_and(is_settled)).collect(),
+            settled: self.shards.iter().map(|shard| shard.is_some_and(is_converged)).collect(),
             load: self
                 .shards
                 .iter()

@@ -1,91 +1,95 @@
-//! The part of a node that its replicas share.
+//! The part of a node that its replicas share, and that acts on their output.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::{PairMessage, RequestId};
 use bursa_protocol::{
-    ClusterMap, LatencyHistogram, NodeCounters, NodeId, RequestError, Response, ShardId, Time,
-    TransferResult, TransferUpdates,
+    ClusterMap, LatencyHistogram, NodeCounters, NodeId, RequestError, Response, ShardId,
 };
-use rand::Rng;
 use rand::rngs::SmallRng;
 
+use crate::context::NodeContext;
 use crate::io::Outcome;
-use crate::message::{LeaderHint, Message, PairEnvelope, RoutedMessage, ShardMessage};
+use crate::message::{LeaderHint, Message, PairEnvelope, RoutedMessage};
 use crate::outbox::Outbox;
-use crate::peers::Peers;
-use crate::raft_types::{FIRST_INCARNATION, ReplicaId, create_replica_id};
-use crate::router::Router;
-use crate::state_machine::StateStore;
+use crate::output::{Action, ReplicaOutput};
 use crate::wal_queue::WalQueue;
-use crate::{Effect, Job, JobClass, NodeOptions};
+use crate::{Effect, Job, JobClass};
 
 pub struct Host {
-    pub node: NodeId,
-    pub now: Time,
-    pub options: NodeOptions,
-    pub map: Arc<ClusterMap>,
-    pub store: StateStore,
+    pub context: NodeContext,
+    /// After changing it, call [`Self::update_wal_status`].
     pub wal: WalQueue,
-    pub peers: Peers,
-    pub router: Router,
     pub outbox: Outbox,
     pub effects: Vec<Effect>,
     /// Routed messages whose target is this node.
     pub loopback: Vec<RoutedMessage>,
     /// Shards whose new leader the local leaders have yet to be told of.
     pub leader_changes: Vec<ShardId>,
-    /// Shards with a file job outstanding. One job at a time keeps the writes to a shard's files
-    /// in order, also when its replica is replaced meanwhile.
-    pub busy_shards: BTreeSet<ShardId>,
-    pub read_job_count: usize,
-    /// Snapshot parts that local replicas are waiting for.
-    pub fetch_count: usize,
-    /// The shard that is writing a fetched segment. With one at a time, catching up slows down with
-    /// the disk, and so yields to live traffic.
-    pub downloading_shard: Option<ShardId>,
-    /// Absent until it has been measured.
-    pub disk_free_bytes: Option<u64>,
-    pub is_shutting_down: bool,
     pub counters: NodeCounters,
     pub save_latency: LatencyHistogram,
     pub credit_latency: LatencyHistogram,
     pub rng: SmallRng,
     /// The node started without state and has not compared its map with a peer's, so the map may
     /// list tokens that were revoked.
-    pub is_map_doubtful: bool,
+    pub is_map_unverified: bool,
 }
 
 impl Host {
     pub fn get_time(&self) -> Duration {
-        self.now.monotonic
+        self.context.get_time()
     }
 
-    pub fn create_replica_id(&mut self) -> ReplicaId {
-        create_replica_id(self.node, self.rng.random_range(FIRST_INCARNATION + 1..1 << 48))
+    pub fn update_wal_status(&mut self) {
+        self.context.wal = self.wal.get_status();
     }
 
-    pub fn is_assigned(&self, shard: ShardId) -> bool {
-        self.map.get_replica_nodes(shard).contains(&self.node)
+    /// Empties the output of the replica of `shard`.
+    pub fn take_output(&mut self, shard: ShardId, output: &mut ReplicaOutput) {
+        for record in output.wal.take_records(self.wal.get_pending_sequence()) {
+            self.wal.push(record);
+        }
+        self.update_wal_status();
+        for action in output.actions.drain(..) {
+            self.run_action(shard, action);
+        }
     }
 
-    pub fn is_disk_full(&self) -> bool {
-        self.wal.is_out_of_space()
-            || self.disk_free_bytes.is_some_and(|free| free < self.options.disk_reserve_bytes)
-    }
-
-    /// Whether the node should keep the leaderships that it has.
-    pub fn can_lead(&self) -> bool {
-        !self.is_shutting_down && !self.is_disk_full() && !self.wal.is_stalled(self.get_time())
+    fn run_action(&mut self, shard: ShardId, action: Action) {
+        match action {
+            Action::Send { peer, message } => self.send(peer, Message::Shard { shard, message }),
+            Action::SendPairMessage { term, destination, message } => {
+                self.send_pair_message(shard, term, destination, message)
+            }
+            Action::Respond { id, response } => self.respond(id, response),
+            Action::Run { class, work } => {
+                self.run_job(class, move || Outcome::Shard { shard, outcome: work() })
+            }
+            Action::AdoptMap(map) => self.adopt_map(&map),
+            Action::LearnLeader(hint) => self.learn_leader(shard, hint),
+            Action::AnnounceLeader(hint) => {
+                for (node, _) in self.context.map.clone().get_members() {
+                    self.send_routed(node, RoutedMessage::Leader { shard, hint });
+                }
+            }
+            Action::Invite { node, hint } => {
+                self.send_via(node, node, RoutedMessage::Leader { shard, hint })
+            }
+            Action::Count(update) => update(&mut self.counters),
+            Action::RecordTransfers(sample) => {
+                self.save_latency.record(sample.latency, sample.saved_count);
+                self.credit_latency.record(sample.latency, sample.credited_count);
+                self.counters.transfers_refused += sample.refused_count;
+            }
+        }
     }
 
     /// Adopts `map` if it is newer. Only committed maps circulate, so the highest version wins.
     pub fn adopt_map(&mut self, map: &Arc<ClusterMap>) {
-        if map.version > self.map.version && map.cluster_id == self.map.cluster_id {
-            self.map = map.clone();
-            self.router.update_map(map);
+        if map.version > self.context.map.version && map.cluster_id == self.context.map.cluster_id {
+            self.context.map = map.clone();
+            self.context.router.update_map(map);
             self.effects.push(Effect::MapChanged(map.clone()));
         }
     }
@@ -98,51 +102,39 @@ impl Host {
         self.respond(id, Response::Failed(error));
     }
 
-    pub fn record_transfer_updates(&mut self, updates: &TransferUpdates, arrival: Duration) {
-        let (mut saved_count, mut credited_count) = (0, 0);
-        for (_, result) in &updates.results {
-            saved_count += u64::from(matches!(result, TransferResult::Saved { .. }));
-            credited_count += u64::from(matches!(result, TransferResult::Credited { .. }));
-            self.counters.transfers_refused +=
-                u64::from(matches!(result, TransferResult::RetryLater { .. }));
-        }
-        let latency = self.get_time() - arrival;
-        self.save_latency.record(latency, saved_count + credited_count);
-        self.credit_latency.record(latency, credited_count + updates.credited.len() as u64);
-    }
-
     pub fn run_job(&mut self, class: JobClass, work: impl FnOnce() -> Outcome + Send + 'static) {
         self.effects.push(Effect::Run(Job::new(class, work)));
     }
 
     pub fn send(&mut self, peer: NodeId, message: Message) {
-        if peer != self.node && self.map.is_member(peer) {
+        if peer != self.context.node && self.context.map.is_member(peer) {
             self.outbox.push(peer, message);
         }
     }
 
-    pub fn send_to_replica(&mut self, peer: NodeId, shard: ShardId, message: ShardMessage) {
-        self.send(peer, Message::Shard { shard, message });
-    }
-
     pub fn send_routed(&mut self, target: NodeId, message: RoutedMessage) {
         let now = self.get_time();
-        let hop = self.router.choose_first_hop(target, message.get_direction(), &self.peers, now);
+        let hop = self.context.router.choose_first_hop(
+            target,
+            message.get_direction(),
+            &self.context.peers,
+            now,
+        );
         // A node that this node's map does not list can be heard from, but not sent to.
-        self.send_via(if self.map.is_member(hop) { hop } else { target }, target, message);
+        self.send_via(if self.context.map.is_member(hop) { hop } else { target }, target, message);
     }
 
-    pub fn send_via(&mut self, hop: NodeId, target: NodeId, message: RoutedMessage) {
-        if target == self.node && self.options.sends_to_self {
+    fn send_via(&mut self, hop: NodeId, target: NodeId, message: RoutedMessage) {
+        if target == self.context.node && self.context.options.sends_to_self {
             self.outbox.push(target, Message::Routed { target, message });
-        } else if target == self.node {
+        } else if target == self.context.node {
             self.loopback.push(message);
         } else {
             self.send(hop, Message::Routed { target, message });
         }
     }
 
-    pub fn send_pair_message(
+    fn send_pair_message(
         &mut self,
         source: ShardId,
         term: u64,
@@ -150,27 +142,30 @@ impl Host {
         message: PairMessage,
     ) {
         let expects_answer = message.expects_answer();
-        let origin = LeaderHint { node: self.node, term };
+        let origin = LeaderHint { node: self.context.node, term };
         let envelope = PairEnvelope { source, destination, origin, is_forwarded: false, message };
         self.send_to_leader(destination, expects_answer, RoutedMessage::Pair(envelope));
     }
 
     /// If `shard` has stopped answering, also asks its replicas who leads.
     pub fn send_to_leader(&mut self, shard: ShardId, expects_answer: bool, message: RoutedMessage) {
-        let (leader, now) = (self.router.get_leader(shard), self.get_time());
-        let has_timed_out = self.router.record_send(shard, expects_answer, now);
+        let (leader, now) = (self.context.router.get_leader(shard), self.get_time());
+        let has_timed_out = self.context.router.record_send(shard, expects_answer, now);
         self.send_routed(leader.node, message);
         if has_timed_out {
-            for &node in self.map.clone().get_replica_nodes(shard) {
-                let query =
-                    RoutedMessage::FindLeader { shard, term: leader.term, origin: self.node };
+            for &node in self.context.map.clone().get_replica_nodes(shard) {
+                let query = RoutedMessage::FindLeader {
+                    shard,
+                    term: leader.term,
+                    origin: self.context.node,
+                };
                 self.send_routed(node, query);
             }
         }
     }
 
     pub fn learn_leader(&mut self, shard: ShardId, hint: LeaderHint) {
-        if self.router.learn_leader(shard, hint) {
+        if self.context.router.learn_leader(shard, hint) {
             self.leader_changes.push(shard);
         }
     }

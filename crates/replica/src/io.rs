@@ -8,8 +8,7 @@ use bursa_protocol::{ClusterMap, NodeId, Request, Response, ShardId};
 use bursa_storage::{StorageError, Wal, WalRecord};
 
 use crate::Packet;
-use crate::raft_types::ReplicaId;
-use crate::replica::{FileOutcome, HistoryAnswer, SegmentRead};
+use crate::executor::ShardOutcome;
 
 #[derive(Debug)]
 pub enum Input {
@@ -100,19 +99,9 @@ pub(crate) enum Outcome {
         result: Result<(), StorageError>,
     },
     FreeSpaceMeasured(std::io::Result<u64>),
-    FileJobDone {
+    Shard {
         shard: ShardId,
-        replica: ReplicaId,
-        outcome: FileOutcome,
-    },
-    SegmentRead {
-        shard: ShardId,
-        read: SegmentRead,
-    },
-    HistoryRead {
-        shard: ShardId,
-        request: RequestId,
-        result: Result<HistoryAnswer, StorageError>,
+        outcome: ShardOutcome,
     },
 }
 

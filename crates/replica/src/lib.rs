@@ -5,23 +5,29 @@
 //! server and the simulator are two such drivers.
 
 mod boot;
+mod context;
 mod controller;
+mod executor;
+mod file_scheduler;
 mod host;
 mod io;
-mod log;
 mod message;
 mod node;
 mod options;
 mod outbox;
+mod output;
 mod pacer;
 mod peers;
+mod permits;
+mod raft_group;
 mod raft_types;
-mod replica;
+mod replica_state;
 mod router;
 mod snapshot;
 mod state_machine;
 mod wal_queue;
 mod wal_record;
+mod wal_writer;
 mod workers;
 
 pub use io::{Completion, Effect, Input, Job, JobClass, Lane};

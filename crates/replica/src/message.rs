@@ -52,36 +52,36 @@ pub enum Message {
         message: RoutedMessage,
     },
     Health(Health),
-    /// Asks for the highest mark of `lineage` that the peer has seen. `nonce` names this boot.
-    MarkQuery {
+    /// Asks for the highest watermark of `disk_incarnation` that the peer has seen. `nonce` names this boot.
+    WatermarkQuery {
         nonce: u64,
-        lineage: u64,
+        disk_incarnation: u64,
     },
-    MarkReply {
+    WatermarkReply {
         nonce: u64,
-        mark: Option<Mark>,
+        watermark: Option<DiskWatermark>,
     },
-    /// The peer has persisted a mark of this boot epoch.
-    MarkPersisted {
-        lineage: u64,
+    /// The peer has persisted a watermark of this boot epoch.
+    WatermarkPersisted {
+        disk_incarnation: u64,
         epoch: u64,
     },
     ClusterMap(Arc<ClusterMap>),
 }
 
-/// How far a node's disk has come. A disk behind its own earlier mark was rolled back.
+/// How far a node's disk has come. A disk behind its own earlier watermark was rolled back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Mark {
-    /// Drawn anew whenever the node starts over. Only marks of one lineage are comparable.
-    pub lineage: u64,
+pub struct DiskWatermark {
+    /// Drawn anew whenever the node starts over. Only watermarks of one disk incarnation are comparable.
+    pub disk_incarnation: u64,
     pub epoch: u64,
     pub wal_position: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Health {
-    /// Withheld until the peer has answered this boot's `MarkQuery`.
-    pub mark: Option<Mark>,
+    /// Withheld until the peer has answered this boot's `WatermarkQuery`.
+    pub watermark: Option<DiskWatermark>,
     /// Zero while the node doubts its map, which makes the peer send its own.
     pub map_version: u64,
     pub disk_full: bool,
@@ -92,8 +92,8 @@ pub struct Health {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ShardMessage {
     Raft(RaftMessage),
-    Inquiry(Inquiry),
-    InquiryReply(InquiryReply),
+    MembershipQuery(MembershipQuery),
+    MembershipReply(MembershipReply),
     SnapshotOffer(SnapshotOffer),
     Fetch(Part),
     Fetched { part: Part, data: Bytes },
@@ -101,7 +101,7 @@ pub enum ShardMessage {
 
 /// Sent by a replica that is not a voter with a leader, to find out where it stands.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Inquiry {
+pub struct MembershipQuery {
     pub replica: ReplicaId,
     /// Repeated in the reply, which proves that the reply is fresh.
     pub nonce: u64,
@@ -110,7 +110,7 @@ pub struct Inquiry {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct InquiryReply {
+pub struct MembershipReply {
     pub nonce: u64,
     pub replica: ReplicaId,
     pub term: u64,
@@ -196,7 +196,7 @@ pub struct ShardReport {
     pub shard: ShardId,
     pub event_count: u64,
     /// The voters equal the placement and are caught up.
-    pub is_settled: bool,
+    pub is_converged: bool,
 }
 
 impl RoutedMessage {

@@ -14,14 +14,16 @@ use bursa_protocol::{
     ClusterMap, NodeId, NodeStatus, ProcessUsage, Request, RequestError, Response, ShardId, Time,
 };
 use bursa_storage::{HistoryView, StorageError};
+use rand::Rng;
 use rayon::ThreadPool;
 
 pub use self::open::create_state;
 use crate::boot::Boot;
+use crate::executor::{ShardExecutor, ShardInput, StoredReplica};
 use crate::host::Host;
 use crate::io::Outcome;
 use crate::pacer::Pacer;
-use crate::replica::{Replica, complete_history_read};
+use crate::raft_types::draw_replica_id;
 use crate::workers::run_steps;
 use crate::{Effect, Input};
 
@@ -32,7 +34,7 @@ const PARALLEL_BUILDS_MAX: usize = 12;
 
 pub struct Node {
     host: Host,
-    replicas: BTreeMap<ShardId, Replica>,
+    replicas: BTreeMap<ShardId, ShardExecutor>,
     boot: Boot,
     pacer: Pacer,
     /// The next shard to propose, while a round is unfinished.
@@ -52,7 +54,7 @@ pub struct Node {
 
 impl Node {
     pub fn handle(&mut self, input: Input, now: Time) {
-        self.host.now = now;
+        self.host.context.now = now;
         match input {
             Input::Packet { peer, packet } => self.receive_packet(peer, packet),
             Input::PeerDown(peer) => self.handle_peer_down(peer),
@@ -69,7 +71,7 @@ impl Node {
     /// Appends what the driver must do to `effects`. Call it after a batch of inputs and at
     /// [`Self::get_deadline`]. An error is fatal, and the process must exit.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Result<(), StorageError> {
-        self.host.now = now;
+        self.host.context.now = now;
         let now = now.monotonic;
         if let Some(error) = self.fatal_error.take() {
             return Err(error);
@@ -88,15 +90,20 @@ impl Node {
 
         let host = &mut self.host;
         let get_needed_position = || {
-            self.replicas.values().map(Replica::get_needed_wal_position).min().unwrap_or(u64::MAX)
+            self.replicas
+                .values()
+                .map(ShardExecutor::get_needed_wal_position)
+                .min()
+                .unwrap_or(u64::MAX)
         };
         effects.extend(host.wal.start_append(now, get_needed_position).map(Effect::Run));
+        host.update_wal_status();
         let is_full_flush = now >= self.pacer.next_flush && !host.outbox.is_empty();
         if is_full_flush {
             self.pacer.record_flush(now);
         }
         host.outbox.flush(is_full_flush, |peer, effect| {
-            host.peers.get_mut(peer).last_sent = now;
+            host.context.peers.get_mut(peer).last_sent = now;
             host.counters.packets_sent += 1;
             effects.push(effect);
         });
@@ -105,51 +112,70 @@ impl Node {
     }
 
     fn poll_replicas(&mut self, now: Duration) {
-        self.host.fetch_count =
-            self.replicas.values().filter(|replica| replica.is_fetching()).count();
-        self.replicas.values_mut().for_each(|replica| replica.begin_poll(&mut self.host));
-        self.apply_entries();
-        self.replicas.values_mut().for_each(|replica| replica.finish_poll(&mut self.host));
+        let workers = self.get_active_workers();
+        let context = &self.host.context;
+        run_steps(
+            workers.as_deref(),
+            &mut self.replicas.values_mut().collect::<Vec<_>>(),
+            |replica| replica.estimate_applicable_bytes(),
+            |replica| replica.poll(context),
+        );
+        for (&shard, replica) in &mut self.replicas {
+            self.host.take_output(shard, &mut replica.output);
+        }
         while !self.host.loopback.is_empty() {
             for message in mem::take(&mut self.host.loopback) {
                 self.receive_routed_message(message);
             }
         }
         for shard in mem::take(&mut self.host.leader_changes) {
-            self.replicas.values_mut().for_each(|replica| replica.handle_peer_leader_change(shard));
+            self.broadcast(|| ShardInput::LeaderChange(shard));
         }
         self.propose_entries(now);
     }
 
     /// Workers cost more CPU in total, so they run only while the core thread cannot keep up.
     fn get_active_workers(&self) -> Option<Arc<ThreadPool>> {
-        self.host.options.workers.clone().filter(|_| self.pacer.is_core_saturated())
+        self.host.context.options.workers.clone().filter(|_| self.pacer.is_core_saturated())
     }
 
-    fn apply_entries(&mut self) {
-        let workers = self.get_active_workers();
-        let host = &mut self.host;
-        let mut replicas: Vec<_> =
-            self.replicas.values_mut().filter(|replica| replica.can_apply(host)).collect();
-        let results = run_steps(
-            workers.as_deref(),
-            &mut replicas,
-            |replica| replica.get_applicable_bytes(),
-            |replica| replica.apply_ledger_entries(),
-        );
-        for (replica, result) in replicas.into_iter().zip(results) {
-            replica.finish_applying(result, host);
+    /// Passes `input` to the replica of `shard`, if the node has one.
+    fn dispatch(&mut self, shard: ShardId, input: ShardInput) {
+        if let Some(replica) = self.replicas.get_mut(&shard) {
+            replica.handle(input, &self.host.context);
+            self.host.take_output(shard, &mut replica.output);
+            if replica.is_deleted() {
+                self.replicas.remove(&shard);
+            }
         }
+    }
+
+    fn broadcast(&mut self, create_input: impl Fn() -> ShardInput) {
+        for shard in self.replicas.keys().copied().collect::<Vec<_>>() {
+            self.dispatch(shard, create_input());
+        }
+    }
+
+    /// Without `stored`, the replica starts empty.
+    fn add_replica(&mut self, shard: ShardId, stored: Option<StoredReplica>) {
+        let Host { context, rng, .. } = &mut self.host;
+        let stored = stored.unwrap_or_else(|| {
+            StoredReplica::create_empty(draw_replica_id(context.node, rng), context)
+        });
+        let mut replica = ShardExecutor::new(shard, stored, rng.random(), context);
+        self.host.take_output(shard, &mut replica.output);
+        self.replicas.insert(shard, replica);
     }
 
     /// Lets each leader propose an entry. A large round takes several polls.
     fn propose_entries(&mut self, now: Duration) {
         let workers = self.get_active_workers();
         let (host, next_round, mut proposed_bytes) = (&mut self.host, self.pacer.next_round, 0);
-        let time = host.now;
         let mut leaders: Vec<_> = (self.replicas.range_mut(self.round_cursor.unwrap_or(0)..))
             .filter(|(_, replica)| {
-                replica.get_next_entry_time(next_round, host).is_some_and(|time| time <= now)
+                replica
+                    .get_next_entry_time(next_round, &host.context)
+                    .is_some_and(|time| time <= now)
             })
             .collect();
         let group_length = if workers.is_some() { PARALLEL_BUILDS_MAX } else { 1 };
@@ -158,14 +184,15 @@ impl Node {
                 self.round_cursor = Some(*group[0].0);
                 return;
             }
-            let entries = run_steps(
+            let entry_sizes = run_steps(
                 workers.as_deref(),
                 group,
                 |(_, replica)| replica.get_last_entry_bytes(),
-                |(_, replica)| replica.build_entry(time),
+                |(_, replica)| replica.propose_entry(&host.context),
             );
-            for ((_, replica), entry) in group.iter_mut().zip(entries) {
-                proposed_bytes += replica.propose_entry(entry, host);
+            proposed_bytes += entry_sizes.iter().sum::<usize>();
+            for (shard, replica) in group {
+                host.take_output(**shard, &mut replica.output);
             }
         }
         if (self.round_cursor.take().is_some() || proposed_bytes > 0) && now >= next_round {
@@ -178,8 +205,8 @@ impl Node {
         let host = &self.host;
         let replicas = self.replicas.values().filter(|_| self.boot.is_running());
         let replica_deadlines = replicas.flat_map(|replica| {
-            let entry_time = replica.get_next_entry_time(self.pacer.next_round, host);
-            entry_time.into_iter().chain(replica.get_deadline(host))
+            let entry_time = replica.get_next_entry_time(self.pacer.next_round, &host.context);
+            entry_time.into_iter().chain(replica.get_deadline(&host.context))
         });
         let flush_time = (!host.outbox.is_empty()).then_some(self.pacer.next_flush);
         let round_time = self.round_cursor.map(|_| Duration::ZERO);
@@ -188,28 +215,27 @@ impl Node {
 
     fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), RequestError> {
         if let Request::Shard { shard, .. } | Request::RecoverShard { shard } = request
-            && shard >= self.host.map.ledger.shard_count
+            && shard >= self.host.context.map.ledger.shard_count
         {
-            let shard_count = self.host.map.ledger.shard_count;
+            let shard_count = self.host.context.map.ledger.shard_count;
             return Err(RequestError::Invalid(format!(
                 "shard {shard} does not exist: there are {shard_count} shards"
             )));
         }
         match request {
-            Request::Shard { shard, operation } => match self.replicas.get_mut(&shard) {
-                Some(replica) => replica.submit(id, operation, &mut self.host),
-                None => {
-                    return Err(RequestError::NotLeader {
-                        leader: Some(self.host.router.get_leader(shard).node),
-                    });
-                }
-            },
+            Request::Shard { shard, .. } if !self.replicas.contains_key(&shard) => {
+                let leader = Some(self.host.context.router.get_leader(shard).node);
+                return Err(RequestError::NotLeader { leader });
+            }
+            Request::Shard { shard, operation } => {
+                self.dispatch(shard, ShardInput::Request { id, operation })
+            }
             Request::GetNodeStatus => {
-                let status = self.get_status(self.host.now);
+                let status = self.get_status(self.host.context.now);
                 self.host.respond(id, Response::NodeStatus(Box::new(status)));
             }
             Request::GetClusterMap => {
-                self.host.respond(id, Response::ClusterMap(self.host.map.clone()))
+                self.host.respond(id, Response::ClusterMap(self.host.context.map.clone()))
             }
             Request::Delegate(_) => {
                 return Err(RequestError::Invalid("only the server runs delegated queries".into()));
@@ -217,16 +243,13 @@ impl Node {
             Request::RecoverShard { .. } if !self.boot.is_running() => {
                 return Err(RequestError::Unavailable("the node is starting".into()));
             }
-            Request::RecoverShard { shard } => {
-                let missing = || {
-                    RequestError::Invalid(format!(
-                        "node {} has no replica of shard {shard}",
-                        self.host.node
-                    ))
-                };
-                let replica = self.replicas.get_mut(&shard).ok_or_else(missing)?;
-                replica.request_recovery(id, &mut self.host).map_err(RequestError::Invalid)?;
+            Request::RecoverShard { shard } if !self.replicas.contains_key(&shard) => {
+                let node = self.host.context.node;
+                return Err(RequestError::Invalid(format!(
+                    "node {node} has no replica of shard {shard}"
+                )));
             }
+            Request::RecoverShard { shard } => self.dispatch(shard, ShardInput::Recover { id }),
         }
         Ok(())
     }
@@ -235,13 +258,14 @@ impl Node {
         let host = &mut self.host;
         match outcome {
             Outcome::WalWritten { wal, result } => {
-                match host.wal.complete_append(wal, result, host.now.monotonic) {
+                match host.wal.complete_append(wal, result, host.context.now.monotonic) {
                     Ok(byte_count) => {
                         host.counters.wal_writes += 1;
                         host.counters.wal_bytes += byte_count;
                     }
                     Err(error) => self.fatal_error = Some(error),
                 }
+                host.update_wal_status();
             }
             Outcome::NodeFileWritten(result) => {
                 let result = result
@@ -257,60 +281,50 @@ impl Node {
             }
             Outcome::FreeSpaceMeasured(result) => {
                 self.is_measuring_disk = false;
-                host.disk_free_bytes = result
+                host.context.disk_free_bytes = result
                     .inspect_err(|error| tracing::warn!(%error, "measuring free space failed"))
                     .ok();
             }
-            Outcome::FileJobDone { shard, replica: id, outcome } => {
-                host.busy_shards.remove(&shard);
-                host.downloading_shard.take_if(|downloading| *downloading == shard);
-                if let Some(replica) =
-                    self.replicas.get_mut(&shard).filter(|replica| replica.get_id() == id)
-                {
-                    replica.complete_file_job(outcome, host);
-                    if replica.is_deleted() {
-                        self.replicas.remove(&shard);
-                    }
-                }
+            Outcome::Shard { shard, outcome } if self.replicas.contains_key(&shard) => {
+                self.dispatch(shard, ShardInput::Completion(outcome))
             }
-            Outcome::SegmentRead { shard, read } => {
-                if let Some(replica) = self.replicas.get_mut(&shard) {
-                    replica.complete_segment_read(read, host);
+            // The replica was deleted while the job ran.
+            Outcome::Shard { outcome, .. } => {
+                if let Some(id) = outcome.get_request() {
+                    host.fail_request(id, RequestError::NotLeader { leader: None });
                 }
-            }
-            Outcome::HistoryRead { shard, request, result } => {
-                complete_history_read(self.replicas.get_mut(&shard), request, result, host);
             }
         }
     }
 
     pub fn get_status(&self, now: Time) -> NodeStatus {
         let host = &self.host;
-        let is_ready = |shard| self.replicas.get(&shard).is_some_and(Replica::is_ready);
+        let is_ready = |shard| self.replicas.get(&shard).is_some_and(ShardExecutor::is_ready);
         NodeStatus {
-            node: host.node,
-            ready: self.boot.is_running() && host.map.get_assigned_shards(host.node).all(is_ready),
-            map_version: host.map.version,
+            node: host.context.node,
+            ready: self.boot.is_running()
+                && host.context.map.get_assigned_shards(host.context.node).all(is_ready),
+            map_version: host.context.map.version,
             boot_epoch: self.boot.get_epoch(),
-            disk_free_bytes: host.disk_free_bytes.unwrap_or(0),
-            disk_full: host.is_disk_full(),
-            disk_stalled: host.wal.is_stalled(now.monotonic),
+            disk_free_bytes: host.context.disk_free_bytes.unwrap_or(0),
+            disk_full: host.context.is_disk_full(),
+            disk_stalled: host.context.wal.is_stalled(now.monotonic),
             entry_interval_us: self.pacer.get_interval().as_micros() as u64,
             counters: host.counters,
             save_latency: host.save_latency,
             credit_latency: host.credit_latency,
             process: ProcessUsage::default(),
-            replicas: self.replicas.values().map(Replica::get_status).collect(),
+            replicas: self.replicas.values().map(ShardExecutor::get_status).collect(),
         }
     }
 
     pub fn get_map(&self) -> &Arc<ClusterMap> {
-        &self.host.map
+        &self.host.context.map
     }
 
     /// Whether the map's tokens can be trusted. Until then the driver must admit no client.
     pub fn is_map_confirmed(&self) -> bool {
-        !self.host.is_map_doubtful
+        !self.host.is_map_unverified
     }
 
     /// Returns the local replica's applied state, which may be stale.
@@ -325,12 +339,12 @@ impl Node {
 
     /// Starts handing the leaderships over. That is done when [`Self::is_leading`] is false.
     pub fn begin_shutdown(&mut self) {
-        self.host.is_shutting_down = true;
+        self.host.context.is_shutting_down = true;
         self.next_tick = Duration::ZERO;
     }
 
     /// Whether the node leads a shard that another node could lead.
     pub fn is_leading(&self) -> bool {
-        self.replicas.values().any(Replica::can_hand_over)
+        self.replicas.values().any(ShardExecutor::can_hand_over)
     }
 }

@@ -14,7 +14,7 @@ pub struct NodeConfig {
     pub node: NodeId,
     /// Used unless the disk holds a newer map.
     pub initial_map: Arc<ClusterMap>,
-    /// Distrusts all local state, so that every replica is rebuilt from its peers.
+    /// Treats all local state as lost, so that every replica is rebuilt from its peers.
     pub recover: bool,
     /// Must be fresh at every start, since new replica ids are drawn from it.
     pub seed: u64,

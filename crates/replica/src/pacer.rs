@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::replica::TICK_INTERVAL;
+use crate::executor::TICK_INTERVAL;
 
 const INTERVAL_MIN: Duration = Duration::from_millis(3);
 

@@ -1,54 +1,10 @@
-//! The snapshot file: a header, followed by the encoded state machine.
+//! Snapshots on disk, and their transfer. The leader offers its state, and the follower pulls the
+//! history segments that it lacks and then the state, one part at a time, which limits the rate.
 
-use bursa_protocol::ShardId;
-use bursa_protocol::wire::{DecodeError, encode_value, take_value};
-use bursa_storage::{Disk, StorageError, read_file, write_file};
-use serde::{Deserialize, Serialize};
+mod file;
+mod receiver;
+mod sender;
 
-use crate::raft_types::{LogPosition, Membership, ReplicaId};
-use crate::state_machine::{StateMachine, StateStore};
-
-const FILE_PREFIX: &str = "snapshot-";
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct SnapshotHeader {
-    pub replica: ReplicaId,
-    pub last_entry: LogPosition,
-    pub membership: Membership,
-    /// The replica needs no WAL record below this position.
-    pub wal_position: u64,
-}
-
-pub fn get_snapshot_name(shard: ShardId) -> String {
-    format!("{FILE_PREFIX}{shard}")
-}
-
-pub fn parse_snapshot_name(file: &str) -> Option<ShardId> {
-    file.strip_prefix(FILE_PREFIX)?.parse().ok()
-}
-
-pub fn write_snapshot(
-    disk: &dyn Disk,
-    shard: ShardId,
-    header: &SnapshotHeader,
-    encode_state: impl FnOnce(&mut Vec<u8>),
-) -> Result<(), StorageError> {
-    let mut payload = Vec::new();
-    encode_value(header, &mut payload);
-    encode_state(&mut payload);
-    write_file(disk, &get_snapshot_name(shard), &payload)
-}
-
-pub fn read_snapshot(
-    store: &StateStore,
-    shard: ShardId,
-) -> Result<(SnapshotHeader, StateMachine), StorageError> {
-    let payload = read_file(&*store.disk, &get_snapshot_name(shard))?;
-    let mut input = &payload[..];
-    let header = take_value(&mut input).map_err(|error| create_damage_error(shard, &error))?;
-    Ok((header, StateMachine::open(store, shard, input)?))
-}
-
-pub fn create_damage_error(shard: ShardId, error: &DecodeError) -> StorageError {
-    StorageError::Damaged { file: get_snapshot_name(shard), detail: error.to_string() }
-}
+pub use self::file::*;
+pub use self::receiver::{ReceiverStep, SnapshotReceiver};
+pub use self::sender::SnapshotSender;

@@ -19,21 +19,47 @@ const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(200);
 const PENDING_BYTES_MAX: usize = 64 << 20;
 
 /// Counts appends. A record is durable once the append that holds it is.
-pub type Ticket = u64;
+pub type AppendSequence = u64;
 
 pub struct WalQueue {
     /// Absent while a job holds it.
     wal: Option<Box<Wal>>,
     pending: Vec<WalRecord>,
     pending_bytes: usize,
-    pending_ticket: Ticket,
-    durable_ticket: Ticket,
+    pending_sequence: AppendSequence,
+    durable_sequence: AppendSequence,
     durable_position: u64,
     /// When the oldest unfinished append was first tried.
     busy_since: Option<Duration>,
     last_latency: Duration,
     /// Set while the last append failed for lack of space.
     retry_at: Option<Duration>,
+}
+
+/// What replicas may read of the queue.
+#[derive(Clone, Copy, Default)]
+pub struct WalStatus {
+    /// The durable end, which is also a lower bound on the position of any new record.
+    pub position: u64,
+    pub durable_sequence: AppendSequence,
+    pub last_latency: Duration,
+    pub is_out_of_space: bool,
+    busy_since: Option<Duration>,
+    pending_bytes: usize,
+}
+
+impl WalStatus {
+    pub fn is_durable(&self, append: AppendSequence) -> bool {
+        append <= self.durable_sequence
+    }
+
+    pub fn is_stalled(&self, now: Duration) -> bool {
+        self.busy_since.is_some_and(|since| now >= since + STALL_TIMEOUT)
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.is_out_of_space || self.pending_bytes > PENDING_BYTES_MAX
+    }
 }
 
 impl WalQueue {
@@ -43,48 +69,38 @@ impl WalQueue {
             wal: Some(Box::new(wal)),
             pending: Vec::new(),
             pending_bytes: 0,
-            pending_ticket: 1,
-            durable_ticket: 0,
+            pending_sequence: 1,
+            durable_sequence: 0,
             busy_since: None,
             last_latency: Duration::ZERO,
             retry_at: None,
         }
     }
 
-    pub fn push(&mut self, record: WalRecord) -> Ticket {
+    pub fn push(&mut self, record: WalRecord) {
         self.pending_bytes += record.header.len() + record.body.len();
         self.pending.push(record);
-        self.pending_ticket
     }
 
-    /// Returns the ticket that covers every record pushed so far.
-    pub fn get_last_ticket(&self) -> Ticket {
-        self.pending_ticket - Ticket::from(self.pending.is_empty())
+    /// Returns the append that will hold the records that are pushed now.
+    pub fn get_pending_sequence(&self) -> AppendSequence {
+        self.pending_sequence
     }
 
-    pub fn is_durable(&self, ticket: Ticket) -> bool {
-        ticket <= self.durable_ticket
+    /// Returns the append that covers every record pushed so far.
+    pub fn get_last_sequence(&self) -> AppendSequence {
+        self.pending_sequence - AppendSequence::from(self.pending.is_empty())
     }
 
-    /// Returns the durable end, which is also a lower bound on the position of any new record.
-    pub fn get_position(&self) -> u64 {
-        self.durable_position
-    }
-
-    pub fn get_last_latency(&self) -> Duration {
-        self.last_latency
-    }
-
-    pub fn is_stalled(&self, now: Duration) -> bool {
-        self.busy_since.is_some_and(|since| now >= since + STALL_TIMEOUT)
-    }
-
-    pub fn is_out_of_space(&self) -> bool {
-        self.retry_at.is_some()
-    }
-
-    pub fn is_congested(&self) -> bool {
-        self.is_out_of_space() || self.pending_bytes > PENDING_BYTES_MAX
+    pub fn get_status(&self) -> WalStatus {
+        WalStatus {
+            position: self.durable_position,
+            durable_sequence: self.durable_sequence,
+            last_latency: self.last_latency,
+            is_out_of_space: self.retry_at.is_some(),
+            busy_since: self.busy_since,
+            pending_bytes: self.pending_bytes,
+        }
     }
 
     /// Starts an append if one is needed and none is running. The WAL is then released up to
@@ -101,7 +117,7 @@ impl WalQueue {
         let records = mem::take(&mut self.pending);
         let needed_position = get_needed_position().min(self.durable_position);
         self.pending_bytes = 0;
-        self.pending_ticket += 1;
+        self.pending_sequence += 1;
         self.busy_since.get_or_insert(now);
         Some(Job::new(JobClass::Wal, move || {
             let result = match wal.append(&records) {
@@ -127,7 +143,7 @@ impl WalQueue {
         let start = self.durable_position;
         match result {
             Ok(()) => {
-                self.durable_ticket = self.pending_ticket - 1;
+                self.durable_sequence = self.pending_sequence - 1;
                 self.durable_position = wal.get_position();
                 let started_at = self.busy_since.take().expect("an append was started");
                 // A wait for space, like a pause, says nothing about the next append.

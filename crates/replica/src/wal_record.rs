@@ -6,7 +6,7 @@ use bursa_storage::WalRecord;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::log::StoredEntry;
+use crate::raft_group::StoredEntry;
 use crate::raft_types::{EntryKind, LogEntry, LogPosition, ReplicaId};
 
 #[derive(Serialize, Deserialize)]

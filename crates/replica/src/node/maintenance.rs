@@ -10,9 +10,9 @@ use rand::seq::IteratorRandom;
 use super::Node;
 use super::open::MAP_FILE;
 use crate::JobClass;
+use crate::executor::{ShardExecutor, ShardInput, TICK_INTERVAL};
 use crate::io::Outcome;
 use crate::message::{Health, Message, Report, RoutedMessage};
-use crate::replica::{Replica, TICK_INTERVAL};
 
 const TICKS_PER_REPORT: u64 = 10;
 const TICKS_PER_DISK_CHECK: u64 = 2;
@@ -30,8 +30,8 @@ impl Node {
         self.next_tick = self.host.get_time() + TICK_INTERVAL;
         self.tick_count += 1;
         self.update_replica_set();
-        self.pacer.set_peer_count(self.host.router.get_peer_count(&self.host.map));
-        let machines = self.replicas.values().filter_map(Replica::get_machine);
+        self.pacer.set_peer_count(self.host.context.router.get_peer_count(&self.host.context.map));
+        let machines = self.replicas.values().filter_map(ShardExecutor::get_machine);
         let event_count = machines.map(|machine| machine.history.get_event_count()).sum();
         self.pacer.record_event_count(event_count, self.host.get_time());
         self.send_health();
@@ -42,9 +42,7 @@ impl Node {
         if !self.boot.is_running() {
             return;
         }
-        for replica in self.replicas.values_mut() {
-            replica.tick(&mut self.host);
-        }
+        self.broadcast(|| ShardInput::Tick);
         self.trim_logs();
         self.request_checkpoints();
         if self.tick_count.is_multiple_of(TICKS_PER_REPORT) {
@@ -55,51 +53,58 @@ impl Node {
     pub(super) fn handle_boot_progress(&mut self) {
         self.next_tick = Duration::ZERO;
         if self.boot.is_running() {
-            self.replicas.values_mut().for_each(|replica| replica.start(&mut self.host));
+            self.broadcast(|| ShardInput::Start);
         }
     }
 
     /// Creates the replicas that the map has newly placed here.
     pub(super) fn update_replica_set(&mut self) {
-        let host = &mut self.host;
-        for shard in host.map.clone().get_assigned_shards(host.node) {
-            self.replicas
-                .entry(shard)
-                .or_insert_with(|| Replica::create_empty(shard, host.create_replica_id(), host));
+        for shard in self.host.context.map.clone().get_assigned_shards(self.host.context.node) {
+            if !self.replicas.contains_key(&shard) {
+                self.add_replica(shard, None);
+            }
         }
+        let context = &self.host.context;
         self.raft_peers =
-            self.replicas.values().flat_map(|replica| replica.get_peer_nodes(host)).collect();
+            self.replicas.values().flat_map(|replica| replica.get_peer_nodes(context)).collect();
     }
 
     fn send_health(&mut self) {
         let host = &mut self.host;
         let health = Health {
-            mark: None,
-            map_version: if host.is_map_doubtful { 0 } else { host.map.version },
-            disk_full: host.is_disk_full(),
+            watermark: None,
+            map_version: if host.is_map_unverified { 0 } else { host.context.map.version },
+            disk_full: host.context.is_disk_full(),
             can_lead: self.boot.is_running()
-                && host.can_lead()
-                && !self.replicas.values().any(Replica::is_catching_up),
+                && host.context.can_lead()
+                && !self.replicas.values().any(ShardExecutor::is_catching_up),
         };
         for &peer in &self.raft_peers {
             self.boot.send_query(peer, host);
             host.send(
                 peer,
-                Message::Health(Health { mark: self.boot.get_mark_for(peer, host), ..health }),
+                Message::Health(Health {
+                    watermark: self.boot.get_watermark_for(peer, host),
+                    ..health
+                }),
             );
         }
 
         let is_report_tick = self.tick_count.is_multiple_of(TICKS_PER_REPORT);
-        let is_due =
-            |&node: &NodeId| host.get_time() >= host.peers.get(node).last_sent + KEEPALIVE_INTERVAL;
-        let mut others: Vec<_> = host.router.get_grid_neighbors(&host.map).filter(is_due).collect();
+        let is_due = |&node: &NodeId| {
+            host.get_time() >= host.context.peers.get(node).last_sent + KEEPALIVE_INTERVAL
+        };
+        let mut others: Vec<_> =
+            host.context.router.get_grid_neighbors(&host.context.map).filter(is_due).collect();
         // Spreads the map between nodes that share no shard. A node whose map is so old that it
         // has no peers left may ask anyone.
         if is_report_tick {
-            let is_reachable = |&peer: &NodeId| host.peers.get(peer).is_reachable(host.get_time());
+            let is_reachable =
+                |&peer: &NodeId| host.context.peers.get(peer).is_reachable(host.get_time());
             let has_peers = self.raft_peers.iter().any(is_reachable);
-            let neighbors = host.router.get_grid_neighbors(&host.map).filter(|_| has_peers);
-            let members = host.map.get_members().map(|(node, _)| node);
+            let neighbors =
+                host.context.router.get_grid_neighbors(&host.context.map).filter(|_| has_peers);
+            let members = host.context.map.get_members().map(|(node, _)| node);
             others
                 .extend(neighbors.choose(&mut host.rng).or_else(|| members.choose(&mut host.rng)));
         }
@@ -110,44 +115,49 @@ impl Node {
 
     fn send_report(&mut self) {
         let host = &mut self.host;
-        let shards =
-            self.replicas.values().filter_map(|replica| replica.get_report(host)).collect();
-        let report = Report { node: host.node, map_version: host.map.version, shards };
+        let shards = self
+            .replicas
+            .values()
+            .filter_map(|replica| replica.get_report(&host.context))
+            .collect();
+        let report =
+            Report { node: host.context.node, map_version: host.context.map.version, shards };
         host.send_to_leader(CLUSTER_MAP_SHARD, true, RoutedMessage::Report(report));
-        if let Some(replica) = self.replicas.get_mut(&CLUSTER_MAP_SHARD) {
-            replica.run_controller(host);
-        }
+        self.dispatch(CLUSTER_MAP_SHARD, ShardInput::PlanPlacement);
     }
 
     /// Trims every log by the same fraction, so that all cover about the same time.
     fn trim_logs(&mut self) {
-        let total_bytes: usize = self.replicas.values().map(Replica::get_log_bytes).sum();
-        let budget_bytes = self.host.options.log_cache_bytes;
+        let total_bytes: usize = self.replicas.values().map(ShardExecutor::get_log_bytes).sum();
+        let budget_bytes = self.host.context.options.log_cache_bytes;
         if total_bytes > budget_bytes {
-            for replica in self.replicas.values_mut() {
-                let share_bytes =
-                    replica.get_log_bytes() as u128 * budget_bytes as u128 / total_bytes as u128;
-                replica.trim_log(share_bytes as usize, &self.host);
+            let log_sizes =
+                self.replicas.iter().map(|(&shard, replica)| (shard, replica.get_log_bytes()));
+            for (shard, log_bytes) in log_sizes.collect::<Vec<_>>() {
+                let share_bytes = log_bytes as u128 * budget_bytes as u128 / total_bytes as u128;
+                self.dispatch(shard, ShardInput::TrimLog { size_bytes: share_bytes as usize });
             }
         }
     }
 
     fn request_checkpoints(&mut self) {
-        let host = &mut self.host;
-        let oldest_allowed = host.wal.get_position().saturating_sub(host.options.wal_bytes_max);
-        let (requested, mut overdue): (Vec<_>, Vec<_>) = (self.replicas.values_mut())
-            .filter(|replica| replica.get_needed_wal_position() < oldest_allowed)
-            .partition(|replica| replica.is_checkpoint_requested());
-        overdue.sort_by_key(|replica| replica.get_needed_wal_position());
-        for replica in overdue.into_iter().take(CHECKPOINTS_MAX.saturating_sub(requested.len())) {
-            replica.request_checkpoint(host);
+        let context = &self.host.context;
+        let oldest_allowed = context.wal.position.saturating_sub(context.options.wal_bytes_max);
+        let (requested, mut overdue): (Vec<_>, Vec<_>) = (self.replicas.iter())
+            .map(|(&shard, replica)| (replica.get_needed_wal_position(), shard))
+            .filter(|&(position, _)| position < oldest_allowed)
+            .partition(|(_, shard)| self.replicas[shard].is_checkpoint_requested());
+        overdue.sort_unstable();
+        for (_, shard) in overdue.into_iter().take(CHECKPOINTS_MAX.saturating_sub(requested.len()))
+        {
+            self.dispatch(shard, ShardInput::Checkpoint);
         }
     }
 
     fn store_map(&mut self) {
-        if self.stored_map_version < self.host.map.version && !self.is_writing_map {
+        if self.stored_map_version < self.host.context.map.version && !self.is_writing_map {
             self.is_writing_map = true;
-            let (disk, map) = (self.host.store.disk.clone(), self.host.map.clone());
+            let (disk, map) = (self.host.context.store.disk.clone(), self.host.context.map.clone());
             self.host.run_job(JobClass::Background, move || {
                 let mut payload = Vec::new();
                 encode_value(&map, &mut payload);
@@ -162,7 +172,7 @@ impl Node {
     fn measure_free_space(&mut self) {
         if !self.is_measuring_disk {
             self.is_measuring_disk = true;
-            let disk = self.host.store.disk.clone();
+            let disk = self.host.context.store.disk.clone();
             self.host
                 .run_job(JobClass::Read, move || Outcome::FreeSpaceMeasured(disk.get_free_bytes()));
         }

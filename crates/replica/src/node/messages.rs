@@ -6,6 +6,7 @@ use bursa_protocol::{CLUSTER_MAP_SHARD, NodeId, ShardId};
 
 use super::Node;
 use crate::Packet;
+use crate::executor::{ShardExecutor, ShardInput};
 use crate::message::{Health, Message, PairEnvelope, Report, RoutedMessage};
 
 const MAP_SEND_INTERVAL: Duration = Duration::from_millis(500);
@@ -13,7 +14,7 @@ const MAP_SEND_INTERVAL: Duration = Duration::from_millis(500);
 impl Node {
     pub(super) fn receive_packet(&mut self, peer: NodeId, packet: Packet) {
         let now = self.host.get_time();
-        self.host.peers.get_mut(peer).record_packet(now);
+        self.host.context.peers.get_mut(peer).record_packet(now);
         for message in packet.messages {
             self.receive_message(peer, message);
         }
@@ -23,79 +24,75 @@ impl Node {
         let host = &mut self.host;
         match message {
             Message::Shard { shard, message } => {
-                if let Some(replica) =
-                    self.replicas.get_mut(&shard).filter(|_| self.boot.is_running())
-                {
-                    replica.receive(peer, message, host);
+                if self.boot.is_running() {
+                    self.dispatch(shard, ShardInput::Message { peer, message });
                 }
             }
-            Message::Routed { target, message } if target == host.node => {
+            Message::Routed { target, message } if target == host.context.node => {
                 if let Some(origin) = message.get_requester() {
-                    host.router.record_request(origin, peer);
+                    host.context.router.record_request(origin, peer);
                 }
                 self.receive_routed_message(message)
             }
             Message::Routed { target, .. } => host.send(target, message),
             Message::Health(health) => self.receive_health(peer, &health),
-            Message::MarkQuery { nonce, lineage } => {
-                self.boot.answer_query(peer, nonce, lineage, host)
+            Message::WatermarkQuery { nonce, disk_incarnation } => {
+                self.boot.answer_query(peer, nonce, disk_incarnation, host)
             }
-            Message::MarkReply { nonce, mark } => {
-                if self.boot.receive_reply(peer, nonce, mark) {
-                    self.replicas.values_mut().for_each(|replica| replica.handle_rollback(host));
-                    self.boot.start_new_lineage(host);
+            Message::WatermarkReply { nonce, watermark } => {
+                if self.boot.receive_reply(peer, nonce, watermark) {
+                    self.broadcast(|| ShardInput::Rollback);
+                    self.boot.start_new_disk_incarnation(&mut self.host);
                 }
             }
-            Message::MarkPersisted { lineage, epoch } => {
-                self.boot.receive_persisted(peer, lineage, epoch)
+            Message::WatermarkPersisted { disk_incarnation, epoch } => {
+                self.boot.receive_persisted(peer, disk_incarnation, epoch)
             }
             Message::ClusterMap(map) => {
                 host.adopt_map(&map);
-                host.is_map_doubtful = false;
+                host.is_map_unverified = false;
             }
         }
     }
 
     fn receive_health(&mut self, peer: NodeId, health: &Health) {
         let now = self.host.get_time();
-        self.host.peers.get_mut(peer).record_health(health, now);
-        if let Some(mark) = health.mark {
-            self.boot.record_peer_mark(peer, mark, &self.host);
+        self.host.context.peers.get_mut(peer).record_health(health, now);
+        if let Some(watermark) = health.watermark {
+            self.boot.record_peer_watermark(peer, watermark, &self.host);
         }
         self.send_map_if_newer(peer, health.map_version);
     }
 
     /// Passes a new map on at once, so that a token works everywhere as soon as it is created.
     pub(super) fn push_map(&mut self) {
-        if self.pushed_map_version < self.host.map.version {
-            self.pushed_map_version = self.host.map.version;
+        if self.pushed_map_version < self.host.context.map.version {
+            self.pushed_map_version = self.host.context.map.version;
             for &peer in &self.raft_peers {
-                self.host.send(peer, Message::ClusterMap(self.host.map.clone()));
+                self.host.send(peer, Message::ClusterMap(self.host.context.map.clone()));
             }
         }
     }
 
     fn send_map_if_newer(&mut self, peer: NodeId, peer_version: u64) {
         let (now, host) = (self.host.get_time(), &mut self.host);
-        if !host.is_map_doubtful
-            && peer_version < host.map.version
-            && host.map.is_member(peer)
-            && now >= host.peers.get(peer).next_map_send
+        if !host.is_map_unverified
+            && peer_version < host.context.map.version
+            && host.context.map.is_member(peer)
+            && now >= host.context.peers.get(peer).next_map_send
         {
-            host.peers.get_mut(peer).next_map_send = now + MAP_SEND_INTERVAL;
-            host.send(peer, Message::ClusterMap(host.map.clone()));
+            host.context.peers.get_mut(peer).next_map_send = now + MAP_SEND_INTERVAL;
+            host.send(peer, Message::ClusterMap(host.context.map.clone()));
         }
     }
 
     pub(super) fn handle_peer_down(&mut self, peer: NodeId) {
-        self.host.peers.get_mut(peer).record_down(self.host.now.monotonic);
-        for replica in self.replicas.values_mut() {
-            replica.handle_peer_down(peer, &mut self.host);
-        }
+        self.host.context.peers.get_mut(peer).record_down(self.host.context.now.monotonic);
+        self.broadcast(|| ShardInput::PeerDown(peer));
     }
 
     pub(super) fn receive_routed_message(&mut self, message: RoutedMessage) {
-        let is_valid = |shard: ShardId| shard < self.host.map.ledger.shard_count;
+        let is_valid = |shard: ShardId| shard < self.host.context.map.ledger.shard_count;
         match message {
             RoutedMessage::Pair(envelope)
                 if is_valid(envelope.source)
@@ -108,13 +105,15 @@ impl Node {
                 self.host.learn_leader(shard, hint)
             }
             RoutedMessage::FindLeader { shard, term, origin } if is_valid(shard) => {
-                let hint = self.host.router.get_leader(shard);
+                let hint = self.host.context.router.get_leader(shard);
                 if hint.term > term {
                     self.host.send_routed(origin, RoutedMessage::Leader { shard, hint });
                 }
             }
-            RoutedMessage::Report(report) => self.receive_report(&report),
-            RoutedMessage::ReportReceived => self.host.router.record_answer(CLUSTER_MAP_SHARD),
+            RoutedMessage::Report(report) => self.receive_report(report),
+            RoutedMessage::ReportReceived => {
+                self.host.context.router.record_answer(CLUSTER_MAP_SHARD)
+            }
             _ => tracing::warn!("dropped a message that names an invalid shard"),
         }
     }
@@ -125,29 +124,24 @@ impl Node {
         host.learn_leader(source, origin);
         // A delivery from `source` does not show that messages to it arrive.
         if !envelope.message.expects_answer() {
-            host.router.record_answer(source);
+            host.context.router.record_answer(source);
         }
-        if let Some(replica) =
-            self.replicas.get_mut(&destination).filter(|replica| replica.is_leading())
-        {
-            return replica.receive_pair_message(source, envelope.message, host);
+        if self.replicas.get(&destination).is_some_and(ShardExecutor::is_leading) {
+            let input = ShardInput::PairMessage { source, message: envelope.message };
+            return self.dispatch(destination, input);
         }
-        let hint = host.router.get_leader(destination);
-        if hint.node != host.node && !envelope.is_forwarded {
+        let hint = host.context.router.get_leader(destination);
+        if hint.node != host.context.node && !envelope.is_forwarded {
             envelope.is_forwarded = true;
             host.send_routed(hint.node, RoutedMessage::Pair(envelope));
             host.send_routed(origin.node, RoutedMessage::Leader { shard: destination, hint });
         }
     }
 
-    fn receive_report(&mut self, report: &Report) {
-        let now = self.host.get_time();
-        if self
-            .replicas
-            .get_mut(&CLUSTER_MAP_SHARD)
-            .is_some_and(|replica| replica.record_report(report, now))
-        {
+    fn receive_report(&mut self, report: Report) {
+        if self.replicas.get(&CLUSTER_MAP_SHARD).is_some_and(ShardExecutor::is_leading) {
             self.host.send_routed(report.node, RoutedMessage::ReportReceived);
+            self.dispatch(CLUSTER_MAP_SHARD, ShardInput::Report(report));
         }
     }
 }

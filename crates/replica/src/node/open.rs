@@ -16,12 +16,13 @@ use rand::rngs::SmallRng;
 
 use super::Node;
 use crate::boot::{Boot, DiskOrigin};
+use crate::context::{NodeContext, SharedLimits};
+use crate::executor::StoredReplica;
 use crate::host::Host;
 use crate::outbox::Outbox;
 use crate::pacer::Pacer;
 use crate::peers::Peers;
 use crate::raft_types::{FIRST_INCARNATION, LogPosition, Membership, create_replica_id, get_node};
-use crate::replica::{Replica, StoredReplica};
 use crate::router::Router;
 use crate::snapshot::{SnapshotHeader, parse_snapshot_name, read_snapshot, write_snapshot};
 use crate::state_machine::StateStore;
@@ -91,7 +92,8 @@ impl Node {
         let is_new_wal = recovery.is_none();
         let cache = Arc::new(HistoryCache::new(options.history_cache_bytes));
         let pacer = Pacer::new(options.entry_interval, map.ledger.get_block_interval());
-        let mut host = Host {
+        let wal = WalQueue::new(wal);
+        let context = NodeContext {
             node,
             now,
             store: StateStore {
@@ -100,26 +102,27 @@ impl Node {
                 history_options: options.history,
                 ledger_config: map.ledger,
             },
-            wal: WalQueue::new(wal),
+            wal: wal.get_status(),
             peers: Peers::default(),
             router: Router::new(node, options.routing, &map),
-            outbox: Outbox::default(),
-            effects: vec![Effect::MapChanged(map.clone())],
-            loopback: Vec::new(),
-            leader_changes: Vec::new(),
-            busy_shards: BTreeSet::new(),
-            read_job_count: 0,
-            fetch_count: 0,
-            downloading_shard: None,
             disk_free_bytes: None,
             is_shutting_down: false,
+            limits: SharedLimits::default(),
+            options,
+            map: map.clone(),
+        };
+        let mut host = Host {
+            context,
+            wal,
+            outbox: Outbox::default(),
+            effects: vec![Effect::MapChanged(map)],
+            loopback: Vec::new(),
+            leader_changes: Vec::new(),
             counters: NodeCounters::default(),
             save_latency: LatencyHistogram::default(),
             credit_latency: LatencyHistogram::default(),
             rng: SmallRng::seed_from_u64(seed),
-            is_map_doubtful: false,
-            options,
-            map,
+            is_map_unverified: false,
         };
 
         let trust = match (recover, origin.is_copied()) {
@@ -127,15 +130,15 @@ impl Node {
             (false, true) => Trust::Suspect,
             (false, false) => Trust::Trusted,
         };
-        let stored_map_version = host.map.version;
-        let replicas = load_replicas(recovery, trust, &mut host)?;
-        host.is_map_doubtful = is_new_wal && replicas.is_empty();
+        let stored_map_version = host.context.map.version;
+        let replicas = load_replicas(recovery, trust, &host)?;
+        host.is_map_unverified = is_new_wal && replicas.is_empty();
         let mut node = Self {
             boot: Boot::new(origin, is_new_wal, &mut host),
             stored_map_version,
-            pushed_map_version: host.map.version,
+            pushed_map_version: 0,
             host,
-            replicas,
+            replicas: BTreeMap::new(),
             pacer,
             round_cursor: None,
             raft_peers: BTreeSet::new(),
@@ -145,6 +148,10 @@ impl Node {
             is_measuring_disk: false,
             fatal_error: None,
         };
+        for (shard, stored) in replicas {
+            node.add_replica(shard, stored);
+        }
+        node.pushed_map_version = node.get_map().version;
         node.update_replica_set();
         Ok(node)
     }
@@ -189,8 +196,8 @@ fn open_wal(
 fn load_replicas(
     recovery: Option<WalRecovery>,
     trust: Trust,
-    host: &mut Host,
-) -> Result<BTreeMap<ShardId, Replica>, StorageError> {
+    host: &Host,
+) -> Result<BTreeMap<ShardId, Option<StoredReplica>>, StorageError> {
     let (records, damaged) =
         recovery.map(|recovery| (recovery.records, recovery.damaged)).unwrap_or_default();
     let mut evidence = BTreeMap::<ShardId, WalEvidence>::new();
@@ -206,21 +213,17 @@ fn load_replicas(
     }
 
     // A shard with segments alone gets an empty replica, which replaces or deletes them.
-    let files = host.store.disk.list_files()?;
+    let files = host.context.store.disk.list_files()?;
     let shards = files
         .iter()
         .filter_map(|file| parse_snapshot_name(file).or_else(|| parse_segment_name(file)));
-    let shards: BTreeSet<_> = shards.filter(|&shard| shard < host.map.ledger.shard_count).collect();
-    let mut replicas = BTreeMap::new();
-    for shard in shards {
-        let replica =
-            match load_replica(shard, evidence.remove(&shard).unwrap_or_default(), trust, host)? {
-                Some(stored) => Replica::new(shard, stored, host),
-                None => Replica::create_empty(shard, host.create_replica_id(), host),
-            };
-        replicas.insert(shard, replica);
-    }
-    Ok(replicas)
+    let shards: BTreeSet<_> =
+        shards.filter(|&shard| shard < host.context.map.ledger.shard_count).collect();
+    let load = |shard| {
+        let evidence = evidence.remove(&shard).unwrap_or_default();
+        Ok((shard, load_replica(shard, evidence, trust, host)?))
+    };
+    shards.into_iter().map(load).collect()
 }
 
 /// Returns `None` if the shard has no usable snapshot.
@@ -230,7 +233,7 @@ fn load_replica(
     trust: Trust,
     host: &Host,
 ) -> Result<Option<StoredReplica>, StorageError> {
-    let (mut snapshot, machine) = match read_snapshot(&host.store, shard) {
+    let (mut snapshot, machine) = match read_snapshot(&host.context.store, shard) {
         Ok(loaded) => loaded,
         Err(error) if error.is_not_found() || error.is_damage() => {
             tracing::warn!(shard, %error, "the replica will be rebuilt from its peers");
@@ -238,11 +241,11 @@ fn load_replica(
         }
         Err(error) => return Err(error),
     };
-    if get_node(snapshot.replica) != host.node {
+    if get_node(snapshot.replica) != host.context.node {
         let owner = get_node(snapshot.replica);
         return Err(io::Error::other(format!(
             "the state directory belongs to node {owner}, not {}",
-            host.node
+            host.context.node
         ))
         .into());
     }
@@ -250,7 +253,7 @@ fn load_replica(
     let own_state = evidence.replay.state.filter(|(_, state)| state.replica == snapshot.replica);
     let entries = own_state.and_then(|_| evidence.replay.into_entries_after(snapshot.last_entry));
     let (state_position, mut state) = own_state.unwrap_or((
-        host.wal.get_position(),
+        host.context.wal.position,
         DurableState {
             replica: snapshot.replica,
             trust: Trust::Lost,

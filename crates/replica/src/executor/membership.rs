@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use bursa_protocol::MemberStatus;
-use bursa_protocol::wire::encode_value;
-use raft::ProgressState;
 
-use super::Replica;
-use crate::host::Host;
+use super::ShardExecutor;
+use crate::context::NodeContext;
 use crate::raft_types::{MembershipChange, ReplicaId, get_node};
 
 /// A member that has not answered for this long is not live.
@@ -30,35 +28,30 @@ const URGENT_FITNESS_DURATION: Duration = Duration::from_millis(1500);
 /// A handover that fails blocks proposals for an election timeout, so attempts are spaced.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(2);
 
-impl Replica {
-    pub(super) fn tick_leadership(&mut self, host: &mut Host) {
+impl ShardExecutor {
+    pub(super) fn tick_leadership(&mut self, context: &NodeContext) {
         let Some(leadership) = &mut self.leadership else { return };
-        let now = host.get_time();
+        let now = context.get_time();
         leadership.join_requests.retain(|_, time| now < *time + JOIN_REQUEST_TIMEOUT);
         leadership.last_heard.retain(|_, time| now < *time + MEMBER_TIMEOUT);
-        self.update_disk_state(host);
-        self.hand_over_if_needed(host);
+        self.update_disk_state(context);
+        self.hand_over_if_needed(context);
 
-        let raft = &self.raft.raft;
-        let is_changing =
-            raft.has_pending_conf() || self.membership.is_joint() || raft.lead_transferee.is_some();
-        if !is_changing && let Some(change) = self.plan_membership_change(host) {
+        let is_changing = self.raft.is_changing_membership() || self.raft.is_handing_over();
+        if !is_changing && let Some(change) = self.plan_membership_change(context) {
             tracing::info!(shard = self.shard, ?change, "changing membership");
-            let mut context = Vec::new();
-            encode_value(&change, &mut context);
-            self.raft
-                .propose_conf_change(context, change.to_conf_change())
-                .expect("a leader accepts the change");
+            self.raft.propose_membership_change(change);
         }
     }
 
-    fn plan_membership_change(&self, host: &Host) -> Option<MembershipChange> {
+    fn plan_membership_change(&self, context: &NodeContext) -> Option<MembershipChange> {
         let leadership = self.leadership.as_ref()?;
-        let placement = host.map.get_replica_nodes(self.shard);
+        let placement = context.map.get_replica_nodes(self.shard);
         let is_placed = |replica: ReplicaId| placement.contains(&get_node(replica));
-        let (voters, learners) = (&self.membership.voters, &self.membership.learners);
+        let (voters, learners) =
+            (&self.raft.get_membership().voters, &self.raft.get_membership().learners);
 
-        let has_heard_all = host.get_time() >= leadership.since + JOIN_REQUEST_TIMEOUT;
+        let has_heard_all = context.get_time() >= leadership.since + JOIN_REQUEST_TIMEOUT;
         let is_abandoned = |id: &ReplicaId| {
             !is_placed(*id) || has_heard_all && !leadership.join_requests.contains_key(id)
         };
@@ -68,19 +61,20 @@ impl Replica {
         if let Some(&id) = leadership
             .join_requests
             .keys()
-            .find(|&&id| is_placed(id) && !self.membership.contains(id))
+            .find(|&&id| is_placed(id) && !self.raft.get_membership().contains(id))
         {
             return Some(MembershipChange::AddLearner(id));
         }
 
         // A voter that is not live goes first. The leader hands over instead of removing itself.
         let surplus_voter = (voters.iter().copied())
-            .filter(|&voter| !is_placed(voter) && voter != self.get_id())
+            .filter(|&voter| !is_placed(voter) && voter != self.raft.get_id())
             .min_by_key(|&voter| self.is_caught_up(voter));
         let has_voter = |node| voters.iter().any(|&voter| get_node(voter) == node);
         // An id can be admitted twice. Responses from its first membership may still arrive, and
         // until it has applied its admission, it may yet conclude that it was removed.
-        let is_promotable = |&id: &ReplicaId| self.is_caught_up(id) && self.knows_membership(id);
+        let is_promotable =
+            |&id: &ReplicaId| self.is_caught_up(id) && self.raft.is_membership_known_to(id);
         match learners.iter().copied().find(is_promotable) {
             Some(learner) => {
                 let predecessor =
@@ -98,29 +92,31 @@ impl Replica {
         }
     }
 
-    pub fn hand_over_if_needed(&mut self, host: &mut Host) {
-        let now = host.get_time();
+    fn hand_over_if_needed(&mut self, context: &NodeContext) {
+        let now = context.get_time();
         if self.leadership.as_ref().is_none_or(|leadership| now < leadership.next_handover) {
             return;
         }
-        let placement = host.map.get_replica_nodes(self.shard);
+        let placement = context.map.get_replica_nodes(self.shard);
         let get_rank =
             |node| placement.iter().position(|&placed| placed == node).unwrap_or(placement.len());
-        let must_leave = !host.can_lead() || self.files.has_damage();
+        let must_leave = !context.can_lead() || self.files.has_damage();
         let is_better = |voter: ReplicaId| {
-            let peer = host.peers.get(get_node(voter));
-            if host.is_shutting_down {
+            let peer = context.peers.get(get_node(voter));
+            if context.is_shutting_down {
                 peer.can_lead_for(Duration::ZERO, now)
             } else if must_leave {
                 peer.can_lead_for(URGENT_FITNESS_DURATION, now)
             } else {
-                get_rank(get_node(voter)) < get_rank(host.node)
-                    && (get_rank(get_node(voter)) == 0 || !host.is_assigned(self.shard))
+                get_rank(get_node(voter)) < get_rank(context.node)
+                    && (get_rank(get_node(voter)) == 0 || !context.is_assigned(self.shard))
                     && peer.can_lead_for(SUCCESSOR_FITNESS_DURATION, now)
             }
         };
-        let successor = (self.membership.voters.iter().copied())
-            .filter(|&voter| voter != self.get_id() && is_better(voter) && self.is_caught_up(voter))
+        let successor = (self.raft.get_membership().voters.iter().copied())
+            .filter(|&voter| {
+                voter != self.raft.get_id() && is_better(voter) && self.is_caught_up(voter)
+            })
             .min_by_key(|&voter| get_rank(get_node(voter)));
         if let (Some(successor), Some(leadership)) = (successor, &mut self.leadership) {
             tracing::debug!(
@@ -130,8 +126,8 @@ impl Replica {
                 "handing leadership over"
             );
             leadership.next_handover = now + HANDOVER_INTERVAL;
-            host.counters.leader_handovers += 1;
-            self.raft.transfer_leader(successor);
+            self.output.count(|counters| counters.leader_handovers += 1);
+            self.raft.hand_over(successor);
         }
     }
 
@@ -142,12 +138,12 @@ impl Replica {
     }
 
     fn is_caught_up(&self, member: ReplicaId) -> bool {
-        let raft = &self.raft.raft;
-        member == raft.id
+        member == self.raft.get_id()
             || self.is_live(member)
-                && raft.prs().get(member).is_some_and(|progress| {
-                    progress.state == ProgressState::Replicate
-                        && progress.matched + CAUGHT_UP_LAG_ENTRIES >= raft.raft_log.committed
+                && self.raft.get_progress(member).is_some_and(|progress| {
+                    progress.is_replicating
+                        && progress.matched_index + CAUGHT_UP_LAG_ENTRIES
+                            >= self.raft.get_commit_index()
                 })
     }
 
@@ -155,20 +151,19 @@ impl Replica {
     /// replica's vote may still be needed.
     pub(super) fn is_membership_final(&self) -> bool {
         self.is_leading()
-            && !self.membership.is_joint()
-            && !self.raft.raft.has_pending_conf()
-            && self.membership.voters.iter().all(|&voter| self.knows_membership(voter))
-    }
-
-    fn knows_membership(&self, member: ReplicaId) -> bool {
-        let progress = self.raft.raft.prs().get(member);
-        member == self.get_id()
-            || progress.is_some_and(|progress| progress.committed_index >= self.membership_index)
+            && !self.raft.is_changing_membership()
+            && self
+                .raft
+                .get_membership()
+                .voters
+                .iter()
+                .all(|&voter| self.raft.is_membership_known_to(voter))
     }
 
     /// Whether the voters are the placement's, and all caught up.
-    pub(super) fn is_settled(&self, host: &Host) -> bool {
-        let (voters, placement) = (&self.membership.voters, host.map.get_replica_nodes(self.shard));
+    pub(super) fn is_converged(&self, context: &NodeContext) -> bool {
+        let (voters, placement) =
+            (&self.raft.get_membership().voters, context.map.get_replica_nodes(self.shard));
         self.is_membership_final()
             && voters.len() == placement.len()
             && voters
@@ -177,24 +172,25 @@ impl Replica {
     }
 
     pub(super) fn get_member_statuses(&self) -> Vec<MemberStatus> {
-        let members = self.membership.get_members().filter(|_| self.is_leading());
+        let members = self.raft.get_membership().get_members().filter(|_| self.is_leading());
         members
             .map(|member| MemberStatus {
                 node: get_node(member),
-                voter: self.membership.is_voter(member),
+                voter: self.raft.get_membership().is_voter(member),
                 // Until it knows the membership, it cannot elect without the replaced replica.
-                caught_up: self.is_caught_up(member) && self.knows_membership(member),
+                caught_up: self.is_caught_up(member) && self.raft.is_membership_known_to(member),
             })
             .collect()
     }
 
     /// Returns the index after which the log must be kept for live followers and snapshots.
     pub(super) fn get_oldest_needed_index(&self) -> u64 {
-        let base_index = self.get_log().get_base().index;
-        let followers = self.raft.raft.prs().iter().filter(|(member, _)| self.is_live(**member));
+        let base_index = self.raft.get_log().get_base().index;
+        let followers = self.raft.get_membership().get_members().filter(|&id| self.is_live(id));
         let matched = followers
-            .map(|(_, progress)| progress.matched)
+            .filter_map(|id| Some(self.raft.get_progress(id)?.matched_index))
             .filter(|&matched| matched >= base_index);
-        matched.chain(self.get_export_index()).min().unwrap_or(u64::MAX)
+        let offered = self.snapshot_sender.as_ref().map(|sender| sender.last_entry.index);
+        matched.chain(offered).min().unwrap_or(u64::MAX)
     }
 }

@@ -1,16 +1,16 @@
 //! How a replica describes itself.
 
 use bursa_protocol::{ReplicaStatus, Role, ShardStatus};
-use raft::StateRole;
 
-use super::Replica;
-use crate::host::Host;
+use super::ShardExecutor;
+use crate::context::NodeContext;
 use crate::message::ShardReport;
+use crate::raft_group::RaftRole;
 
 /// A replica that is within this many entries of the commit index has caught up.
 const READY_LAG_ENTRIES: u64 = 64;
 
-impl Replica {
+impl ShardExecutor {
     pub fn get_status(&self) -> ReplicaStatus {
         let machine = self.machine.as_ref();
         let pairs = machine.filter(|_| self.is_leading()).map(|machine| machine.ledger.get_pairs());
@@ -20,8 +20,8 @@ impl Replica {
             shard: self.shard,
             role: self.get_role(),
             leader: self.get_leader_node(),
-            term: self.get_term(),
-            applied_index: self.applied_index,
+            term: self.raft.get_term(),
+            applied_index: self.raft.get_applied_index(),
             state_digest: machine.map_or(0, |machine| machine.ledger.get_digest()),
             event_count: machine.map_or(0, |machine| machine.history.get_event_count()),
             summary: machine.map(|machine| machine.ledger.get_summary()),
@@ -31,38 +31,37 @@ impl Replica {
     }
 
     fn get_role(&self) -> Role {
-        match self.raft.raft.state {
-            _ if self.standing.is_stopped() => Role::Stopped,
-            _ if !self.standing.is_active() || self.machine.is_none() => Role::Recovering,
-            _ if !self.membership.is_voter(self.get_id()) => Role::Learner,
-            StateRole::Leader => Role::Leader,
-            StateRole::Follower => Role::Follower,
-            StateRole::PreCandidate | StateRole::Candidate => Role::Candidate,
+        match self.raft.get_role() {
+            _ if self.state.is_stopped() => Role::Stopped,
+            _ if !self.state.is_active() || self.machine.is_none() => Role::Recovering,
+            _ if !self.raft.is_voter() => Role::Learner,
+            RaftRole::Leader => Role::Leader,
+            RaftRole::Follower => Role::Follower,
+            RaftRole::PreCandidate | RaftRole::Candidate => Role::Candidate,
         }
     }
 
     /// Whether the replica is busy fetching or applying what it missed.
     pub fn is_catching_up(&self) -> bool {
-        self.download.is_some()
-            || self.standing.is_active()
-                && self.applied_index + READY_LAG_ENTRIES < self.apply_limit
+        self.snapshot_receiver.is_some()
+            || self.state.is_active() && self.raft.get_applicable_count() > READY_LAG_ENTRIES
     }
 
     /// Whether the replica is a voter that has applied an entry of its current leader.
     pub fn is_ready(&self) -> bool {
         matches!(self.get_role(), Role::Leader | Role::Follower)
-            && self.standing.is_complete()
+            && self.state.is_complete()
             && self.get_leader_node().is_some()
-            && self.raft.raft.apply_to_current_term()
+            && self.raft.has_applied_current_term()
             && !self.is_catching_up()
     }
 
-    pub(super) fn get_shard_status(&self, host: &Host) -> ShardStatus {
+    pub(super) fn get_shard_status(&self, context: &NodeContext) -> ShardStatus {
         let machine = self.machine.as_ref().expect("a leader has state");
         ShardStatus {
             shard: self.shard,
-            leader: host.node,
-            term: self.get_term(),
+            leader: context.node,
+            term: self.raft.get_term(),
             event_count: machine.history.get_event_count(),
             summary: machine.ledger.get_summary(),
             members: self.get_member_statuses(),
@@ -71,12 +70,12 @@ impl Replica {
     }
 
     /// Returns the leader's report to the placement controller.
-    pub fn get_report(&self, host: &Host) -> Option<ShardReport> {
+    pub fn get_report(&self, context: &NodeContext) -> Option<ShardReport> {
         let machine = self.machine.as_ref().filter(|_| self.is_leading())?;
         Some(ShardReport {
             shard: self.shard,
             event_count: machine.history.get_event_count(),
-            is_settled: self.is_settled(host),
+            is_converged: self.is_converged(context),
         })
     }
 }

@@ -11,13 +11,10 @@ use bursa_protocol::{
 };
 use bursa_storage::{History, HistoryView, StorageError};
 
-use super::Replica;
+use super::{ShardExecutor, ShardOutcome};
 use crate::JobClass;
-use crate::host::Host;
-use crate::io::Outcome;
+use crate::context::NodeContext;
 use crate::state_machine::StateMachine;
-
-const READ_JOBS_MAX: usize = 4096;
 
 pub enum Read {
     History(HistoryQuery),
@@ -34,19 +31,22 @@ pub enum HistoryAnswer {
     Transfers(Vec<Option<Event>>),
 }
 
-impl Replica {
-    pub(super) fn answer_read(&mut self, id: RequestId, read: Read, host: &mut Host) {
+impl ShardExecutor {
+    pub(super) fn answer_read(&mut self, id: RequestId, read: Read, context: &NodeContext) {
         let result = match read {
-            Read::History(query) => self.start_history_read(id, query, host),
-            Read::MapUpdate(map) => self.propose_map(&map, Some(id), host),
-            Read::ClusterMap => return host.respond(id, Response::ClusterMap(host.map.clone())),
+            Read::History(query) => self.start_history_read(id, query, context),
+            Read::MapUpdate(map) => self.propose_map(&map, Some(id), context),
+            Read::ClusterMap => {
+                let map = self.get_map(context).clone();
+                return self.output.respond(id, Response::ClusterMap(map));
+            }
             Read::ShardStatus => {
-                return host
-                    .respond(id, Response::ShardStatus(Box::new(self.get_shard_status(host))));
+                let status = Box::new(self.get_shard_status(context));
+                return self.output.respond(id, Response::ShardStatus(status));
             }
         };
         if let Err(error) = result {
-            host.fail_request(id, error);
+            self.output.fail_request(id, error);
         }
     }
 
@@ -54,28 +54,55 @@ impl Replica {
         &mut self,
         request: RequestId,
         query: HistoryQuery,
-        host: &mut Host,
+        context: &NodeContext,
     ) -> Result<(), RequestError> {
         let (machine, shard, config) =
-            (self.machine.as_mut().expect("a leader has state"), self.shard, host.map.ledger);
+            (self.machine.as_mut().expect("a leader has state"), self.shard, context.map.ledger);
         validate_query(&query, shard, &config).map_err(RequestError::Invalid)?;
         if let HistoryQuery::GetStatement { account, .. } = query
             && machine.ledger.get_account(account).is_none()
         {
-            host.respond(request, Response::Statement(None));
+            self.output.respond(request, Response::Statement(None));
             return Ok(());
         }
-        if host.read_job_count >= READ_JOBS_MAX {
-            return Err(RequestError::Overloaded);
-        }
+        let permit = context.limits.read_jobs.try_acquire().ok_or(RequestError::Overloaded)?;
         let read = plan_read(&mut machine.history, shard, &config, query);
-        host.read_job_count += 1;
-        host.run_job(JobClass::Read, move || Outcome::HistoryRead {
-            shard,
-            request,
-            result: read(),
+        self.output.run_job(JobClass::Read, move || {
+            let _permit = permit;
+            ShardOutcome::HistoryRead { request, result: read() }
         });
         Ok(())
+    }
+
+    pub(super) fn complete_history_read(
+        &mut self,
+        request: RequestId,
+        result: Result<HistoryAnswer, StorageError>,
+        context: &NodeContext,
+    ) {
+        // A leader's ledger has only advanced since the read was confirmed.
+        let machine = self.machine.as_ref().filter(|_| self.is_leading());
+        let get_status = |machine: &StateMachine, event: Option<Event>| {
+            event.map(|event| TransferStatus {
+                event,
+                result: machine.ledger.get_transfer_result(&event.record),
+            })
+        };
+        let response = match (result, machine) {
+            (Ok(HistoryAnswer::Complete(response)), _) => response,
+            (Ok(HistoryAnswer::Transfer(event)), Some(machine)) => {
+                Response::TransferStatus(get_status(machine, event))
+            }
+            (Ok(HistoryAnswer::Transfers(events)), Some(machine)) => Response::TransferStatuses(
+                events.into_iter().map(|event| get_status(machine, event)).collect(),
+            ),
+            (Ok(_), None) => Response::Failed(RequestError::NotLeader { leader: None }),
+            (Err(error), _) => {
+                self.record_read_error(&error, context);
+                Response::Failed(RequestError::Unavailable(error.to_string()))
+            }
+        };
+        self.output.respond(request, response);
     }
 }
 
@@ -140,44 +167,6 @@ fn plan_read(
             })
         }
     }
-}
-
-/// `replica` is absent if it was deleted while the job ran.
-pub fn complete_history_read(
-    replica: Option<&mut Replica>,
-    request: RequestId,
-    result: Result<HistoryAnswer, StorageError>,
-    host: &mut Host,
-) {
-    host.read_job_count -= 1;
-    // A leader's ledger has only advanced since the read was confirmed.
-    let machine = replica
-        .as_ref()
-        .filter(|replica| replica.is_leading())
-        .and_then(|replica| replica.get_machine());
-    let get_status = |machine: &StateMachine, event: Option<Event>| {
-        event.map(|event| TransferStatus {
-            event,
-            result: machine.ledger.get_transfer_result(&event.record),
-        })
-    };
-    let response = match (result, machine) {
-        (Ok(HistoryAnswer::Complete(response)), _) => response,
-        (Ok(HistoryAnswer::Transfer(event)), Some(machine)) => {
-            Response::TransferStatus(get_status(machine, event))
-        }
-        (Ok(HistoryAnswer::Transfers(events)), Some(machine)) => Response::TransferStatuses(
-            events.into_iter().map(|event| get_status(machine, event)).collect(),
-        ),
-        (Ok(_), None) => Response::Failed(RequestError::NotLeader { leader: None }),
-        (Err(error), _) => {
-            if let Some(replica) = replica {
-                replica.record_read_error(&error, host);
-            }
-            Response::Failed(RequestError::Unavailable(error.to_string()))
-        }
-    };
-    host.respond(request, response);
 }
 
 fn read_statement(

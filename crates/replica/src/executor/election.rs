@@ -5,8 +5,9 @@ use std::time::Duration;
 use bursa_protocol::NodeId;
 use rand::Rng;
 
-use super::{ELECTION_TICKS_MAX, ELECTION_TICKS_MIN, Replica};
-use crate::host::Host;
+use super::ShardExecutor;
+use crate::context::NodeContext;
+use crate::raft_group::{ELECTION_TICKS_MIN, RaftRole};
 use crate::raft_types::{ReplicaId, get_node};
 
 /// Early campaigns are staggered by this much per rank in the placement, to avoid split votes.
@@ -60,115 +61,109 @@ impl Election {
     }
 }
 
-impl Replica {
+impl ShardExecutor {
     /// Notes a change of term or leader.
-    pub(super) fn observe_election(&mut self, host: &mut Host) {
-        let (term, election) = (self.raft.raft.term, &mut self.election);
+    pub(super) fn observe_election(&mut self, context: &NodeContext) {
+        let (term, election) = (self.raft.get_term(), &mut self.election);
         if election.term != term {
-            (election.term, election.started_at) = (term, host.get_time());
+            (election.term, election.started_at) = (term, context.get_time());
             election.leaderless_term_count += 1;
-            election.jitter = host.rng.random_range(Duration::ZERO..BACKOFF_MIN * 2);
+            election.jitter = self.rng.random_range(Duration::ZERO..BACKOFF_MIN * 2);
         }
-        if self.raft.raft.leader_id != raft::INVALID_ID {
+        if self.raft.get_leader().is_some() {
             election.leaderless_term_count = 0;
         }
     }
 
-    fn is_election_in_grace(&self, host: &Host) -> bool {
-        host.get_time() < self.election.get_grace_end(host.wal.get_last_latency())
+    fn is_election_in_grace(&self, context: &NodeContext) -> bool {
+        context.get_time() < self.election.get_grace_end(context.wal.last_latency)
     }
 
-    pub(super) fn tick_raft(&mut self, host: &mut Host) {
-        if self.is_raft_leader() {
-            self.last_leader_contact = host.get_time();
-        } else if self.is_election_in_grace(host) {
+    pub(super) fn tick_raft(&mut self, context: &NodeContext) {
+        if self.raft.is_leader() {
+            self.last_leader_contact = context.get_time();
+            self.raft.tick_leader();
+        } else if self.is_election_in_grace(context) {
             return;
         } else if self.can_campaign() {
-            // Replaces the library's unseeded draw. The term varies the order between rounds.
-            let ticks = ELECTION_TICKS_MIN + 2 * self.get_rank(host) + self.get_term() as usize % 2;
-            self.raft.raft.set_randomized_election_timeout(ticks.min(ELECTION_TICKS_MAX - 1));
+            // One or two ticks per rank. The term varies the order between rounds.
+            let stagger_ticks = 2 * self.get_rank(context) + self.raft.get_term() as usize % 2;
+            self.raft.tick_follower(ELECTION_TICKS_MIN + stagger_ticks);
         } else {
-            // The leader's lease must still expire, or this replica would never vote.
-            self.raft.raft.election_elapsed += 1;
-            if self.raft.raft.election_elapsed >= ELECTION_TICKS_MIN {
-                self.raft.raft.leader_id = raft::INVALID_ID;
-            }
-            return;
+            return self.raft.tick_lease();
         }
-        self.raft.tick();
-        self.update_leadership(host);
+        self.update_leadership(context);
     }
 
     fn can_campaign(&self) -> bool {
-        self.raft.raft.promotable()
-            && self.pending_readies.is_empty()
-            && !self.raft.has_ready()
-            && self.standing.is_complete()
-            && !self.files.has_damage()
+        self.raft.can_campaign() && self.state.is_complete() && !self.files.has_damage()
     }
 
     /// Returns how many live voters precede this one: by placement, and then by id. Two voters of
     /// equal rank would split the vote in every term.
-    fn get_rank(&self, host: &Host) -> usize {
-        let placement = host.map.get_replica_nodes(self.shard);
+    fn get_rank(&self, context: &NodeContext) -> usize {
+        let placement = context.map.get_replica_nodes(self.shard);
         let get_order = |voter: ReplicaId| {
             let index = placement.iter().position(|&node| node == get_node(voter));
             (index.unwrap_or(placement.len()), voter)
         };
-        let voters = self.membership.get_members().filter(|&id| self.membership.is_voter(id));
+        let voters = self
+            .raft
+            .get_membership()
+            .get_members()
+            .filter(|&id| self.raft.get_membership().is_voter(id));
         voters
-            .filter(|&voter| get_order(voter) < get_order(self.get_id()))
-            .filter(|&voter| !host.peers.get(get_node(voter)).is_down)
+            .filter(|&voter| get_order(voter) < get_order(self.raft.get_id()))
+            .filter(|&voter| !context.peers.get(get_node(voter)).is_down)
             .count()
     }
 
     /// Lets the preferred leader campaign without waiting for an election timeout.
-    pub fn start(&mut self, host: &mut Host) {
-        self.last_leader_contact = host.get_time();
-        if self.get_rank(host) == 0 {
-            self.schedule_early_campaign(host);
+    pub(super) fn start(&mut self, context: &NodeContext) {
+        self.last_leader_contact = context.get_time();
+        if self.get_rank(context) == 0 {
+            self.schedule_early_campaign(context);
         }
     }
 
-    pub fn handle_peer_down(&mut self, peer: NodeId, host: &mut Host) {
+    pub(super) fn handle_peer_down(&mut self, peer: NodeId, context: &NodeContext) {
         if self.get_leader_node() == Some(peer) {
-            self.schedule_early_campaign(host);
-        } else if self.is_raft_leader() {
-            for member in self.membership.get_members().filter(|&member| get_node(member) == peer) {
+            self.schedule_early_campaign(context);
+        } else if self.raft.is_leader() {
+            let members = self.raft.get_membership().get_members();
+            for member in members.filter(|&id| get_node(id) == peer).collect::<Vec<_>>() {
                 self.raft.report_unreachable(member);
             }
         }
     }
 
-    fn schedule_early_campaign(&mut self, host: &Host) {
+    fn schedule_early_campaign(&mut self, context: &NodeContext) {
         // The initial delay lets the other follower notice the failure too.
         let delay =
-            EARLY_CAMPAIGN_STAGGER / 8 + EARLY_CAMPAIGN_STAGGER * self.get_rank(host) as u32;
+            EARLY_CAMPAIGN_STAGGER / 8 + EARLY_CAMPAIGN_STAGGER * self.get_rank(context) as u32;
         self.election.early_campaign = Some(EarlyCampaign {
-            next_attempt: host.get_time() + delay,
+            next_attempt: context.get_time() + delay,
             attempts_left: EARLY_CAMPAIGN_ATTEMPTS,
         });
     }
 
-    pub(super) fn poll_early_campaign(&mut self, host: &mut Host) {
+    pub(super) fn poll_early_campaign(&mut self, context: &NodeContext) {
         let Some(mut campaign) = self.election.early_campaign.take() else { return };
         match self.get_leader_node() {
-            Some(leader) if !host.peers.get(leader).is_down => return,
-            // Ends the lease, during which this replica would ignore vote requests.
-            Some(_) => self.raft.raft.become_follower(self.get_term(), raft::INVALID_ID),
+            Some(leader) if !context.peers.get(leader).is_down => return,
+            Some(_) => self.raft.step_down(),
             None => {}
         }
-        if host.get_time() >= campaign.next_attempt {
-            campaign.next_attempt = host.get_time() + EARLY_CAMPAIGN_STAGGER * 3;
+        if context.get_time() >= campaign.next_attempt {
+            campaign.next_attempt = context.get_time() + EARLY_CAMPAIGN_STAGGER * 3;
             campaign.attempts_left -= 1;
             // A replica that has voted in this term leaves the candidate time to win.
-            let is_election_open = self.raft.raft.state == raft::StateRole::Candidate
-                || host.router.get_leader(self.shard).term < self.get_term()
-                    && self.raft.raft.vote != 0
-                    && self.raft.raft.election_elapsed < 2;
-            if self.can_campaign() && !is_election_open && !self.is_election_in_grace(host) {
-                let _ = self.raft.campaign();
-                self.update_leadership(host);
+            let is_election_open = self.raft.get_role() == RaftRole::Candidate
+                || context.router.get_leader(self.shard).term < self.raft.get_term()
+                    && self.raft.get_recent_vote().is_some();
+            if self.can_campaign() && !is_election_open && !self.is_election_in_grace(context) {
+                self.raft.campaign();
+                self.update_leadership(context);
             }
         }
         self.election.early_campaign = Some(campaign).filter(|campaign| campaign.attempts_left > 0);

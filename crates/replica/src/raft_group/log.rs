@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
+use super::convert::create_raft_snapshot;
 use crate::raft_types::{LogEntry, LogPosition, Membership, ReplicaId};
 
 pub struct Log {
@@ -19,9 +20,9 @@ pub struct Log {
     entries: VecDeque<StoredEntry>,
     size_bytes: usize,
     /// The snapshot that is ready to be offered to followers.
-    pub export: Option<(LogPosition, Membership)>,
+    pub(super) export: Option<(LogPosition, Membership)>,
     /// Set when Raft asks for a snapshot.
-    pub is_export_requested: Cell<bool>,
+    pub(super) is_export_requested: Cell<bool>,
 }
 
 pub struct StoredEntry {
@@ -154,13 +155,4 @@ impl raft::Storage for Log {
             _ => Err(StorageError::SnapshotTemporarilyUnavailable.into()),
         }
     }
-}
-
-/// Raft sees only a snapshot's metadata. The state travels apart from it.
-pub fn create_raft_snapshot(last_entry: LogPosition, membership: Membership) -> Snapshot {
-    let mut snapshot = Snapshot::default();
-    let metadata = snapshot.mut_metadata();
-    (metadata.index, metadata.term) = (last_entry.index, last_entry.term);
-    metadata.set_conf_state(membership.into());
-    snapshot
 }

@@ -1,0 +1,77 @@
+//! What a node's replicas may read of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::{ClusterMap, NodeId, ShardId, Time};
+
+use crate::NodeOptions;
+use crate::peers::Peers;
+use crate::permits::Permits;
+use crate::router::Router;
+use crate::state_machine::StateStore;
+use crate::wal_queue::WalStatus;
+
+const READ_JOBS_MAX: usize = 4096;
+
+/// Bounds the bytes that are queued ahead of appends on the data lanes.
+const FETCHES_MAX: usize = 6;
+
+/// With one at a time, catching up slows down with the disk, and so yields to live traffic.
+const DOWNLOAD_WRITES_MAX: usize = 1;
+
+/// Only the node changes it, so it does not reflect a replica's output until the node has taken
+/// that.
+pub struct NodeContext {
+    pub node: NodeId,
+    pub now: Time,
+    pub options: NodeOptions,
+    pub map: Arc<ClusterMap>,
+    pub store: StateStore,
+    pub wal: WalStatus,
+    pub peers: Peers,
+    pub router: Router,
+    /// Absent until it has been measured.
+    pub disk_free_bytes: Option<u64>,
+    pub is_shutting_down: bool,
+    pub limits: SharedLimits,
+}
+
+#[derive(Clone)]
+pub struct SharedLimits {
+    pub read_jobs: Permits,
+    /// Snapshot parts that were requested from peers, or that wait to be written.
+    pub fetches: Permits,
+    /// Fetched segments that are being written.
+    pub download_writes: Permits,
+}
+
+impl Default for SharedLimits {
+    fn default() -> Self {
+        Self {
+            read_jobs: Permits::new(READ_JOBS_MAX),
+            fetches: Permits::new(FETCHES_MAX),
+            download_writes: Permits::new(DOWNLOAD_WRITES_MAX),
+        }
+    }
+}
+
+impl NodeContext {
+    pub fn get_time(&self) -> Duration {
+        self.now.monotonic
+    }
+
+    pub fn is_assigned(&self, shard: ShardId) -> bool {
+        self.map.get_replica_nodes(shard).contains(&self.node)
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.wal.is_out_of_space
+            || self.disk_free_bytes.is_some_and(|free| free < self.options.disk_reserve_bytes)
+    }
+
+    /// Whether the node should keep the leaderships that it has.
+    pub fn can_lead(&self) -> bool {
+        !self.is_shutting_down && !self.is_disk_full() && !self.wal.is_stalled(self.get_time())
+    }
+}

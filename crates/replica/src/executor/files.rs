@@ -1,0 +1,273 @@
+//! A replica's background writes: segments, snapshots, repairs and deletion.
+
+use std::collections::BTreeMap;
+
+use bursa_ledger::RequestId;
+use bursa_protocol::ShardId;
+use bursa_storage::{Disk, SegmentInfo, StorageError, parse_segment_name, write_file};
+use bytes::Bytes;
+use rand::seq::IndexedRandom;
+
+use super::{ShardExecutor, ShardOutcome};
+use crate::JobClass;
+use crate::context::NodeContext;
+use crate::message::{Part, ShardMessage};
+use crate::permits::Permit;
+use crate::raft_types::{LogPosition, Membership};
+use crate::snapshot::{SnapshotHeader, get_snapshot_name, write_snapshot};
+use crate::state_machine::StateMachine;
+use crate::wal_record::Trust;
+
+pub struct Files {
+    /// The last entry in the snapshot file.
+    pub snapshot_position: LogPosition,
+    /// The replica needs no WAL record below this position.
+    wal_position: u64,
+    is_checkpoint_requested: bool,
+    /// Damaged segments, each with a peer's copy once that has arrived.
+    repairs: BTreeMap<String, Option<Bytes>>,
+    pub recovery_request: Option<RequestId>,
+    is_deleted: bool,
+}
+
+pub enum FileOutcome {
+    Segment(Result<SegmentInfo, StorageError>),
+    Checkpoint(Result<SnapshotHeader, StorageError>),
+    /// A segment that was fetched from a peer.
+    Copy {
+        file: String,
+        result: Result<(), StorageError>,
+    },
+    Export {
+        last_entry: LogPosition,
+        state: Bytes,
+    },
+    Install(Result<(SnapshotHeader, Box<StateMachine>), StorageError>),
+    Recovery(Result<SnapshotHeader, StorageError>),
+    Deletion(Result<(), StorageError>),
+}
+
+impl Files {
+    pub fn new(snapshot: &SnapshotHeader) -> Self {
+        Self {
+            snapshot_position: snapshot.last_entry,
+            wal_position: snapshot.wal_position,
+            is_checkpoint_requested: false,
+            repairs: BTreeMap::new(),
+            recovery_request: None,
+            is_deleted: false,
+        }
+    }
+
+    pub fn has_damage(&self) -> bool {
+        !self.repairs.is_empty()
+    }
+
+    pub fn record_snapshot(&mut self, header: &SnapshotHeader) {
+        (self.snapshot_position, self.wal_position) = (header.last_entry, header.wal_position);
+    }
+}
+
+impl ShardExecutor {
+    pub fn get_needed_wal_position(&self) -> u64 {
+        self.files.wal_position
+    }
+
+    pub fn is_checkpoint_requested(&self) -> bool {
+        self.files.is_checkpoint_requested
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.files.is_deleted
+    }
+
+    /// Asks the replica to stop needing the oldest part of the WAL.
+    pub(super) fn request_checkpoint(&mut self, context: &NodeContext) {
+        if self.machine.is_some()
+            && self.state.get_trust() != Trust::Lost
+            && !self.state.is_stopped()
+        {
+            self.files.is_checkpoint_requested = true;
+        } else {
+            // Only the state record matters, so a fresh copy of it is enough.
+            self.files.wal_position = context.wal.position;
+            self.state.mark_log_discarded();
+            self.write_state();
+        }
+    }
+
+    pub(super) fn start_file_job(&mut self, context: &NodeContext) {
+        if !self.file_scheduler.can_start_job(context.get_time()) {
+            return;
+        }
+        if self.state.is_removed() {
+            let (disk, shard) = (context.store.disk.clone(), self.shard);
+            self.run_file_job(move || FileOutcome::Deletion(delete_shard_files(&*disk, shard)));
+        } else if self.files.recovery_request.is_some() {
+            self.start_recovery(context);
+        } else if let Some((file, data)) = self
+            .files
+            .repairs
+            .iter_mut()
+            .find_map(|(file, data)| Some((file.clone(), data.take()?)))
+        {
+            self.write_segment_copy(file, data, None, context);
+        } else if self.start_download_job(context) || self.start_export(context) {
+            // The job is running.
+        } else if self.files.is_checkpoint_requested {
+            self.start_checkpoint(context);
+        } else if let Some(writer) =
+            self.machine.as_mut().and_then(|machine| machine.history.take_segment_writer())
+        {
+            self.run_file_job(move || FileOutcome::Segment(writer.write()));
+        }
+    }
+
+    pub(super) fn run_file_job(&mut self, work: impl FnOnce() -> FileOutcome + Send + 'static) {
+        self.file_scheduler.record_start(self.raft.get_id());
+        self.output.run_job(JobClass::Background, move || ShardOutcome::File(work()));
+    }
+
+    pub(super) fn complete_file_job(&mut self, outcome: FileOutcome, context: &NodeContext) {
+        if !self.file_scheduler.record_completion(self.raft.get_id()) {
+            return;
+        }
+        let result = match outcome {
+            FileOutcome::Segment(result) => {
+                let (segment, result) = match result {
+                    Ok(segment) => (Some(segment), Ok(())),
+                    Err(error) => (None, Err(error)),
+                };
+                self.machine
+                    .as_mut()
+                    .expect("a history wrote it")
+                    .history
+                    .complete_segment(segment);
+                result
+            }
+            FileOutcome::Checkpoint(result) => result.map(|header| {
+                self.files.record_snapshot(&header);
+                self.files.is_checkpoint_requested = false;
+                self.output.count(|counters| counters.snapshots_written += 1);
+            }),
+            FileOutcome::Copy { file, result } => result.map(|()| {
+                if self.files.repairs.remove(&file).is_some() {
+                    tracing::info!(shard = self.shard, file, "repaired a segment from a peer");
+                }
+                if let Some(receiver) = &mut self.snapshot_receiver {
+                    receiver.record_written_segment(file);
+                }
+            }),
+            FileOutcome::Export { last_entry, state } => {
+                return self.complete_export(last_entry, state);
+            }
+            FileOutcome::Install(result) => self.complete_install(result, context),
+            FileOutcome::Recovery(result) => {
+                result.map(|header| self.complete_recovery(header, context))
+            }
+            FileOutcome::Deletion(result) => result.map(|()| self.files.is_deleted = true),
+        };
+        if let Err(error) = result {
+            tracing::warn!(shard = self.shard, %error, "a background write failed and will be retried");
+            self.file_scheduler.record_failure(context.get_time());
+        }
+    }
+
+    /// Returns the header of a snapshot at `last_entry`, and makes its `wal_position` true.
+    pub(super) fn prepare_snapshot(
+        &mut self,
+        last_entry: LogPosition,
+        membership: Membership,
+        context: &NodeContext,
+    ) -> SnapshotHeader {
+        let next_entry = self.raft.get_log().get(last_entry.index + 1);
+        let wal_position = next_entry.map_or(context.wal.position, |stored| stored.wal_position);
+        self.write_state();
+        SnapshotHeader { replica: self.raft.get_id(), last_entry, membership, wal_position }
+    }
+
+    fn start_checkpoint(&mut self, context: &NodeContext) {
+        // The file is ahead if Raft declined a snapshot that the log turned out to contain.
+        if self.raft.get_applied_index() < self.files.snapshot_position.index
+            || self.state.is_stopped()
+        {
+            self.files.is_checkpoint_requested = false;
+            return;
+        }
+        let age_bytes = context.options.wal_bytes_max / 2;
+        self.raft.rewrite_unapplied_entries(age_bytes, &mut self.output.wal, &context.wal);
+        let header = self.prepare_snapshot(
+            self.raft.get_applied_position(),
+            self.raft.get_membership().clone(),
+            context,
+        );
+        self.write_own_snapshot(header, FileOutcome::Checkpoint, context);
+    }
+
+    pub(super) fn write_own_snapshot(
+        &mut self,
+        header: SnapshotHeader,
+        to_outcome: fn(Result<SnapshotHeader, StorageError>) -> FileOutcome,
+        context: &NodeContext,
+    ) {
+        let state = self.machine.as_ref().expect("the replica has state").copy_state();
+        let (disk, shard) = (context.store.disk.clone(), self.shard);
+        self.run_file_job(move || {
+            to_outcome(
+                write_snapshot(&*disk, shard, &header, |output| state.encode(output))
+                    .map(|()| header),
+            )
+        });
+    }
+
+    pub(super) fn record_read_error(&mut self, error: &StorageError, context: &NodeContext) {
+        tracing::error!(shard = self.shard, %error, "reading the history failed");
+        if let StorageError::Damaged { file, .. } = error
+            && parse_segment_name(file) == Some(self.shard)
+            && !self.files.repairs.contains_key(file)
+        {
+            self.files.repairs.insert(file.clone(), None);
+            self.request_repairs(context);
+        }
+    }
+
+    pub(super) fn request_repairs(&mut self, context: &NodeContext) {
+        for file in self.files.repairs.keys() {
+            if let Some(&peer) = self.get_distinct_peer_nodes(context).choose(&mut self.rng) {
+                let part = Part::Segment { file: file.clone(), generation: self.get_generation() };
+                self.output.send(peer, ShardMessage::Fetch(part));
+            }
+        }
+    }
+
+    pub(super) fn receive_repair(&mut self, file: &str, data: &Bytes) {
+        if let Some(copy) = self.files.repairs.get_mut(file) {
+            *copy = Some(data.clone());
+        }
+    }
+
+    /// Holds `permit` during the write.
+    pub(super) fn write_segment_copy(
+        &mut self,
+        file: String,
+        data: Bytes,
+        permit: Option<Permit>,
+        context: &NodeContext,
+    ) {
+        let disk = context.store.disk.clone();
+        self.run_file_job(move || {
+            let _permit = permit;
+            FileOutcome::Copy { result: write_file(&*disk, &file, &data), file }
+        });
+    }
+}
+
+/// Removes the snapshot first, so that a crash leaves only files that nothing refers to.
+fn delete_shard_files(disk: &dyn Disk, shard: ShardId) -> Result<(), StorageError> {
+    let (snapshot, files) = (get_snapshot_name(shard), disk.list_files()?);
+    let segments = files.iter().filter(|file| parse_segment_name(file) == Some(shard));
+    for file in files.iter().filter(|file| **file == snapshot).chain(segments) {
+        disk.remove_file(file)?;
+    }
+    Ok(())
+}

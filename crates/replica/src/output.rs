@@ -1,0 +1,113 @@
+//! What a replica asks its node to do.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_ledger::{PairMessage, RequestId};
+use bursa_protocol::{
+    ClusterMap, NodeCounters, NodeId, RequestError, Response, ShardId, TransferResult,
+    TransferUpdates,
+};
+
+use crate::JobClass;
+use crate::executor::ShardOutcome;
+use crate::message::{LeaderHint, ShardMessage};
+use crate::wal_writer::WalWriter;
+
+/// The node takes it after each call to the replica, and runs the actions in order.
+#[derive(Default)]
+pub struct ReplicaOutput {
+    pub wal: WalWriter,
+    pub actions: Vec<Action>,
+}
+
+pub enum Action {
+    Send {
+        peer: NodeId,
+        message: ShardMessage,
+    },
+    /// `term` is zero unless the replica leads.
+    SendPairMessage {
+        term: u64,
+        destination: ShardId,
+        message: PairMessage,
+    },
+    Respond {
+        id: RequestId,
+        response: Response,
+    },
+    Run {
+        class: JobClass,
+        work: Box<dyn FnOnce() -> ShardOutcome + Send>,
+    },
+    AdoptMap(Arc<ClusterMap>),
+    LearnLeader(LeaderHint),
+    /// Tells every node.
+    AnnounceLeader(LeaderHint),
+    /// Tells `node`, without a relay.
+    Invite {
+        node: NodeId,
+        hint: LeaderHint,
+    },
+    Count(fn(&mut NodeCounters)),
+    RecordTransfers(TransferSample),
+}
+
+/// The metrics of one response to a transfer request.
+pub struct TransferSample {
+    pub latency: Duration,
+    pub saved_count: u64,
+    pub credited_count: u64,
+    pub refused_count: u64,
+}
+
+impl ReplicaOutput {
+    pub fn new(shard: ShardId) -> Self {
+        Self { wal: WalWriter::new(shard), actions: Vec::new() }
+    }
+
+    pub fn push(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+
+    pub fn send(&mut self, peer: NodeId, message: ShardMessage) {
+        self.push(Action::Send { peer, message });
+    }
+
+    pub fn respond(&mut self, id: RequestId, response: Response) {
+        self.push(Action::Respond { id, response });
+    }
+
+    pub fn fail_request(&mut self, id: RequestId, error: RequestError) {
+        self.respond(id, Response::Failed(error));
+    }
+
+    pub fn run_job(
+        &mut self,
+        class: JobClass,
+        work: impl FnOnce() -> ShardOutcome + Send + 'static,
+    ) {
+        self.push(Action::Run { class, work: Box::new(work) });
+    }
+
+    pub fn count(&mut self, update: fn(&mut NodeCounters)) {
+        self.push(Action::Count(update));
+    }
+}
+
+impl TransferSample {
+    pub fn new(updates: &TransferUpdates, latency: Duration) -> Self {
+        let (mut saved_count, mut credited_count, mut refused_count) = (0, 0, 0);
+        for (_, result) in &updates.results {
+            saved_count += u64::from(matches!(result, TransferResult::Saved { .. }));
+            credited_count += u64::from(matches!(result, TransferResult::Credited { .. }));
+            refused_count += u64::from(matches!(result, TransferResult::RetryLater { .. }));
+        }
+        Self {
+            latency,
+            saved_count: saved_count + credited_count,
+            credited_count: credited_count + updates.credited.len() as u64,
+            refused_count,
+        }
+    }
+}

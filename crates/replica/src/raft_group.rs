@@ -1,0 +1,377 @@
+//! One replica's part in its shard's Raft group. No other module imports the `raft` library.
+//!
+//! Some methods write to the library's public fields, which is why its version is pinned. Each of
+//! those has a test in `tests`.
+
+mod convert;
+mod log;
+mod persistence;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+
+use bursa_protocol::wire::encode_value;
+use raft::eraftpb::{self, HardState, MessageType};
+use raft::{INVALID_ID, ProgressState, RawNode, SnapshotStatus, StateRole};
+
+use self::convert::{CLUSTER_MAP_CONTEXT, create_raft_snapshot};
+pub use self::log::{Log, StoredEntry};
+pub use self::persistence::OutgoingMessage;
+use self::persistence::PendingReady;
+use crate::message::SnapshotOffer;
+use crate::raft_types::{
+    LogEntry, LogPosition, Membership, MembershipChange, RaftMessage, ReplicaId,
+};
+use crate::wal_record::DurableState;
+use crate::wal_writer::RecordSequence;
+
+/// The range of election timeouts.
+pub const ELECTION_TICKS_MIN: usize = 7;
+const ELECTION_TICKS_MAX: usize = 14;
+
+const APPEND_BYTES_MAX: u64 = 2 << 20;
+const APPENDS_IN_FLIGHT_MAX: usize = 64;
+
+pub struct RaftGroup {
+    node: RawNode<Log>,
+    /// As of `applied_index`.
+    membership: Membership,
+    /// An upper bound on the index of the last applied membership change.
+    membership_index: u64,
+    /// Once this is durable, a restart applies that change again.
+    membership_sequence: RecordSequence,
+    applied_index: u64,
+    /// Entries up to here are committed and durable.
+    apply_limit: u64,
+    durable_term: u64,
+    pending_readies: VecDeque<PendingReady>,
+    messages: Vec<OutgoingMessage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RaftRole {
+    Leader,
+    Follower,
+    PreCandidate,
+    Candidate,
+}
+
+/// What a leader knows of one member.
+#[derive(Clone, Copy)]
+pub struct MemberProgress {
+    pub matched_index: u64,
+    pub commit_index: u64,
+    /// It accepts appends in a stream, so it is neither probed nor sent a snapshot.
+    pub is_replicating: bool,
+}
+
+impl RaftGroup {
+    /// `entries` follow the snapshot that ends at `base` and has `membership`.
+    pub fn new(
+        state: DurableState,
+        base: LogPosition,
+        membership: Membership,
+        entries: Vec<StoredEntry>,
+    ) -> Self {
+        let last = entries.last().map_or(base, |stored| stored.entry.position);
+        // An installed snapshot can be durable before the term in which it arrived.
+        let (term, vote) =
+            if state.term < last.term { (last.term, 0) } else { (state.term, state.vote) };
+        let commit = state.commit_index.clamp(base.index, last.index);
+        let hard_state = HardState { term, vote, commit, ..HardState::default() };
+        let log = Log::new(base, entries, hard_state, membership.clone());
+        let config = raft::Config {
+            id: state.replica,
+            applied: base.index,
+            heartbeat_tick: 1,
+            election_tick: ELECTION_TICKS_MIN,
+            min_election_tick: ELECTION_TICKS_MIN,
+            max_election_tick: ELECTION_TICKS_MAX,
+            pre_vote: true,
+            check_quorum: true,
+            max_size_per_msg: APPEND_BYTES_MAX,
+            max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+            // The next append or heartbeat carries the commit index, which halves the packets.
+            skip_bcast_commit: true,
+            ..raft::Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        Self {
+            node: RawNode::new(&config, log, &logger).expect("the Raft configuration is valid"),
+            membership,
+            membership_index: base.index,
+            membership_sequence: 0,
+            applied_index: base.index,
+            apply_limit: commit,
+            durable_term: state.term,
+            pending_readies: VecDeque::new(),
+            messages: Vec::new(),
+        }
+    }
+
+    pub fn get_id(&self) -> ReplicaId {
+        self.node.raft.id
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.node.raft.term
+    }
+
+    pub fn get_role(&self) -> RaftRole {
+        match self.node.raft.state {
+            StateRole::Leader => RaftRole::Leader,
+            StateRole::Follower => RaftRole::Follower,
+            StateRole::PreCandidate => RaftRole::PreCandidate,
+            StateRole::Candidate => RaftRole::Candidate,
+        }
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.get_role() == RaftRole::Leader
+    }
+
+    pub fn get_leader(&self) -> Option<ReplicaId> {
+        Some(self.node.raft.leader_id).filter(|&id| id != INVALID_ID)
+    }
+
+    /// Returns the replica that got this one's vote, if that was at most one tick ago.
+    pub fn get_recent_vote(&self) -> Option<ReplicaId> {
+        let raft = &self.node.raft;
+        (raft.vote != INVALID_ID && raft.election_elapsed < 2).then_some(raft.vote)
+    }
+
+    pub fn get_membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.membership.is_voter(self.get_id())
+    }
+
+    /// Returns the entries that were handed to the WAL.
+    pub fn get_log(&self) -> &Log {
+        self.node.store()
+    }
+
+    /// Unlike [`Log::get_last`], includes the entries that were not handed to the WAL yet.
+    pub fn get_last_position(&self) -> LogPosition {
+        let log = &self.node.raft.raft_log;
+        LogPosition { term: log.last_term(), index: log.last_index() }
+    }
+
+    pub fn get_commit_index(&self) -> u64 {
+        self.node.raft.raft_log.committed
+    }
+
+    pub fn get_applied_index(&self) -> u64 {
+        self.applied_index
+    }
+
+    pub fn get_applied_position(&self) -> LogPosition {
+        let term = raft::Storage::term(self.get_log(), self.applied_index)
+            .expect("the applied entry's term is kept");
+        LogPosition { term, index: self.applied_index }
+    }
+
+    /// Returns the number of entries that are committed and durable, but not applied.
+    pub fn get_applicable_count(&self) -> u64 {
+        self.apply_limit.saturating_sub(self.applied_index)
+    }
+
+    /// Includes the entries that are not committed.
+    pub fn get_unapplied_entries(&self) -> impl Iterator<Item = &LogEntry> {
+        self.get_log().get_entries_after(self.applied_index)
+    }
+
+    pub fn has_applied_current_term(&self) -> bool {
+        self.node.raft.apply_to_current_term()
+    }
+
+    pub fn step(&mut self, message: RaftMessage) {
+        self.step_raft(message.into_raft());
+    }
+
+    fn step_raft(&mut self, message: eraftpb::Message) {
+        // The only errors are for messages from replicas that are no longer members.
+        let _ = self.node.step(message);
+    }
+
+    pub fn tick_leader(&mut self) {
+        self.node.tick();
+    }
+
+    /// Campaigns after `timeout_ticks` without a leader. Replaces the library's unseeded draw.
+    pub fn tick_follower(&mut self, timeout_ticks: usize) {
+        self.node.raft.set_randomized_election_timeout(timeout_ticks.min(ELECTION_TICKS_MAX - 1));
+        self.node.tick();
+    }
+
+    /// Never campaigns, but lets the leader's lease expire, or this replica would never vote.
+    pub fn tick_lease(&mut self) {
+        self.node.raft.election_elapsed += 1;
+        if self.node.raft.election_elapsed >= ELECTION_TICKS_MIN {
+            self.node.raft.leader_id = INVALID_ID;
+        }
+    }
+
+    /// Whether the replica is a voter with nothing left to persist.
+    pub fn can_campaign(&self) -> bool {
+        self.node.raft.promotable() && self.pending_readies.is_empty() && !self.node.has_ready()
+    }
+
+    pub fn campaign(&mut self) {
+        // It fails only for a replica that is not a member.
+        let _ = self.node.campaign();
+    }
+
+    /// Becomes a follower without a leader. That also ends the lease, during which the replica
+    /// ignores vote requests.
+    pub fn step_down(&mut self) {
+        self.node.raft.become_follower(self.get_term(), INVALID_ID);
+    }
+
+    /// Enters `term` with its vote spent, for a replica that may have voted in it and forgotten.
+    pub fn enter_term_without_vote(&mut self, term: u64) {
+        let raft = &mut self.node.raft;
+        raft.become_follower(term, INVALID_ID);
+        if raft.vote == INVALID_ID {
+            raft.vote = raft.id;
+        }
+    }
+
+    /// Returns the entry's index, or `None` unless the replica leads and is not handing over.
+    pub fn propose_ledger_entry(&mut self, data: Vec<u8>) -> Option<u64> {
+        self.propose_entry(&[], data)
+    }
+
+    /// Like [`Self::propose_ledger_entry`].
+    pub fn propose_cluster_map(&mut self, data: Vec<u8>) -> Option<u64> {
+        self.propose_entry(CLUSTER_MAP_CONTEXT, data)
+    }
+
+    fn propose_entry(&mut self, context: &[u8], data: Vec<u8>) -> Option<u64> {
+        self.node.propose(context.to_vec(), data).ok()?;
+        Some(self.node.raft.raft_log.last_index())
+    }
+
+    pub fn propose_membership_change(&mut self, change: MembershipChange) {
+        let mut context = Vec::new();
+        encode_value(&change, &mut context);
+        self.node
+            .propose_conf_change(context, change.to_conf_change())
+            .expect("a leader accepts the change");
+    }
+
+    /// Whether a leader has a membership change that is not applied, or is half applied.
+    pub fn is_changing_membership(&self) -> bool {
+        self.node.raft.has_pending_conf() || self.membership.is_joint()
+    }
+
+    pub fn hand_over(&mut self, successor: ReplicaId) {
+        self.node.transfer_leader(successor);
+    }
+
+    pub fn is_handing_over(&self) -> bool {
+        self.node.raft.lead_transferee.is_some()
+    }
+
+    pub fn get_progress(&self, member: ReplicaId) -> Option<MemberProgress> {
+        self.node.raft.prs().get(member).map(|progress| MemberProgress {
+            matched_index: progress.matched,
+            commit_index: progress.committed_index,
+            is_replicating: progress.state == ProgressState::Replicate,
+        })
+    }
+
+    /// Whether a leader has proof that `member` durably knows the current membership.
+    pub fn is_membership_known_to(&self, member: ReplicaId) -> bool {
+        let is_known = |progress: MemberProgress| progress.commit_index >= self.membership_index;
+        member == self.get_id() || self.get_progress(member).is_some_and(is_known)
+    }
+
+    pub fn report_unreachable(&mut self, member: ReplicaId) {
+        self.node.report_unreachable(member);
+    }
+
+    /// Records that the state machine has applied `entry`, without telling the library yet.
+    pub fn record_applied(&mut self, entry: &LogEntry) {
+        self.applied_index = entry.position.index;
+    }
+
+    /// Tells the library of the applied entries, which must be committed.
+    pub fn advance_applied(&mut self) {
+        self.node.advance_apply_to(self.applied_index);
+    }
+
+    /// Applies the membership change of the entry that was just recorded as applied.
+    pub fn apply_membership_change(&mut self, data: &[u8]) -> Result<(), String> {
+        let change =
+            MembershipChange::decode_conf_change(data).map_err(|error| error.to_string())?;
+        self.membership =
+            self.node.apply_conf_change(&change).map_err(|error| error.to_string())?.into();
+        self.membership_index = self.applied_index;
+        Ok(())
+    }
+
+    /// `sequence` is that of a state record that was written after the last membership change.
+    pub fn record_membership_write(&mut self, sequence: RecordSequence) {
+        self.membership_sequence = sequence;
+    }
+
+    /// Drops applied entries, up to `last_index`, until at most `size_bytes` remain.
+    pub fn trim_log(&mut self, last_index: u64, size_bytes: usize) {
+        self.node.mut_store().trim(last_index.min(self.applied_index), size_bytes);
+    }
+
+    /// Returns whether a follower has needed a snapshot since the last call.
+    pub fn take_snapshot_request(&mut self) -> bool {
+        self.get_log().is_export_requested.take()
+    }
+
+    /// Sets the snapshot that followers are offered.
+    pub fn set_snapshot(&mut self, snapshot: Option<(LogPosition, Membership)>) {
+        self.node.mut_store().export = snapshot;
+    }
+
+    /// Makes a leader offer its snapshot again, since an offer may be lost.
+    pub fn repeat_snapshot_offers(&mut self) {
+        for member in self.membership.get_members() {
+            let progress = self.node.raft.prs().get(member);
+            if progress.is_some_and(|progress| progress.state == ProgressState::Snapshot) {
+                self.node.report_snapshot(member, SnapshotStatus::Failure);
+            }
+        }
+    }
+
+    /// Whether the log makes a snapshot that ends at `last_entry` unnecessary.
+    pub fn covers_snapshot(&self, last_entry: LogPosition) -> bool {
+        let log = &self.node.raft.raft_log;
+        last_entry.index < log.committed || log.match_term(last_entry.index, last_entry.term)
+    }
+
+    /// Acknowledges a snapshot that is durable or covered. Returns whether it replaces the log, in
+    /// which case the caller must adopt its state.
+    pub fn step_snapshot(&mut self, offer: &SnapshotOffer) -> bool {
+        let mut message = eraftpb::Message {
+            msg_type: MessageType::MsgSnapshot,
+            from: offer.from,
+            to: offer.to,
+            term: offer.term,
+            ..Default::default()
+        };
+        message.set_snapshot(create_raft_snapshot(offer.last_entry, offer.membership.clone()));
+        self.step_raft(message);
+        let index = offer.last_entry.index;
+        let is_restored = index > self.applied_index
+            && self.node.snap().is_some_and(|snapshot| snapshot.get_metadata().index == index);
+        if is_restored {
+            (self.applied_index, self.apply_limit, self.membership_index) = (index, index, index);
+            self.membership = offer.membership.clone();
+            // A campaign reads the log from here. `advance_apply_to` would first need the next
+            // WAL append, although the snapshot is durable already.
+            self.node.raft.raft_log.applied = index;
+        }
+        is_restored
+    }
+}

@@ -1,0 +1,137 @@
+//! Pins the effect of each write to the library's internals.
+
+use super::*;
+use crate::raft_types::RaftMessageKind;
+use crate::wal_queue::WalStatus;
+use crate::wal_record::Trust;
+use crate::wal_writer::WalWriter;
+
+const BASE: LogPosition = LogPosition { term: 1, index: 1 };
+
+/// Replica 1 of three, following replica 2 in term 2.
+struct Follower {
+    group: RaftGroup,
+    wal: WalWriter,
+    status: WalStatus,
+}
+
+impl Follower {
+    fn new() -> Self {
+        let state =
+            DurableState { replica: 1, trust: Trust::Trusted, term: 1, vote: 0, commit_index: 1 };
+        let group = RaftGroup::new(state, BASE, Membership::from_voters(vec![1, 2, 3]), Vec::new());
+        let mut follower = Self { group, wal: WalWriter::new(0), status: WalStatus::default() };
+        follower.group.step(create_message(RaftMessageKind::Heartbeat, 2, 2));
+        follower.sync();
+        follower
+    }
+
+    /// Returns the messages that may leave before the next sync.
+    fn take_messages(&mut self) -> Vec<RaftMessage> {
+        let messages = self.group.process_ready(&mut self.wal, &self.status, |_| Trust::Trusted);
+        let get_raft_message = |message| match message {
+            OutgoingMessage::Raft(message) => Some(message),
+            OutgoingMessage::Snapshot { .. } => None,
+        };
+        messages.into_iter().filter_map(get_raft_message).collect()
+    }
+
+    /// Makes all records durable, and returns the messages.
+    fn sync(&mut self) -> Vec<RaftMessage> {
+        let mut messages = self.take_messages();
+        self.status.durable_sequence += 1;
+        self.wal.take_records(self.status.durable_sequence);
+        messages.extend(self.take_messages());
+        messages
+    }
+
+    fn grants_vote(&mut self, term: u64) -> bool {
+        self.group.step(create_message(RaftMessageKind::Vote, 3, term));
+        let is_grant = |message: &RaftMessage| {
+            message.kind == RaftMessageKind::VoteResponse && !message.reject
+        };
+        self.sync().iter().any(is_grant)
+    }
+}
+
+fn create_message(kind: RaftMessageKind, from: ReplicaId, term: u64) -> RaftMessage {
+    RaftMessage {
+        kind,
+        from,
+        to: 1,
+        term,
+        log: BASE,
+        commit: BASE,
+        reject: false,
+        reject_hint: 0,
+        context: Default::default(),
+        entries: Vec::new(),
+    }
+}
+
+#[test]
+fn a_follower_campaigns_after_exactly_the_given_timeout() {
+    for timeout_ticks in ELECTION_TICKS_MIN..ELECTION_TICKS_MAX {
+        let mut follower = Follower::new();
+        let tick_count = (1..100).find(|_| {
+            follower.group.tick_follower(timeout_ticks);
+            follower.group.get_role() == RaftRole::PreCandidate
+        });
+        assert_eq!(tick_count, Some(timeout_ticks));
+    }
+}
+
+#[test]
+fn lease_ticks_end_the_lease_without_a_campaign() {
+    let mut follower = Follower::new();
+    (1..ELECTION_TICKS_MIN).for_each(|_| follower.group.tick_lease());
+    assert!(!follower.grants_vote(3));
+    (0..ELECTION_TICKS_MAX).for_each(|_| follower.group.tick_lease());
+    assert_eq!(follower.group.get_role(), RaftRole::Follower);
+    assert_eq!(follower.group.get_leader(), None);
+    assert!(follower.grants_vote(3));
+}
+
+#[test]
+fn stepping_down_ends_the_lease_at_once() {
+    let mut follower = Follower::new();
+    follower.group.step_down();
+    assert!(follower.grants_vote(3));
+}
+
+#[test]
+fn a_term_that_was_entered_without_a_vote_gets_none() {
+    let mut follower = Follower::new();
+    follower.group.enter_term_without_vote(5);
+    assert!(!follower.grants_vote(5));
+    assert!(follower.grants_vote(6));
+}
+
+#[test]
+fn a_vote_leaves_only_once_it_is_durable() {
+    let mut follower = Follower::new();
+    follower.group.step_down();
+    follower.group.step(create_message(RaftMessageKind::Vote, 3, 3));
+    assert_eq!(follower.take_messages(), []);
+    assert_eq!(follower.sync().len(), 1);
+}
+
+#[test]
+fn a_replica_can_campaign_right_after_a_snapshot() {
+    let mut follower = Follower::new();
+    let offer = SnapshotOffer {
+        from: 2,
+        to: 1,
+        term: 2,
+        last_entry: LogPosition { term: 2, index: 9 },
+        membership: follower.group.get_membership().clone(),
+        state_length: 0,
+        segment_files: Vec::new(),
+    };
+    assert!(follower.group.step_snapshot(&offer));
+    follower.sync();
+    assert!(!follower.group.step_snapshot(&offer));
+    assert!(follower.group.has_applied_current_term());
+    follower.group.campaign();
+    assert_eq!(follower.group.get_role(), RaftRole::PreCandidate);
+}

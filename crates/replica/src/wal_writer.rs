@@ -1,0 +1,65 @@
+//! One shard's records on their way to the node's WAL queue.
+//!
+//! A replica may run on another thread, so it cannot know which append will hold a record. It
+//! numbers its records itself, and the node maps those numbers to appends when it takes them.
+
+use std::collections::VecDeque;
+
+use bursa_protocol::ShardId;
+use bursa_storage::WalRecord;
+
+use crate::raft_types::LogEntry;
+use crate::wal_queue::{AppendSequence, WalStatus};
+use crate::wal_record::{DurableState, encode_entry, encode_state};
+
+/// Counts the records of one shard, from 1.
+pub type RecordSequence = u64;
+
+#[derive(Default)]
+pub struct WalWriter {
+    shard: ShardId,
+    records: Vec<WalRecord>,
+    last_sequence: RecordSequence,
+    durable_sequence: RecordSequence,
+    /// The last record in each append that is not known to be durable.
+    appends: VecDeque<(AppendSequence, RecordSequence)>,
+}
+
+impl WalWriter {
+    pub fn new(shard: ShardId) -> Self {
+        Self { shard, ..Self::default() }
+    }
+
+    pub fn push_state(&mut self, state: DurableState) -> RecordSequence {
+        self.push_record(encode_state(self.shard, state))
+    }
+
+    pub fn push_entry(&mut self, entry: &LogEntry, previous_term: u64) {
+        self.push_record(encode_entry(self.shard, entry, previous_term));
+    }
+
+    fn push_record(&mut self, record: WalRecord) -> RecordSequence {
+        self.records.push(record);
+        self.last_sequence += 1;
+        self.last_sequence
+    }
+
+    /// Returns the new records, which the caller must add to `append`.
+    pub fn take_records(&mut self, append: AppendSequence) -> Vec<WalRecord> {
+        if !self.records.is_empty() {
+            self.appends.pop_back_if(|(last_append, _)| *last_append == append);
+            self.appends.push_back((append, self.last_sequence));
+        }
+        std::mem::take(&mut self.records)
+    }
+
+    /// Returns the sequence up to which all records are durable.
+    pub fn get_durable_sequence(&mut self, status: &WalStatus) -> RecordSequence {
+        while let Some((_, sequence)) =
+            self.appends.pop_front_if(|(append, _)| status.is_durable(*append))
+        {
+            self.durable_sequence = sequence;
+        }
+        self.durable_sequence
+    }
+}
