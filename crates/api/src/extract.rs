@@ -11,6 +11,7 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use futures::StreamExt;
 use http_body::Body as _;
+use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -34,16 +35,22 @@ impl<T: DeserializeOwned> FromRequest<Gateway> for Json<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, gateway: &Gateway) -> Result<Self, Problem> {
-        let read = tokio::time::timeout(BODY_TIMEOUT, read_body(request.into_body(), gateway));
-        let (body, permit) = read.await.map_err(|_| {
-            let detail = format!("not received within {BODY_TIMEOUT:?}");
-            Problem::for_field(StatusCode::REQUEST_TIMEOUT, "body", detail)
-        })??;
+        let (body, permit) = read_body(request.into_body(), gateway).await?;
         Ok(Self(parse_body(&body)?, permit))
     }
 }
 
-async fn read_body(
+pub(crate) async fn read_body(
+    body: Body,
+    gateway: &Gateway,
+) -> Result<(Vec<u8>, OwnedSemaphorePermit), Problem> {
+    tokio::time::timeout(BODY_TIMEOUT, read_chunks(body, gateway)).await.map_err(|_| {
+        let detail = format!("not received within {BODY_TIMEOUT:?}");
+        Problem::for_field(StatusCode::REQUEST_TIMEOUT, "body", detail)
+    })?
+}
+
+async fn read_chunks(
     body: Body,
     gateway: &Gateway,
 ) -> Result<(Vec<u8>, OwnedSemaphorePermit), Problem> {
@@ -88,11 +95,17 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
-        let pairs = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
+        let pairs = parse_query(parts.uri.query().unwrap_or_default())?;
         serde_path_to_error::deserialize(serde_urlencoded::Deserializer::new(pairs))
             .map(Self)
             .map_err(|error| describe_error(&error, "query"))
     }
+}
+
+pub(crate) fn parse_query(query: &str) -> Result<form_urlencoded::Parse<'_>, Problem> {
+    // The parser would replace invalid UTF-8, and so turn one external id into another.
+    percent_decode_str(query).decode_utf8().map_err(|error| Problem::invalid("query", error))?;
+    Ok(form_urlencoded::parse(query.as_bytes()))
 }
 
 fn describe_error(error: &serde_path_to_error::Error<impl Display>, root: &str) -> Problem {

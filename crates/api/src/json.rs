@@ -3,13 +3,11 @@
 use std::fmt;
 use std::marker::PhantomData;
 
-use bursa_protocol::BATCH_LENGTH_MAX;
+use bursa_protocol::{BATCH_LENGTH_MAX, parse_digits};
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
-use utoipa::openapi::schema::{ObjectBuilder, OneOfBuilder, Schema};
-use utoipa::openapi::{RefOr, Type};
 
 /// An amount in minor units, as a decimal string. JSON numbers lose precision above 2^53 in many
 /// parsers.
@@ -53,20 +51,7 @@ impl Visitor<'_> for AmountVisitor {
     }
 
     fn visit_str<E: Error>(self, text: &str) -> Result<u64, E> {
-        let amount = text.parse().ok().filter(|_| !text.starts_with('+'));
-        amount.ok_or_else(|| E::invalid_value(Unexpected::Str(text), &self))
-    }
-}
-
-impl ToSchema for AmountInput {}
-
-impl utoipa::PartialSchema for AmountInput {
-    fn schema() -> RefOr<Schema> {
-        OneOfBuilder::new()
-            .description(Some("An amount in minor units, below 2^64."))
-            .item(ObjectBuilder::new().schema_type(Type::String).pattern(Some("^0*[0-9]{1,20}$")))
-            .item(ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(0)))
-            .into()
+        parse_digits(text).ok_or_else(|| E::invalid_value(Unexpected::Str(text), &self))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The HTTP API, the metrics and the dashboard, all served through a gateway [`Client`].
 
+mod account_input;
 mod auth;
 mod budget;
 mod cache;
@@ -10,6 +11,8 @@ mod monitor;
 mod openapi;
 mod problem;
 mod routes;
+mod schemas;
+mod undeclared;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -18,6 +21,7 @@ use axum::Router;
 use axum::extract::Request;
 use axum::handler::Handler;
 use axum::http::{Method, StatusCode};
+use axum::middleware::from_fn_with_state;
 use axum::response::Response;
 use bursa_client::Client;
 use bursa_protocol::NodeId;
@@ -28,6 +32,7 @@ pub use crate::auth::authenticate;
 use crate::budget::Budget;
 use crate::monitor::Monitor;
 pub use crate::problem::Problem;
+use crate::undeclared::{Declarations, refuse_undeclared_input};
 
 pub struct ApiState {
     /// Reaches every shard. Its cluster map supplies the tokens.
@@ -55,12 +60,15 @@ pub struct Api {
 impl Api {
     pub fn new(state: ApiState, extra_routes: Router) -> Self {
         let (router, document) = routes::create_routes().split_for_parts();
+        let document = openapi::complete_document(document);
         let gateway = Arc::new(GatewayState {
             monitor: Monitor::new(&state.client, state.node),
             client: state.client,
             budget: Budget::default(),
-            openapi_json: openapi::complete_document(document).into(),
+            openapi_json: document.to_string().into(),
         });
+        let layer_state = (Arc::clone(&gateway), Arc::new(Declarations::new(&document)));
+        let router = router.route_layer(from_fn_with_state(layer_state, refuse_undeclared_input));
         let router = dashboard::add_routes(router)
             .fallback(async || {
                 Problem::not_found("path", "no such route; /openapi.json lists them")

@@ -1,17 +1,22 @@
 //! The parts of the OpenAPI document that all handlers have in common.
 
+use serde_json::{Value, json};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, ResponseBuilder};
 use utoipa::{PartialSchema, ToSchema};
 
 use crate::Problem;
 use crate::problem::PROBLEM_MEDIA_TYPE;
+use crate::schemas::create_schemas;
 
-/// Adds the metadata, the security scheme and the error responses, and returns the JSON text.
-pub(crate) fn complete_document(mut document: OpenApi) -> String {
+/// Adds the metadata, the security scheme, the error responses and the bounds of integers.
+pub(crate) fn complete_document(mut document: OpenApi) -> Value {
     document.info = Info::new("Bursa", env!("CARGO_PKG_VERSION"));
-    document.info.description =
-        Some("A sharded payment ledger. Any node answers any request.".into());
+    document.info.description = Some(
+        "A sharded payment ledger. Any node answers any request. A query parameter or a body \
+         field that an operation does not declare is refused with status 400."
+            .into(),
+    );
 
     let components = document.components.get_or_insert_default();
     components.schemas.insert(Problem::name().into(), Problem::schema());
@@ -33,25 +38,58 @@ pub(crate) fn complete_document(mut document: OpenApi) -> String {
             operation.responses.responses.insert(status.into(), RefOr::T(response.build()));
         }
     }
-    document.to_json().expect("the document has only string keys")
+
+    let mut document = json!(document);
+    for (name, schema) in create_schemas() {
+        document["components"]["schemas"][name] = schema;
+    }
+    add_integer_bounds(&mut document);
+    document
+}
+
+/// Validators ignore a `format` such as `uint32`, so its range is stated too.
+fn add_integer_bounds(value: &mut Value) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(add_integer_bounds),
+        Value::Object(fields) => {
+            let format = fields.get("format").and_then(Value::as_str);
+            if let Some(bit_count) = format.and_then(|format| format.strip_prefix("uint")) {
+                let bit_count: u32 = bit_count.parse().expect("the format is uint8 to uint64");
+                fields.entry("minimum").or_insert(json!(0));
+                fields.entry("maximum").or_insert(json!(u64::MAX >> (64 - bit_count)));
+            }
+            fields.values_mut().for_each(add_integer_bounds);
+        }
+        _ => {}
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use serde_json::Value;
-
     use super::*;
     use crate::routes::create_routes;
 
     #[test]
     fn every_schema_reference_resolves() {
-        let text = complete_document(create_routes().into_openapi());
-        let document: Value = serde_json::from_str(&text).unwrap();
+        let document = complete_document(create_routes().into_openapi());
+        let text = document.to_string();
         let references: Vec<_> = text.split(r##""$ref":"#"##).skip(1).collect();
         assert!(!references.is_empty());
         for reference in references {
             let pointer = reference.split('"').next().unwrap();
             assert!(document.pointer(pointer).is_some(), "{pointer} is not defined");
+        }
+    }
+
+    #[test]
+    fn every_response_has_a_description() {
+        let document = complete_document(create_routes().into_openapi());
+        for (path, operations) in document["paths"].as_object().unwrap() {
+            for operation in operations.as_object().unwrap().values() {
+                for (status, response) in operation["responses"].as_object().unwrap() {
+                    assert!(response["description"].is_string(), "response {status} of {path}");
+                }
+            }
         }
     }
 }

@@ -47,6 +47,14 @@ impl Problem {
         Self::for_field(StatusCode::NOT_FOUND, field, detail)
     }
 
+    /// Converts `error` of a call in which `field` is the only input that can be invalid.
+    pub(crate) fn from_client_error(field: &str, error: ClientError) -> Self {
+        match error {
+            ClientError::Request(RequestError::Invalid(detail)) => Self::invalid(field, detail),
+            error => error.into(),
+        }
+    }
+
     pub(crate) fn unavailable(detail: impl Display) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, detail)
     }

@@ -2,7 +2,9 @@
 
 use anyhow::ensure;
 use bursa_client::create_transfer_id;
-use bursa_protocol::{AccountId, Transfer, TransferId, TransferResult, Wait};
+use bursa_protocol::{
+    AccountId, Transfer, TransferId, TransferResult, Wait, format_account, is_system_account,
+};
 use serde_json::{Value, json};
 
 use crate::account_argument::AccountArgument;
@@ -42,9 +44,15 @@ impl Submission {
 
         // If the process dies from here on, the id is the only way to learn the outcome.
         let id = self.id.unwrap_or_else(create_transfer_id);
+        let mut announcement = format!("id {id}");
+        // The command line of a mint does not show its payer.
+        if is_system_account(from) {
+            announcement +=
+                &format!("\nTo settle an unknown outcome: {}", format_cancel_command(from, id));
+        }
         match context.is_json {
-            true => eprintln!("id {id}"),
-            false => print_line(&format!("id {id}"))?,
+            true => eprintln!("{announcement}"),
+            false => print_line(&announcement)?,
         }
         let wait = if self.wait == "saved" { Wait::Saved } else { Wait::Credited };
         let results =
@@ -62,7 +70,10 @@ pub fn report_result(
     let advice = match result {
         TransferResult::RetryLater { .. } => format!("\nRepeat the command with --id {id}"),
         TransferResult::Unknown { .. } => {
-            format!("\nRepeat the command with --id {id}, or run: bursa cancel {from} {id}")
+            format!(
+                "\nRepeat the command with --id {id}, or run: {}",
+                format_cancel_command(from, id)
+            )
         }
         _ => String::new(),
     };
@@ -70,6 +81,10 @@ pub fn report_result(
         format_result(context, result) + &advice
     })?;
     Ok(Exit::from_result(result))
+}
+
+pub fn format_cancel_command(from: AccountId, id: TransferId) -> String {
+    format!("bursa cancel {} {id}", format_account(from))
 }
 
 pub fn format_result(context: &Context, result: &TransferResult) -> String {

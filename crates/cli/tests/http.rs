@@ -328,6 +328,13 @@ fn bad_requests_name_the_field_and_change_nothing() {
         ("GET /v1/shards/0/events?limit=0", Value::Null, 400, "limit"),
         ("GET /v1/shards/4", Value::Null, 404, "index"),
         ("GET /v1/quote?from=1", Value::Null, 400, "to"),
+        ("GET /v1/accounts?external_id=%FF", Value::Null, 400, "query"),
+        ("GET /v1/accounts?external_id=a&external_id=b", Value::Null, 400, "external_id"),
+        ("GET /v1/accounts/1/statement?limit=1&limit=2", Value::Null, 400, "limit"),
+        ("POST /v1/transfers?wait=saved&wait=saved", create_batch(1, 2), 400, "wait"),
+        ("GET /v1/accounts/fees:x", Value::Null, 400, "id"),
+        ("GET /v1/accounts/fees:4", Value::Null, 404, "id"),
+        ("POST /v1/accounts/issuer/freeze", Value::Null, 400, "id"),
         ("GET /v2", Value::Null, 404, "path"),
     ];
     for (route, body, status, field) in cases {
@@ -337,6 +344,112 @@ fn bad_requests_name_the_field_and_change_nothing() {
     for shard in 0..4 {
         assert_eq!(api.get_json(&format!("/v1/shards/{shard}/events"))["events"], json!([]));
     }
+}
+
+#[test]
+fn every_route_refuses_undeclared_parameters_and_fields() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let api = Api::new(&cluster, 0);
+    let id = create_transfer_id().to_string();
+    for (path, operations) in api.get_json("/openapi.json")["paths"].as_object().unwrap() {
+        let fill_segment = |segment| match segment {
+            "{uuid}" => id.as_str(),
+            _ if segment.starts_with('{') => "1",
+            _ => segment,
+        };
+        let path = path.split('/').map(fill_segment).collect::<Vec<_>>().join("/");
+        for (method, operation) in operations.as_object().unwrap() {
+            let route = format!("{} {path}", method.to_uppercase());
+            let with_parameter = format!("{route}?as_of=1");
+            api.assert_problem(&with_parameter, Value::Null, 400, Some("as_of"));
+            if operation.get("security").is_some() {
+                api.assert_problem(&route, json!({"as_of": 1}), 400, Some("as_of"));
+                let stranger = api.with_token("wrong");
+                stranger.assert_problem(&with_parameter, Value::Null, 401, Some("Authorization"));
+            }
+        }
+    }
+    assert_eq!(api.get_json("/v1/shards/1/events")["events"], json!([]));
+    assert_eq!(api.fetch_json("POST /v1/accounts/1/freeze", json!({}))["frozen"], true);
+}
+
+#[test]
+fn cursors_are_valid_only_for_the_history_that_issued_them() {
+    const PATHS: [&str; 4] = [
+        "/v1/shards/0/events",
+        "/v1/shards/1/events",
+        "/v1/accounts/0/statement",
+        "/v1/accounts/4/statement",
+    ];
+    let clusters = [(); 2].map(|()| TestCluster::start(INIT_FLAGS));
+    let [api, other_api] = clusters.each_ref().map(|cluster| Api::new(cluster, 0));
+    let assert_refused = |api: &Api, path: &str, cursor: &str| {
+        api.assert_problem(
+            &format!("GET {path}?cursor={cursor}"),
+            Value::Null,
+            400,
+            Some("cursor"),
+        );
+    };
+    let get_cursor = |path: &str| api.get_json(path)["next_cursor"].as_str().unwrap().to_owned();
+    let assert_cursors_are_bound = || {
+        for path in PATHS {
+            let cursor = get_cursor(path);
+            assert_eq!(get_cursor(&format!("{path}?cursor={cursor}")), cursor);
+            assert_refused(&other_api, path, &cursor);
+            for other_path in PATHS.into_iter().filter(|&other_path| other_path != path) {
+                assert_refused(&api, other_path, &cursor);
+            }
+        }
+    };
+    let send_transfers = |api: &Api| {
+        api.submit_transfers(
+            &[(0, 4), (4, 0), (1, 5)].map(|(from, to)| create_transfer(from, to, 1)),
+        )
+    };
+    // The other cluster's histories are as empty, then shorter, then as long.
+    assert_cursors_are_bound();
+    send_transfers(&api);
+    assert_cursors_are_bound();
+    send_transfers(&other_api);
+    assert_cursors_are_bound();
+
+    // Version 0.1.0 issued these forms. Shard 0 has two records, of two events each.
+    for (cursor, expected_count) in [(0, 4), (1, 2), (2, 0)] {
+        let page = api.get_json(&format!("{}?cursor={cursor}", PATHS[0]));
+        assert_eq!(page["events"].as_array().unwrap().len(), expected_count);
+        assert_eq!(page["next_cursor"], get_cursor(PATHS[0]));
+    }
+    assert_refused(&api, PATHS[0], "3");
+    assert_eq!(get_cursor(&format!("{}?cursor=2-3e8-45bccb0a", PATHS[2])), get_cursor(PATHS[2]));
+    assert_refused(&api, PATHS[2], "3-3e8-ebd45a9b");
+}
+
+#[test]
+fn system_accounts_have_names_in_requests_and_responses() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let api = Api::new(&cluster, 0);
+    let id = create_transfer_id();
+    api.fetch_json("POST /v1/mint?wait=credited", json!({"id": id, "to": 1, "amount": 5}));
+
+    let fee_account = api.get_json("/v1/accounts/fees:3");
+    assert_eq!(
+        select_fields(&[fee_account], &["id", "name"]),
+        json!([[get_fee_account(3), "fees:3"]])
+    );
+    assert_eq!(api.get_json("/v1/shards/3")["fee_account_name"], "fees:3");
+    assert_eq!(api.get_json("/v1/accounts/issuer/statement")["account_name"], "issuer");
+    assert_eq!(api.get_json("/v1/quote?from=issuer&to=1")["fee"], "0");
+    for mut view in [
+        api.get_json(&format!("/v1/accounts/issuer/transfers/{id}/trace")),
+        api.get_json("/v1/accounts/1/statement")["lines"][0].take(),
+        api.get_json("/v1/shards/1/events")["events"][0].take(),
+    ] {
+        assert_eq!(view["from"].take(), ISSUER_ACCOUNT);
+        assert_eq!((&view["from_name"], view.get("to_name")), (&json!("issuer"), None));
+    }
+    let burn = json!({"id": id, "from": "fees:3", "amount": 1});
+    assert_eq!(api.fetch_json("POST /v1/burn", burn)["reason"], "insufficient_funds");
 }
 
 #[test]

@@ -21,6 +21,7 @@ mod cluster;
 mod config;
 mod connection;
 mod currency;
+mod cursor;
 mod delegation;
 mod error;
 mod history;
@@ -39,11 +40,9 @@ pub use client::{Client, DEFAULT_TIMEOUT};
 pub use config::ClientConfig;
 pub use connection::{Connection, Connector};
 pub use currency::{AmountError, Currency};
+pub use cursor::Page;
 pub use error::ClientError;
-pub use statement::{
-    LineKind, StatementLine, create_statement_lines, decode_statement_cursor,
-    encode_statement_cursor,
-};
+pub use statement::{LineKind, StatementLine, create_statement_lines};
 pub use tokens::{generate_token, get_token_digest};
 pub use trace::{Trace, TraceStage};
 pub use transfers::create_transfer_id;

@@ -1,4 +1,4 @@
-//! Statements: pages of events, their lines with a running balance, and cursors as text.
+//! Statements: pages of events, and their lines with a running balance.
 
 use bursa_protocol::{
     AccountId, Amount, Event, HistoryQuery, ISSUER_ACCOUNT, Operation, Response, StatementCursor,
@@ -93,33 +93,4 @@ pub fn create_statement_lines(account: AccountId, page: &StatementPage) -> Vec<S
         }
     }
     lines
-}
-
-/// A cursor carries the running balance, so a mistyped one, or one of another account, would give
-/// wrong balances. The checksum turns both into errors.
-pub fn encode_statement_cursor(account: AccountId, cursor: StatementCursor) -> String {
-    let StatementCursor { event_index, balance } = cursor;
-    let fields = [account, event_index, balance].map(u64::to_le_bytes);
-    format!("{event_index:x}-{balance:x}-{:08x}", crc32fast::hash(fields.as_flattened()))
-}
-
-pub fn decode_statement_cursor(account: AccountId, text: &str) -> Option<StatementCursor> {
-    let mut fields = text.split('-').map(|field| u64::from_str_radix(field, 16).ok());
-    let cursor = StatementCursor { event_index: fields.next()??, balance: fields.next()?? };
-    (encode_statement_cursor(account, cursor) == text).then_some(cursor)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn cursor_is_valid_only_unchanged_and_for_its_account() {
-        let cursor = StatementCursor { event_index: 0x12, balance: 0x345 };
-        let text = encode_statement_cursor(7, cursor);
-        assert_eq!(decode_statement_cursor(7, &text), Some(cursor));
-        assert_eq!(decode_statement_cursor(8, &text), None);
-        assert_eq!(decode_statement_cursor(7, &text.replacen("345", "346", 1)), None);
-        assert_eq!(decode_statement_cursor(7, "12"), None);
-    }
 }

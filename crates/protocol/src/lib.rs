@@ -1,6 +1,7 @@
 //! Records, requests and the cluster map that all Bursa crates share. Contains no I/O.
 
 mod account;
+mod account_name;
 mod cluster_map;
 pub mod columns;
 mod config;
@@ -14,6 +15,7 @@ mod transfer;
 pub mod wire;
 
 pub use account::*;
+pub use account_name::*;
 pub use cluster_map::*;
 pub use config::*;
 pub use grid::*;

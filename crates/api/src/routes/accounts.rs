@@ -1,14 +1,18 @@
 //! Creating, reading and freezing accounts.
 
 use axum::extract::State;
-use bursa_protocol::{Account, AccountId, CreatedAccount, EXTERNAL_ID_BYTES_MAX};
+use bursa_protocol::{
+    Account, AccountId, CreatedAccount, EXTERNAL_ID_BYTES_MAX, format_account, get_account_name,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::transfers::validate_ordinary_account;
+use crate::account_input::AccountParameter;
 use crate::auth::{AdminAccess, ReadAccess, TransferAccess};
 use crate::extract::{Json, Path, Query};
 use crate::json::{Batch, Decimal};
+use crate::schemas::{AnyAccount, OrdinaryAccount};
 use crate::{Gateway, Problem};
 
 /// The caller's own key for an account: 1 to 128 bytes of UTF-8.
@@ -51,14 +55,24 @@ impl AccountKeys {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub(super) struct AccountPath {
-    /// The account's id.
-    pub id: u64,
+    #[param(value_type = AnyAccount)]
+    pub id: AccountParameter,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct OrdinaryAccountPath {
+    #[param(value_type = OrdinaryAccount)]
+    id: AccountParameter,
 }
 
 #[derive(Serialize, ToSchema)]
 #[schema(as = Account)]
 pub(super) struct AccountView {
     id: u64,
+    /// The name of `id`, if it is a system account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
     balance: Decimal,
     /// A frozen account cannot pay, but can be paid.
     frozen: bool,
@@ -69,7 +83,14 @@ pub(super) struct AccountView {
 
 impl From<Account> for AccountView {
     fn from(Account { id, balance, frozen, external_id, height }: Account) -> Self {
-        Self { id, balance: balance.into(), frozen, external_id, height }
+        Self {
+            id,
+            name: get_account_name(id),
+            balance: balance.into(),
+            frozen,
+            external_id,
+            height,
+        }
     }
 }
 
@@ -95,12 +116,15 @@ pub(super) struct FoundAccounts {
 }
 
 pub(super) fn require_account<T>(id: AccountId, found: Option<T>) -> Result<T, Problem> {
-    found.ok_or_else(|| Problem::not_found("id", format!("account {id} does not exist")))
+    found.ok_or_else(|| {
+        Problem::not_found("id", format!("account {} does not exist", format_account(id)))
+    })
 }
 
 /// Create an account, or return the one that has this external id
 #[utoipa::path(post, path = "/v1/accounts", tag = "accounts", security(("token" = ["transfer"])),
-    request_body = AccountKey, responses((status = OK, body = CreatedView)))]
+    request_body = AccountKey,
+    responses((status = OK, description = "The new or existing account.", body = CreatedView)))]
 pub(super) async fn create_account(
     _: TransferAccess,
     State(gateway): State<Gateway>,
@@ -111,7 +135,8 @@ pub(super) async fn create_account(
 
 /// Create many accounts
 #[utoipa::path(post, path = "/v1/accounts/bulk", tag = "accounts", security(("token" = ["transfer"])),
-    request_body = AccountKeys, responses((status = OK, body = CreatedAccounts)))]
+    request_body = AccountKeys,
+    responses((status = OK, description = "The new or existing accounts.", body = CreatedAccounts)))]
 pub(super) async fn create_accounts(
     _: TransferAccess,
     State(gateway): State<Gateway>,
@@ -133,7 +158,8 @@ async fn create_missing_accounts(
 
 /// Find an account by its external id
 #[utoipa::path(get, path = "/v1/accounts", tag = "accounts", security(("token" = ["read"])),
-    params(AccountKey), responses((status = OK, body = AccountView)))]
+    params(AccountKey),
+    responses((status = OK, description = "The account.", body = AccountView)))]
 pub(super) async fn find_account(
     _: ReadAccess,
     State(gateway): State<Gateway>,
@@ -146,7 +172,8 @@ pub(super) async fn find_account(
 
 /// Find many accounts by their external ids
 #[utoipa::path(post, path = "/v1/accounts/lookup", tag = "accounts", security(("token" = ["read"])),
-    request_body = AccountKeys, responses((status = OK, body = FoundAccounts)))]
+    request_body = AccountKeys,
+    responses((status = OK, description = "The accounts that exist.", body = FoundAccounts)))]
 pub(super) async fn find_accounts(
     _: ReadAccess,
     State(gateway): State<Gateway>,
@@ -159,35 +186,38 @@ pub(super) async fn find_accounts(
 
 /// Get an account
 #[utoipa::path(get, path = "/v1/accounts/{id}", tag = "accounts", security(("token" = ["read"])),
-    params(AccountPath), responses((status = OK, body = AccountView)))]
+    params(AccountPath),
+    responses((status = OK, description = "The account.", body = AccountView)))]
 pub(super) async fn get_account(
     _: ReadAccess,
     State(gateway): State<Gateway>,
-    Path(AccountPath { id }): Path<AccountPath>,
+    Path(AccountPath { id: AccountParameter(id) }): Path<AccountPath>,
 ) -> Result<axum::Json<AccountView>, Problem> {
     Ok(axum::Json(require_account(id, gateway.client.get_account(id).await?)?.into()))
 }
 
 /// Block debits from an account
 #[utoipa::path(post, path = "/v1/accounts/{id}/freeze", tag = "accounts",
-    security(("token" = ["admin"])), params(AccountPath), responses((status = OK, body = AccountView)))]
+    security(("token" = ["admin"])), params(OrdinaryAccountPath),
+    responses((status = OK, description = "The frozen account.", body = AccountView)))]
 pub(super) async fn freeze_account(
     _: AdminAccess,
     State(gateway): State<Gateway>,
-    Path(AccountPath { id }): Path<AccountPath>,
+    Path(OrdinaryAccountPath { id }): Path<OrdinaryAccountPath>,
 ) -> Result<axum::Json<AccountView>, Problem> {
-    set_frozen(&gateway, id, true).await
+    set_frozen(&gateway, id.0, true).await
 }
 
 /// Allow debits from an account
 #[utoipa::path(post, path = "/v1/accounts/{id}/unfreeze", tag = "accounts",
-    security(("token" = ["admin"])), params(AccountPath), responses((status = OK, body = AccountView)))]
+    security(("token" = ["admin"])), params(OrdinaryAccountPath),
+    responses((status = OK, description = "The unfrozen account.", body = AccountView)))]
 pub(super) async fn unfreeze_account(
     _: AdminAccess,
     State(gateway): State<Gateway>,
-    Path(AccountPath { id }): Path<AccountPath>,
+    Path(OrdinaryAccountPath { id }): Path<OrdinaryAccountPath>,
 ) -> Result<axum::Json<AccountView>, Problem> {
-    set_frozen(&gateway, id, false).await
+    set_frozen(&gateway, id.0, false).await
 }
 
 async fn set_frozen(

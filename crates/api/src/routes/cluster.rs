@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use bursa_protocol::{ISSUER_ACCOUNT, NodeId, NodeInfo, NodeState};
+use bursa_protocol::{ISSUER_ACCOUNT, NodeId, NodeInfo, NodeState, format_account};
 use serde::Serialize;
 use utoipa::ToSchema;
 use uuid::Uuid;
@@ -26,6 +26,7 @@ pub(super) struct Cluster {
     currency_decimals: u8,
     /// The system account that pays mints and receives burns.
     issuer_account: u64,
+    issuer_account_name: String,
     nodes: Vec<Node>,
     /// For each shard, the nodes that should hold its replicas, preferred leader first.
     placement: Vec<Vec<NodeId>>,
@@ -43,7 +44,7 @@ struct Node {
 
 /// Get the cluster's parameters, nodes and placement, as this node knows them
 #[utoipa::path(get, path = "/v1/cluster", tag = "cluster", security(("token" = ["read"])),
-    responses((status = OK, body = Cluster)))]
+    responses((status = OK, description = "The configuration.", body = Cluster)))]
 pub(super) async fn get_cluster(
     _: ReadAccess,
     State(gateway): State<Gateway>,
@@ -65,6 +66,7 @@ pub(super) async fn get_cluster(
         fee_ceiling: map.ledger.fee_ceiling.into(),
         currency_decimals: map.currency_decimals,
         issuer_account: ISSUER_ACCOUNT,
+        issuer_account_name: format_account(ISSUER_ACCOUNT),
         nodes: map.get_members().map(create_node).collect(),
         placement: map.placement.clone(),
     })
@@ -83,7 +85,7 @@ struct Status<'a> {
 ///
 /// All callers share one poll of the nodes, so the answer may be a few seconds old.
 #[utoipa::path(get, path = "/v1/status", tag = "cluster", security(("token" = ["read"])),
-    responses((status = OK, body = Status)))]
+    responses((status = OK, description = "The latest poll.", body = Status)))]
 pub(super) async fn get_status(_: ReadAccess, State(gateway): State<Gateway>) -> Response {
     let audit = gateway.monitor.poll_audit();
     let overview = gateway.monitor.get_overview().await;

@@ -1,14 +1,15 @@
 //! A shard's history as a resumable feed.
 
 use axum::extract::State;
-use bursa_protocol::{Event, RecordKind};
+use bursa_client::Page;
+use bursa_protocol::{Event, RecordKind, get_account_name};
 use serde::Serialize;
 use utoipa::ToSchema;
 use uuid::Uuid;
 
 use super::shards::ShardPath;
 use super::statements::PageQuery;
-use super::{parse_cursor, validate_limit, validate_shard};
+use super::{validate_limit, validate_shard};
 use crate::auth::ReadAccess;
 use crate::extract::{Path, Query};
 use crate::json::Decimal;
@@ -22,7 +23,7 @@ pub(super) struct EventPage {
 }
 
 /// Fields that a kind does not use are zero, or null for `sequence`.
-#[derive(Clone, Copy, Serialize, ToSchema)]
+#[derive(Clone, Serialize, ToSchema)]
 #[schema(as = Event)]
 struct EventView {
     kind: EventKind,
@@ -30,7 +31,13 @@ struct EventView {
     unix_ms: u64,
     id: Uuid,
     from: u64,
+    /// The name of `from`, if it is a system account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    from_name: Option<String>,
     to: u64,
+    /// The name of `to`, if it is a system account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    to_name: Option<String>,
     amount: Decimal,
     fee: Decimal,
     /// The receipt's number in its pair, for either half of a cross-shard transfer.
@@ -70,20 +77,26 @@ fn create_views(Event { stamp, record, .. }: Event) -> impl Iterator<Item = Even
         unix_ms: stamp.unix_ms,
         id: record.id,
         from: record.from,
+        from_name: get_account_name(record.from),
         to: record.to,
+        to_name: get_account_name(record.to),
         amount: record.amount.into(),
         fee: record.fee.into(),
         sequence,
         reason,
     };
-    let credit = EventView { kind: EventKind::Credit, fee: Decimal(0), ..view };
-    std::iter::once(view).chain((record.kind == RecordKind::Local).then_some(credit))
+    let credit = (record.kind == RecordKind::Local).then(|| EventView {
+        kind: EventKind::Credit,
+        fee: Decimal(0),
+        ..view.clone()
+    });
+    std::iter::once(view).chain(credit)
 }
 
 /// Get a page of a shard's events
 #[utoipa::path(get, path = "/v1/shards/{index}/events", tag = "shards",
     security(("token" = ["read"])), params(ShardPath, PageQuery),
-    responses((status = OK, body = EventPage)))]
+    responses((status = OK, description = "One page of events.", body = EventPage)))]
 pub(super) async fn get_events(
     _: ReadAccess,
     State(gateway): State<Gateway>,
@@ -91,11 +104,11 @@ pub(super) async fn get_events(
     Query(query): Query<PageQuery>,
 ) -> Result<axum::Json<EventPage>, Problem> {
     let shard = validate_shard(&gateway, "index", index)?;
-    let first_index = parse_cursor(query.cursor.as_deref(), |text| text.parse().ok())?.unwrap_or(0);
     let limit = validate_limit(query.limit)?;
     let _permit = gateway.budget.reserve_page(limit).await;
-    let events = gateway.client.get_events(shard, first_index, limit).await?;
-    let next_cursor = events.last().map_or(first_index, |event| event.index + 1).to_string();
-    let events = events.into_iter().flat_map(create_views).collect();
+    let page = gateway.client.get_event_page(shard, &query.cursor, limit).await;
+    let Page { content, next_cursor } =
+        page.map_err(|error| Problem::from_client_error("cursor", error))?;
+    let events = content.into_iter().flat_map(create_views).collect();
     Ok(axum::Json(EventPage { events, next_cursor }))
 }

@@ -67,15 +67,3 @@ fn validate_limit(limit: Option<u32>) -> Result<u32, Problem> {
         }
     }
 }
-
-/// An absent or empty `cursor` means the first page.
-fn parse_cursor<T>(
-    cursor: Option<&str>,
-    parse: impl FnOnce(&str) -> Option<T>,
-) -> Result<Option<T>, Problem> {
-    let create_problem = || Problem::invalid("cursor", "not a next_cursor of this resource");
-    cursor
-        .filter(|text| !text.is_empty())
-        .map(|text| parse(text).ok_or_else(create_problem))
-        .transpose()
-}

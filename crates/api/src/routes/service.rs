@@ -10,13 +10,15 @@ use crate::{Gateway, Problem};
 const OPENMETRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Check that the process serves HTTP
-#[utoipa::path(get, path = "/healthz", tag = "service", responses((status = OK, body = String)))]
+#[utoipa::path(get, path = "/healthz", tag = "service",
+    responses((status = OK, description = "The process is alive.", body = String)))]
 pub(super) async fn check_health() -> &'static str {
     "ok\n"
 }
 
 /// Check that every replica of this node is caught up and has a leader
-#[utoipa::path(get, path = "/readyz", tag = "service", responses((status = OK, body = String)))]
+#[utoipa::path(get, path = "/readyz", tag = "service",
+    responses((status = OK, description = "The node is ready.", body = String)))]
 pub(super) async fn check_readiness(
     State(gateway): State<Gateway>,
 ) -> Result<&'static str, Problem> {
@@ -28,7 +30,8 @@ pub(super) async fn check_readiness(
 
 /// Get this node's metrics for Prometheus
 #[utoipa::path(get, path = "/metrics", tag = "service", security(("token" = ["read"])),
-    responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
+    responses((status = OK, description = "OpenMetrics text.",
+        body = String, content_type = "application/openmetrics-text")))]
 pub(super) async fn get_metrics(
     _: ReadAccess,
     State(gateway): State<Gateway>,
@@ -38,7 +41,7 @@ pub(super) async fn get_metrics(
 
 /// Get this document
 #[utoipa::path(get, path = "/openapi.json", tag = "service", security(("token" = ["read"])),
-    responses((status = OK, body = Object)))]
+    responses((status = OK, description = "The OpenAPI 3.1 document.", body = Object)))]
 pub(super) async fn get_openapi(
     _: ReadAccess,
     State(gateway): State<Gateway>,

@@ -2,7 +2,8 @@
 
 use axum::extract::State;
 use bursa_protocol::{
-    BlockSummary, MemberStatus, NodeId, PairStatus, ShardId, ShardSummary, get_fee_account,
+    BlockSummary, MemberStatus, NodeId, PairStatus, ShardId, ShardSummary, format_account,
+    get_fee_account,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -29,6 +30,7 @@ pub(super) struct ShardView {
     term: u64,
     /// The system account that holds `fee_balance`.
     fee_account: u64,
+    fee_account_name: String,
     #[serde(flatten)]
     summary: SummaryView,
     replicas: Vec<ReplicaView>,
@@ -117,7 +119,8 @@ impl From<PairStatus> for PairView {
 
 /// Get a shard's leader, congestion, pair counters and replicas
 #[utoipa::path(get, path = "/v1/shards/{index}", tag = "shards", security(("token" = ["read"])),
-    params(ShardPath), responses((status = OK, body = ShardView)))]
+    params(ShardPath),
+    responses((status = OK, description = "The shard.", body = ShardView)))]
 pub(super) async fn get_shard(
     _: ReadAccess,
     State(gateway): State<Gateway>,
@@ -131,6 +134,7 @@ pub(super) async fn get_shard(
         leader: status.leader,
         term: status.term,
         fee_account: get_fee_account(index),
+        fee_account_name: format_account(get_fee_account(index)),
         summary: status.summary.into(),
         replicas: status.members.into_iter().map(create_replica).collect(),
         pairs: status.pairs.into_iter().map(PairView::from).collect(),
@@ -160,7 +164,8 @@ struct Queue {
 
 /// Get the queues of receipts into a shard
 #[utoipa::path(get, path = "/v1/shards/{index}/queues", tag = "shards",
-    security(("token" = ["read"])), params(ShardPath), responses((status = OK, body = Queues)))]
+    security(("token" = ["read"])), params(ShardPath),
+    responses((status = OK, description = "The queues.", body = Queues)))]
 pub(super) async fn get_queues(
     _: ReadAccess,
     State(gateway): State<Gateway>,
@@ -206,7 +211,7 @@ struct Block {
 /// Get a shard's recent blocks
 #[utoipa::path(get, path = "/v1/shards/{index}/blocks", tag = "shards",
     security(("token" = ["read"])), params(ShardPath, BlockQuery),
-    responses((status = OK, body = Blocks)))]
+    responses((status = OK, description = "The retained blocks.", body = Blocks)))]
 pub(super) async fn get_blocks(
     _: ReadAccess,
     State(gateway): State<Gateway>,

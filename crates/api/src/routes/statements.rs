@@ -4,18 +4,16 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use bursa_client::{
-    LineKind, StatementLine, create_statement_lines, decode_statement_cursor,
-    encode_statement_cursor,
-};
-use bursa_protocol::{AccountId, Event, StatementPage};
+use bursa_client::{LineKind, Page, StatementLine, create_statement_lines};
+use bursa_protocol::{AccountId, Event, StatementPage, get_account_name};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
 
 use super::accounts::{AccountPath, require_account};
-use super::{parse_cursor, validate_limit};
+use super::validate_limit;
+use crate::account_input::AccountParameter;
 use crate::auth::ReadAccess;
 use crate::extract::{Path, Query};
 use crate::json::Decimal;
@@ -28,8 +26,10 @@ const CSV_HEADER: &str = "kind,height,unix_ms,id,from,to,amount,fee,balance\n";
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct PageQuery {
-    /// The `next_cursor` of the previous page. Absent or empty for the first page.
-    pub cursor: Option<String>,
+    /// The `next_cursor` of the previous page. Absent or empty for the first page. Any other
+    /// text is refused.
+    #[serde(default)]
+    pub cursor: String,
     /// The most records in the page. Defaults to 1000.
     #[param(minimum = 1, maximum = 65536)]
     pub limit: Option<u32>,
@@ -38,16 +38,38 @@ pub(super) struct PageQuery {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Statement {
     account: u64,
+    /// The name of `account`, if it is a system account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    account_name: Option<String>,
     opening_balance: Decimal,
     closing_balance: Decimal,
     /// Oldest first. An empty page means caught up.
-    lines: Vec<LineView>,
+    lines: Vec<NamedLine>,
     next_cursor: String,
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = StatementLine)]
+struct NamedLine {
+    #[serde(flatten)]
+    #[schema(inline)]
+    line: LineView,
+    /// The name of `from`, if it is a system account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    from_name: Option<String>,
+    /// The name of `to`, if it is a system account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    to_name: Option<String>,
+}
+
+impl From<LineView> for NamedLine {
+    fn from(line: LineView) -> Self {
+        Self { from_name: get_account_name(line.from), to_name: get_account_name(line.to), line }
+    }
 }
 
 /// No field holds users' text, so the CSV form cannot contain a spreadsheet formula.
 #[derive(Serialize, ToSchema)]
-#[schema(as = StatementLine)]
 struct LineView {
     /// A `debit` subtracts `amount + fee`. A `credit` adds `amount`, and so does a `fee`, which
     /// only a shard's fee account has.
@@ -84,24 +106,25 @@ fn create_views(account: AccountId, page: &StatementPage) -> impl Iterator<Item 
 /// Get a page of an account's debits, credits and fees, with the running balance
 #[utoipa::path(get, path = "/v1/accounts/{id}/statement", tag = "accounts",
     security(("token" = ["read"])), params(AccountPath, PageQuery),
-    responses((status = OK, body = Statement)))]
+    responses((status = OK, description = "One page of lines.", body = Statement)))]
 pub(super) async fn get_statement(
     _: ReadAccess,
     State(gateway): State<Gateway>,
-    Path(AccountPath { id }): Path<AccountPath>,
+    Path(AccountPath { id: AccountParameter(id) }): Path<AccountPath>,
     Query(query): Query<PageQuery>,
 ) -> Result<axum::Json<Statement>, Problem> {
-    let cursor = parse_cursor(query.cursor.as_deref(), |text| decode_statement_cursor(id, text))?;
     let limit = validate_limit(query.limit)?;
     let _permit = gateway.budget.reserve_page(limit).await;
-    let page = gateway.client.get_statement(id, cursor, limit).await?;
-    let page = require_account(id, page)?;
+    let page = gateway.client.get_statement_page(id, &query.cursor, limit).await;
+    let page = page.map_err(|error| Problem::from_client_error("cursor", error))?;
+    let Page { content: page, next_cursor } = require_account(id, page)?;
     Ok(axum::Json(Statement {
         account: id,
+        account_name: get_account_name(id),
         opening_balance: page.opening_balance.into(),
         closing_balance: page.next_cursor.balance.into(),
-        lines: create_views(id, &page).collect(),
-        next_cursor: encode_statement_cursor(id, page.next_cursor),
+        lines: create_views(id, &page).map(NamedLine::from).collect(),
+        next_cursor,
     }))
 }
 
@@ -110,11 +133,12 @@ pub(super) async fn get_statement(
 /// The file is streamed. If a read fails midway, the connection closes without the final chunk.
 #[utoipa::path(get, path = "/v1/accounts/{id}/statement.csv", tag = "accounts",
     security(("token" = ["read"])), params(AccountPath),
-    responses((status = OK, body = String, content_type = "text/csv")))]
+    responses((status = OK, description = "Every line.",
+        body = String, content_type = "text/csv")))]
 pub(super) async fn export_statement(
     _: ReadAccess,
     State(gateway): State<Gateway>,
-    Path(AccountPath { id }): Path<AccountPath>,
+    Path(AccountPath { id: AccountParameter(id) }): Path<AccountPath>,
 ) -> Result<Response, Problem> {
     require_account(id, gateway.client.get_account(id).await?)?;
     let permit = gateway.budget.reserve_export()?;

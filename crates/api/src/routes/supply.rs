@@ -9,18 +9,23 @@ use uuid::Uuid;
 
 use super::transfers::{ResultView, WaitQuery, validate_ordinary_account};
 use super::validate_shard;
+use crate::account_input::AccountField;
 use crate::auth::{AdminAccess, ReadAccess};
 use crate::extract::{Json, Query};
 use crate::json::{AmountInput, Decimal};
+use crate::schemas::{AnyAccount, MinorUnits, OrdinaryAccount};
 use crate::{Gateway, Problem};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Mint {
     id: Uuid,
-    to: u64,
+    #[schema(value_type = OrdinaryAccount)]
+    to: AccountField,
+    #[schema(value_type = MinorUnits)]
     amount: AmountInput,
     #[serde(default)]
+    #[schema(value_type = MinorUnits)]
     max_fee: AmountInput,
 }
 
@@ -28,9 +33,13 @@ pub(super) struct Mint {
 #[serde(deny_unknown_fields)]
 pub(super) struct Burn {
     id: Uuid,
-    from: u64,
+    /// May be a fee account.
+    #[schema(value_type = AnyAccount)]
+    from: AccountField,
+    #[schema(value_type = MinorUnits)]
     amount: AmountInput,
     #[serde(default)]
+    #[schema(value_type = MinorUnits)]
     max_fee: AmountInput,
 }
 
@@ -40,43 +49,49 @@ pub(super) struct FeeCollection {
     id: Uuid,
     /// The shard whose fee balance pays.
     shard: ShardId,
-    to: u64,
+    #[schema(value_type = OrdinaryAccount)]
+    to: AccountField,
+    #[schema(value_type = MinorUnits)]
     amount: AmountInput,
     #[serde(default)]
+    #[schema(value_type = MinorUnits)]
     max_fee: AmountInput,
 }
 
 /// Create money in an account
 #[utoipa::path(post, path = "/v1/mint", tag = "supply", security(("token" = ["admin"])),
-    params(WaitQuery), request_body = Mint, responses((status = OK, body = ResultView)))]
+    params(WaitQuery), request_body = Mint,
+    responses((status = OK, description = "The mint's result.", body = ResultView)))]
 pub(super) async fn mint_money(
     _: AdminAccess,
     State(gateway): State<Gateway>,
     Query(WaitQuery { wait }): Query<WaitQuery>,
     Json(Mint { id, to, amount, max_fee }, _permit): Json<Mint>,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    let (from, to) = (ISSUER_ACCOUNT, validate_ordinary_account("to", to)?);
+    let (from, to) = (ISSUER_ACCOUNT, validate_ordinary_account("to", to.0)?);
     submit_transfer(&gateway, Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 }, wait)
         .await
 }
 
 /// Destroy money of an account
 #[utoipa::path(post, path = "/v1/burn", tag = "supply", security(("token" = ["admin"])),
-    params(WaitQuery), request_body = Burn, responses((status = OK, body = ResultView)))]
+    params(WaitQuery), request_body = Burn,
+    responses((status = OK, description = "The burn's result.", body = ResultView)))]
 pub(super) async fn burn_money(
     _: AdminAccess,
     State(gateway): State<Gateway>,
     Query(WaitQuery { wait }): Query<WaitQuery>,
     Json(Burn { id, from, amount, max_fee }, _permit): Json<Burn>,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    let (from, to) = (validate_ordinary_account("from", from)?, ISSUER_ACCOUNT);
+    let (from, to) = (from.0, ISSUER_ACCOUNT);
     submit_transfer(&gateway, Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 }, wait)
         .await
 }
 
 /// Move congestion fees that a shard has collected to an account
 #[utoipa::path(post, path = "/v1/fees/collect", tag = "supply", security(("token" = ["admin"])),
-    params(WaitQuery), request_body = FeeCollection, responses((status = OK, body = ResultView)))]
+    params(WaitQuery), request_body = FeeCollection,
+    responses((status = OK, description = "The collection's result.", body = ResultView)))]
 pub(super) async fn collect_fees(
     _: AdminAccess,
     State(gateway): State<Gateway>,
@@ -84,7 +99,7 @@ pub(super) async fn collect_fees(
     Json(FeeCollection { id, shard, to, amount, max_fee }, _permit): Json<FeeCollection>,
 ) -> Result<axum::Json<ResultView>, Problem> {
     let from = get_fee_account(validate_shard(&gateway, "shard", shard)?);
-    let to = validate_ordinary_account("to", to)?;
+    let to = validate_ordinary_account("to", to.0)?;
     submit_transfer(&gateway, Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 }, wait)
         .await
 }
@@ -126,7 +141,7 @@ impl From<Audit> for AuditView {
 
 /// Sum all money at one consistent cut
 #[utoipa::path(get, path = "/v1/audit", tag = "supply", security(("token" = ["read"])),
-    responses((status = OK, body = AuditView)))]
+    responses((status = OK, description = "The totals.", body = AuditView)))]
 pub(super) async fn run_audit(
     _: ReadAccess,
     State(gateway): State<Gateway>,

@@ -2,13 +2,13 @@
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use bursa_client::ClientError;
-use bursa_protocol::{RequestError, Scope};
+use bursa_protocol::Scope;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::auth::AdminAccess;
 use crate::extract::{Json, Path};
+use crate::schemas::TokenScope;
 use crate::{Gateway, Problem};
 
 #[derive(Deserialize, Serialize, ToSchema)]
@@ -17,7 +17,7 @@ pub(super) struct Token {
     #[schema(pattern = "^[A-Za-z0-9._-]{1,64}$")]
     name: String,
     /// Each scope includes those before it.
-    #[schema(value_type = String, pattern = "^(read|transfer|admin)$")]
+    #[schema(value_type = TokenScope)]
     scope: Scope,
 }
 
@@ -29,7 +29,7 @@ pub(super) struct Tokens {
 #[derive(Serialize, ToSchema)]
 pub(super) struct CreatedToken {
     name: String,
-    #[schema(value_type = String)]
+    #[schema(value_type = TokenScope)]
     scope: Scope,
     /// The secret. The cluster keeps only its digest, so it cannot be read again.
     token: String,
@@ -41,17 +41,9 @@ pub(super) struct TokenPath {
     name: String,
 }
 
-/// The name is the only input that the cluster can refuse.
-fn describe_refusal(error: ClientError) -> Problem {
-    match error {
-        ClientError::Request(RequestError::Invalid(detail)) => Problem::invalid("name", detail),
-        error => error.into(),
-    }
-}
-
 /// List the tokens' names and scopes
 #[utoipa::path(get, path = "/v1/tokens", tag = "tokens", security(("token" = ["admin"])),
-    responses((status = OK, body = Tokens)))]
+    responses((status = OK, description = "The tokens.", body = Tokens)))]
 pub(super) async fn list_tokens(
     _: AdminAccess,
     State(gateway): State<Gateway>,
@@ -63,13 +55,18 @@ pub(super) async fn list_tokens(
 
 /// Create a token with a name that is not in use
 #[utoipa::path(post, path = "/v1/tokens", tag = "tokens", security(("token" = ["admin"])),
-    request_body = Token, responses((status = OK, body = CreatedToken)))]
+    request_body = Token,
+    responses((status = OK, description = "The token with its secret.", body = CreatedToken)))]
 pub(super) async fn create_token(
     _: AdminAccess,
     State(gateway): State<Gateway>,
     Json(Token { name, scope }, _permit): Json<Token>,
 ) -> Result<axum::Json<CreatedToken>, Problem> {
-    let token = gateway.client.create_token(&name, scope).await.map_err(describe_refusal)?;
+    let token = gateway
+        .client
+        .create_token(&name, scope)
+        .await
+        .map_err(|error| Problem::from_client_error("name", error))?;
     Ok(axum::Json(CreatedToken { name, scope, token }))
 }
 
@@ -81,7 +78,12 @@ pub(super) async fn revoke_token(
     State(gateway): State<Gateway>,
     Path(TokenPath { name }): Path<TokenPath>,
 ) -> Result<StatusCode, Problem> {
-    match gateway.client.revoke_token(&name).await.map_err(describe_refusal)? {
+    match gateway
+        .client
+        .revoke_token(&name)
+        .await
+        .map_err(|error| Problem::from_client_error("name", error))?
+    {
         true => Ok(StatusCode::NO_CONTENT),
         false => Err(Problem::not_found("name", format!("no token is named {name:?}"))),
     }

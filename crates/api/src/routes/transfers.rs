@@ -5,15 +5,18 @@ use axum::http::header::{CONTENT_TYPE, HeaderValue};
 use axum::response::{IntoResponse, Response};
 use bursa_client::TraceStage;
 use bursa_protocol::{
-    AccountId, Scope, ShardId, Transfer, TransferResult, Wait, is_system_account,
+    AccountId, Scope, ShardId, Transfer, TransferResult, Wait, format_account, get_account_name,
+    is_system_account,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
 
+use crate::account_input::{AccountField, AccountParameter};
 use crate::auth::{Access, ReadAccess, TransferAccess, require_scope};
 use crate::extract::{Json, Path, Query};
 use crate::json::{AmountInput, Batch, Decimal, Object};
+use crate::schemas::{AnyAccount, MinorUnits, OrdinaryAccount, TransferStatus, WaitStage};
 use crate::{Gateway, Problem};
 
 pub(crate) const TRANSFERS_PATH: &str = "/v1/transfers";
@@ -33,11 +36,15 @@ pub(crate) struct TransferBatch {
 struct NewTransfer {
     /// Chosen by the caller and scoped to the payer. Version 7 is fastest.
     id: Uuid,
-    from: u64,
-    to: u64,
+    #[schema(value_type = OrdinaryAccount)]
+    from: AccountField,
+    #[schema(value_type = OrdinaryAccount)]
+    to: AccountField,
+    #[schema(value_type = MinorUnits)]
     amount: AmountInput,
     /// The highest congestion fee that the payer accepts. Defaults to 0.
     #[serde(default)]
+    #[schema(value_type = MinorUnits)]
     max_fee: AmountInput,
 }
 
@@ -47,7 +54,7 @@ struct NewTransfer {
 pub(crate) struct WaitQuery {
     /// The stage to wait for. Defaults to `saved`.
     #[serde(default)]
-    #[param(value_type = String, pattern = "^(saved|credited)$")]
+    #[param(value_type = WaitStage)]
     pub wait: Wait,
 }
 
@@ -61,7 +68,7 @@ struct TransferResults {
 #[schema(as = TransferResult)]
 pub(super) struct ResultView {
     id: Uuid,
-    #[schema(pattern = "^(saved|credited|rejected|retry_later|unknown)$")]
+    #[schema(value_type = TransferStatus)]
     status: &'static str,
     /// For `rejected`, `retry_later` and `unknown`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -116,7 +123,8 @@ impl ResultView {
 ///
 /// The batch is not atomic and may span shards. Resending an id never moves money twice.
 #[utoipa::path(post, path = TRANSFERS_PATH, tag = "transfers", security(("token" = ["transfer"])),
-    params(WaitQuery), request_body = TransferBatch, responses((status = OK, body = TransferResults)))]
+    params(WaitQuery), request_body = TransferBatch,
+    responses((status = OK, description = "One result per transfer.", body = TransferResults)))]
 pub(crate) async fn submit_transfers(
     _: TransferAccess,
     State(gateway): State<Gateway>,
@@ -138,8 +146,8 @@ fn validate_transfers(batch: TransferBatch) -> Result<Vec<Transfer>, Problem> {
     let transfers = batch.transfers.0.into_iter().enumerate();
     transfers
         .map(|(index, Object(NewTransfer { id, from, to, amount, max_fee }))| {
-            validate_ordinary_account(format_args!("transfers[{index}].from"), from)?;
-            validate_ordinary_account(format_args!("transfers[{index}].to"), to)?;
+            let from = validate_ordinary_account(format_args!("transfers[{index}].from"), from.0)?;
+            let to = validate_ordinary_account(format_args!("transfers[{index}].to"), to.0)?;
             Ok(Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 })
         })
         .collect()
@@ -150,8 +158,8 @@ pub(super) fn validate_ordinary_account(
     field: impl std::fmt::Display,
     account: AccountId,
 ) -> Result<AccountId, Problem> {
-    if is_system_account(account) {
-        return Err(Problem::invalid(field, format!("{account} is a system account")));
+    if let Some(name) = get_account_name(account) {
+        return Err(Problem::invalid(field, format!("{name} is a system account")));
     }
     Ok(account)
 }
@@ -159,15 +167,16 @@ pub(super) fn validate_ordinary_account(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub(super) struct TransferPath {
-    /// The payer's account.
-    id: u64,
+    /// The payer's account. That of a mint is `issuer`.
+    #[param(value_type = AnyAccount)]
+    id: AccountParameter,
     /// The transfer's id.
     uuid: Uuid,
 }
 
 impl TransferPath {
     fn create_not_found(&self) -> Problem {
-        let Self { id, uuid } = self;
+        let (id, uuid) = (format_account(self.id.0), self.uuid);
         Problem::not_found("uuid", format!("account {id} has no outcome for transfer {uuid}"))
     }
 }
@@ -176,13 +185,14 @@ impl TransferPath {
 ///
 /// A 404 is not final: an attempt in progress may still be saved.
 #[utoipa::path(get, path = "/v1/accounts/{id}/transfers/{uuid}", tag = "transfers",
-    security(("token" = ["read"])), params(TransferPath), responses((status = OK, body = ResultView)))]
+    security(("token" = ["read"])), params(TransferPath),
+    responses((status = OK, description = "The current result.", body = ResultView)))]
 pub(super) async fn get_transfer(
     _: ReadAccess,
     State(gateway): State<Gateway>,
     Path(path): Path<TransferPath>,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    let status = gateway.client.get_transfer(path.id, path.uuid).await?;
+    let status = gateway.client.get_transfer(path.id.0, path.uuid).await?;
     let status = status.ok_or_else(|| path.create_not_found())?;
     Ok(axum::Json(ResultView::new(path.uuid, status.result)))
 }
@@ -192,11 +202,11 @@ pub(super) async fn get_transfer(
 /// Returns the transfer's result if it has one, and otherwise rejects its id permanently.
 #[utoipa::path(post, path = "/v1/accounts/{id}/transfers/{uuid}/cancel", tag = "transfers",
     security(("token" = ["transfer"])), params(TransferPath),
-    responses((status = OK, body = ResultView)))]
+    responses((status = OK, description = "The outcome of the id.", body = ResultView)))]
 pub(super) async fn cancel_transfer(
     Access(scope): TransferAccess,
     State(gateway): State<Gateway>,
-    Path(TransferPath { id, uuid }): Path<TransferPath>,
+    Path(TransferPath { id: AccountParameter(id), uuid }): Path<TransferPath>,
 ) -> Result<axum::Json<ResultView>, Problem> {
     if is_system_account(id) {
         require_scope(scope, Scope::Admin)?;
@@ -213,7 +223,13 @@ pub(super) struct TraceView {
     )]
     stage: &'static str,
     from: u64,
+    /// The name of `from`, if it is a system account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    from_name: Option<String>,
     to: u64,
+    /// The name of `to`, if it is a system account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    to_name: Option<String>,
     amount: Decimal,
     source_shard: ShardId,
     destination_shard: ShardId,
@@ -228,13 +244,14 @@ pub(super) struct TraceView {
 
 /// Locate a transfer between its shards
 #[utoipa::path(get, path = "/v1/accounts/{id}/transfers/{uuid}/trace", tag = "transfers",
-    security(("token" = ["read"])), params(TransferPath), responses((status = OK, body = TraceView)))]
+    security(("token" = ["read"])), params(TransferPath),
+    responses((status = OK, description = "The transfer and its stage.", body = TraceView)))]
 pub(super) async fn trace_transfer(
     _: ReadAccess,
     State(gateway): State<Gateway>,
     Path(path): Path<TransferPath>,
 ) -> Result<axum::Json<TraceView>, Problem> {
-    let trace = gateway.client.trace(path.id, path.uuid).await?;
+    let trace = gateway.client.trace(path.id.0, path.uuid).await?;
     let trace = trace.ok_or_else(|| path.create_not_found())?;
     let (receipts_ahead, blocks_left_max) = match trace.stage {
         TraceStage::InOutbox { receipts_ahead, blocks_left_max }
@@ -248,7 +265,9 @@ pub(super) async fn trace_transfer(
         result: ResultView::new(path.uuid, trace.status.result),
         stage: trace.stage.get_name(),
         from: event.record.from,
+        from_name: get_account_name(event.record.from),
         to: event.record.to,
+        to_name: get_account_name(event.record.to),
         amount: event.record.amount.into(),
         source_shard: trace.source_shard,
         destination_shard: trace.destination_shard,
@@ -264,9 +283,11 @@ pub(super) async fn trace_transfer(
 #[into_params(parameter_in = Query)]
 pub(super) struct QuoteQuery {
     /// The payer's account.
-    from: u64,
+    #[param(value_type = AnyAccount)]
+    from: AccountParameter,
     /// The payee's account.
-    to: u64,
+    #[param(value_type = AnyAccount)]
+    to: AccountParameter,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -281,13 +302,14 @@ pub(super) struct QuoteView {
 
 /// Get the current fee and the expected delay
 #[utoipa::path(get, path = "/v1/quote", tag = "transfers", security(("token" = ["read"])),
-    params(QuoteQuery), responses((status = OK, body = QuoteView)))]
+    params(QuoteQuery),
+    responses((status = OK, description = "The quote.", body = QuoteView)))]
 pub(super) async fn get_quote(
     _: ReadAccess,
     State(gateway): State<Gateway>,
     Query(QuoteQuery { from, to }): Query<QuoteQuery>,
 ) -> Result<axum::Json<QuoteView>, Problem> {
-    let quote = gateway.client.get_quote(from, to).await?;
+    let quote = gateway.client.get_quote(from.0, to.0).await?;
     let block_interval_ms = u64::from(gateway.client.get_map().ledger.block_interval_ms);
     Ok(axum::Json(QuoteView {
         fee: quote.fee.into(),
@@ -342,6 +364,8 @@ mod tests {
             (create_body(r#""to":2,"#, ""), "transfers[1].to"),
             (create_body("-000000000001", ""), "transfers[1].id"),
             (create_body(":1,", &format!(":{ISSUER_ACCOUNT},")), "transfers[1].from"),
+            (create_body(":1,", r#":"issuer","#), "transfers[1].from"),
+            (create_body(":2,", r#":"2","#), "transfers[1].to"),
             (create_body(":2,", &format!(":{},", get_fee_account(3))), "transfers[1].to"),
         ];
         for (body, expected_field) in cases {

@@ -1,7 +1,7 @@
 use bursa_protocol::Account;
 use serde_json::{Value, json};
 
-use crate::account_argument::{AccountArgument, create_not_found};
+use crate::account_argument::{AccountArgument, add_account_name, create_not_found};
 use crate::context::ClientOptions;
 use crate::exit::Exit;
 
@@ -24,11 +24,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
 }
 
 pub fn create_account_json(account: &Account) -> Value {
-    json!({
+    let mut json = json!({
         "id": account.id,
         "balance": account.balance.to_string(),
         "frozen": account.frozen,
         "external_id": account.external_id,
         "height": account.height,
-    })
+    });
+    add_account_name(&mut json, "name", account.id);
+    json
 }

@@ -1,16 +1,14 @@
 use std::io;
 use std::pin::pin;
 
-use anyhow::Context as _;
-use bursa_client::{
-    LineKind, StatementLine, create_statement_lines, decode_statement_cursor,
-    encode_statement_cursor,
-};
-use bursa_protocol::{AccountId, Event, PAGE_LENGTH_MAX, StatementCursor};
+use bursa_client::{LineKind, Page, StatementLine, create_statement_lines};
+use bursa_protocol::{AccountId, Event, PAGE_LENGTH_MAX};
 use futures::TryStreamExt;
 use serde_json::{Value, json};
 
-use crate::account_argument::{AccountArgument, create_not_found, format_account};
+use crate::account_argument::{
+    AccountArgument, add_account_name, create_not_found, format_account,
+};
 use crate::context::{ClientOptions, Context, format_time};
 use crate::exit::Exit;
 use crate::table::{format_fields, format_table};
@@ -40,11 +38,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let context = arguments.client.connect().await?;
     let account = arguments.account.resolve_id(&context.client).await?;
-    let decode_cursor = |text: String| {
-        decode_statement_cursor(account, &text)
-            .with_context(|| format!("--cursor {text:?} is not a cursor of account {account}"))
-    };
-    let cursor = arguments.cursor.map(decode_cursor).transpose()?;
+    let cursor = arguments.cursor.as_deref().unwrap_or_default();
     match arguments.csv {
         true => export_lines(&context, account, cursor).await?,
         false => print_page(&context, account, cursor, arguments.limit).await?,
@@ -55,20 +49,20 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
 async fn print_page(
     context: &Context,
     account: AccountId,
-    cursor: Option<StatementCursor>,
+    cursor: &str,
     limit: u32,
 ) -> anyhow::Result<()> {
-    let page = context.client.get_statement(account, cursor, limit).await?;
-    let page = page.ok_or_else(|| create_not_found(account))?;
+    let page = context.client.get_statement_page(account, cursor, limit).await?;
+    let Page { content: page, next_cursor } = page.ok_or_else(|| create_not_found(account))?;
     let lines = create_statement_lines(account, &page);
-    let next_cursor = encode_statement_cursor(account, page.next_cursor);
-    let json = json!({
+    let mut json = json!({
         "account": account,
         "opening_balance": page.opening_balance.to_string(),
         "closing_balance": page.next_cursor.balance.to_string(),
         "lines": Vec::from_iter(lines.iter().map(create_line_json)),
         "next_cursor": next_cursor,
     });
+    add_account_name(&mut json, "account_name", account);
     Ok(context.print_result(&json, || {
         let table = format_table(COLUMNS, lines.iter().map(|line| format_line(context, line)));
         let totals = format_fields([
@@ -80,11 +74,8 @@ async fn print_page(
     })?)
 }
 
-async fn export_lines(
-    context: &Context,
-    account: AccountId,
-    cursor: Option<StatementCursor>,
-) -> anyhow::Result<()> {
+async fn export_lines(context: &Context, account: AccountId, cursor: &str) -> anyhow::Result<()> {
+    let cursor = context.client.resolve_statement_cursor(account, cursor).await?;
     let mut pages = pin!(context.client.stream_statement(account, cursor).await?);
     let mut page = pages.try_next().await?.ok_or_else(|| create_not_found(account))?;
     let mut writer = csv::Writer::from_writer(io::stdout().lock());
@@ -121,7 +112,7 @@ fn format_line(context: &Context, line: &StatementLine) -> [String; COLUMNS.len(
 
 fn create_line_json(line: &StatementLine) -> Value {
     let Event { stamp, record, .. } = line.event;
-    json!({
+    let mut json = json!({
         "kind": line.kind,
         "height": stamp.height,
         "unix_ms": stamp.unix_ms,
@@ -131,5 +122,8 @@ fn create_line_json(line: &StatementLine) -> Value {
         "amount": line.amount.to_string(),
         "fee": line.fee.to_string(),
         "balance": line.balance.to_string(),
-    })
+    });
+    add_account_name(&mut json, "from_name", record.from);
+    add_account_name(&mut json, "to_name", record.to);
+    json
 }

@@ -2,7 +2,7 @@ use bursa_client::TraceStage;
 use bursa_protocol::TransferId;
 use serde_json::json;
 
-use crate::account_argument::{AccountArgument, format_account};
+use crate::account_argument::{AccountArgument, add_account_name, format_account};
 use crate::context::{ClientOptions, format_time};
 use crate::exit::{Exit, NotFound};
 use crate::submission::{create_result_json, format_result};
@@ -10,7 +10,7 @@ use crate::table::format_fields;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The payer: an account id or @EXTERNAL_ID
+    /// The payer: an account id, @EXTERNAL_ID, issuer (for a mint) or fees:SHARD
     account: AccountArgument,
     #[arg(value_name = "UUID")]
     id: TransferId,
@@ -29,6 +29,8 @@ pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result
     let mut json = create_result_json(id, &trace.status.result);
     json["from"] = json!(from);
     json["to"] = json!(record.to);
+    add_account_name(&mut json, "from_name", from);
+    add_account_name(&mut json, "to_name", record.to);
     json["amount"] = json!(record.amount.to_string());
     json["source_shard"] = json!(trace.source_shard);
     json["destination_shard"] = json!(trace.destination_shard);

@@ -1,0 +1,84 @@
+//! The JSON Schemas that no Rust type's derive can express, with the bounds that handlers enforce.
+
+use bursa_protocol::{ISSUER_ACCOUNT, SHARD_COUNT_MAX, get_fee_account};
+use serde_json::{Value, json};
+use utoipa::openapi::{Ref, RefOr, Schema};
+use utoipa::{PartialSchema, ToSchema};
+
+/// For each schema, defines a type to name in `value_type`, and adds it to `create_schemas`.
+macro_rules! define_schemas {
+    ($($name:ident => $schema:expr,)*) => {
+        $(
+            pub(crate) enum $name {}
+
+            impl ToSchema for $name {}
+
+            impl PartialSchema for $name {
+                fn schema() -> RefOr<Schema> {
+                    Ref::from_schema_name(Self::name()).into()
+                }
+            }
+        )*
+
+        pub(crate) fn create_schemas() -> Vec<(String, Value)> {
+            vec![$(($name::name().into(), $schema)),*]
+        }
+    };
+}
+
+define_schemas! {
+    MinorUnits => json!({
+        "description": "An amount in minor units, below 2^64. A number must be written without a \
+            fraction or an exponent.",
+        "oneOf": [
+            {"type": "string", "pattern": format!("^{}$", create_range_pattern(u64::MAX))},
+            {"type": "integer", "format": "uint64"},
+        ],
+    }),
+    OrdinaryAccount => json!({
+        "description": "The id of an account that is not a system account.",
+        "type": "integer",
+        "format": "uint64",
+        "not": {"minimum": ISSUER_ACCOUNT, "maximum": get_fee_account(SHARD_COUNT_MAX - 1)},
+    }),
+    AnyAccount => json!({
+        "description": "An account's id, `issuer`, or `fees:SHARD` for the fees of a shard.",
+        "anyOf": [
+            {"type": "integer", "format": "uint64"},
+            {
+                "type": "string",
+                "pattern": format!("^(issuer|fees:{})$", create_range_pattern(u64::from(SHARD_COUNT_MAX) - 1)),
+            },
+        ],
+    }),
+    WaitStage => create_enum(&["saved", "credited"]),
+    TokenScope => create_enum(&["read", "transfer", "admin"]),
+    TransferStatus => create_enum(&["saved", "credited", "rejected", "retry_later", "unknown"]),
+}
+
+fn create_enum(values: &[&str]) -> Value {
+    json!({"type": "string", "enum": values})
+}
+
+/// Returns a regular expression for the decimal numbers from 0 to `max`, which is at least 10.
+fn create_range_pattern(max: u64) -> String {
+    let digits = max.to_string();
+    let mut branches = vec![format!("[0-9]{{1,{}}}", digits.len() - 1)];
+    // A number of full length is below `max` if its first differing digit is.
+    for (index, digit) in digits.bytes().enumerate().filter(|&(_, digit)| digit > b'0') {
+        let (prefix, rest_length) = (&digits[..index], digits.len() - index - 1);
+        branches.push(format!("{prefix}[0-{}][0-9]{{{rest_length}}}", char::from(digit - 1)));
+    }
+    format!("0*({}|{digits})", branches.join("|"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn range_pattern_has_one_branch_per_nonzero_digit() {
+        let expected = "0*([0-9]{1,3}|[0-3][0-9]{3}|40[0-8][0-9]{1}|409[0-4][0-9]{0}|4095)";
+        assert_eq!(create_range_pattern(4095), expected);
+    }
+}
