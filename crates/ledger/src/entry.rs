@@ -1,4 +1,4 @@
-//! The format of a log entry: a header, then the transfers and the credits as columns.
+//! The format of a log entry: a header, then the transfers and the incoming receipts as columns.
 
 use std::ops::Range;
 
@@ -12,7 +12,7 @@ use crate::receipt::{EncodedReceipts, Position, Receipt, encode_receipts, take_c
 
 pub const FORMAT_VERSION: u8 = 1;
 
-/// The most transfers, and the most credits, that an entry may hold.
+/// The most transfers, and the most incoming receipts, that an entry may hold.
 pub const SECTION_LENGTH_MAX: usize = 1 << 21;
 
 /// An entry applies in this order: `audit_epoch`, `pair_updates`, transfers, credits,
@@ -24,7 +24,8 @@ pub struct Header {
     pub unix_ms: u64,
     pub audit_epoch: u64,
     pub pair_updates: Vec<(ShardId, PairUpdate)>,
-    /// Divides the entry's credits by source.
+    /// The entry's credits. A run takes from its source's backlog first, and then from the
+    /// entry's receipts that no [`PairUpdate::Enqueue`] took.
     pub credit_runs: Vec<CreditRun>,
     /// The source at which the next round-robin pass starts.
     pub credit_cursor: ShardId,
@@ -59,6 +60,11 @@ pub enum PairUpdate {
         window: Window,
         account_count: u64,
     },
+    /// Moves `length` receipts to the source's backlog. They follow the entry's credited receipts,
+    /// in the order of these updates. At most one per source.
+    Enqueue {
+        length: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -80,8 +86,8 @@ pub struct Seal {
     pub base_fee: Amount,
 }
 
-pub fn encode_entry(header: &Header, transfers: &[Record], credits: &[Receipt]) -> Vec<u8> {
-    let mut output = Vec::with_capacity(128 + 32 * (transfers.len() + credits.len()));
+pub fn encode_entry(header: &Header, transfers: &[Record], receipts: &[Receipt]) -> Vec<u8> {
+    let mut output = Vec::with_capacity(128 + 32 * (transfers.len() + receipts.len()));
     encode_value(&(FORMAT_VERSION, header), &mut output);
     let mut writer = ColumnWriter::new(&mut output);
     encode_receipts(transfers.iter().map(Receipt::from_record), &mut writer);
@@ -89,7 +95,7 @@ pub fn encode_entry(header: &Header, transfers: &[Record], credits: &[Receipt]) 
         writer.write_column(transfers.iter().map(|record| record.kind.to_code()));
         writer.write_column(transfers.iter().map(|record| record.fee));
     }
-    encode_receipts(credits.iter().copied(), &mut writer);
+    encode_receipts(receipts.iter().copied(), &mut writer);
     output
 }
 
@@ -98,7 +104,7 @@ pub struct EncodedRecords<'a> {
     pub transfers: EncodedReceipts<'a>,
     kinds: KindColumn<'a>,
     fees: Column<'a>,
-    pub credits: EncodedReceipts<'a>,
+    pub receipts: EncodedReceipts<'a>,
 }
 
 pub fn decode_entry(mut input: &[u8]) -> Result<(Header, EncodedRecords<'_>), DecodeError> {
@@ -107,11 +113,11 @@ pub fn decode_entry(mut input: &[u8]) -> Result<(Header, EncodedRecords<'_>), De
     let transfers = EncodedReceipts::take(&mut input, SECTION_LENGTH_MAX)?;
     let kinds = KindColumn::new(take_column(&mut input, transfers.length)?, transfers.length)?;
     let fees = take_column(&mut input, transfers.length)?;
-    let credits = EncodedReceipts::take(&mut input, SECTION_LENGTH_MAX)?;
+    let receipts = EncodedReceipts::take(&mut input, SECTION_LENGTH_MAX)?;
     if !input.is_empty() {
         return Err(DecodeError(format!("{} trailing bytes", input.len())));
     }
-    Ok((header, EncodedRecords { transfers, kinds, fees, credits }))
+    Ok((header, EncodedRecords { transfers, kinds, fees, receipts }))
 }
 
 impl EncodedRecords<'_> {
@@ -123,9 +129,9 @@ impl EncodedRecords<'_> {
         fill_column(&mut records.sequence, indexes.len(), 0);
     }
 
-    /// Replaces `records` with the credits at `indexes`, with sequences of zero.
+    /// Replaces `records` with credits of the receipts at `indexes`, with sequences of zero.
     pub fn unpack_credits(&self, indexes: Range<usize>, records: &mut RecordBatch) {
-        self.credits.unpack(indexes.clone(), records);
+        self.receipts.unpack(indexes.clone(), records);
         fill_column(&mut records.kind, indexes.len(), RecordKind::Credit);
         fill_column(&mut records.fee, indexes.len(), 0);
         fill_column(&mut records.sequence, indexes.len(), 0);
@@ -137,7 +143,7 @@ fn fill_column<T: Clone>(column: &mut Vec<T>, length: usize, value: T) {
     column.resize(length, value);
 }
 
-pub fn take_version(input: &mut &[u8]) -> Result<(), DecodeError> {
+fn take_version(input: &mut &[u8]) -> Result<(), DecodeError> {
     match take_value(input)? {
         FORMAT_VERSION => Ok(()),
         version => Err(DecodeError(format!("format {version}, expected {FORMAT_VERSION}"))),

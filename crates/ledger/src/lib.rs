@@ -6,6 +6,7 @@
 //! so a follower only checks invariants.
 
 mod accounts;
+mod backlog;
 mod entry;
 mod leader;
 mod ledger;

@@ -22,7 +22,7 @@ pub struct Limits {
     pub base_window: u64,
     /// The part of `window_budget` that is not reserved.
     pub shared_window: u64,
-    /// The most blocks from a receipt's arrival to its credit.
+    /// The most blocks from a receipt's save to its credit. The first is for its transit.
     pub delay_bound_blocks: u64,
     /// The most blocks that a transfer waits, unsaved, for a destination that is not congested.
     pub wait_timeout_blocks: u64,

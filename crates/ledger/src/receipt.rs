@@ -91,14 +91,18 @@ impl<'a> EncodedReceipts<'a> {
     }
 
     pub fn decode_all(&self) -> Vec<Receipt> {
+        self.decode_range(0..self.length).collect()
+    }
+
+    #[inline]
+    pub fn decode_range(&self, indexes: Range<usize>) -> impl ExactSizeIterator<Item = Receipt> {
         let [high, low, from, to, amount] = &self.columns;
-        let decode_receipt = |index| Receipt {
+        indexes.map(|index| Receipt {
             id: (high.get(index), low.get(index)),
             from: from.get(index),
             to: to.get(index),
             amount: amount.get(index),
-        };
-        (0..self.length).map(decode_receipt).collect()
+        })
     }
 
     /// Replaces the columns of `records` that a receipt has with the receipts at `indexes`.

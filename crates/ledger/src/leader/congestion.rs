@@ -29,14 +29,15 @@ pub struct Congestion {
 }
 
 impl Congestion {
-    pub fn new(ledger: &Ledger, policy: Policy) -> Self {
+    pub fn new(ledger: &Ledger, policy: Policy, backlog: u64) -> Self {
         let base_fee = Some(ledger.progress.open_block.base_fee).filter(|&fee| fee > 0);
         Self {
             policy,
             offered_count: 0,
             arrived_count: 0,
             excess_demand: base_fee.map_or(0, |_| get_excess_cap(&ledger.limits)),
-            allowance: ledger.limits.quota,
+            // Repeated elections must not each add a quota to the backlog.
+            allowance: ledger.limits.quota.saturating_sub(backlog),
             allowance_remainder: 0,
             base_fee,
         }

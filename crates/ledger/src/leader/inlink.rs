@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use crate::backlog::{ArrivalRuns, Backlog};
 use crate::entry::PairUpdate;
 use crate::message::{Delivery, Demand, Serial};
 use crate::pair::{Incoming, Window, trim_capacity};
@@ -10,10 +11,11 @@ use crate::receipt::{Position, Receipt};
 /// Counters here include the entry in flight. If that entry is not applied, the leader is dropped.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Inlink {
-    /// The receipts that have arrived and are not credited yet. They end at `arrived`.
-    backlog: VecDeque<Receipt>,
-    /// The backlog in runs of `(arrival height, length)`, oldest first.
-    arrivals: VecDeque<(u64, u64)>,
+    /// The receipts that have arrived and are not credited yet are `logged_count` receipts in the
+    /// replicated backlog, followed by `unlogged`. They end at `arrived`.
+    logged_count: u64,
+    unlogged: VecDeque<Receipt>,
+    arrivals: ArrivalRuns,
     arrived: Position,
     pub window: Window,
     /// A halt or resume that is not applied yet. Deliveries are ignored until it is.
@@ -26,17 +28,33 @@ pub struct Inlink {
     /// The latest delivery that arrived before the last entry was built, and the gap it showed.
     pub confirmed: Serial,
     pub resend_from: Option<u64>,
+    /// The source may hold receipts that were sent to an earlier leader and lost with it.
+    pub is_unsynchronized: bool,
     /// How much of the shared window this source holds.
     pub shared_window: u64,
 }
 
 impl Inlink {
-    pub fn new(pair: &Incoming) -> Self {
-        Self { arrived: pair.credited, window: pair.window, ..Self::default() }
+    pub fn new(pair: &Incoming, backlog: Option<&Backlog>) -> Self {
+        let mut link = Self { arrived: pair.credited, window: pair.window, ..Self::default() };
+        if let Some(Backlog { receipts, arrivals }) = backlog {
+            receipts.iter().for_each(|receipt| link.arrived.advance(receipt));
+            (link.logged_count, link.arrivals) = (receipts.len() as u64, arrivals.clone());
+        }
+        link
     }
 
     pub fn get_backlog(&self) -> u64 {
-        self.backlog.len() as u64
+        self.logged_count + self.get_unlogged_count()
+    }
+
+    pub fn get_unlogged_count(&self) -> u64 {
+        self.unlogged.len() as u64
+    }
+
+    /// Whether `delivery` leaves no gap after the receipts that have arrived.
+    pub fn is_contiguous(&self, delivery: &Delivery) -> bool {
+        delivery.first_sequence <= self.arrived.sequence
     }
 
     pub fn get_next_expected(&self) -> u64 {
@@ -55,7 +73,7 @@ impl Inlink {
 
     /// Returns the arrival height and the length of the oldest run of the backlog.
     pub fn get_oldest_run(&self) -> Option<(u64, u64)> {
-        self.arrivals.front().copied()
+        self.arrivals.get_oldest()
     }
 
     /// Checks `delivery` for a rewind and returns the transition to commit, if any.
@@ -112,13 +130,9 @@ impl Inlink {
     pub fn accept_receipts(&mut self, delivery: &Delivery, height: u64) -> u64 {
         let Some((_, receipts @ [_, ..])) = self.split_duplicates(delivery) else { return 0 };
         receipts.iter().for_each(|receipt| self.arrived.advance(receipt));
-        self.backlog.extend(receipts);
-        let count = receipts.len() as u64;
-        match self.arrivals.back_mut() {
-            Some((last_height, length)) if *last_height == height => *length += count,
-            _ => self.arrivals.push_back((height, count)),
-        }
-        count
+        self.unlogged.extend(receipts);
+        self.arrivals.push(height, receipts.len() as u64);
+        receipts.len() as u64
     }
 
     /// Keeps the delivery's demand if it is the latest. Returns the attempts that it adds.
@@ -138,20 +152,22 @@ impl Inlink {
         self.resend_from = (self.sent_end > self.arrived.sequence).then_some(self.arrived.sequence);
     }
 
-    /// Moves the oldest `count` receipts to `credits`.
-    pub fn take_receipts(&mut self, mut count: u64, credits: &mut Vec<Receipt>) {
-        credits.extend(self.backlog.drain(..count as usize));
-        trim_capacity(&mut self.backlog);
-        while let Some((_, length)) = self.arrivals.pop_front_if(|(_, length)| *length <= count) {
-            count -= length;
-        }
-        if let Some((_, length)) = self.arrivals.front_mut() {
-            *length -= count;
-        }
+    /// Moves the oldest `count` unlogged receipts to the entry's `receipts`, to be queued.
+    pub fn log_receipts(&mut self, count: u64, receipts: &mut Vec<Receipt>) {
+        self.logged_count += count;
+        receipts.extend(self.unlogged.drain(..count as usize));
+        trim_capacity(&mut self.unlogged);
+    }
+
+    /// Removes the oldest `count` receipts, and adds the unlogged ones to the entry's `receipts`.
+    pub fn credit_receipts(&mut self, count: u64, receipts: &mut Vec<Receipt>) {
+        self.log_receipts(count.saturating_sub(self.logged_count), receipts);
+        self.logged_count -= count;
+        self.arrivals.pop(count);
     }
 
     pub fn drop_backlog(&mut self) {
         self.arrived.sequence = self.get_next_expected();
-        (self.backlog, self.arrivals) = Default::default();
+        (self.logged_count, self.unlogged, self.arrivals) = Default::default();
     }
 }

@@ -22,7 +22,7 @@ use bursa_protocol::*;
 use self::decisions::{Attempt, Decisions};
 use self::entry_limit::EntryLimit;
 use self::operations::{Planner, Query};
-use self::receiver::Receiver;
+use self::receiver::{ENTRY_ENQUEUES_MAX, Receiver};
 use self::requests::{OpenRequests, Slot};
 use self::sender::Sender;
 use crate::entry::{Header, PairUpdate, SECTION_LENGTH_MAX, encode_entry};
@@ -42,6 +42,9 @@ pub struct Leader {
     options: LeaderOptions,
     is_disk_full: bool,
     next_seal: Duration,
+    /// Until then, a block with unused quota stays open for the receipts that sources send again
+    /// after the election. Otherwise a series of elections would use up their delay bound.
+    retransmission_deadline: Duration,
     /// The highest audit epoch that any pair message has carried.
     audit_epoch: u64,
     intake: Intake,
@@ -139,15 +142,21 @@ impl Leader {
     pub fn new(ledger: &Ledger, options: LeaderOptions, nonce: u64, now: Time) -> Self {
         let transfers_max = options.intake_transfers_max + options.waiting_transfers_max;
         assert!(transfers_max + OPERATION_WEIGHT_MAX <= SECTION_LENGTH_MAX, "{options:?}");
-        assert!((1..=SECTION_LENGTH_MAX).contains(&options.entry_credits_max), "{options:?}");
+        let credits_max = SECTION_LENGTH_MAX - ENTRY_ENQUEUES_MAX;
+        assert!((1..=credits_max).contains(&options.entry_credits_max), "{options:?}");
         // A shard that was rebuilt from an old replica can repeat a nonce that its peers have seen.
         let nonce = nonce << 16 | u64::from(now.monotonic.subsec_micros() as u16);
+        // Under `seal_only`, it takes a seal to ask the sources.
+        let round_trip_blocks =
+            if options.seal_only { 0 } else { ledger.limits.round_trip_blocks as u32 };
+        let round_trip_limit = ledger.config.get_block_interval() * round_trip_blocks;
         Self {
             config: ledger.config,
             shard: ledger.shard,
             options,
             is_disk_full: false,
             next_seal: get_next_seal(&ledger.config, now),
+            retransmission_deadline: now.monotonic + round_trip_limit,
             audit_epoch: 0,
             intake: Intake::default(),
             entry_limit: EntryLimit::new(
@@ -240,7 +249,7 @@ impl Leader {
     pub fn has_work(&self, now: Time) -> bool {
         let has_requests = self.intake.transfer_count + self.intake.operation_weight > 0;
         let has_early_work = has_requests || self.sender.has_work() || self.receiver.has_work();
-        now.monotonic >= self.next_seal || (has_early_work && !self.options.seal_only)
+        now.monotonic >= self.get_next_seal() || (has_early_work && !self.options.seal_only)
     }
 
     /// Whether waiting would not make the next entry any larger.
@@ -251,14 +260,15 @@ impl Leader {
 
     /// Returns the monotonic time at which the open block is due to be sealed.
     pub fn get_next_seal(&self) -> Duration {
-        self.next_seal
+        match self.receiver.is_awaiting_retransmissions() {
+            true => self.next_seal.max(self.retransmission_deadline),
+            false => self.next_seal,
+        }
     }
 
     /// Returns [`Ledger::get_pairs`] with each source's backlog.
     pub fn get_pairs(&self, ledger: &Ledger) -> Vec<PairStatus> {
-        let add_backlog =
-            |pair: PairStatus| PairStatus { backlog: self.receiver.get_backlog(pair.peer), ..pair };
-        ledger.get_pairs().into_iter().map(add_backlog).collect()
+        ledger.get_pairs()
     }
 
     /// Builds the next entry, which covers every message and read so far. No entry may be in
@@ -275,9 +285,8 @@ impl Leader {
             audit_epoch: self.audit_epoch.max(ledger.audit.epoch),
             ..Header::default()
         };
-        let credits = self.receiver.take_credits(ledger, &mut header);
-        // The delay bound needs every block to use its quota, even if that takes several entries.
-        if now.monotonic >= self.next_seal && !self.receiver.can_credit() {
+        let receipts = self.receiver.take_receipts(ledger, &mut header);
+        if now.monotonic >= self.get_next_seal() && self.receiver.can_seal() {
             let next_seal = get_next_seal(&self.config, now);
             let elapsed_ms = (next_seal - self.next_seal).as_millis() as u64;
             let elapsed_blocks = elapsed_ms / u64::from(self.config.block_interval_ms);
@@ -296,7 +305,7 @@ impl Leader {
             matches!(update, PairUpdate::Outgoing { .. } | PairUpdate::ResumeOutgoing { .. })
         });
         self.acknowledged_peers.extend(acknowledgements.map(|&(peer, _)| peer));
-        Ok(encode_entry(&header, &transfers, &credits))
+        Ok(encode_entry(&header, &transfers, &receipts))
     }
 
     fn decide_requests(

@@ -169,7 +169,7 @@ impl Outlink {
         (self.base_fee, self.backlog) = (feedback.base_fee, feedback.backlog);
         if feedback.confirmed.nonce != nonce {
             // The destination has not heard from this leader. One of the two is new.
-            return feedback.confirmed == Serial::default() && feedback.base_fee.is_none();
+            return feedback.confirmed == Serial::default();
         }
 
         let number = feedback.confirmed.number.min(self.sent_number);

@@ -20,6 +20,9 @@ const DEMAND_LIFETIME_BLOCKS: u64 = 2;
 /// then use the whole quota, and one that dies with its grant leaves room for the others.
 const HOLDING_RATIO_MAX: u64 = 3;
 
+/// The most receipts that one entry moves to the backlogs.
+pub const ENTRY_ENQUEUES_MAX: usize = 1 << 17;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Receiver {
     has_window: bool,
@@ -29,7 +32,12 @@ pub struct Receiver {
     /// Indexed by source.
     links: Vec<Inlink>,
     congestion: Congestion,
+    /// The height of the next entry, which is the arrival height of a receipt that arrives now.
+    next_height: u64,
+    /// The sums of the links' backlogs, and of their unlogged parts.
     backlog: u64,
+    unlogged_count: u64,
+    unsynchronized_count: u32,
     /// The part of the open block's quota that no entry has used.
     remaining_quota: u64,
     /// The sum of the links' `shared_window`.
@@ -47,14 +55,20 @@ pub struct Receiver {
 
 impl Receiver {
     pub fn new(ledger: &Ledger, options: &LeaderOptions, nonce: u64) -> Self {
+        let create_link = |(peer, pair)| Inlink::new(pair, ledger.backlogs.get(peer));
+        let links: Vec<_> = (0..).zip(&ledger.incoming).map(create_link).collect();
+        let backlog = links.iter().map(Inlink::get_backlog).sum();
         let mut receiver = Self {
             has_window: options.policy.has_window(),
             entry_credits_max: options.entry_credits_max as u64,
             limits: ledger.limits,
             serial: Serial { nonce, number: 0 },
-            links: ledger.incoming.iter().map(Inlink::new).collect(),
-            congestion: Congestion::new(ledger, options.policy),
-            backlog: 0,
+            links,
+            congestion: Congestion::new(ledger, options.policy, backlog),
+            next_height: ledger.get_height(),
+            backlog,
+            unlogged_count: 0,
+            unsynchronized_count: 0,
             remaining_quota: ledger.limits.quota - ledger.progress.open_block.credited,
             shared_window: 0,
             grant_cursor: 0,
@@ -66,8 +80,11 @@ impl Receiver {
         };
         for peer in ledger.get_peers() {
             receiver.update_shared_window(peer);
-            // The previous leader's backlog is gone. Unprompted feedback pulls it again.
+            receiver.backlogged.extend(ledger.backlogs.get(peer).map(|_| peer));
+            // Unprompted feedback pulls the receipts that the previous leader did not log.
             if ledger.has_history() {
+                receiver.links[peer as usize].is_unsynchronized = true;
+                receiver.unsynchronized_count += 1;
                 receiver.due.insert(peer);
                 receiver.requesting.insert(peer);
             }
@@ -76,19 +93,22 @@ impl Receiver {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.due.is_empty() || self.can_credit()
+        !self.due.is_empty() || !self.can_seal()
     }
 
     pub fn has_full_entry(&self) -> bool {
         self.backlog.min(self.remaining_quota) >= self.entry_credits_max
     }
 
-    pub fn can_credit(&self) -> bool {
-        self.backlog > 0 && self.remaining_quota > 0
+    /// The delay bound needs every block to use its quota and to log the receipts that it leaves
+    /// waiting, even if that takes several entries.
+    pub fn can_seal(&self) -> bool {
+        self.unlogged_count == 0 && (self.backlog == 0 || self.remaining_quota == 0)
     }
 
-    pub fn get_backlog(&self, peer: ShardId) -> u64 {
-        self.links[peer as usize].get_backlog()
+    /// Whether the open block has quota left for receipts that an election may have lost.
+    pub fn is_awaiting_retransmissions(&self) -> bool {
+        self.unsynchronized_count > 0 && self.remaining_quota > 0
     }
 
     pub fn set_resume_requested(&mut self, ledger: &Ledger, peer: ShardId, is_requested: bool) {
@@ -99,18 +119,24 @@ impl Receiver {
     pub fn receive_delivery(&mut self, ledger: &Ledger, peer: ShardId, delivery: &Delivery) {
         self.due.insert(peer);
         let (link, pair) = (&mut self.links[peer as usize], &ledger.incoming[peer as usize]);
+        if link.is_unsynchronized && (link.is_contiguous(delivery) || pair.is_halted) {
+            link.is_unsynchronized = false;
+            self.unsynchronized_count -= 1;
+        }
         if link.transition.is_some() {
             return;
         }
         link.transition = link.check_generation(pair, delivery, ledger.accounts.get_count());
         if link.transition.is_some() {
             self.backlog -= link.get_backlog();
+            self.unlogged_count -= link.get_unlogged_count();
             link.drop_backlog();
         } else if !pair.is_halted && delivery.generation == pair.generation {
-            let arrived_count = link.accept_receipts(delivery, ledger.get_height());
+            let arrived_count = link.accept_receipts(delivery, self.next_height);
             self.congestion.offered_count += link.accept_demand(delivery, ledger.get_height());
             self.congestion.arrived_count += arrived_count;
             self.backlog += arrived_count;
+            self.unlogged_count += arrived_count;
             self.backlogged.insert(peer);
             if self.has_window {
                 link.window.merge(delivery.window);
@@ -120,16 +146,44 @@ impl Receiver {
         }
     }
 
-    /// Chooses the entry's credits.
-    pub fn take_credits(&mut self, ledger: &Ledger, header: &mut Header) -> Vec<Receipt> {
+    /// Decides which receipts the entry queues and credits, and returns those that it carries.
+    pub fn take_receipts(&mut self, ledger: &Ledger, header: &mut Header) -> Vec<Receipt> {
+        let mut receipts =
+            Vec::with_capacity(self.unlogged_count.min(self.entry_credits_max) as usize);
+        if self.backlog > self.remaining_quota {
+            self.enqueue_receipts(header, &mut receipts);
+        }
+        let enqueued_count = receipts.len();
+        self.choose_credits(ledger, header, &mut receipts);
+        receipts.rotate_left(enqueued_count);
+        self.unlogged_count -= receipts.len() as u64;
+        receipts
+    }
+
+    fn enqueue_receipts(&mut self, header: &mut Header, receipts: &mut Vec<Receipt>) {
+        for peer in self.backlogged.iter() {
+            let link = &mut self.links[peer as usize];
+            let count = link.get_unlogged_count().min((ENTRY_ENQUEUES_MAX - receipts.len()) as u64);
+            if count > 0 {
+                link.log_receipts(count, receipts);
+                header.pair_updates.push((peer, PairUpdate::Enqueue { length: count as usize }));
+            }
+        }
+    }
+
+    fn choose_credits(
+        &mut self,
+        ledger: &Ledger,
+        header: &mut Header,
+        receipts: &mut Vec<Receipt>,
+    ) {
         let count = self.backlog.min(self.remaining_quota).min(self.entry_credits_max);
-        let mut credits = Vec::with_capacity(count as usize);
+        let mut capacity = count;
         let height = ledger.get_height();
         header.credit_cursor = ledger.progress.credit_cursor;
-        while (credits.len() as u64) < count {
-            let capacity = count - credits.len() as u64;
+        while capacity > 0 {
             let mut shares = self.get_next_candidates(height, capacity);
-            divide_fairly(capacity, &mut shares, &mut header.credit_cursor);
+            capacity -= divide_fairly(capacity, &mut shares, &mut header.credit_cursor);
             for (source, length) in shares.into_iter().filter(|&(_, length)| length > 0) {
                 let link = &mut self.links[source as usize];
                 let (arrival_height, _) = link.get_oldest_run().expect("a candidate has a backlog");
@@ -140,7 +194,7 @@ impl Receiver {
                     first_sequence,
                     length: length as usize,
                 });
-                link.take_receipts(length, &mut credits);
+                link.credit_receipts(length, receipts);
                 self.backlog -= length;
                 self.update_shared_window(source);
                 self.due.insert(source);
@@ -150,7 +204,6 @@ impl Receiver {
         header.backlog = self.backlog;
         let sources = self.backlogged.take().into_iter();
         self.backlogged.extend(sources.filter(|&peer| self.links[peer as usize].get_backlog() > 0));
-        credits
     }
 
     /// Returns the receipts that share `capacity` next: those of the oldest block if it is
@@ -172,6 +225,7 @@ impl Receiver {
         let losing_bids = live_links.map(|link| link.demand.losing_bids);
         self.congestion.seal_block(ledger, self.backlog, elapsed_blocks, losing_bids);
         self.remaining_quota = self.limits.quota;
+        self.next_height += 1;
         if was_congested || self.congestion.base_fee.is_some() {
             self.due.extend(ledger.get_peers());
         } else if self.shared_window > 0 {
@@ -265,7 +319,8 @@ impl Receiver {
         for peer in std::mem::take(&mut self.transitioning) {
             let link = &mut self.links[peer as usize];
             self.shared_window -= link.shared_window;
-            *link = Inlink::new(&ledger.incoming[peer as usize]);
+            self.unsynchronized_count -= u32::from(link.is_unsynchronized);
+            *link = Inlink::new(&ledger.incoming[peer as usize], None);
             self.update_shared_window(peer);
         }
         self.serial.number += 1;

@@ -1,13 +1,12 @@
 //! Applies a log entry. The leader has made every decision; this code checks the invariants.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bursa_protocol::*;
 
 use super::{Ledger, RETAINED_BLOCK_COUNT};
-use crate::entry::{AccountUpdate, CreditRun, Header, PairUpdate, decode_entry};
+use crate::entry::{AccountUpdate, Header, PairUpdate, decode_entry};
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::receipt::{Receipt, mix};
 
@@ -19,7 +18,7 @@ const BATCH_LENGTH: usize = 128;
 #[error("ledger invariant violated: {0}")]
 pub struct InvariantViolation(pub String);
 
-type Result<T = ()> = std::result::Result<T, InvariantViolation>;
+pub(super) type Result<T = ()> = std::result::Result<T, InvariantViolation>;
 
 macro_rules! ensure {
     ($condition:expr, $($message:tt)+) => {
@@ -28,16 +27,17 @@ macro_rules! ensure {
         }
     };
 }
+pub(super) use ensure;
 
 #[cold]
-fn create_violation(message: std::fmt::Arguments) -> InvariantViolation {
+pub(super) fn create_violation(message: std::fmt::Arguments) -> InvariantViolation {
     InvariantViolation(message.to_string())
 }
 
 impl Ledger {
     /// Applies `entry`, and passes its records to `emit`, in order and a few at a time.
     pub fn apply(&mut self, entry: &[u8], emit: &mut dyn FnMut(Stamp, &RecordBatch)) -> Result {
-        let (mut header, encoded) =
+        let (header, encoded) =
             decode_entry(entry).map_err(|error| InvariantViolation(error.to_string()))?;
         let (digest, expected) = (self.progress.digest, header.previous_digest);
         ensure!(digest == expected, "state digest {digest:#x}, but the leader's is {expected:#x}");
@@ -58,13 +58,7 @@ impl Ledger {
             self.apply_transfers(&mut records)?;
             emit(&records);
         }
-        self.charge_quota(&header.credit_runs, encoded.credits.length)?;
-        let mut runs = VecDeque::from(std::mem::take(&mut header.credit_runs));
-        for indexes in split_into_batches(encoded.credits.length) {
-            encoded.unpack_credits(indexes, &mut records);
-            self.apply_credits(&mut runs, &mut records)?;
-            emit(&records);
-        }
+        self.apply_receipts(&header, &encoded, &mut records, &mut emit)?;
         for update in &header.account_updates {
             emit(&self.apply_account_update(update)?.into());
         }
@@ -117,6 +111,7 @@ impl Ledger {
             }
             PairUpdate::HaltIncoming { generation } => {
                 (incoming.generation, incoming.is_halted) = (generation, true);
+                self.backlogs.clear(peer);
             }
             PairUpdate::ResumeOutgoing { acknowledged } => {
                 ensure!(outgoing.halt.take().is_some(), "the pair to shard {peer} is not halted");
@@ -136,6 +131,8 @@ impl Ledger {
                     emit(&self.create_account(None).into());
                 }
             }
+            // Applied with the entry's receipts.
+            PairUpdate::Enqueue { .. } => {}
         }
         Ok(())
     }
@@ -172,7 +169,7 @@ impl Ledger {
     }
 
     #[inline(always)]
-    fn debit_payer(&mut self, record: &Record) -> Result {
+    pub(super) fn debit_payer(&mut self, record: &Record) -> Result {
         ensure!(!self.accounts.is_frozen(record.from), "{record:?} debits a frozen account");
         let Some(balance) = self.accounts.get_balance_mut(record.from) else {
             return Err(create_violation(format_args!("{record:?} debits an unknown account")));
@@ -187,7 +184,7 @@ impl Ledger {
     }
 
     #[inline(always)]
-    fn credit_payee(&mut self, record: &Record) -> Result {
+    pub(super) fn credit_payee(&mut self, record: &Record) -> Result {
         let Some(balance) = self.accounts.get_balance_mut(record.to) else {
             return Err(create_violation(format_args!("{record:?} credits an unknown account")));
         };
@@ -208,61 +205,6 @@ impl Ledger {
         ensure!(window.get_remaining(record.sequence) > 0, "{record:?} exceeds {window:?}");
         pair.push_receipt(Receipt::from_record(record), self.progress.open_block.height);
         Ok(())
-    }
-
-    fn charge_quota(&mut self, runs: &[CreditRun], credit_count: usize) -> Result {
-        let run_total = runs.iter().fold(0, |total, run| run.length.saturating_add(total));
-        ensure!(run_total == credit_count, "the runs cover {run_total} of {credit_count} credits");
-        self.progress.credit_count += credit_count as u64;
-        self.progress.open_block.credited += credit_count as u64;
-        let (credited, quota) = (self.progress.open_block.credited, self.limits.quota);
-        ensure!(credited <= quota, "{credited} credits in one block exceed the quota of {quota}");
-        Ok(())
-    }
-
-    /// Credits `records`, and removes them from the front of `runs`.
-    fn apply_credits(
-        &mut self,
-        runs: &mut VecDeque<CreditRun>,
-        records: &mut RecordBatch,
-    ) -> Result {
-        self.accounts.preload_balances(records.to.iter().copied());
-        let mut start = 0;
-        while start < records.get_length() {
-            let run = runs.front_mut().expect("the runs cover the credits");
-            ensure!(self.is_peer(run.source), "malformed {run:?}");
-            let pair = &self.incoming[run.source as usize];
-            let mut position = pair.credited;
-            let is_next = !pair.is_halted && run.first_sequence == position.sequence;
-            ensure!(is_next, "{run:?} does not continue {pair:?}");
-            let length = run.length.min(records.get_length() - start);
-            for index in start..start + length {
-                records.sequence[index] = position.sequence;
-                let record = records.get_record(index);
-                position.advance(&Receipt::from_record(&record));
-                self.credit_payee(&record)?;
-            }
-            self.incoming[run.source as usize].credited = position;
-            (run.first_sequence, run.length) = (position.sequence, run.length - length);
-            runs.pop_front_if(|run| run.length == 0);
-            start += length;
-        }
-        self.plant_credit_bug(records)
-    }
-
-    /// Corrupts the first of the credits in `records`, if a bug is planted.
-    fn plant_credit_bug(&mut self, records: &mut RecordBatch) -> Result {
-        let record = records.get_record(0);
-        if is_planted(PlantedBug::ReceiptCreditedTwice) {
-            *records = std::iter::once(record).chain(records.iter()).collect();
-            return self.credit_payee(&record);
-        }
-        if is_planted(PlantedBug::SkippedReceipt) {
-            *records = records.iter().skip(1).collect();
-        } else if !is_planted(PlantedBug::CounterWithoutCredit) {
-            return Ok(());
-        }
-        self.debit_payer(&Record { from: record.to, ..record })
     }
 
     fn apply_account_update(&mut self, update: &AccountUpdate) -> Result<Record> {
@@ -302,7 +244,7 @@ impl Ledger {
     }
 }
 
-fn split_into_batches(length: usize) -> impl Iterator<Item = Range<usize>> {
+pub(super) fn split_into_batches(length: usize) -> impl Iterator<Item = Range<usize>> {
     (0..length).step_by(BATCH_LENGTH).map(move |start| start..length.min(start + BATCH_LENGTH))
 }
 

@@ -1,21 +1,25 @@
 //! The replicated state of one shard, and reads of it.
 
 mod apply;
+mod credits;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
+use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_protocol::*;
 use serde::{Deserialize, Serialize};
 
 pub use self::apply::InvariantViolation;
 use crate::accounts::{Accounts, get_genesis_count};
-use crate::entry::{FORMAT_VERSION, take_version};
+use crate::backlog::Backlogs;
 use crate::limits::Limits;
 use crate::message::{Body, Delivery, PairMessage};
 use crate::pair::{Incoming, Outgoing, Window};
 use crate::receipt::mix;
+
+/// Format 2 appends `backlogs` to format 1.
+const SNAPSHOT_VERSION: u8 = 2;
 
 const RETAINED_BLOCK_COUNT: usize = 4096;
 
@@ -29,6 +33,7 @@ pub struct Ledger {
     pub(crate) outgoing: Vec<Outgoing>,
     /// Indexed by source. The shard's own element is unused.
     pub(crate) incoming: Vec<Incoming>,
+    pub(crate) backlogs: Backlogs,
     pub(crate) progress: Progress,
     pub(crate) audit: AuditState,
 }
@@ -75,6 +80,7 @@ impl Ledger {
             accounts: Accounts::new(&config, shard),
             outgoing: (0..config.shard_count).map(create_outgoing).collect(),
             incoming: vec![Incoming { window, ..Incoming::default() }; config.shard_count as usize],
+            backlogs: Backlogs::default(),
             progress: Progress {
                 digest: mix(0, crc32fast::hash(&identity).into()),
                 ..Progress::default()
@@ -84,9 +90,10 @@ impl Ledger {
     }
 
     pub fn encode_snapshot(&self, output: &mut Vec<u8>) {
-        encode_value(&(FORMAT_VERSION, self.config, self.shard), output);
+        encode_value(&(SNAPSHOT_VERSION, self.config, self.shard), output);
         self.accounts.encode(output);
         encode_value(&(&self.outgoing, &self.incoming, &self.progress, &self.audit), output);
+        encode_value(&self.backlogs, output);
     }
 
     pub fn decode_snapshot(
@@ -94,14 +101,23 @@ impl Ledger {
         shard: ShardId,
         mut input: &[u8],
     ) -> Result<Self, DecodeError> {
-        take_version(&mut input)?;
+        let version: u8 = take_value(&mut input)?;
+        if !(1..=SNAPSHOT_VERSION).contains(&version) {
+            return Err(DecodeError(format!("format {version}, expected 1 to {SNAPSHOT_VERSION}")));
+        }
         let owner: (LedgerConfig, ShardId) = take_value(&mut input)?;
         if owner != (config, shard) {
             return Err(DecodeError(format!("snapshot of {owner:?}, not {:?}", (config, shard))));
         }
         let mut ledger = Self::new(config, shard);
         ledger.accounts.restore(&mut input)?;
-        (ledger.outgoing, ledger.incoming, ledger.progress, ledger.audit) = decode_value(input)?;
+        (ledger.outgoing, ledger.incoming, ledger.progress, ledger.audit) = take_value(&mut input)?;
+        if version >= 2 {
+            ledger.backlogs = take_value(&mut input)?;
+        }
+        if !input.is_empty() {
+            return Err(DecodeError(format!("{} trailing bytes", input.len())));
+        }
         let lengths = [ledger.outgoing.len(), ledger.incoming.len()];
         if lengths != [config.shard_count as usize; 2] {
             return Err(DecodeError(format!(
@@ -163,8 +179,7 @@ impl Ledger {
         }
     }
 
-    /// Returns one status per other shard. `backlog` is zero, because receipts that are not
-    /// credited yet are held by the leader alone; [`crate::Leader::get_pairs`] includes it.
+    /// Returns one status per other shard.
     pub fn get_pairs(&self) -> Vec<PairStatus> {
         self.get_peers().map(|peer| self.get_pair(peer)).collect()
     }
@@ -178,7 +193,7 @@ impl Ledger {
             send_limit: outgoing.window.send_limit,
             released: outgoing.window.released,
             next_expected: incoming.credited.sequence,
-            backlog: 0,
+            backlog: self.backlogs.get_length(peer) as u64,
             granted_window: incoming.window.get_remaining(incoming.credited.sequence),
             halted: self.is_halted(peer),
         }

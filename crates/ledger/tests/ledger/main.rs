@@ -2,6 +2,7 @@
 
 mod accounts;
 mod admission;
+mod arrival;
 mod harness;
 mod random_faults;
 mod receipts;

@@ -1,0 +1,141 @@
+//! Applies the incoming receipts of a log entry: queues those that wait, and credits the others.
+
+use std::collections::VecDeque;
+
+use bursa_protocol::{Record, RecordBatch, RecordKind, TransferId};
+
+use super::Ledger;
+use super::apply::{Result, create_violation, ensure, split_into_batches};
+use crate::entry::{CreditRun, EncodedRecords, Header, PairUpdate};
+use crate::planted_bugs::{PlantedBug, is_planted};
+use crate::receipt::{EncodedReceipts, Receipt};
+
+impl Ledger {
+    /// `records` is scratch space.
+    pub(super) fn apply_receipts(
+        &mut self,
+        header: &Header,
+        encoded: &EncodedRecords,
+        records: &mut RecordBatch,
+        mut emit: impl FnMut(&RecordBatch),
+    ) -> Result {
+        let credit_count = self.enqueue_receipts(header, &encoded.receipts)?;
+        let mut runs = VecDeque::from(header.credit_runs.clone());
+        self.charge_quota(count_credits(&runs))?;
+        if !self.backlogs.is_empty() {
+            self.credit_backlogs(&mut runs, &mut emit)?;
+        }
+
+        let run_total = count_credits(&runs);
+        ensure!(run_total == credit_count, "the runs cover {run_total} of {credit_count} credits");
+        for indexes in split_into_batches(credit_count) {
+            encoded.unpack_credits(indexes, records);
+            self.apply_credits(&mut runs, records)?;
+            emit(records);
+        }
+        Ok(())
+    }
+
+    /// Returns how many of `receipts` precede those that went to the backlogs.
+    fn enqueue_receipts(&mut self, header: &Header, receipts: &EncodedReceipts) -> Result<usize> {
+        let mut end = receipts.length;
+        for &(source, update) in header.pair_updates.iter().rev() {
+            let PairUpdate::Enqueue { length } = update else { continue };
+            ensure!(
+                (1..=end).contains(&length),
+                "{update:?} with {end} receipts left in the entry"
+            );
+            let is_halted = self.incoming[source as usize].is_halted;
+            ensure!(!is_halted, "{update:?} for the halted pair from shard {source}");
+            let height = self.get_height();
+            self.backlogs.enqueue(source, receipts.decode_range(end - length..end), height);
+            end -= length;
+        }
+        Ok(end)
+    }
+
+    fn charge_quota(&mut self, credit_count: usize) -> Result {
+        let credited = self.progress.open_block.credited.saturating_add(credit_count as u64);
+        let quota = self.limits.quota;
+        ensure!(credited <= quota, "{credited} credits in one block exceed the quota of {quota}");
+        self.progress.open_block.credited = credited;
+        self.progress.credit_count += credit_count as u64;
+        Ok(())
+    }
+
+    /// Credits the parts of `runs` that the backlogs hold, and leaves the rest in `runs`.
+    fn credit_backlogs(
+        &mut self,
+        runs: &mut VecDeque<CreditRun>,
+        mut emit: impl FnMut(&RecordBatch),
+    ) -> Result {
+        let (mut receipts, mut dequeued_runs) = (Vec::new(), VecDeque::new());
+        runs.retain_mut(|run| {
+            let length = self.backlogs.dequeue(run.source, run.length, &mut receipts);
+            dequeued_runs.extend((length > 0).then_some(CreditRun { length, ..*run }));
+            run.first_sequence = run.first_sequence.saturating_add(length as u64);
+            run.length -= length;
+            run.length > 0
+        });
+        for indexes in split_into_batches(receipts.len()) {
+            let mut records = receipts[indexes].iter().map(create_credit_record).collect();
+            self.apply_credits(&mut dequeued_runs, &mut records)?;
+            emit(&records);
+        }
+        Ok(())
+    }
+
+    /// Credits `records`, and removes them from the front of `runs`.
+    fn apply_credits(
+        &mut self,
+        runs: &mut VecDeque<CreditRun>,
+        records: &mut RecordBatch,
+    ) -> Result {
+        self.accounts.preload_balances(records.to.iter().copied());
+        let mut start = 0;
+        while start < records.get_length() {
+            let run = runs.front_mut().expect("the runs cover the credits");
+            ensure!(self.is_peer(run.source), "malformed {run:?}");
+            let pair = &self.incoming[run.source as usize];
+            let mut position = pair.credited;
+            let is_next = !pair.is_halted && run.first_sequence == position.sequence;
+            ensure!(is_next, "{run:?} does not continue {pair:?}");
+            let length = run.length.min(records.get_length() - start);
+            for index in start..start + length {
+                records.sequence[index] = position.sequence;
+                let record = records.get_record(index);
+                position.advance(&Receipt::from_record(&record));
+                self.credit_payee(&record)?;
+            }
+            self.incoming[run.source as usize].credited = position;
+            (run.first_sequence, run.length) = (position.sequence, run.length - length);
+            runs.pop_front_if(|run| run.length == 0);
+            start += length;
+        }
+        self.plant_credit_bug(records)
+    }
+
+    /// Corrupts the first of the credits in `records`, if a bug is planted.
+    fn plant_credit_bug(&mut self, records: &mut RecordBatch) -> Result {
+        let record = records.get_record(0);
+        if is_planted(PlantedBug::ReceiptCreditedTwice) {
+            *records = std::iter::once(record).chain(records.iter()).collect();
+            return self.credit_payee(&record);
+        }
+        if is_planted(PlantedBug::SkippedReceipt) {
+            *records = records.iter().skip(1).collect();
+        } else if !is_planted(PlantedBug::CounterWithoutCredit) {
+            return Ok(());
+        }
+        self.debit_payer(&Record { from: record.to, ..record })
+    }
+}
+
+fn count_credits(runs: &VecDeque<CreditRun>) -> usize {
+    runs.iter().fold(0, |total, run| run.length.saturating_add(total))
+}
+
+fn create_credit_record(&Receipt { id, from, to, amount }: &Receipt) -> Record {
+    let id = TransferId::from_u64_pair(id.0, id.1);
+    Record { kind: RecordKind::Credit, id, from, to, amount, fee: 0, sequence: 0 }
+}
