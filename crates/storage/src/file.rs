@@ -30,15 +30,33 @@ struct FileHeader {
     payload_checksum: U32,
 }
 
+impl FileHeader {
+    fn for_payload(payload: &[u8]) -> Checksummed<Self> {
+        Checksummed::new(Self {
+            magic: MAGIC,
+            version: FORMAT_VERSION.into(),
+            payload_length: (payload.len() as u64).into(),
+            payload_checksum: compute_checksum(&[payload]).into(),
+        })
+    }
+}
+
 /// Creates or replaces the file `name`, atomically and durably.
 pub fn write_file(disk: &dyn Disk, name: &str, payload: &[u8]) -> Result<(), StorageError> {
-    let header = Checksummed::new(FileHeader {
-        magic: MAGIC,
-        version: FORMAT_VERSION.into(),
-        payload_length: (payload.len() as u64).into(),
-        payload_checksum: compute_checksum(&[payload]).into(),
-    });
-    Ok(replace_file(disk, name, &[header.as_bytes(), payload])?)
+    Ok(replace_file(disk, name, &[FileHeader::for_payload(payload).as_bytes(), payload])?)
+}
+
+/// Like [`write_file`], but `encode_payload` takes the identity that the new file will have. A
+/// reader that finds another identity knows that the file was restored.
+pub fn write_file_with_identity(
+    disk: &dyn Disk,
+    name: &str,
+    encode_payload: impl FnOnce(u128) -> Vec<u8>,
+) -> Result<(), StorageError> {
+    Ok(replace_file_with(disk, name, |temporary_name, file| {
+        let payload = encode_payload(disk.get_file_identity(temporary_name)?);
+        write_parts(file, &[FileHeader::for_payload(&payload).as_bytes(), &payload])
+    })?)
 }
 
 /// Returns the verified payload of a file that [`write_file`] wrote.
@@ -69,11 +87,30 @@ pub fn remove_temporary_files(disk: &dyn Disk) -> Result<(), StorageError> {
     Ok(())
 }
 
+pub fn remove_file_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    match disk.remove_file(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
 /// Atomically replaces the file `name` with `parts`, padded with zeros to whole blocks.
 pub fn replace_file(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> io::Result<()> {
+    replace_file_with(disk, name, |_, file| write_parts(file, parts))
+}
+
+fn write_parts(file: &dyn DiskFile, parts: &[&[u8]]) -> io::Result<()> {
+    WRITE_BUFFER.with_borrow_mut(|buffer| buffer.write_parts(file, 0, parts))
+}
+
+/// `write` takes the temporary file and its name.
+fn replace_file_with(
+    disk: &dyn Disk,
+    name: &str,
+    write: impl FnOnce(&str, &dyn DiskFile) -> io::Result<()>,
+) -> io::Result<()> {
     let (temporary_name, file) = create_temporary_file(disk)?;
-    let result = WRITE_BUFFER
-        .with_borrow_mut(|buffer| buffer.write_parts(&*file, 0, parts))
+    let result = write(&temporary_name, &*file)
         .and_then(|()| file.sync())
         .and_then(|()| disk.rename_file(&temporary_name, name));
     if result.is_err() {

@@ -2,6 +2,7 @@
 //!
 //! Every call blocks, and the caller picks the thread. `docs/storage.md` specifies the formats.
 
+mod ballast;
 mod checksum;
 mod disk;
 mod error;
@@ -9,9 +10,12 @@ mod file;
 mod history;
 mod wal;
 
-pub use disk::{BLOCK_BYTES, Disk, DiskFile, DiskImage, MemoryDisk, OpenMode, OsDisk};
+pub use ballast::adjust_ballast;
+pub use disk::{BLOCK_BYTES, CopyMode, Disk, DiskFile, DiskImage, MemoryDisk, OpenMode, OsDisk};
 pub use error::StorageError;
-pub use file::{read_file, remove_temporary_files, write_file};
+pub use file::{
+    read_file, remove_file_if_present, remove_temporary_files, write_file, write_file_with_identity,
+};
 pub use history::{
     History, HistoryCache, HistoryOptions, HistoryView, IdLookup, SegmentInfo, SegmentWriter,
     parse_segment_name,

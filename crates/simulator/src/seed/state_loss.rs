@@ -111,8 +111,8 @@ impl SeedRun {
         let files = disk.list_files().expect("a memory disk lists its files");
         let (segments, mut others): (Vec<_>, Vec<_>) =
             files.into_iter().partition(|file| parse_segment_name(file).is_some());
-        // A memory disk's identities grow with each write, and the last writes matter most.
-        others.sort_by_key(|file| disk.get_file_identity(file).ok());
+        // The last writes matter most.
+        others.sort_by_key(|file| disk.get_last_write(file).ok());
         let recent = &others[others.len().saturating_sub(2)..];
         let Some(file) =
             pick(&mut self.rng, &[&segments[..], &others, recent]).iter().choose(&mut self.rng)

@@ -41,7 +41,7 @@ struct State {
     image: DiskImage,
     capacity_bytes: Option<u64>,
     is_copy_on_write: bool,
-    /// Also the source of inodes and file identities, so it never decreases.
+    /// Also the source of inodes, so it never decreases.
     write_count: u64,
     /// The `write_count` from which writes fail.
     first_failing_write: Option<u64>,
@@ -137,16 +137,25 @@ impl MemoryDisk {
         state.image = image;
     }
 
-    /// Replaces all files with copies of those in `image`, which have new identities.
-    pub fn copy_image(&self, image: DiskImage) {
-        self.restore_image(image);
+    /// Returns the value of `get_write_count` at the last change of a file.
+    pub fn get_last_write(&self, name: &str) -> io::Result<u64> {
+        let image = &mut self.lock().image;
+        Ok(image.get_file(image.get_inode(name)?)?.last_write)
+    }
+
+    /// Durably replaces the file `name` with `source`, or removes it. Ignores injected faults.
+    pub(super) fn put_file(&self, name: &str, source: Option<MemoryFile>, keeps_inode: bool) {
         let state = &mut *self.lock();
         state.write_count += 1;
-        state.image.sync_directory();
-        for file in state.image.files.values_mut() {
-            file.identity = file.identity << 64 | u128::from(state.write_count);
+        let image = &mut state.image;
+        let old_inode = image.directory.remove(name);
+        if let Some(mut file) = source {
+            let inode = old_inode.filter(|_| keeps_inode).unwrap_or(state.write_count);
             file.sync();
+            image.files.insert(inode, file);
+            image.directory.insert(name.to_owned(), inode);
         }
+        image.sync_directory();
     }
 
     pub fn wipe(&self) {
@@ -181,12 +190,20 @@ impl State {
             return Err(ErrorKind::StorageFull.into());
         }
         let file = self.image.get_file(inode)?;
-        file.identity = self.write_count.into();
+        file.last_write = self.write_count;
         Ok(file)
     }
 }
 
 impl DiskImage {
+    pub fn list_files(&self) -> impl Iterator<Item = &str> {
+        self.directory.keys().map(String::as_str)
+    }
+
+    pub(super) fn find_file(&self, name: &str) -> Option<&MemoryFile> {
+        self.files.get(self.directory.get(name)?)
+    }
+
     fn get_inode(&self, name: &str) -> io::Result<Inode> {
         let not_found = || io::Error::new(ErrorKind::NotFound, format!("{name}: no such file"));
         self.directory.get(name).copied().ok_or_else(not_found)
@@ -222,7 +239,7 @@ impl Disk for MemoryDisk {
     }
 
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
-        if mode == OpenMode::Create {
+        if mode.is_creating() {
             let mut state = self.begin_write()?;
             if state.image.directory.contains_key(name) {
                 return Err(ErrorKind::AlreadyExists.into());
@@ -260,8 +277,7 @@ impl Disk for MemoryDisk {
     }
 
     fn get_file_identity(&self, name: &str) -> io::Result<u128> {
-        let image = &mut self.lock().image;
-        Ok(image.get_file(image.get_inode(name)?)?.identity)
+        Ok(u128::from(self.lock().image.get_inode(name)?) << 64)
     }
 }
 
@@ -276,7 +292,7 @@ impl OpenFile {
     fn assert_aligned(&self, offset: u64, bytes: &[u8]) {
         let bits = offset as usize | bytes.len() | bytes.as_ptr().addr();
         let is_aligned = bits.is_multiple_of(BLOCK_BYTES);
-        assert!(self.mode == OpenMode::Cached || is_aligned, "unaligned direct I/O at {offset}");
+        assert!(!self.mode.is_direct() || is_aligned, "unaligned direct I/O at {offset}");
     }
 }
 

@@ -7,7 +7,8 @@ const SECTOR_BYTES: usize = 512;
 
 #[derive(Clone, Debug, Default)]
 pub struct MemoryFile {
-    pub identity: u128,
+    /// The disk's write count at the last change.
+    pub last_write: u64,
     /// The written prefix. The rest of `length` reads as zeros and takes no memory.
     pub bytes: Vec<u8>,
     pub length: usize,

@@ -2,6 +2,7 @@
 
 mod buffer;
 mod memory;
+mod memory_copy;
 mod memory_file;
 mod os;
 
@@ -10,6 +11,7 @@ use std::io;
 
 pub(crate) use buffer::AlignedBuffer;
 pub use memory::{DiskImage, MemoryDisk};
+pub use memory_copy::CopyMode;
 pub use os::OsDisk;
 
 /// The alignment of direct I/O. A power loss damages no block that was not being written.
@@ -25,7 +27,8 @@ pub trait Disk: Send + Sync + Debug {
     fn remove_file(&self, name: &str) -> io::Result<()>;
     fn sync_directory(&self) -> io::Result<()>;
     fn get_free_bytes(&self) -> io::Result<u64>;
-    /// Returns a value that survives reboots, but changes if the file is copied or overwritten.
+    /// Identifies the inode: its number in the high 64 bits, and its birth time in the low 64. A
+    /// write, rename, `chown` or reboot keeps the value, and a copy of the file has another.
     fn get_file_identity(&self, name: &str) -> io::Result<u128>;
 }
 
@@ -38,6 +41,18 @@ pub enum OpenMode {
     Direct,
     /// Like `Direct`, but creates the file. Fails if it exists.
     Create,
+    /// Creates a file, and writes it through the page cache, at any alignment. Fails if it exists.
+    CreateCached,
+}
+
+impl OpenMode {
+    fn is_creating(self) -> bool {
+        matches!(self, Self::Create | Self::CreateCached)
+    }
+
+    fn is_direct(self) -> bool {
+        matches!(self, Self::Direct | Self::Create)
+    }
 }
 
 /// An open file. Changes are durable after `sync`.
@@ -50,6 +65,7 @@ pub trait DiskFile: Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Extends the file to `length` with zeros, and reserves the space without writing it.
     fn allocate(&self, length: u64) -> io::Result<()>;
-    /// Never fails with a disk-full error, since a failed sync cannot be retried.
+    /// Never fails with a disk-full error, since a failed sync cannot be retried. After one
+    /// failure every sync on the disk fails, so that the next WAL append ends the process.
     fn sync(&self) -> io::Result<()>;
 }

@@ -2,6 +2,8 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::UNIX_EPOCH;
 
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
@@ -13,6 +15,7 @@ use super::{Disk, DiskFile, OpenMode};
 pub struct OsDisk {
     path: PathBuf,
     directory: File,
+    sync_failure: SyncFailure,
 }
 
 impl OsDisk {
@@ -20,7 +23,7 @@ impl OsDisk {
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = path.as_ref().to_owned();
         let directory = add_path(&path, File::open(&path))?;
-        Ok(Self { path, directory })
+        Ok(Self { path, directory, sync_failure: SyncFailure::default() })
     }
 
     /// Names can come from peers, so they must not lead out of the directory.
@@ -46,12 +49,12 @@ impl Disk for OsDisk {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
         let path = self.get_path(name)?;
         let mut options = File::options();
-        options.read(true).write(mode != OpenMode::Cached).create_new(mode == OpenMode::Create);
+        options.read(true).write(mode != OpenMode::Cached).create_new(mode.is_creating());
         let file = add_path(&path, options.mode(0o600).open(&path))?;
-        if mode != OpenMode::Cached {
+        if mode.is_direct() {
             add_path(&path, bypass_page_cache(&file))?;
         }
-        Ok(Box::new(OsFile { file, path }))
+        Ok(Box::new(OsFile { file, path, sync_failure: self.sync_failure.clone() }))
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
@@ -65,7 +68,7 @@ impl Disk for OsDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        describe_sync(&self.path, self.directory.sync_all())
+        self.sync_failure.check_result(&self.path, self.directory.sync_all())
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
@@ -76,14 +79,17 @@ impl Disk for OsDisk {
     fn get_file_identity(&self, name: &str) -> io::Result<u128> {
         let path = self.get_path(name)?;
         let metadata = add_path(&path, fs::metadata(&path))?;
-        let change_ns = metadata.ctime().wrapping_mul(1_000_000_000) + metadata.ctime_nsec();
-        Ok(u128::from(metadata.ino()) << 64 | u128::from(change_ns as u64))
+        // Inode numbers are reused. Not every file system records birth times.
+        let birth_time = metadata.created().unwrap_or(UNIX_EPOCH);
+        let birth_ns = birth_time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+        Ok(u128::from(metadata.ino()) << 64 | u128::from(birth_ns as u64))
     }
 }
 
 struct OsFile {
     file: File,
     path: PathBuf,
+    sync_failure: SyncFailure,
 }
 
 impl DiskFile for OsFile {
@@ -126,7 +132,7 @@ impl DiskFile for OsFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        describe_sync(&self.path, self.file.sync_data())
+        self.sync_failure.check_result(&self.path, self.file.sync_data())
     }
 }
 
@@ -148,7 +154,17 @@ fn add_path<T>(path: &Path, result: io::Result<T>) -> io::Result<T> {
     result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
 }
 
-/// Drops the error kind, so that no caller takes a failed sync for a full disk and retries it.
-fn describe_sync(path: &Path, result: io::Result<()>) -> io::Result<()> {
-    result.map_err(|error| io::Error::other(format!("sync of {} failed: {error}", path.display())))
+/// The first failed sync on a disk. The kernel may have dropped any dirty page with it, and reports
+/// that only once, so a later sync that succeeds proves nothing.
+#[derive(Clone, Debug, Default)]
+struct SyncFailure(Arc<OnceLock<String>>);
+
+impl SyncFailure {
+    /// Drops the error kind, so that no caller takes a failed sync for a full disk.
+    fn check_result(&self, path: &Path, result: io::Result<()>) -> io::Result<()> {
+        if let Err(error) = result {
+            self.0.get_or_init(|| format!("sync of {} failed: {error}", path.display()));
+        }
+        self.0.get().map_or(Ok(()), |message| Err(io::Error::other(message.clone())))
+    }
 }

@@ -6,6 +6,7 @@
 
 mod append;
 mod bounds;
+mod markers;
 mod pool;
 mod recovery;
 
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::bounds::{BOUNDS_FILE, BoundsFile};
+use self::markers::{MARKER_FILES, Markers};
 use self::pool::{DataFile, FilePool};
 use crate::disk::AlignedBuffer;
 use crate::{Disk, DiskFile, OpenMode, StorageError};
@@ -22,6 +24,7 @@ use crate::{Disk, DiskFile, OpenMode, StorageError};
 /// Positions count bytes from the creation of the log. Each append is padded to whole blocks.
 pub struct Wal {
     bounds: BoundsFile,
+    markers: Markers,
     pool: FilePool,
     /// In log order.
     live_files: VecDeque<LiveFile>,
@@ -46,6 +49,8 @@ pub struct WalRecovery {
     pub records: Vec<(u64, WalRecord)>,
     /// The group of each synced record that fails its checksum.
     pub damaged: Vec<(u64, u32)>,
+    /// The files come from a copy, so they may be old. The next append erases the evidence.
+    pub is_restored: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,7 +76,8 @@ impl Wal {
     pub fn create(disk: Arc<dyn Disk>, options: WalOptions) -> Result<Self, StorageError> {
         // The earlier log must be gone for good before the new one exists, in any crash.
         for name in disk.list_files()? {
-            if name == BOUNDS_FILE || DataFile::parse_number(&name).is_some() {
+            let is_marker = MARKER_FILES.contains(&name.as_str());
+            if name == BOUNDS_FILE || is_marker || DataFile::parse_number(&name).is_some() {
                 disk.remove_file(&name)?;
             }
         }
@@ -88,7 +94,9 @@ impl Wal {
     ) -> Result<(Self, WalRecovery), StorageError> {
         disk.sync_directory()?;
         let (mut bounds_file, bounds) = BoundsFile::open(&*disk)?;
-        let log = recovery::recover_log(&*disk, &bounds)?;
+        let mut log = recovery::recover_log(&*disk, &bounds)?;
+        let markers = Markers::new(disk.clone());
+        log.recovery.is_restored = markers.detect_restore(log.end)?;
         bounds_file.set_start(bounds.start)?;
         bounds_file.set_end(log.end)?;
 
@@ -100,6 +108,7 @@ impl Wal {
         log.spare_files.into_iter().try_for_each(|file| pool.add_file(file))?;
         let wal = Self {
             bounds: bounds_file,
+            markers,
             pool,
             live_files: log.live_files,
             current_file,
@@ -126,12 +135,17 @@ impl Wal {
         file.sync()?;
         self.bounds.set_end(self.position + length)?;
         self.position += length;
-        Ok(())
+        self.markers.record_end(self.position)
     }
 
     /// Returns the position of the next append.
     pub fn get_position(&self) -> u64 {
         self.position
+    }
+
+    /// Returns the position at which the newest data file starts. A release up to it frees all others.
+    pub fn get_file_start(&self) -> u64 {
+        self.live_files.back().map_or(self.position, |live| live.start)
     }
 
     /// Allows the appends that start below `position` to be overwritten.

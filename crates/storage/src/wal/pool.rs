@@ -15,6 +15,9 @@ pub const FILE_PREFIX: &str = "wal-";
 const GROWTH_FACTOR: u64 = 4;
 const FILE_BYTES_MIN: u64 = 64 << 10;
 
+/// A file grows by at most the free space divided by this.
+const FREE_SPACE_DIVISOR: u64 = 4;
+
 const SPARE_FILE_COUNT_MAX: usize = 16;
 
 /// A data file. Its number says nothing about its order in the log.
@@ -93,12 +96,16 @@ impl FilePool {
         let file = self.spare_files.last_mut().expect("the list is not empty");
         let handle = self.disk.open_file(&file.get_name(), OpenMode::Direct)?;
 
-        // Taking at most half of the free space leaves room for the snapshots that release the WAL.
-        let length = position
-            .saturating_mul(GROWTH_FACTOR)
-            .max(FILE_BYTES_MIN)
-            .min(self.file_bytes)
-            .min(file.length + self.disk.get_free_bytes()? / 2);
+        // On a full disk the rest is for the snapshots that release the WAL. A reused file that
+        // took its share each time would leave them nothing.
+        let available_bytes = self.disk.get_free_bytes()? / FREE_SPACE_DIVISOR;
+        let target =
+            position.saturating_mul(GROWTH_FACTOR).max(FILE_BYTES_MIN).min(self.file_bytes);
+        let length = match file.length {
+            0 => target.min(available_bytes),
+            length if target > length + available_bytes => length,
+            _ => target,
+        };
         let length = (length - length % BLOCK_BYTES as u64).max(length_min);
         if length > file.length {
             handle.allocate(length)?;

@@ -1,7 +1,11 @@
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
+use std::sync::Arc;
 
-use bursa_storage::{BLOCK_BYTES, Disk, MemoryDisk, OpenMode, OsDisk, read_file, write_file};
+use bursa_storage::{
+    BLOCK_BYTES, Disk, MemoryDisk, OpenMode, OsDisk, Wal, WalOptions, WalRecord, adjust_ballast,
+    read_file, write_file,
+};
 
 #[repr(align(4096))]
 struct AlignedBlock([u8; BLOCK_BYTES]);
@@ -105,4 +109,37 @@ fn a_copy_changes_file_identities_but_a_rollback_does_not() {
     disk.copy_image(image);
     assert_ne!(disk.get_file_identity("file").unwrap(), identity);
     assert_eq!(read_file(&disk, "file").unwrap(), b"old");
+}
+
+#[test]
+fn after_a_failed_sync_every_sync_on_the_disk_fails() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(OsDisk::open(directory.path()).unwrap());
+    let mut wal = Wal::create(disk.clone(), WalOptions::default()).unwrap();
+    let records = [WalRecord { group: 0, header: vec![1], body: "body".into() }];
+    wal.append(&records).unwrap();
+
+    // A character device does not support sync.
+    std::os::unix::fs::symlink("/dev/null", directory.path().join("device")).unwrap();
+    disk.open_file("device", OpenMode::Cached).unwrap().sync().unwrap_err();
+    for error in
+        [write_file(&*disk, "file", b"retry"), wal.append(&records)].map(Result::unwrap_err)
+    {
+        assert!(error.to_string().contains("device failed"), "{error}");
+    }
+}
+
+#[test]
+fn the_ballast_is_released_on_a_full_disk_and_returns_with_the_space() {
+    const SIZE_BYTES: u64 = 1 << 20;
+    let disk = MemoryDisk::new();
+    for (capacity_bytes, expected_bytes) in
+        [(8 * SIZE_BYTES, SIZE_BYTES), (2 * SIZE_BYTES, SIZE_BYTES), (SIZE_BYTES, 0)].repeat(2)
+    {
+        disk.set_capacity(Some(capacity_bytes));
+        for _ in 0..2 {
+            adjust_ballast(&disk, SIZE_BYTES).unwrap();
+            assert_eq!(disk.get_used_bytes(), expected_bytes);
+        }
+    }
 }

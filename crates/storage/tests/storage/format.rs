@@ -19,7 +19,9 @@ fn compute_checksums(disk: &dyn Disk) -> Vec<(String, u32)> {
             bytes.iter().fold(0_u32, |sum, &byte| sum.wrapping_mul(31).wrapping_add(byte.into())),
         )
     };
-    disk.list_files().unwrap().into_iter().map(compute_checksum).collect()
+    // A marker holds its own inode number.
+    let files = disk.list_files().unwrap().into_iter().filter(|name| !name.starts_with("marker-"));
+    files.map(compute_checksum).collect()
 }
 
 #[test]

@@ -5,5 +5,6 @@ mod file;
 mod format;
 mod history;
 mod history_model;
+mod restore;
 mod wal;
 mod wal_model;

@@ -281,7 +281,8 @@ fn released_files_are_reused_on_a_real_disk() {
         expected.push((wal.get_position(), create_record(group, 5000)));
         wal.append(&[create_record(group, 5000)]).unwrap();
     }
-    assert!(disk.list_files().unwrap().len() <= 5);
+    let files = disk.list_files().unwrap();
+    assert!(files.iter().filter(|name| name.starts_with("wal-")).count() <= 5, "{files:?}");
     let (reopened, recovery) = Wal::open(disk, OPTIONS).unwrap();
     assert_eq!(reopened.get_position(), wal.get_position());
     assert!(recovery.records.len() >= 3 && expected.ends_with(&recovery.records));

@@ -1,0 +1,87 @@
+//! Reveals a WAL that was restored from a copy of its files.
+//!
+//! A tool that overwrites a file in place can restore its bytes and times, and the result looks
+//! like a `chown` of an intact file. What no tool can restore is *which inode* a name refers to.
+//! So each append is followed by a new file that records its own identity and the WAL's end. A
+//! restore either puts an older marker's bytes into that inode, or copies the marker to another
+//! one, or leaves a marker that is ahead of the WAL. See journal/restores.md.
+//!
+//! Markers are never synced, so they cost no disk write. A power loss leaves them older, missing
+//! or unreadable, and none of these counts as evidence.
+
+use std::sync::Arc;
+
+use zerocopy::little_endian::{U64, U128};
+use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
+
+use crate::checksum::Checksummed;
+use crate::{Disk, OpenMode, StorageError};
+
+/// They are replaced in turn, so a copy of a running node's files holds at least one whole marker.
+pub const MARKER_FILES: [&str; 2] = ["marker-0", "marker-1"];
+
+#[derive(FromBytes, IntoBytes, Immutable, Unaligned)]
+#[repr(C)]
+struct Marker {
+    file_identity: U128,
+    wal_end: U64,
+}
+
+pub struct Markers {
+    disk: Arc<dyn Disk>,
+    /// Absent until the markers of the previous process are replaced.
+    next_index: Option<usize>,
+}
+
+impl Markers {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, next_index: None }
+    }
+
+    /// Whether a marker shows that the WAL, which ends at `wal_end`, was restored.
+    pub fn detect_restore(&self, wal_end: u64) -> Result<bool, StorageError> {
+        for name in MARKER_FILES {
+            if let Some(marker) = self.read_marker(name)?
+                && (marker.wal_end > wal_end
+                    || marker.file_identity != self.disk.get_file_identity(name)?)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Records `wal_end`, which must be durable. Erases the evidence of an earlier restore.
+    pub fn record_end(&mut self, wal_end: u64) -> Result<(), StorageError> {
+        let indexes = self.next_index.map_or(0..MARKER_FILES.len(), |index| index..index + 1);
+        self.next_index = Some(indexes.end % MARKER_FILES.len());
+        for name in &MARKER_FILES[indexes] {
+            match self.replace_marker(name, wal_end) {
+                // The WAL has space of its own, and must outlast a full disk.
+                Err(error) if error.is_disk_full() => {}
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    fn read_marker(&self, name: &str) -> Result<Option<Marker>, StorageError> {
+        let mut bytes = [0; Checksummed::<Marker>::BYTES];
+        let file = self.disk.open_file(name, OpenMode::Cached);
+        let result = file.and_then(|file| file.read_at(0, &mut bytes));
+        match result.map_err(|error| StorageError::from_required_read(name, error)) {
+            Ok(()) => Ok(Checksummed::decode(&bytes)),
+            Err(error) if error.is_damage() => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Does not rename a new file over the old one, since ext4 would then write it out at once.
+    fn replace_marker(&self, name: &str, wal_end: u64) -> Result<(), StorageError> {
+        crate::remove_file_if_present(&*self.disk, name)?;
+        let file = self.disk.open_file(name, OpenMode::CreateCached)?;
+        let file_identity = self.disk.get_file_identity(name)?.into();
+        let marker = Checksummed::new(Marker { file_identity, wal_end: wal_end.into() });
+        Ok(file.write_at(0, marker.as_bytes())?)
+    }
+}

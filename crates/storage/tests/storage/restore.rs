@@ -1,0 +1,94 @@
+//! A WAL tells a restore of its files from a crash and from a change of their metadata.
+
+use std::process::Command;
+use std::sync::Arc;
+
+use bursa_storage::{CopyMode, Disk, MemoryDisk, OsDisk, Wal, WalOptions, WalRecord};
+
+fn append_record(wal: &mut Wal) {
+    wal.append(&[WalRecord { group: 0, header: vec![1], body: "body".into() }]).unwrap();
+}
+
+fn create_wal(disk: Arc<dyn Disk>) -> Wal {
+    let mut wal = Wal::create(disk, WalOptions::default()).unwrap();
+    (0..3).for_each(|_| append_record(&mut wal));
+    wal
+}
+
+fn is_restored(disk: Arc<dyn Disk>) -> bool {
+    Wal::open(disk, WalOptions::default()).unwrap().1.is_restored
+}
+
+/// Copies `state` to `copy`, appends one record, and runs `script`.
+fn is_restored_after_script(script: &str) -> bool {
+    let directory = tempfile::tempdir().unwrap();
+    let run_script = |script| {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(&directory).status();
+        assert!(status.unwrap().success(), "{script} failed");
+    };
+    let open_disk = || Arc::new(OsDisk::open(directory.path().join("state")).unwrap());
+    run_script("mkdir state");
+    let mut wal = create_wal(open_disk());
+    run_script("cp -a state copy");
+    append_record(&mut wal);
+    run_script(script);
+    is_restored(open_disk())
+}
+
+#[test]
+fn a_restore_that_loses_one_append_is_detected_on_the_file_system() {
+    for script in [
+        "cp -a copy/. state",
+        "cp -r copy/. state",
+        "rm -r state; mv copy state",
+        "rm -r state; cp -a copy state",
+        "tar -cf - -C copy . | tar -xf - -C state",
+        "cp -p copy/wal-* state",
+        "dd if=copy/wal-bounds of=state/wal-bounds conv=notrunc 2>/dev/null",
+    ] {
+        assert!(is_restored_after_script(script), "{script}");
+    }
+}
+
+#[test]
+fn a_change_of_metadata_is_not_a_restore() {
+    for script in [
+        "chown -R $(id -u) state",
+        "chmod -R g+r state",
+        "touch state/*",
+        "mv state moved; mv moved state",
+        "mkdir links; ln state/* links",
+    ] {
+        assert!(!is_restored_after_script(script), "{script}");
+    }
+}
+
+#[test]
+fn the_first_append_erases_the_evidence_of_any_copy_mode() {
+    for mode in CopyMode::list_all() {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut wal = create_wal(disk.clone());
+        let image = disk.get_image();
+        append_record(&mut wal);
+        disk.copy_files(&image, mode, |_| true);
+        assert!(is_restored(disk.clone()), "{mode:?}");
+
+        let (mut wal, recovery) = Wal::open(disk.clone(), WalOptions::default()).unwrap();
+        assert!(recovery.is_restored, "{mode:?}");
+        append_record(&mut wal);
+        assert!(!is_restored(disk), "{mode:?}");
+    }
+}
+
+#[test]
+fn a_power_loss_at_any_write_is_not_a_restore() {
+    for seed in 0..500 {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut wal = create_wal(disk.clone());
+        disk.fail_writes_after(seed % 25);
+        let records = [WalRecord { group: 0, header: vec![2], body: "body".into() }];
+        while wal.append(&records).is_ok() {}
+        disk.crash(seed);
+        assert!(!is_restored(disk), "seed {seed}");
+    }
+}
