@@ -1,28 +1,22 @@
 //! Detects a rolled-back disk before the node votes or answers.
 //!
-//! Every node reports its durable [`DiskWatermark`] to its Raft peers, which persist it. At start a node
-//! asks for those watermarks, and a watermark above its own proves that it has lost writes. It then raises
-//! its boot epoch and has the peers persist that, so that any earlier copy is behind from then on.
+//! Every node reports its durable [`DiskWatermark`] to its Raft peers, which persist it. At start a
+//! node asks for those watermarks, and one above its own proves that it has lost writes. It then
+//! raises its boot epoch and has the peers persist that, so that any earlier image is behind from
+//! then on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bursa_protocol::NodeId;
-use bursa_protocol::wire::{decode_value, encode_value};
-use bursa_storage::{Disk, StorageError, read_file, write_file};
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 
 use crate::JobClass;
 use crate::host::Host;
 use crate::io::Outcome;
 use crate::message::{DiskWatermark, Message};
+use crate::node_file::NodeFile;
 use crate::wal_queue::AppendSequence;
-
-const NODE_FILE: &str = "node";
-
-/// Written once, so a change of its identity shows that the directory was copied into place.
-const IDENTITY_FILE: &str = "identity";
 
 /// How long each phase waits for peers, so that a restart succeeds with any majority.
 const PHASE_TIMEOUT: Duration = Duration::from_millis(1000);
@@ -30,18 +24,10 @@ const PHASE_TIMEOUT: Duration = Duration::from_millis(1000);
 const WATERMARK_WRITE_INTERVAL: Duration = Duration::from_millis(500);
 const DISK_INCARNATIONS_PER_PEER_MAX: usize = 4;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct NodeFile {
-    disk_incarnation: u64,
-    epoch: u64,
-    identity: u128,
-    /// The highest watermark of each of a peer's recent disk incarnations, oldest disk incarnation first.
-    watermarks: BTreeMap<NodeId, Vec<DiskWatermark>>,
-}
-
 pub struct Boot {
     phase: Phase,
     file: NodeFile,
+    is_restored: bool,
     /// The disk's watermark at start, which the peers' watermarks are compared with.
     start_watermark: DiskWatermark,
     /// The disk incarnation and epoch that are on disk.
@@ -54,6 +40,7 @@ pub struct Boot {
     /// Set while the file has unwritten changes.
     write_at: Option<Duration>,
     writing: Option<NodeFile>,
+    has_write_failed: bool,
     /// What the last write holds.
     written_watermarks: BTreeMap<NodeId, Vec<DiskWatermark>>,
 }
@@ -65,47 +52,21 @@ enum Phase {
     Running,
 }
 
-/// What the node file says about the rest of the disk.
+/// What the files say about where they come from.
 pub struct DiskOrigin {
-    file: Option<NodeFile>,
-    identity: u128,
-}
-
-impl DiskOrigin {
-    pub fn read(disk: &dyn Disk) -> Result<Self, StorageError> {
-        let file = match read_file(disk, NODE_FILE) {
-            Ok(payload) => decode_value(&payload).ok(),
-            Err(error) if error.is_not_found() || error.is_damage() => None,
-            Err(error) => return Err(error),
-        };
-        if !disk.list_files()?.iter().any(|name| name == IDENTITY_FILE) {
-            write_file(disk, IDENTITY_FILE, &[])?;
-        }
-        Ok(Self { file, identity: disk.get_file_identity(IDENTITY_FILE)? })
-    }
-
-    /// Writes the node file of a new state directory.
-    pub fn create(disk: &dyn Disk) -> Result<(), StorageError> {
-        let identity = Self::read(disk)?.identity;
-        write_node_file(disk, &NodeFile { identity, ..NodeFile::default() })
-    }
-
-    pub fn is_copied(&self) -> bool {
-        self.file.as_ref().is_none_or(|file| file.identity != self.identity)
-    }
-}
-
-fn write_node_file(disk: &dyn Disk, file: &NodeFile) -> Result<(), StorageError> {
-    let mut payload = Vec::new();
-    encode_value(file, &mut payload);
-    write_file(disk, NODE_FILE, &payload)
+    /// Absent if it is missing or damaged.
+    pub file: Option<NodeFile>,
+    pub is_restored: bool,
 }
 
 impl Boot {
-    /// `is_new_wal` says that WAL positions have started over.
-    pub fn new(origin: DiskOrigin, is_new_wal: bool, host: &mut Host) -> Self {
-        let is_new_disk_incarnation = is_new_wal || origin.file.is_none();
-        let mut file = NodeFile { identity: origin.identity, ..origin.file.unwrap_or_default() };
+    pub fn new(
+        DiskOrigin { file, is_restored }: DiskOrigin,
+        is_new_wal: bool,
+        host: &mut Host,
+    ) -> Self {
+        let is_new_disk_incarnation = is_new_wal || file.is_none();
+        let mut file = file.unwrap_or_default();
         if is_new_disk_incarnation {
             file.disk_incarnation = host.rng.random();
         }
@@ -122,8 +83,10 @@ impl Boot {
             required_sequence: 0,
             write_at: None,
             writing: None,
+            has_write_failed: false,
             written_watermarks: file.watermarks.clone(),
             file,
+            is_restored,
         }
     }
 
@@ -165,7 +128,7 @@ impl Boot {
     }
 
     /// Returns whether the reply proves that the disk was rolled back. The caller must then
-    /// mark the replicas that it loaded as lost, and call [`Self::start_new_disk incarnation`].
+    /// mark the replicas that it loaded as lost, and call [`Self::start_new_disk_incarnation`].
     pub fn receive_reply(
         &mut self,
         peer: NodeId,
@@ -219,6 +182,11 @@ impl Boot {
             Phase::Checking { deadline }
                 if now >= *deadline || raft_peers.difference(&self.answered_peers).all(is_down) =>
             {
+                if self.is_restored {
+                    // Its epochs would otherwise repeat those of the history that the restore
+                    // abandoned, and a peer that remembers them would report a rollback.
+                    self.file.disk_incarnation = host.rng.random();
+                }
                 self.file.epoch += 1;
                 self.required_sequence = host.wal.get_last_sequence();
                 self.write_at = Some(now);
@@ -232,6 +200,8 @@ impl Boot {
                     waiting_peers: self.answered_peers.clone(),
                 })
             }
+            // A node with a full disk must still serve. Its WAL position keeps rising meanwhile.
+            Phase::RaisingEpoch if self.has_write_failed => Some(Phase::Running),
             Phase::Announcing { deadline, waiting_peers }
                 if now >= *deadline || waiting_peers.iter().all(is_down) =>
             {
@@ -242,6 +212,9 @@ impl Boot {
         let has_changed = next_phase.is_some();
         if let Some(phase) = next_phase {
             self.phase = phase;
+        }
+        if self.file.wal_position != Some(host.context.wal.position) {
+            self.write_at.get_or_insert(now + WATERMARK_WRITE_INTERVAL);
         }
         self.start_write(host);
         has_changed
@@ -256,9 +229,11 @@ impl Boot {
             && host.context.wal.is_durable(self.required_sequence)
         {
             let (disk, file) = (host.context.store.disk.clone(), self.file.clone());
+            let wal_position = host.context.wal.position;
+            self.file.wal_position = Some(wal_position);
             (self.writing, self.write_at) = (Some(file.clone()), None);
             host.run_job(JobClass::Background, move || {
-                Outcome::NodeFileWritten(write_node_file(&*disk, &file))
+                Outcome::NodeFileWritten(file.write(&*disk, wal_position))
             });
         }
     }
@@ -266,6 +241,8 @@ impl Boot {
     pub fn complete_write(&mut self, is_written: bool, host: &mut Host) {
         let file = self.writing.take().expect("a write was started");
         if !is_written {
+            self.has_write_failed = true;
+            self.file.wal_position = file.wal_position;
             self.write_at = Some(host.get_time() + WATERMARK_WRITE_INTERVAL);
             return;
         }

@@ -70,6 +70,15 @@ impl NodeContext {
             || self.disk_free_bytes.is_some_and(|free| free < self.options.disk_reserve_bytes)
     }
 
+    /// Returns how far behind the WAL's end a replica may need records. On a full disk the WAL
+    /// cannot grow, so it must free each file as soon as it has moved on to the next.
+    pub fn get_wal_bytes_max(&self) -> u64 {
+        match self.is_disk_full() {
+            true => self.options.wal_bytes_max.min(self.wal.position - self.wal.file_start),
+            false => self.options.wal_bytes_max,
+        }
+    }
+
     /// Whether the node should keep the leaderships that it has.
     pub fn can_lead(&self) -> bool {
         !self.is_shutting_down && !self.is_disk_full() && !self.wal.is_stalled(self.get_time())

@@ -13,6 +13,7 @@ mod host;
 mod io;
 mod message;
 mod node;
+mod node_file;
 mod options;
 mod outbox;
 mod output;

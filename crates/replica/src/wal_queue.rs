@@ -29,6 +29,7 @@ pub struct WalQueue {
     pending_sequence: AppendSequence,
     durable_sequence: AppendSequence,
     durable_position: u64,
+    file_start: u64,
     /// When the oldest unfinished append was first tried.
     busy_since: Option<Duration>,
     last_latency: Duration,
@@ -41,6 +42,8 @@ pub struct WalQueue {
 pub struct WalStatus {
     /// The durable end, which is also a lower bound on the position of any new record.
     pub position: u64,
+    /// The position at which the newest file starts.
+    pub file_start: u64,
     pub durable_sequence: AppendSequence,
     pub last_latency: Duration,
     pub is_out_of_space: bool,
@@ -66,6 +69,7 @@ impl WalQueue {
     pub fn new(wal: Wal) -> Self {
         Self {
             durable_position: wal.get_position(),
+            file_start: wal.get_file_start(),
             wal: Some(Box::new(wal)),
             pending: Vec::new(),
             pending_bytes: 0,
@@ -95,6 +99,7 @@ impl WalQueue {
     pub fn get_status(&self) -> WalStatus {
         WalStatus {
             position: self.durable_position,
+            file_start: self.file_start,
             durable_sequence: self.durable_sequence,
             last_latency: self.last_latency,
             is_out_of_space: self.retry_at.is_some(),
@@ -145,6 +150,7 @@ impl WalQueue {
             Ok(()) => {
                 self.durable_sequence = self.pending_sequence - 1;
                 self.durable_position = wal.get_position();
+                self.file_start = wal.get_file_start();
                 let started_at = self.busy_since.take().expect("an append was started");
                 // A wait for space, like a pause, says nothing about the next append.
                 self.last_latency = (now - started_at).min(LATENCY_ESTIMATE_MAX);

@@ -194,7 +194,7 @@ impl ShardExecutor {
             self.files.is_checkpoint_requested = false;
             return;
         }
-        let age_bytes = context.options.wal_bytes_max / 2;
+        let age_bytes = context.get_wal_bytes_max() / 2;
         self.raft.rewrite_unapplied_entries(age_bytes, &mut self.output.wal, &context.wal);
         let header = self.prepare_snapshot(
             self.raft.get_applied_position(),

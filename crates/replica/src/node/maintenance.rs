@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bursa_protocol::wire::encode_value;
 use bursa_protocol::{CLUSTER_MAP_SHARD, NodeId};
-use bursa_storage::write_file;
+use bursa_storage::{adjust_ballast, write_file};
 use rand::seq::IteratorRandom;
 
 use super::Node;
@@ -23,6 +23,12 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Snapshots are written a few at a time, since each holds a copy of a ledger.
 const CHECKPOINTS_MAX: usize = 2;
+
+const SNAPSHOT_BASE_BYTES: u64 = 128 << 10;
+const SNAPSHOT_BYTES_PER_ACCOUNT: u64 = 16;
+const SNAPSHOT_BYTES_PER_EVENT: u64 = 64;
+const BALLAST_STEP_BYTES: u64 = 1 << 20;
+const BALLAST_BYTES_MAX: u64 = 512 << 20;
 
 impl Node {
     pub(super) fn tick(&mut self) {
@@ -142,7 +148,7 @@ impl Node {
 
     fn request_checkpoints(&mut self) {
         let context = &self.host.context;
-        let oldest_allowed = context.wal.position.saturating_sub(context.options.wal_bytes_max);
+        let oldest_allowed = context.wal.position.saturating_sub(context.get_wal_bytes_max());
         let (requested, mut overdue): (Vec<_>, Vec<_>) = (self.replicas.iter())
             .map(|(&shard, replica)| (replica.get_needed_wal_position(), shard))
             .filter(|&(position, _)| position < oldest_allowed)
@@ -172,9 +178,26 @@ impl Node {
     fn measure_free_space(&mut self) {
         if !self.is_measuring_disk {
             self.is_measuring_disk = true;
-            let disk = self.host.context.store.disk.clone();
-            self.host
-                .run_job(JobClass::Read, move || Outcome::FreeSpaceMeasured(disk.get_free_bytes()));
+            let (disk, ballast_bytes) =
+                (self.host.context.store.disk.clone(), self.get_ballast_bytes());
+            self.host.run_job(JobClass::Read, move || {
+                if let Err(error) = adjust_ballast(&*disk, ballast_bytes) {
+                    tracing::warn!(%error, ballast_bytes, "adjusting the ballast failed");
+                }
+                Outcome::FreeSpaceMeasured(disk.get_free_bytes())
+            });
         }
+    }
+
+    /// Returns the space for a new snapshot of every replica, generously estimated.
+    fn get_ballast_bytes(&self) -> u64 {
+        let machines = self.replicas.values().filter_map(ShardExecutor::get_machine);
+        let snapshot_bytes = machines.map(|machine| {
+            SNAPSHOT_BASE_BYTES
+                + SNAPSHOT_BYTES_PER_ACCOUNT * machine.ledger.get_summary().account_count
+                + SNAPSHOT_BYTES_PER_EVENT * machine.history.get_unwritten_count()
+        });
+        let size_bytes = BALLAST_STEP_BYTES + snapshot_bytes.sum::<u64>();
+        size_bytes.next_multiple_of(BALLAST_STEP_BYTES).min(BALLAST_BYTES_MAX)
     }
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use bursa_protocol::wire::decode_value;
 use bursa_protocol::{ClusterMap, LatencyHistogram, NodeCounters, NodeId, ShardId, Time};
 use bursa_storage::{
-    Disk, HistoryCache, StorageError, Wal, WalOptions, WalRecovery, parse_segment_name, read_file,
-    remove_temporary_files,
+    Disk, HistoryCache, OpenMode, StorageError, Wal, WalOptions, WalRecovery, parse_segment_name,
+    read_file, remove_temporary_files,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -19,6 +19,7 @@ use crate::boot::{Boot, DiskOrigin};
 use crate::context::{NodeContext, SharedLimits};
 use crate::executor::StoredReplica;
 use crate::host::Host;
+use crate::node_file::NodeFile;
 use crate::outbox::Outbox;
 use crate::pacer::Pacer;
 use crate::peers::Peers;
@@ -70,7 +71,7 @@ pub fn create_state(
     if !records.is_empty() {
         wal.append(&records)?;
     }
-    DiskOrigin::create(&*disk)
+    NodeFile::default().write(&*disk, wal.get_position())
 }
 
 /// What the WAL holds of one shard.
@@ -87,8 +88,8 @@ impl Node {
         let NodeConfig { node, initial_map, recover, seed, options } = config;
         remove_temporary_files(&*disk)?;
         let map = read_map(&*disk, initial_map)?;
-        let origin = DiskOrigin::read(&*disk)?;
         let (wal, recovery) = open_wal(&disk, options.wal)?;
+        let origin = read_origin(&*disk, wal.get_position(), recovery.as_ref())?;
         let is_new_wal = recovery.is_none();
         let cache = Arc::new(HistoryCache::new(options.history_cache_bytes));
         let pacer = Pacer::new(options.entry_interval, map.ledger.get_block_interval());
@@ -125,7 +126,7 @@ impl Node {
             is_map_unverified: false,
         };
 
-        let trust = match (recover, origin.is_copied()) {
+        let trust = match (recover, origin.is_restored) {
             (true, _) => Trust::Lost,
             (false, true) => Trust::Suspect,
             (false, false) => Trust::Trusted,
@@ -155,6 +156,23 @@ impl Node {
         node.update_replica_set();
         Ok(node)
     }
+}
+
+fn read_origin(
+    disk: &dyn Disk,
+    wal_end: u64,
+    recovery: Option<&WalRecovery>,
+) -> Result<DiskOrigin, StorageError> {
+    let file = NodeFile::read(disk)?;
+    let is_restored = recovery.is_some_and(|recovery| recovery.is_restored)
+        || file.as_ref().map_or(Ok(true), |file| file.detect_restore(disk, wal_end))?;
+    if is_restored {
+        // Copy tools do not sync, and the replicas are about to depend on these files.
+        for name in disk.list_files()? {
+            disk.open_file(&name, OpenMode::Cached)?.sync()?;
+        }
+    }
+    Ok(DiskOrigin { file, is_restored })
 }
 
 fn read_map(
@@ -268,8 +286,11 @@ fn load_replica(
         entry_positions.fold(snapshot.wal_position.min(state_position), u64::min);
     let is_damaged =
         evidence.last_damage_position.is_some_and(|position| position >= snapshot.wal_position);
-    state.trust =
-        if is_damaged || entries.is_none() { Trust::Lost } else { state.trust.max(trust) };
+    // An older snapshot is harmless only if the WAL still holds all that followed it.
+    let is_complete = entries.as_ref().is_some_and(|entries| {
+        state.commit_index <= snapshot.last_entry.index + entries.len() as u64
+    });
+    state.trust = if is_damaged || !is_complete { Trust::Lost } else { state.trust.max(trust) };
     if state.trust != Trust::Trusted {
         tracing::warn!(shard, trust = ?state.trust, is_damaged, "the replica does not vote until its peers have confirmed or replaced it");
     }

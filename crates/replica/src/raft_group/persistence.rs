@@ -44,7 +44,12 @@ impl RaftGroup {
             return std::mem::take(&mut self.messages);
         }
         let mut ready = self.node.ready();
-        self.release_messages(ready.take_messages(), durable_sequence);
+        // A leader's messages need not wait for its disk, but a sole voter leads before its term is
+        // durable. After a crash it would lead that term again, with other entries.
+        let mut messages = ready.take_messages();
+        if self.get_term() == self.durable_term {
+            self.release_messages(std::mem::take(&mut messages), durable_sequence);
+        }
         // A commit index alone is not worth a sync. It goes to disk with the next entries.
         let sequence = if ready.must_sync() {
             if !ready.snapshot().is_empty() {
@@ -65,7 +70,7 @@ impl RaftGroup {
 
         // A heartbeat response reveals only the term. Were it to wait for the disk, slow
         // followers would depose their leader.
-        let mut messages = ready.take_persisted_messages();
+        messages.append(&mut ready.take_persisted_messages());
         let term = self.get_term();
         if term == self.durable_term {
             let responses = messages

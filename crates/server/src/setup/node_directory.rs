@@ -1,8 +1,9 @@
 //! The self-contained directory from which one node runs.
 
-use std::fs::{DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -108,17 +109,35 @@ impl NodeDirectory {
         }
     }
 
-    /// Opens the state directory. A missing one is created empty.
+    /// Opens the state directory, and creates it if it is missing. The node's directory may have
+    /// been copied here just now, so it is made durable first.
     pub fn open_disk(&self) -> anyhow::Result<Arc<dyn Disk>> {
         let path = get_state_directory(&self.path);
         if !path.exists() {
             create_directory(&path)?;
-            sync_directory(&self.path)?;
         }
+        sync_setup_files(&self.path)
+            .with_context(|| format!("cannot sync {}", self.path.display()))?;
         let disk =
             OsDisk::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
         Ok(Arc::new(disk))
     }
+}
+
+/// Syncs the files that `init` wrote, and each directory that a copy may have created to hold them.
+fn sync_setup_files(node_directory: &Path) -> io::Result<()> {
+    for name in [SETTINGS_FILE, MAP_FILE, CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE] {
+        File::open(node_directory.join(name))?.sync_all()?;
+    }
+    let device = fs::metadata(node_directory)?.dev();
+    for path in fs::canonicalize(node_directory)?.ancestors() {
+        match File::open(path) {
+            Ok(directory) if directory.metadata()?.dev() == device => directory.sync_all()?,
+            Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
+            _ => break,
+        }
+    }
+    Ok(())
 }
 
 fn parse_map(text: &str, node: NodeId) -> anyhow::Result<Arc<ClusterMap>> {

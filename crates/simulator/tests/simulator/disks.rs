@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bursa_protocol::{RetryReason, TransferResult, Wait};
+use bursa_replica::NodeOptions;
 use bursa_simulator::Stop;
 
 use crate::scenario::{INITIAL_BALANCE, Scenario, create_options, is_credited};
@@ -109,4 +110,52 @@ fn uniformly_slow_disks_still_make_progress() {
             }
         }
     }
+}
+
+#[test]
+fn nodes_that_restart_with_no_free_byte_serve_reads_until_space_returns() {
+    let mut options = create_options(4, 3);
+    options.node.wal_bytes_max = NodeOptions::default().wal_bytes_max;
+    let mut scenario = Scenario::with_options(options);
+    let transfers = scenario.pay(0, 1, 100);
+    for _ in 0..3 {
+        for node in scenario.cluster.get_node_ids() {
+            scenario.cluster.stop_node(node, Stop::Kill);
+            if scenario.cluster.get_boot_count(node) == 1 {
+                leave_free_bytes(&scenario, node, 0);
+            }
+            scenario.cluster.start_node(node);
+        }
+        // The WAL is written many times over.
+        for _ in 0..100 {
+            assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 100);
+            scenario.advance(Duration::from_secs(1));
+        }
+    }
+    scenario.assert_replayed(&transfers);
+    let refused = scenario.create_transfer(0, 1, 1);
+    let results = scenario.submit_transfers(&[refused]);
+    assert!(
+        matches!(results[..], [TransferResult::RetryLater { reason: RetryReason::DiskFull, .. }]),
+        "{results:?}"
+    );
+
+    for node in scenario.cluster.get_node_ids() {
+        scenario.cluster.get_disk(node).set_capacity(None);
+    }
+    scenario.settle_transfers(&[refused]);
+    assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 101);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn nodes_restart_while_another_program_takes_every_freed_byte() {
+    let mut scenario = Scenario::new(1, 3);
+    scenario.pay(0, 1, 10);
+    for node in scenario.cluster.get_node_ids() {
+        scenario.cluster.stop_node(node, Stop::Kill);
+        scenario.cluster.get_disk(node).set_capacity(Some(0));
+        scenario.cluster.start_node(node);
+    }
+    assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 10);
 }

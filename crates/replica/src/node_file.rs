@@ -1,0 +1,110 @@
+//! The node file, which says how far this node's disk and those of its peers have come.
+//!
+//! It records its own identity and is replaced whenever the WAL has advanced. So it reveals a
+//! restore as the WAL's markers do. It lags them, but it also survives a power loss.
+
+use std::collections::BTreeMap;
+
+use bursa_protocol::NodeId;
+use bursa_protocol::wire::{decode_value, encode_value, take_value};
+use bursa_storage::{
+    Disk, StorageError, read_file, remove_file_if_present, write_file_with_identity,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::message::DiskWatermark;
+
+const NODE_FILE: &str = "node";
+
+/// Format 1 recorded the inode number and change time of this file, which it wrote once.
+const FORMAT_1_IDENTITY_FILE: &str = "identity";
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct NodeFile {
+    pub disk_incarnation: u64,
+    pub epoch: u64,
+    identity: u128,
+    /// The highest watermark of each of a peer's recent disk incarnations, oldest first.
+    pub watermarks: BTreeMap<NodeId, Vec<DiskWatermark>>,
+    /// The WAL's durable end. It follows the other fields, and is absent in format 1.
+    #[serde(skip)]
+    pub wal_position: Option<u64>,
+}
+
+impl NodeFile {
+    /// Returns `None` if the file is missing or damaged.
+    pub fn read(disk: &dyn Disk) -> Result<Option<Self>, StorageError> {
+        match read_file(disk, NODE_FILE) {
+            Ok(payload) => {
+                let mut input = &payload[..];
+                let file = take_value::<Self>(&mut input).ok();
+                Ok(file.map(|file| Self { wal_position: decode_value(input).ok(), ..file }))
+            }
+            Err(error) if error.is_not_found() || error.is_damage() => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub fn write(&self, disk: &dyn Disk, wal_position: u64) -> Result<(), StorageError> {
+        write_file_with_identity(disk, NODE_FILE, |identity| {
+            let mut payload = Vec::new();
+            encode_value(&(Self { identity, ..self.clone() }, wal_position), &mut payload);
+            payload
+        })?;
+        if self.wal_position.is_none() {
+            // It would vouch for a restored node file of format 1.
+            remove_file_if_present(disk, FORMAT_1_IDENTITY_FILE)?;
+        }
+        Ok(())
+    }
+
+    /// Whether this file, or the WAL that ends at `wal_end`, comes from a copy.
+    pub fn detect_restore(&self, disk: &dyn Disk, wal_end: u64) -> Result<bool, StorageError> {
+        if let Some(wal_position) = self.wal_position {
+            return Ok(
+                wal_position > wal_end || disk.get_file_identity(NODE_FILE)? != self.identity
+            );
+        }
+        let split = |identity: u128| ((identity >> 64) as u64, identity as u64);
+        match disk.get_file_identity(FORMAT_1_IDENTITY_FILE).map_err(StorageError::from) {
+            Ok(identity) => {
+                let (inode, birth_ns) = split(identity);
+                let (expected_inode, change_ns) = split(self.identity);
+                Ok(inode != expected_inode || birth_ns > change_ns)
+            }
+            Err(error) if error.is_not_found() => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bursa_storage::{CopyMode, MemoryDisk, write_file};
+
+    use super::*;
+
+    fn is_restored(disk: &MemoryDisk) -> bool {
+        NodeFile::read(disk).unwrap().unwrap().detect_restore(disk, 0).unwrap()
+    }
+
+    #[test]
+    fn a_file_of_format_1_is_trusted_only_in_its_place_and_before_the_upgrade() {
+        let disk = MemoryDisk::new();
+        write_file(&disk, FORMAT_1_IDENTITY_FILE, &[]).unwrap();
+        let identity = disk.get_file_identity(FORMAT_1_IDENTITY_FILE).unwrap() + 1;
+        let mut payload = Vec::new();
+        encode_value(&NodeFile { identity, ..NodeFile::default() }, &mut payload);
+        write_file(&disk, NODE_FILE, &payload).unwrap();
+        let image = disk.get_image();
+        assert!(!is_restored(&disk));
+
+        for mode in CopyMode::list_all() {
+            disk.restore_image(image.clone());
+            NodeFile::read(&disk).unwrap().unwrap().write(&disk, 0).unwrap();
+            assert!(!is_restored(&disk));
+            disk.copy_files(&image, mode, |_| true);
+            assert!(is_restored(&disk), "{mode:?}");
+        }
+    }
+}
