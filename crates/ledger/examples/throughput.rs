@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p bursa-ledger --example throughput -- [TRANSFERS_PER_ENTRY] [QUOTA]`
 
+#![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
+
 use std::time::{Duration, Instant};
 
 use bursa_ledger::{IdIndex, Leader, LeaderOptions, Ledger, Output};

@@ -1,5 +1,7 @@
 //! Tests of the public API, on shards that are connected by an in-memory network.
 
+#![allow(clippy::disallowed_types, reason = "no test iterates over a hash map")]
+
 mod accounts;
 mod admission;
 mod arrival;
