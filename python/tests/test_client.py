@@ -59,6 +59,24 @@ def test_transfer_is_found_traced_and_cancelled(client: Client) -> None:
     assert client.send_transfer(cancelled).reason == "cancelled"
 
 
+def test_system_accounts_are_named(client: Client) -> None:
+    mint_id = create_transfer_id()
+    client.mint_money(mint_id, 1, 5, wait="credited")
+    assert client.cancel_transfer("issuer", mint_id).is_paid
+    (line,) = client.iterate_statement("issuer")
+    assert (line.id, line.payer_name, line.payee_name) == (mint_id, "issuer", None)
+    fee_account = client.get_account("fees:3")
+    assert fee_account is not None
+    assert (fee_account.id, fee_account.name) == (client.get_shard(3).fee_account, "fees:3")
+    with pytest.raises(ValueError, match="must be an int"):
+        client.get_account("1")
+
+
+def test_cursor_of_another_shard_is_refused(client: Client) -> None:
+    with pytest.raises(ApiError, match="not a next_cursor of the events of shard 1"):
+        client.get_events(1, cursor=client.get_events(0).next_cursor)
+
+
 def test_admin_operations(client: Client, cluster: LocalCluster) -> None:
     assert client.freeze_account(3).frozen
     assert client.send_transfer(Transfer(3, 4, 1)).reason == "account_frozen"

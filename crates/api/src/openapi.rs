@@ -47,14 +47,16 @@ pub(crate) fn complete_document(mut document: OpenApi) -> Value {
     document
 }
 
-/// Validators ignore a `format` such as `uint32`, so its range is stated too.
+/// Validators ignore an integer's `format`, so its range is stated too. The format that utoipa
+/// writes as `u-int32` is registered as `uint32`.
 fn add_integer_bounds(value: &mut Value) {
     match value {
         Value::Array(items) => items.iter_mut().for_each(add_integer_bounds),
         Value::Object(fields) => {
             let format = fields.get("format").and_then(Value::as_str);
-            if let Some(bit_count) = format.and_then(|format| format.strip_prefix("uint")) {
-                let bit_count: u32 = bit_count.parse().expect("the format is uint8 to uint64");
+            if let Some(bit_count) = format.and_then(|format| format.strip_prefix("u-int")) {
+                let bit_count: u32 = bit_count.parse().expect("the format is u-int8 to u-int64");
+                fields.insert("format".into(), json!(format!("uint{bit_count}")));
                 fields.entry("minimum").or_insert(json!(0));
                 fields.entry("maximum").or_insert(json!(u64::MAX >> (64 - bit_count)));
             }

@@ -32,19 +32,21 @@ define_schemas! {
             fraction or an exponent.",
         "oneOf": [
             {"type": "string", "pattern": format!("^{}$", create_range_pattern(u64::MAX))},
-            {"type": "integer", "format": "uint64"},
+            {"type": "integer", "format": "uint64", "minimum": 0, "maximum": u64::MAX},
         ],
     }),
     OrdinaryAccount => json!({
         "description": "The id of an account that is not a system account.",
         "type": "integer",
         "format": "uint64",
+        "minimum": 0,
+        "maximum": u64::MAX,
         "not": {"minimum": ISSUER_ACCOUNT, "maximum": get_fee_account(SHARD_COUNT_MAX - 1)},
     }),
     AnyAccount => json!({
         "description": "An account's id, `issuer`, or `fees:SHARD` for the fees of a shard.",
         "anyOf": [
-            {"type": "integer", "format": "uint64"},
+            {"type": "integer", "format": "uint64", "minimum": 0, "maximum": u64::MAX},
             {
                 "type": "string",
                 "pattern": format!("^(issuer|fees:{})$", create_range_pattern(u64::from(SHARD_COUNT_MAX) - 1)),

@@ -4,6 +4,7 @@ from bursa._client import Client
 from bursa._errors import ApiError, BursaError, UnavailableError
 from bursa._models import (
     Account,
+    AccountReference,
     Audit,
     CreatedAccount,
     Event,
@@ -24,6 +25,7 @@ from bursa._models import (
 
 __all__ = [
     "Account",
+    "AccountReference",
     "ApiError",
     "Audit",
     "BursaError",

@@ -1,7 +1,8 @@
 """The client: one method per operation of the HTTP API."""
 
+import re
 import tomllib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -15,6 +16,7 @@ from msgspec import Struct
 from bursa._errors import ApiError
 from bursa._models import (
     Account,
+    AccountReference,
     Audit,
     CreatedAccount,
     EventPage,
@@ -114,19 +116,19 @@ class Client:
             results += settle_transfers(ids, self._transport.schedule_attempts(), send_attempt)
         return results
 
-    def get_transfer(self, payer: int, id: UUID) -> TransferResult | None:
+    def get_transfer(self, payer: AccountReference, id: UUID) -> TransferResult | None:
         """Return `None` if no outcome is committed yet, which is not final."""
         return self._find(Request("GET", _get_transfer_path(payer, id)), TransferResult)
 
-    def cancel_transfer(self, payer: int, id: UUID) -> TransferResult:
+    def cancel_transfer(self, payer: AccountReference, id: UUID) -> TransferResult:
         """Return the transfer's outcome if it has one, and otherwise reject `id` permanently."""
         request = Request("POST", f"{_get_transfer_path(payer, id)}/cancel")
         return self._transport.send(request, TransferResult)
 
-    def trace_transfer(self, payer: int, id: UUID) -> Trace | None:
+    def trace_transfer(self, payer: AccountReference, id: UUID) -> Trace | None:
         return self._find(Request("GET", f"{_get_transfer_path(payer, id)}/trace"), Trace)
 
-    def get_quote(self, payer: int, payee: int) -> Quote:
+    def get_quote(self, payer: AccountReference, payee: AccountReference) -> Quote:
         request = Request("GET", "/v1/quote", query={"from": payer, "to": payee})
         return self._transport.send(request, Quote)
 
@@ -145,23 +147,29 @@ class Client:
         pages = self._send_external_ids("/v1/accounts/lookup", external_ids, _FoundAccounts)
         return [account for page in pages for account in page.accounts]
 
-    def get_account(self, account: int) -> Account | None:
-        return self._find(Request("GET", f"/v1/accounts/{account:d}"), Account)
+    def get_account(self, account: AccountReference) -> Account | None:
+        return self._find(Request("GET", _get_account_path(account)), Account)
 
     def freeze_account(self, account: int) -> Account:
-        return self._transport.send(Request("POST", f"/v1/accounts/{account:d}/freeze"), Account)
+        return self._transport.send(
+            Request("POST", f"{_get_account_path(account)}/freeze"), Account
+        )
 
     def unfreeze_account(self, account: int) -> Account:
-        return self._transport.send(Request("POST", f"/v1/accounts/{account:d}/unfreeze"), Account)
+        return self._transport.send(
+            Request("POST", f"{_get_account_path(account)}/unfreeze"), Account
+        )
 
     def get_statement(
-        self, account: int, *, cursor: str = "", limit: int = DEFAULT_PAGE_LENGTH
+        self, account: AccountReference, *, cursor: str = "", limit: int = DEFAULT_PAGE_LENGTH
     ) -> Statement:
-        path = f"/v1/accounts/{account:d}/statement"
+        path = f"{_get_account_path(account)}/statement"
         request = Request("GET", path, query={"cursor": cursor, "limit": limit})
         return self._transport.send(request, Statement)
 
-    def iterate_statement(self, account: int, *, cursor: str = "") -> Iterator[StatementLine]:
+    def iterate_statement(
+        self, account: AccountReference, *, cursor: str = ""
+    ) -> Iterator[StatementLine]:
         """Yield the account's lines, oldest first, until caught up."""
         while (page := self.get_statement(account, cursor=cursor, limit=STREAM_PAGE_LENGTH)).lines:
             yield from page.lines
@@ -173,7 +181,13 @@ class Client:
         return self._change_supply("/v1/mint", id, {"to": payee}, amount, max_fee, wait)
 
     def burn_money(
-        self, id: UUID, payer: int, amount: int, *, max_fee: int = 0, wait: Wait = "saved"
+        self,
+        id: UUID,
+        payer: AccountReference,
+        amount: int,
+        *,
+        max_fee: int = 0,
+        wait: Wait = "saved",
     ) -> TransferResult:
         return self._change_supply("/v1/burn", id, {"from": payer}, amount, max_fee, wait)
 
@@ -233,7 +247,13 @@ class Client:
         return self._transport.send_once(request, _Results, seconds_left).results
 
     def _change_supply(
-        self, path: str, id: UUID, parties: dict[str, int], amount: int, max_fee: int, wait: Wait
+        self,
+        path: str,
+        id: UUID,
+        parties: Mapping[str, AccountReference],
+        amount: int,
+        max_fee: int,
+        wait: Wait,
     ) -> TransferResult:
         body = {"id": id, **parties, "amount": amount, "max_fee": max_fee}
         request = Request("POST", path, body, {"wait": wait})
@@ -253,8 +273,17 @@ class Client:
             yield self._transport.send(request, response_type)
 
 
-def _get_transfer_path(payer: int, id: UUID) -> str:
-    return f"/v1/accounts/{payer:d}/transfers/{quote(str(id), safe='')}"
+def _get_account_path(account: AccountReference) -> str:
+    if not isinstance(account, str):
+        return f"/v1/accounts/{account:d}"
+    # An external id such as "123" would read another account.
+    if not re.fullmatch("issuer|fees:[0-9]+", account):
+        raise ValueError(f"account is {account!r}, but must be an int, 'issuer' or 'fees:SHARD'")
+    return f"/v1/accounts/{account}"
+
+
+def _get_transfer_path(payer: AccountReference, id: UUID) -> str:
+    return f"{_get_account_path(payer)}/transfers/{quote(str(id), safe='')}"
 
 
 def _split_batches(items: Iterable[T], length: int) -> Iterator[list[T]]:

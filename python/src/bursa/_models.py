@@ -13,6 +13,8 @@ from msgspec import Struct, field
 Wait = Literal["saved", "credited"]
 Status = Literal["saved", "credited", "rejected", "retry_later", "unknown"]
 Scope = Literal["read", "transfer", "admin"]
+# An id, or the name of a system account: "issuer" or "fees:SHARD".
+AccountReference = int | str
 
 _VERSION_AND_VARIANT_MASK = 0xF << 76 | 0x3 << 62
 _VERSION_AND_VARIANT = 0x7 << 76 | 0x2 << 62
@@ -60,6 +62,8 @@ class Trace(Struct, frozen=True, gc=False):
     destination_shard: int
     receipts_ahead: int | None
     blocks_left_max: int | None
+    payer_name: str | None = field(name="from_name", default=None)
+    payee_name: str | None = field(name="to_name", default=None)
 
 
 class Quote(Struct, frozen=True, gc=False):
@@ -75,6 +79,7 @@ class Account(Struct, frozen=True, gc=False):
     frozen: bool
     external_id: str | None
     height: int
+    name: str | None = None
 
 
 class CreatedAccount(Struct, frozen=True, gc=False):
@@ -96,6 +101,8 @@ class _Movement(Struct, frozen=True, gc=False):
 class StatementLine(_Movement, frozen=True, gc=False):
     kind: Literal["debit", "credit", "fee"]
     balance: int
+    payer_name: str | None = field(name="from_name", default=None)
+    payee_name: str | None = field(name="to_name", default=None)
 
 
 class Statement(Struct, frozen=True, gc=False):
@@ -111,6 +118,8 @@ class Event(_Movement, frozen=True, gc=False):
     kind: str
     sequence: int | None
     reason: str | None = None
+    payer_name: str | None = field(name="from_name", default=None)
+    payee_name: str | None = field(name="to_name", default=None)
 
 
 class EventPage(Struct, frozen=True, gc=False):

@@ -1,0 +1,32 @@
+"""Allows the refusals of schema-valid requests that JSON Schema cannot express."""
+
+import json
+import re
+from typing import Any
+
+import schemathesis
+from schemathesis.core.failures import Failure
+from schemathesis.openapi.checks import RejectedPositiveData
+
+EXTERNAL_ID_BYTES_MAX = 128
+
+
+@schemathesis.hook
+def filter_failure(
+    context: schemathesis.HookContext,
+    failure: Failure,
+    case: schemathesis.Case[Any],
+    response: schemathesis.Response,
+) -> bool:
+    if not isinstance(failure, RejectedPositiveData):
+        return True
+    detail: str = json.loads(response.content)["detail"]
+    # `maxLength` counts characters, and the limit is in bytes.
+    length = re.match(r"external_id\S*: has (\d+) bytes", detail)
+    return not (
+        (length and int(length[1]) > EXTERNAL_ID_BYTES_MAX)
+        # JSON Schema counts 12.0 as an integer, but its sender may mean major units.
+        or re.search(r"invalid type: floating point `\d+\.0`", detail)
+        or detail.startswith("cursor: the cursor is not a next_cursor")
+        or re.fullmatch("name: .*a token named .* already exists", detail)
+    )
