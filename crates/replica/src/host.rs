@@ -107,14 +107,18 @@ impl Host {
     }
 
     pub fn send(&mut self, peer: NodeId, message: Message) {
+        self.enqueue_message(peer, message, true);
+    }
+
+    pub fn enqueue_message(&mut self, peer: NodeId, message: Message, is_urgent: bool) {
         if peer != self.context.node && self.context.map.is_member(peer) {
-            self.outbox.push(peer, message);
+            self.outbox.push(peer, message, is_urgent);
         }
     }
 
     pub fn send_routed(&mut self, target: NodeId, message: RoutedMessage) {
         let now = self.get_time();
-        let hop = self.context.router.choose_first_hop(
+        let hop = self.context.router.paths.choose_first_hop(
             target,
             message.get_direction(),
             &self.context.peers,
@@ -124,13 +128,17 @@ impl Host {
         self.send_via(if self.context.map.is_member(hop) { hop } else { target }, target, message);
     }
 
-    fn send_via(&mut self, hop: NodeId, target: NodeId, message: RoutedMessage) {
+    pub fn send_via(&mut self, hop: NodeId, target: NodeId, message: RoutedMessage) {
         if target == self.context.node && self.context.options.sends_to_self {
-            self.outbox.push(target, Message::Routed { target, message });
+            self.outbox.push(target, Message::Routed { target, is_relayed: false, message }, false);
         } else if target == self.context.node {
             self.loopback.push(message);
         } else {
-            self.send(hop, Message::Routed { target, message });
+            self.enqueue_message(
+                hop,
+                Message::Routed { target, is_relayed: false, message },
+                false,
+            );
         }
     }
 
@@ -147,11 +155,12 @@ impl Host {
         self.send_to_leader(destination, expects_answer, RoutedMessage::Pair(envelope));
     }
 
-    /// If `shard` has stopped answering, also asks its replicas who leads.
+    /// If `shard` has stopped answering, also asks its replicas who leads, and probes other paths.
     pub fn send_to_leader(&mut self, shard: ShardId, expects_answer: bool, message: RoutedMessage) {
         let (leader, now) = (self.context.router.get_leader(shard), self.get_time());
         let has_timed_out = self.context.router.record_send(shard, expects_answer, now);
         self.send_routed(leader.node, message);
+        self.probe_paths(leader.node, has_timed_out);
         if has_timed_out {
             for &node in self.context.map.clone().get_replica_nodes(shard) {
                 let query = RoutedMessage::FindLeader {
@@ -161,6 +170,15 @@ impl Host {
                 };
                 self.send_routed(node, query);
             }
+        }
+    }
+
+    fn probe_paths(&mut self, target: NodeId, has_timed_out: bool) {
+        let (origin, now) = (self.context.node, self.get_time());
+        let NodeContext { router, peers, .. } = &mut self.context;
+        for first_hop in router.paths.plan_probes(target, has_timed_out, peers, &mut self.rng, now)
+        {
+            self.send_via(first_hop, target, RoutedMessage::PathProbe { origin, first_hop });
         }
     }
 

@@ -46,9 +46,11 @@ pub enum Message {
         shard: ShardId,
         message: ShardMessage,
     },
-    /// For node `target`, which is the receiver or one hop beyond it.
+    /// For node `target`, which is the receiver or up to two hops beyond it.
     Routed {
         target: NodeId,
+        /// A relay has passed it on, so the next one must send it straight to `target`.
+        is_relayed: bool,
         message: RoutedMessage,
     },
     Health(Health),
@@ -164,6 +166,15 @@ pub enum RoutedMessage {
     },
     Report(Report),
     ReportReceived,
+    /// Tests the path from `origin` that starts with `first_hop`. The reply retraces it.
+    PathProbe {
+        origin: NodeId,
+        first_hop: NodeId,
+    },
+    PathReply {
+        target: NodeId,
+        first_hop: NodeId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -203,8 +214,12 @@ impl RoutedMessage {
     pub fn get_direction(&self) -> Direction {
         match self {
             Self::Pair(envelope) if envelope.message.expects_answer() => Direction::Request,
-            Self::FindLeader { .. } | Self::Report(_) => Direction::Request,
-            Self::Pair(_) | Self::Leader { .. } | Self::ReportReceived => Direction::Reply,
+            Self::FindLeader { .. } | Self::Report(_) | Self::PathProbe { .. } => {
+                Direction::Request
+            }
+            Self::Pair(_) | Self::Leader { .. } | Self::ReportReceived | Self::PathReply { .. } => {
+                Direction::Reply
+            }
         }
     }
 
@@ -217,6 +232,8 @@ impl RoutedMessage {
             Self::FindLeader { origin, .. } => Some(*origin),
             Self::Report(report) => Some(report.node),
             Self::Pair(_) | Self::Leader { .. } | Self::ReportReceived => None,
+            // A probe must not redirect the replies to other requests.
+            Self::PathProbe { .. } | Self::PathReply { .. } => None,
         }
     }
 }

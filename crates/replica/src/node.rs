@@ -125,7 +125,7 @@ impl Node {
         }
         while !self.host.loopback.is_empty() {
             for message in mem::take(&mut self.host.loopback) {
-                self.receive_routed_message(message);
+                self.receive_routed_message(self.host.context.node, message);
             }
         }
         for shard in mem::take(&mut self.host.leader_changes) {

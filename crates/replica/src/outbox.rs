@@ -24,11 +24,11 @@ struct Batch {
 }
 
 impl Outbox {
-    /// Routed messages wait for a full flush, unless another message opens a packet to the peer.
-    /// A small packet costs as much CPU as hundreds of receipts.
-    pub fn push(&mut self, peer: NodeId, message: Message) {
+    /// Unless `is_urgent`, the message waits for a full flush or for another one to open a packet
+    /// to the peer. A small packet costs as much CPU as hundreds of receipts.
+    pub fn push(&mut self, peer: NodeId, message: Message, is_urgent: bool) {
         let batch = self.batches.entry((peer, message.get_lane())).or_default();
-        batch.is_urgent |= !matches!(message, Message::Routed { .. });
+        batch.is_urgent |= is_urgent;
         batch.messages.push(message);
     }
 

@@ -28,13 +28,18 @@ impl Node {
                     self.dispatch(shard, ShardInput::Message { peer, message });
                 }
             }
-            Message::Routed { target, message } if target == host.context.node => {
+            Message::Routed { target, message, .. } if target == host.context.node => {
                 if let Some(origin) = message.get_requester() {
-                    host.context.router.record_request(origin, peer);
+                    host.context.router.paths.record_request(origin, peer);
                 }
-                self.receive_routed_message(message)
+                self.receive_routed_message(peer, message)
             }
-            Message::Routed { target, .. } => host.send(target, message),
+            Message::Routed { target, is_relayed, message } => {
+                let paths = &host.context.router.paths;
+                let hop = if is_relayed { target } else { paths.choose_second_hop(peer, target) };
+                let message = Message::Routed { target, is_relayed: true, message };
+                host.enqueue_message(hop, message, false);
+            }
             Message::Health(health) => self.receive_health(peer, &health),
             Message::WatermarkQuery { nonce, disk_incarnation } => {
                 self.boot.answer_query(peer, nonce, disk_incarnation, host)
@@ -91,7 +96,7 @@ impl Node {
         self.broadcast(|| ShardInput::PeerDown(peer));
     }
 
-    pub(super) fn receive_routed_message(&mut self, message: RoutedMessage) {
+    pub(super) fn receive_routed_message(&mut self, peer: NodeId, message: RoutedMessage) {
         let is_valid = |shard: ShardId| shard < self.host.context.map.ledger.shard_count;
         match message {
             RoutedMessage::Pair(envelope)
@@ -113,6 +118,13 @@ impl Node {
             RoutedMessage::Report(report) => self.receive_report(report),
             RoutedMessage::ReportReceived => {
                 self.host.context.router.record_answer(CLUSTER_MAP_SHARD)
+            }
+            RoutedMessage::PathProbe { origin, first_hop } => {
+                let reply = RoutedMessage::PathReply { target: self.host.context.node, first_hop };
+                self.host.send_via(peer, origin, reply);
+            }
+            RoutedMessage::PathReply { target, first_hop } => {
+                self.host.context.router.paths.record_probe_reply(target, first_hop)
             }
             _ => tracing::warn!("dropped a message that names an invalid shard"),
         }

@@ -1,8 +1,8 @@
-//! Relayed messages while links or shards are down.
+//! Messages between shards while links or shards are down.
 
 use std::time::Duration;
 
-use bursa_protocol::{AccountId, NodeId, ShardId, TransferResult, Wait};
+use bursa_protocol::{AccountId, Grid, NodeId, ShardId, TransferResult, Wait};
 use bursa_simulator::{Routing, Stop};
 
 use crate::scenario::{Scenario, create_options, is_credited};
@@ -59,6 +59,52 @@ fn a_receipt_avoids_any_one_broken_link() {
 #[test]
 fn a_receipt_bypasses_two_relays_that_cannot_reach_its_target() {
     assert_delivery_without(&[(1, TARGET), (TARGET, 1), (4, TARGET), (TARGET, 4)]);
+}
+
+/// Returns how long a transfer from a shard that `source` leads to one that `target` leads takes
+/// to be reported as credited, while `links` are blocked in both directions.
+fn measure_settlement(
+    scenario: &mut Scenario,
+    [source, target]: [NodeId; 2],
+    links: &[(NodeId, NodeId)],
+) -> Duration {
+    let [from, to] = [source, target].map(|node| find_account(scenario, node));
+    scenario.pay(from, to, 1);
+    for &(sender, receiver) in links {
+        scenario.cluster.network.set_blocked(sender, receiver, true);
+        scenario.cluster.network.set_blocked(receiver, sender, true);
+    }
+    let start = scenario.get_time();
+    scenario.pay(from, to, 1);
+    scenario.get_time() - start
+}
+
+#[test]
+fn two_blocked_relays_cost_seconds_among_1000_nodes() {
+    let mut options = create_options(16, 1000);
+    options.ledger.block_interval_ms = 500;
+    let mut scenario = Scenario::with_options(options);
+    scenario.advance(Duration::from_secs(2));
+    let grid = Grid::new(1000);
+    let leaders = (0..16).map(|shard| scenario.get_replica_nodes(shard)[0]).collect::<Vec<_>>();
+    let source = leaders[0];
+    let target = *leaders.iter().find(|&&node| !grid.are_neighbors(source, node)).unwrap();
+    let corners = [grid.get_corner(source, target), grid.get_corner(target, source)];
+    let duration =
+        measure_settlement(&mut scenario, [source, target], &corners.map(|relay| (relay, target)));
+    assert!(duration < Duration::from_secs(5), "{duration:?}");
+}
+
+#[test]
+fn leaders_with_a_blocked_link_between_them_take_a_detour() {
+    for (routing, target) in [(Routing::Direct, TARGET), (Routing::Relay, 1), (Routing::Relay, 4)] {
+        let mut options = create_options(16, 16);
+        options.node.routing = routing;
+        let mut scenario = Scenario::with_options(options);
+        scenario.advance(Duration::from_secs(2));
+        let duration = measure_settlement(&mut scenario, [SOURCE, target], &[(SOURCE, target)]);
+        assert!(duration < Duration::from_secs(3), "{routing:?} to {target}: {duration:?}");
+    }
 }
 
 #[test]
