@@ -11,6 +11,13 @@ pub enum StorageError {
     Damaged { file: String, detail: String },
     #[error("file {file} has format {version}, but this build reads format {FORMAT_VERSION}")]
     UnsupportedVersion { file: String, version: u32 },
+    /// The call needs the archive, and its view has none.
+    #[error("this part of the history is in the archive, which is not available")]
+    Archived,
+    #[error("the object store is not available: {0}")]
+    StoreUnavailable(io::Error),
+    #[error("object {object} is damaged: {detail}")]
+    DamagedObject { object: String, detail: String },
 }
 
 impl StorageError {
@@ -25,6 +32,22 @@ impl StorageError {
 
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Damaged { .. })
+    }
+
+    pub fn is_archived(&self) -> bool {
+        matches!(self, Self::Archived)
+    }
+
+    pub(crate) fn damaged_object(object: &str, detail: impl Display) -> Self {
+        Self::DamagedObject { object: object.to_owned(), detail: detail.to_string() }
+    }
+
+    /// Classifies an error from reading `object`, which must exist.
+    pub(crate) fn from_object_error(object: &str, error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::NotFound => Self::damaged_object(object, "the object is missing"),
+            _ => Self::StoreUnavailable(error),
+        }
     }
 
     pub(crate) fn damaged(file: &str, detail: impl Display) -> Self {

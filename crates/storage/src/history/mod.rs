@@ -1,11 +1,13 @@
 //! One shard's events: the newest in memory, the rest in immutable segment files.
 
+mod archive;
 mod block;
 mod cache;
 mod ids;
 mod key;
 mod layout;
 mod lookup;
+mod manifest;
 mod segment;
 mod selector;
 mod sequences;
@@ -16,11 +18,16 @@ use std::sync::Arc;
 
 use bursa_protocol::{AccountId, Record, RecordBatch, ShardId, Stamp, Transfer, TransferId};
 
+pub use self::archive::{Archive, CopyReport, parse_object_name};
 pub use self::cache::HistoryCache;
 use self::ids::IdIndex;
 use self::layout::Layout;
 pub use self::lookup::IdLookup;
-pub use self::segment::{SegmentInfo, SegmentWriter, parse_segment_name};
+pub use self::manifest::{ManifestUpdate, SegmentManifest};
+pub use self::segment::{
+    RepairReport, Segment, SegmentInfo, SegmentWriter, get_segment_name, parse_segment_name,
+    read_segment_copy, split_segment_name,
+};
 pub use self::view::HistoryView;
 use crate::{Disk, StorageError};
 
@@ -32,6 +39,7 @@ pub struct History {
     view: HistoryView,
     cache: Arc<HistoryCache>,
     is_writing: bool,
+    local_bytes: usize,
     id_index: Option<IdIndex>,
 }
 
@@ -64,14 +72,20 @@ impl History {
                 let layout = Layout::new(options.segment_length).map_err(|error| {
                     std::io::Error::new(std::io::ErrorKind::InvalidInput, error)
                 })?;
-                HistoryView::new(disk, shard, shard_count, layout, Vec::new())
+                HistoryView::new(disk, shard, shard_count, layout, SegmentManifest::default())
             }
         };
         for name in view.get_segment_files() {
             let identity = view.disk.get_file_identity(&name);
             identity.map_err(|error| StorageError::from_required_read(&name, error))?;
         }
-        Ok(Self { view, cache, is_writing: false, id_index: None })
+        Ok(Self {
+            local_bytes: view.compute_local_bytes(),
+            view,
+            cache,
+            is_writing: false,
+            id_index: None,
+        })
     }
 
     /// Appends `records` in memory.
@@ -104,7 +118,7 @@ impl History {
     pub fn complete_segment(&mut self, segment: Option<SegmentInfo>) {
         self.is_writing = false;
         // The writer may come from the `History` that this one replaced.
-        let next = (self.view.shard, self.view.segments.len() as u64);
+        let next = (self.view.shard, self.view.get_segment_count());
         let Some(segment) = segment.filter(|segment| (segment.shard, segment.number) == next)
         else {
             return;
@@ -114,8 +128,29 @@ impl History {
             if let Some(id_index) = &mut self.id_index {
                 id_index.complete_segment(&segment, blocks);
             }
-            Arc::make_mut(&mut self.view.segments).push(segment);
+            self.local_bytes += self.view.describe_segment(segment.clone()).get_payload_bytes();
+            self.view.segments.push(segment);
         }
+    }
+
+    /// Applies an update that the shard's log committed.
+    pub fn apply_manifest_update(&mut self, update: &ManifestUpdate) {
+        self.view.segments.apply_update(update);
+    }
+
+    /// Reads the archived segments below `end` from the archive, so that their files can go.
+    pub fn release_local_segments(&mut self, end: u64) {
+        self.view.segments.release_local(end);
+        self.local_bytes = self.view.compute_local_bytes();
+    }
+
+    pub fn get_manifest(&self) -> &SegmentManifest {
+        &self.view.segments
+    }
+
+    /// Returns the size of the segments that are read from the local disk.
+    pub fn get_local_bytes(&self) -> usize {
+        self.local_bytes
     }
 
     /// Pushes the index and the first record of each transfer whose `(from, id)` is settled, in

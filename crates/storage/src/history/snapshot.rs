@@ -1,19 +1,26 @@
-//! A history snapshot: the list of durable segments, then the blocks that are not in them.
+//! A history snapshot: the segment manifest, then the blocks that are not in a segment.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bursa_protocol::ShardId;
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 
 use super::block::EncodedBlock;
+use super::manifest::SegmentManifest;
 use super::selector::Selector;
 use super::{HistoryView, Layout, SegmentInfo};
-use crate::{Disk, FORMAT_VERSION, StorageError};
+use crate::{Disk, StorageError};
+
+/// Version 1 had no archive, and is otherwise the same.
+const SNAPSHOT_VERSION: u32 = 2;
 
 impl HistoryView {
     pub fn encode_snapshot(&self, output: &mut Vec<u8>) {
-        encode_value(&FORMAT_VERSION, output);
-        encode_value(&(self.layout.segment_length, &self.segments[..], self.event_count), output);
+        encode_value(&SNAPSHOT_VERSION, output);
+        self.segments.encode_archived(output);
+        let segments = self.segments.get_resident();
+        encode_value(&(self.layout.segment_length, segments, self.event_count), output);
         self.get_unwritten_blocks().for_each(|block| output.extend_from_slice(&block.bytes));
     }
 
@@ -25,8 +32,12 @@ impl HistoryView {
     ) -> Result<Self, StorageError> {
         let name = format!("history snapshot of shard {shard}");
         let damaged = |error| StorageError::damaged(&name, error);
-        StorageError::check_version(&name, take_value(&mut input).map_err(damaged)?)?;
-        decode_view(disk, shard, shard_count, input).map_err(damaged)
+        let manifest = match take_value(&mut input).map_err(damaged)? {
+            1 => SegmentManifest::default(),
+            SNAPSHOT_VERSION => SegmentManifest::take_archived(&mut input).map_err(damaged)?,
+            version => return Err(StorageError::UnsupportedVersion { file: name, version }),
+        };
+        decode_view(disk, shard, shard_count, manifest, input).map_err(damaged)
     }
 }
 
@@ -34,16 +45,15 @@ fn decode_view(
     disk: Arc<dyn Disk>,
     shard: ShardId,
     shard_count: u32,
+    manifest: SegmentManifest,
     mut input: &[u8],
 ) -> Result<HistoryView, DecodeError> {
-    let (segment_length, segments, event_count): (usize, Vec<SegmentInfo>, u64) =
+    let (segment_length, segments, event_count): (usize, VecDeque<SegmentInfo>, u64) =
         take_value(&mut input)?;
     let layout = Layout::new(segment_length)?;
-    for (number, segment) in (0..).zip(&segments) {
-        segment.validate(shard, number, layout)?;
-    }
+    let manifest = manifest.with_resident(segments, shard, layout)?;
 
-    let mut view = HistoryView::new(disk, shard, shard_count, layout, segments);
+    let mut view = HistoryView::new(disk, shard, shard_count, layout, manifest);
     while view.event_count < event_count {
         let (_, block, _) = layout.locate_event(view.event_count);
         let length = (layout.get_block_length(block) as u64).min(event_count - view.event_count);

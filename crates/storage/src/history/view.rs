@@ -2,16 +2,19 @@
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 
 use bursa_protocol::{AccountId, Event, RecordBatch, ShardId, Stamp, TransferId};
 
+use super::archive::Archive;
 use super::block::{OpenBlock, SealedBlock};
-use super::key::{IdKey, hash_account};
-use super::segment::{IndexKind, SegmentReader, search_indexes, visit_blocks};
+use super::key::{IdKey, IdRange, hash_account};
+use super::manifest::{Child, SegmentManifest};
+use super::segment::{IndexKind, Segment, SegmentReader, Source, search_indexes, visit_blocks};
 use super::selector::Selector;
 use super::{Layout, SegmentInfo};
-use crate::{Disk, StorageError};
+use crate::{Disk, OpenMode, StorageError};
 
 /// The most segments that a query has open, and the most blocks that it reads at once.
 const WINDOW_LENGTH_MAX: usize = 64;
@@ -25,7 +28,9 @@ pub struct HistoryView {
     pub(super) disk: Arc<dyn Disk>,
     pub(super) shard: ShardId,
     pub(super) layout: Layout,
-    pub(super) segments: Arc<Vec<SegmentInfo>>,
+    pub(super) segments: SegmentManifest,
+    /// Without it, whatever needs the archive fails at once with [`StorageError::Archived`].
+    pub(super) archive: Option<Arc<Archive>>,
     pub(super) unwritten: VecDeque<SegmentBlocks>,
     /// Follows the blocks of `unwritten`. Copied on write too.
     pub(super) open_block: Arc<OpenBlock>,
@@ -37,37 +42,67 @@ impl HistoryView {
         self.event_count
     }
 
+    /// Returns a view that reads through to `archive`. Its calls can block for seconds.
+    pub fn with_archive(&self, archive: Arc<Archive>) -> Self {
+        Self { archive: Some(archive), ..self.clone() }
+    }
+
+    /// Returns a view that reads every archived segment from the archive, as a new replica does.
+    pub fn without_archived_files(&self) -> Self {
+        let mut view = self.clone();
+        view.segments.release_local(u64::MAX);
+        view
+    }
+
+    pub fn get_manifest(&self) -> &SegmentManifest {
+        &self.segments
+    }
+
     /// Returns the number of segments that have been written.
     pub fn get_segment_count(&self) -> u64 {
-        self.segments.len() as u64
+        self.segments.get_segment_count()
     }
 
     /// Returns the segments that are described in memory, which are the newest ones, in order.
     pub fn get_resident_segments(
         &self,
     ) -> impl DoubleEndedIterator<Item = &SegmentInfo> + ExactSizeIterator {
-        self.segments.iter()
+        self.segments.get_resident().iter()
     }
 
-    /// Returns the description of segment `number`, which must be below the segment count.
-    pub fn get_segment(&self, number: u64) -> Result<SegmentInfo, StorageError> {
-        Ok(self.segments[number as usize].clone())
+    /// Returns the union of the id ranges of all written segments' indexes of `kind`.
+    pub fn get_id_range(&self, kind: IndexKind) -> IdRange {
+        self.segments.get_id_range(kind)
+    }
+
+    /// Returns segment `number` if its file should be on the local disk.
+    pub fn find_local_segment(&self, number: u64) -> Option<Segment> {
+        let info = self.segments.find_resident(number);
+        let info = info.filter(|_| number >= self.segments.get_first_local())?;
+        Some(self.describe_segment(info.clone()))
+    }
+
+    /// Returns the segments whose files should be on the local disk, in order.
+    pub fn get_local_segments(&self) -> impl Iterator<Item = Segment> {
+        let numbers = self.segments.get_first_local()..self.get_segment_count();
+        numbers.filter_map(|number| self.find_local_segment(number))
     }
 
     /// Returns the files that a snapshot of this view needs.
     pub fn get_segment_files(&self) -> Vec<String> {
-        self.segments.iter().map(SegmentInfo::get_file_name).collect()
+        self.get_local_segments().map(|segment| segment.info.get_file_name()).collect()
     }
 
     /// Returns up to `limit` consecutive events, starting at `first_index`.
     pub fn get_events(&self, first_index: u64, limit: usize) -> Result<Vec<Event>, StorageError> {
         let mut query = Query::new(Selector::All, first_index, limit);
-        let (_, mut first_block, _) = self.layout.locate_event(first_index);
-        for segment in self.get_segments_from(first_index) {
+        let (first_segment, mut first_block, _) = self.layout.locate_event(first_index);
+        for number in first_segment..self.get_segment_count() {
             if query.is_complete() {
                 break;
             }
-            let reader = self.open_segment(segment)?;
+            let segment = self.get_segment(number)?;
+            let reader = self.open_segment(&segment)?;
             let blocks = std::mem::take(&mut first_block)..self.layout.get_block_count();
             query.add_stored_blocks(&blocks.map(|block| (&reader, block)).collect::<Vec<_>>())?;
         }
@@ -82,7 +117,10 @@ impl HistoryView {
     ) -> Result<Option<Event>, StorageError> {
         let key = IdKey::new(from, id);
         let query = Query::new(Selector::Transfer { from, id }, 0, 1);
-        let events = self.search(query, |segment, kind| {
+        let has_id = |child: &Child| {
+            IndexKind::IDS.iter().any(|&kind| child.get_id_range(kind).contains(key))
+        };
+        let events = self.search(query, None, has_id, |segment, kind| {
             segment.get_index(kind).id_range.contains(key).then_some(key.hash)
         });
         Ok(events?.pop())
@@ -97,34 +135,63 @@ impl HistoryView {
         limit: usize,
     ) -> Result<Vec<Event>, StorageError> {
         let selector = Selector::Account { account, shard: self.shard };
-        self.search(Query::new(selector, first_index, limit), |segment, kind| {
-            (kind == IndexKind::Accounts).then(|| hash_account(account, segment.number))
-        })
+        self.search(
+            Query::new(selector, first_index, limit),
+            Some(account),
+            |_| true,
+            |segment, kind| {
+                (kind == IndexKind::Accounts).then(|| hash_account(account, segment.number))
+            },
+        )
     }
 
     /// Runs `query` on the blocks that are listed under `get_hash` in each index that has one.
+    /// `account` and `is_match` select among the segments that only the manifest's tree describes.
     fn search(
         &self,
         mut query: Query,
+        account: Option<AccountId>,
+        is_match: impl Fn(&Child) -> bool,
         get_hash: impl Fn(&SegmentInfo, IndexKind) -> Option<u64>,
     ) -> Result<Vec<Event>, StorageError> {
-        let segments: Vec<&SegmentInfo> = self
-            .get_segments_from(query.first_index)
+        let mut first_segment = self.layout.locate_event(query.first_index).0;
+        // A query that needs the archive anyway uses the tree for the local segments too.
+        if first_segment < self.segments.get_first_resident() {
+            let end = self.segments.get_folded_count().min(self.get_segment_count());
+            let mut search = self.search_tree(first_segment..end, account, is_match);
+            while !query.is_complete()
+                && let Some(batch) = search.read_batch()?
+            {
+                self.search_segments(&mut query, &Vec::from_iter(&batch), &get_hash)?;
+            }
+            first_segment = end;
+        }
+        let segments: Vec<&SegmentInfo> = (self.get_resident_segments())
+            .skip((first_segment - self.segments.get_first_resident()) as usize)
             .filter(|segment| IndexKind::ALL.iter().any(|&kind| get_hash(segment, kind).is_some()))
             .collect();
         for window in split_windows(&segments) {
             if query.is_complete() {
                 break;
             }
-            let readers = window.iter().map(|segment| self.open_segment(segment));
-            let readers = readers.collect::<Result<Vec<_>, _>>()?;
-            let mut blocks = search_indexes(&readers, &get_hash)?;
-            blocks.retain(|(reader, block)| {
-                self.layout.get_first_index(reader.info.number, block + 1) > query.first_index
-            });
-            query.add_stored_blocks(&blocks)?;
+            self.search_segments(&mut query, window, &get_hash)?;
         }
         Ok(query.finish(self))
+    }
+
+    fn search_segments(
+        &self,
+        query: &mut Query,
+        segments: &[&SegmentInfo],
+        get_hash: impl Fn(&SegmentInfo, IndexKind) -> Option<u64>,
+    ) -> Result<(), StorageError> {
+        let readers = segments.iter().map(|segment| self.open_segment(segment));
+        let readers = readers.collect::<Result<Vec<_>, _>>()?;
+        let mut blocks = search_indexes(&readers, get_hash)?;
+        blocks.retain(|(reader, block)| {
+            self.layout.get_first_index(reader.info.number, block + 1) > query.first_index
+        });
+        query.add_stored_blocks(&blocks)
     }
 
     pub(super) fn new(
@@ -132,18 +199,26 @@ impl HistoryView {
         shard: ShardId,
         shard_count: u32,
         layout: Layout,
-        segments: Vec<SegmentInfo>,
+        segments: SegmentManifest,
     ) -> Self {
-        let event_count = layout.get_first_index(segments.len() as u64, 0);
-        let segments = Arc::new(segments);
+        let event_count = layout.get_first_index(segments.get_segment_count(), 0);
         let open_block = Arc::new(OpenBlock::new(shard_count, event_count));
-        Self { disk, shard, layout, segments, unwritten: VecDeque::new(), open_block, event_count }
+        Self {
+            disk,
+            shard,
+            layout,
+            segments,
+            archive: None,
+            unwritten: VecDeque::new(),
+            open_block,
+            event_count,
+        }
     }
 
     pub(super) fn append(&mut self, stamp: Stamp, records: &RecordBatch) {
         let count = records.get_length();
         for (segment, block, indexes) in self.layout.split_by_block(self.event_count, count) {
-            let position = segment as usize - self.segments.len();
+            let position = (segment - self.get_segment_count()) as usize;
             self.unwritten.resize_with(position + 1, SegmentBlocks::default);
             let open_block = Arc::make_mut(&mut self.open_block);
             open_block.append(stamp, records, indexes);
@@ -156,7 +231,7 @@ impl HistoryView {
     }
 
     pub(super) fn get_unwritten_count(&self) -> u64 {
-        self.event_count - self.layout.get_first_index(self.segments.len() as u64, 0)
+        self.event_count - self.layout.get_first_index(self.get_segment_count(), 0)
     }
 
     pub(super) fn get_unwritten_blocks(&self) -> impl Iterator<Item = Cow<'_, SealedBlock>> {
@@ -169,11 +244,35 @@ impl HistoryView {
         &self,
         segment: &'a SegmentInfo,
     ) -> Result<SegmentReader<'a>, StorageError> {
-        SegmentReader::open(&*self.disk, segment, self.layout)
+        let name = segment.get_file_name();
+        let file = match segment.number >= self.segments.get_first_local() {
+            true => self.disk.open_file(&name, OpenMode::Cached),
+            false => Err(io::ErrorKind::NotFound.into()),
+        };
+        let is_archived = segment.number < self.segments.get_archived_count();
+        let source = match file {
+            Ok(file) => Source::File { name, file },
+            // A local file can also have been deleted since this view was taken.
+            Err(error) if error.kind() == io::ErrorKind::NotFound && is_archived => {
+                let store = self.get_archive()?.share_store();
+                let path = self.get_path(segment.number)?;
+                Source::Object { name: path[path.len() - 1].get_object_name(), store }
+            }
+            Err(error) => return Err(StorageError::from_required_read(&name, error)),
+        };
+        Ok(SegmentReader::new(segment, self.layout, source))
     }
 
-    fn get_segments_from(&self, index: u64) -> impl Iterator<Item = &SegmentInfo> {
-        self.segments.iter().skip(self.layout.locate_event(index).0 as usize)
+    pub(super) fn compute_local_bytes(&self) -> usize {
+        self.get_local_segments().map(|segment| segment.get_payload_bytes()).sum()
+    }
+
+    pub(super) fn get_archive(&self) -> Result<&Archive, StorageError> {
+        self.archive.as_deref().ok_or(StorageError::Archived)
+    }
+
+    pub(super) fn describe_segment(&self, info: SegmentInfo) -> Segment {
+        Segment { info, layout: self.layout }
     }
 }
 

@@ -59,7 +59,13 @@ fn compute_history_checksums(adjust_record: impl Fn(u64, Record) -> Record) -> (
     history.get_view().encode_snapshot(&mut snapshot);
     let [(name, checksum)] = &compute_checksums(&*disk)[..] else { panic!("expected one file") };
     assert_eq!(name, "segment-0005-00000000");
-    (*checksum, crc32fast::hash(&snapshot))
+    // Format 2 adds the archived part of the manifest, which is empty here, after the version.
+    let format_1 = [&[1], snapshot.strip_prefix(&[2, 0, 0, 0]).unwrap()].concat();
+    let cache = Arc::new(HistoryCache::new(0));
+    let reopened = History::open(disk.clone(), cache, 5, 8, options, Some(&format_1)).unwrap();
+    let get_events = |history: &History| history.get_view().get_events(0, 2000).unwrap();
+    assert_eq!(get_events(&reopened), get_events(&history));
+    (*checksum, crc32fast::hash(&format_1))
 }
 
 #[test]

@@ -5,6 +5,8 @@
 mod index;
 mod indexer;
 mod reader;
+mod repair;
+mod source;
 mod writer;
 
 use std::ops::Range;
@@ -17,8 +19,11 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 pub use self::index::{IndexInfo, IndexKind};
 pub use self::reader::{SegmentReader, search_indexes, visit_blocks};
+pub use self::repair::{RepairReport, Segment, read_segment_copy};
+pub use self::source::Source;
 pub use self::writer::SegmentWriter;
 use super::Layout;
+use crate::checksum::compute_checksum;
 
 const FILE_PREFIX: &str = "segment-";
 
@@ -31,7 +36,7 @@ pub struct SegmentInfo {
     directory_offset: u32,
     /// A digest of the file. It is mixed into each page's checksum, so that an intact page of
     /// another file, even of another history of this shard, fails verification.
-    digest: u32,
+    pub(super) digest: u32,
     /// In the order of [`IndexKind::ALL`].
     indexes: [IndexInfo; 3],
 }
@@ -46,9 +51,29 @@ struct PageEntry {
     checksum: U32,
 }
 
+impl PageEntry {
+    fn get_extent(&self) -> Range<usize> {
+        let start = self.start.get() as usize;
+        start..start + self.length.get() as usize
+    }
+}
+
 impl SegmentInfo {
+    pub fn get_shard(&self) -> ShardId {
+        self.shard
+    }
+
+    pub fn get_number(&self) -> u64 {
+        self.number
+    }
+
     pub fn get_file_name(&self) -> String {
-        format!("{FILE_PREFIX}{:04}-{:08}", self.shard, self.number)
+        get_segment_name(self.shard, self.number)
+    }
+
+    /// Returns the directory of the segment's object. Two histories of a shard share none.
+    pub(super) fn get_directory(&self) -> String {
+        format!("segments/{:04}/{:08}-{:08x}", self.shard, self.number, self.digest)
     }
 
     pub(super) fn get_index(&self, kind: IndexKind) -> &IndexInfo {
@@ -81,15 +106,37 @@ impl SegmentInfo {
         start..start + self.get_index(kind).get_page_count()
     }
 
+    fn get_page_count(&self, layout: Layout) -> usize {
+        self.get_index_pages(IndexKind::Accounts, layout).end
+    }
+
+    /// Returns where the directory entry of `page` is in the payload.
+    fn get_entry_offset(&self, page: usize) -> usize {
+        self.directory_offset as usize + page * size_of::<PageEntry>()
+    }
+
+    /// Whether `bytes` are `page`. A damaged `entry` fails the checksum too.
+    fn is_page(&self, page: usize, entry: &PageEntry, bytes: &[u8]) -> bool {
+        entry.checksum == self.salt_checksum(page, compute_checksum(&[bytes]))
+    }
+
     /// Returns the checksum to store for `page`, given that of its bytes.
     fn salt_checksum(&self, page: usize, checksum: u32) -> u32 {
         checksum ^ self.digest ^ page as u32
     }
 }
 
+pub fn get_segment_name(shard: ShardId, number: u64) -> String {
+    format!("{FILE_PREFIX}{shard:04}-{number:08}")
+}
+
 /// Returns the shard that `file` belongs to, if it is the name of a segment.
 pub fn parse_segment_name(file: &str) -> Option<ShardId> {
+    split_segment_name(file).map(|(shard, _)| shard)
+}
+
+/// Returns the shard and the number of the segment that `file` names.
+pub fn split_segment_name(file: &str) -> Option<(ShardId, u64)> {
     let (shard, number) = file.strip_prefix(FILE_PREFIX)?.split_once('-')?;
-    number.parse::<u64>().ok()?;
-    shard.parse().ok()
+    Some((shard.parse().ok()?, number.parse().ok()?))
 }

@@ -1,45 +1,37 @@
 use std::fmt::Display;
 use std::ops::Range;
 
-use zerocopy::{FromZeros, IntoBytes};
+use bytes::Bytes;
+use zerocopy::FromBytes;
 
 use super::index::{IndexEntry, decode_page};
+use super::source::{Source, read_extents};
 use super::{IndexKind, PageEntry, SegmentInfo};
-use crate::checksum::compute_checksum;
-use crate::file::PAYLOAD_OFFSET;
+use crate::StorageError;
 use crate::history::Layout;
 use crate::history::block::EncodedBlock;
 use crate::history::key::{ID_HASH_BITS, ORDERED_ID_HASH_BITS, Probe};
-use crate::{Disk, DiskFile, OpenMode, StorageError};
 
 /// One read of a whole index costs as much as separate reads of this fraction of its pages.
 const WHOLE_INDEX_DIVISOR: usize = 8;
 
-/// An open segment file. Readers last for one query, so a repaired file is used at once.
+/// An open segment. Readers last for one query, so a repaired file is used at once.
 pub struct SegmentReader<'a> {
     pub info: &'a SegmentInfo,
     layout: Layout,
-    file: Box<dyn DiskFile>,
+    source: Source,
 }
 
 /// Consecutive pages, read but not yet verified.
 struct Pages {
     first: usize,
     directory: Vec<PageEntry>,
-    bytes: Vec<u8>,
+    bytes: Bytes,
 }
 
 impl<'a> SegmentReader<'a> {
-    pub fn open(
-        disk: &dyn Disk,
-        info: &'a SegmentInfo,
-        layout: Layout,
-    ) -> Result<Self, StorageError> {
-        let name = info.get_file_name();
-        let file = disk
-            .open_file(&name, OpenMode::Cached)
-            .map_err(|error| StorageError::from_required_read(&name, error))?;
-        Ok(Self { info, layout, file })
+    pub fn new(info: &'a SegmentInfo, layout: Layout, source: Source) -> Self {
+        Self { info, layout, source }
     }
 
     /// Returns every entry of an index, roughly in hash order.
@@ -105,28 +97,19 @@ impl<'a> SegmentReader<'a> {
         pages: &'p Pages,
         block: usize,
     ) -> Result<EncodedBlock<'p>, StorageError> {
-        if block >= self.layout.get_block_count() {
-            return Err(self.describe_damage(block, "an index lists it as a block"));
-        }
         let first_index = self.layout.get_first_index(self.info.number, block);
         let length = self.layout.get_block_length(block);
         EncodedBlock::take(&mut self.verify_page(pages, block)?, first_index, length)
             .map_err(|error| self.describe_damage(block, error))
     }
 
-    /// Returns the bytes of `page`. A damaged directory entry fails the checksum too.
+    /// Returns the bytes of `page`.
     fn verify_page<'p>(&self, pages: &'p Pages, page: usize) -> Result<&'p [u8], StorageError> {
         let entry = pages.directory[page - pages.first];
         let start = entry.start.get().wrapping_sub(pages.directory[0].start.get()) as usize;
-        let is_intact = |bytes: &&[u8]| {
-            entry.checksum == self.info.salt_checksum(page, compute_checksum(&[bytes]))
-        };
+        let is_intact = |bytes: &&[u8]| self.info.is_page(page, &entry, bytes);
         let bytes = pages.bytes.get(start..start + entry.length.get() as usize);
         bytes.filter(is_intact).ok_or_else(|| self.describe_damage(page, "checksum mismatch"))
-    }
-
-    fn get_entry_offset(&self, page: usize) -> usize {
-        self.info.directory_offset as usize + page * size_of::<PageEntry>()
     }
 
     /// Returns the range of the payload that the pages in `directory` occupy.
@@ -137,18 +120,8 @@ impl<'a> SegmentReader<'a> {
         directory[0].start.get().min(end) as usize..end as usize
     }
 
-    fn prefetch(&self, extent: Range<usize>) {
-        self.file.prefetch((PAYLOAD_OFFSET + extent.start) as u64, extent.len() as u64);
-    }
-
-    fn read_at(&self, offset: usize, buffer: &mut [u8]) -> Result<(), StorageError> {
-        self.file
-            .read_at((PAYLOAD_OFFSET + offset) as u64, buffer)
-            .map_err(|error| StorageError::from_required_read(&self.info.get_file_name(), error))
-    }
-
     fn describe_damage(&self, page: usize, detail: impl Display) -> StorageError {
-        StorageError::damaged(&self.info.get_file_name(), format!("page {page}: {detail}"))
+        self.source.describe_damage(format_args!("page {page}: {detail}"))
     }
 }
 
@@ -184,10 +157,20 @@ pub fn visit_blocks(
     blocks: &[(&SegmentReader, usize)],
     mut visit: impl FnMut(&EncodedBlock),
 ) -> Result<(), StorageError> {
-    let requests: Vec<_> =
-        blocks.iter().map(|&(reader, block)| (reader, block..block + 1)).collect();
-    for ((reader, block), pages) in blocks.iter().zip(read_pages(&requests)?) {
-        visit(&reader.take_block(&pages, *block)?);
+    let is_outside =
+        |(reader, block): &&(&SegmentReader, usize)| *block >= reader.layout.get_block_count();
+    if let Some((reader, block)) = blocks.iter().find(is_outside) {
+        return Err(reader.describe_damage(*block, "an index lists it as a block"));
+    }
+    // Adjacent blocks share a read.
+    let requests: Vec<_> = blocks
+        .chunk_by(|left, right| std::ptr::eq(left.0, right.0) && left.1 + 1 == right.1)
+        .map(|run| (run[0].0, run[0].1..run[0].1 + run.len()))
+        .collect();
+    for ((reader, run), pages) in requests.iter().zip(read_pages(&requests)?) {
+        for block in run.clone() {
+            visit(&reader.take_block(&pages, block)?);
+        }
     }
     Ok(())
 }
@@ -209,23 +192,26 @@ fn join_entries(
     }
 }
 
-/// Reads ranges of pages. Each step is prefetched for all requests before it waits for any, so
-/// the whole batch waits for the disk twice.
+/// Reads ranges of pages in two batches: their directory entries, and then their bytes.
 fn read_pages(requests: &[(&SegmentReader, Range<usize>)]) -> Result<Vec<Pages>, StorageError> {
-    for (reader, range) in requests {
-        reader.prefetch(reader.get_entry_offset(range.start)..reader.get_entry_offset(range.end));
-    }
-    let mut results = Vec::with_capacity(requests.len());
-    for (reader, range) in requests {
-        let mut directory = vec![PageEntry::new_zeroed(); range.len()];
-        reader.read_at(reader.get_entry_offset(range.start), directory.as_mut_bytes())?;
-        reader.prefetch(reader.get_extent(&directory));
-        results.push(Pages { first: range.start, directory, bytes: Vec::new() });
-    }
-    for ((reader, _), pages) in requests.iter().zip(&mut results) {
-        let extent = reader.get_extent(&pages.directory);
-        pages.bytes = vec![0; extent.len()];
-        reader.read_at(extent.start, &mut pages.bytes)?;
-    }
-    Ok(results)
+    let extents: Vec<_> = (requests.iter())
+        .map(|(SegmentReader { info, source, .. }, range)| {
+            (source, info.get_entry_offset(range.start)..info.get_entry_offset(range.end))
+        })
+        .collect();
+    let directories: Vec<Vec<PageEntry>> = (read_extents(&extents)?.iter())
+        .map(|bytes| {
+            <[PageEntry]>::ref_from_bytes(bytes).expect("whole entries were read").to_vec()
+        })
+        .collect();
+    let extents: Vec<_> = (requests.iter().zip(&directories))
+        .map(|((reader, _), directory)| (&reader.source, reader.get_extent(directory)))
+        .collect();
+    let parts = requests.iter().zip(directories).zip(read_extents(&extents)?);
+    let pages = parts.map(|(((_, range), directory), bytes)| Pages {
+        first: range.start,
+        directory,
+        bytes,
+    });
+    Ok(pages.collect())
 }

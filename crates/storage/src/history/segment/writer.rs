@@ -9,6 +9,7 @@ use super::indexer::Indexer;
 use super::{IndexKind, PageEntry, SegmentInfo};
 use crate::checksum::compute_checksum;
 use crate::history::HistoryView;
+use crate::history::block::EncodedBlock;
 use crate::history::view::SegmentBlocks;
 use crate::{Disk, StorageError, write_file};
 
@@ -39,12 +40,11 @@ struct PageWriter {
 }
 
 impl SegmentWriter {
-    /// Writes the segment durably. Its file can be copied with `read_file` and `write_file`.
+    /// Writes the segment durably.
     pub fn write(self) -> Result<SegmentInfo, StorageError> {
-        BUFFERS.with_borrow_mut(|buffers| {
-            let info = self.encode(buffers);
-            write_file(&*self.disk, &info.get_file_name(), &buffers.pages.payload)?;
-            Ok(info)
+        let blocks = self.blocks.iter().map(|block| (&block.bytes[..], block.parse()));
+        encode_segment(self.shard, self.number, blocks, |info, payload| {
+            write_file(&*self.disk, &info.get_file_name(), payload).map(|()| info)
         })
     }
 
@@ -53,19 +53,27 @@ impl SegmentWriter {
         Self {
             disk: view.disk.clone(),
             shard: view.shard,
-            number: view.segments.len() as u64,
+            number: view.get_segment_count(),
             blocks: view.unwritten[0].clone(),
         }
     }
+}
 
-    fn encode(&self, Buffers { pages, entries, partitioned }: &mut Buffers) -> SegmentInfo {
+/// Indexes `blocks`, each given as bytes and parsed, and passes the payload to `use_payload`.
+pub(super) fn encode_segment<'a, T>(
+    shard: ShardId,
+    number: u64,
+    blocks: impl Iterator<Item = (&'a [u8], EncodedBlock<'a>)>,
+    use_payload: impl FnOnce(SegmentInfo, &[u8]) -> T,
+) -> T {
+    BUFFERS.with_borrow_mut(|Buffers { pages, entries, partitioned }| {
         pages.payload.clear();
         pages.directory.clear();
-        let mut indexer = Indexer::new(self.shard, self.number, entries);
+        let mut indexer = Indexer::new(shard, number, entries);
         // One pass, so that each block is loaded from memory once.
-        for (number, block) in self.blocks.iter().enumerate() {
-            pages.add_page(|output| output.extend_from_slice(&block.bytes));
-            indexer.add_block(number, &block.parse());
+        for (index, (bytes, block)) in blocks.enumerate() {
+            pages.add_page(|output| output.extend_from_slice(bytes));
+            indexer.add_block(index, &block);
         }
         let indexes = IndexKind::ALL.map(|kind| {
             let (info, entries) = indexer.get_index(kind);
@@ -75,15 +83,15 @@ impl SegmentWriter {
             info
         });
         let info = SegmentInfo {
-            shard: self.shard,
-            number: self.number,
+            shard,
+            number,
             directory_offset: pages.payload.len() as u32,
             digest: compute_checksum(&[pages.directory.as_bytes()]),
             indexes,
         };
         pages.add_directory(&info);
-        info
-    }
+        use_payload(info, &pages.payload)
+    })
 }
 
 impl PageWriter {

@@ -1,0 +1,92 @@
+//! The archive: an object store that holds sealed segments and the manifest's tree.
+
+mod copy;
+mod upload;
+mod verify;
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use lru::LruCache;
+
+pub use self::copy::CopyReport;
+pub use self::verify::parse_object_name;
+use super::Layout;
+use super::manifest::{Node, NodeInfo};
+use crate::object_store::read_ranges;
+use crate::{ObjectDigest, ObjectStore, StorageError};
+
+/// A header takes at most 40 KB of memory.
+const CACHED_NODES_MAX: NonZeroUsize = NonZeroUsize::new(512).unwrap();
+
+/// One per node, shared by its shards.
+pub struct Archive {
+    store: Arc<dyn ObjectStore>,
+    marker: String,
+    nodes: Mutex<LruCache<ObjectDigest, Arc<Node>>>,
+}
+
+impl Archive {
+    /// Does no I/O. `id` names the marker object that identifies the store.
+    pub fn new(store: Arc<dyn ObjectStore>, id: u128) -> Self {
+        let nodes = Mutex::new(LruCache::new(CACHED_NODES_MAX));
+        Self { store, marker: format!("markers/{id:032x}"), nodes }
+    }
+
+    pub fn get_store(&self) -> &dyn ObjectStore {
+        &*self.store
+    }
+
+    pub fn write_marker(&self) -> Result<(), StorageError> {
+        let contents = Bytes::from_static(b"Identifies a Bursa archive. Do not delete it.\n");
+        self.store.replace(&self.marker, contents).map_err(StorageError::StoreUnavailable)
+    }
+
+    /// Fails unless the store is the one that the cluster shares. An unmounted directory, for
+    /// example, would accept uploads that no other node can read.
+    pub fn check_marker(&self) -> Result<(), StorageError> {
+        self.store.get(&self.marker).map(drop).map_err(|error| {
+            StorageError::StoreUnavailable(match error.kind() {
+                io::ErrorKind::NotFound => io::Error::other(format!(
+                    "it lacks the object {}, so it is not the store that the cluster shares",
+                    self.marker
+                )),
+                _ => error,
+            })
+        })
+    }
+
+    pub(super) fn share_store(&self) -> Arc<dyn ObjectStore> {
+        self.store.clone()
+    }
+
+    /// Reads the headers that are not cached as one batch.
+    pub(super) fn load_nodes(
+        &self,
+        infos: &[&NodeInfo],
+        layout: Layout,
+    ) -> Result<Vec<Arc<Node>>, StorageError> {
+        let mut nodes: Vec<_> =
+            infos.iter().map(|info| self.lock_nodes().get(&info.object).cloned()).collect();
+        let missing: Vec<_> = (0..infos.len())
+            .filter(|&index| nodes[index].is_none())
+            .map(|index| (index, infos[index].get_object_name()))
+            .collect();
+        let ranges: Vec<_> = (missing.iter())
+            .map(|(index, name)| (name.as_str(), infos[*index].header.clone()))
+            .collect();
+        for ((index, name), header) in missing.iter().zip(read_ranges(&*self.store, &ranges)?) {
+            let node = Node::decode(infos[*index], &header, layout)
+                .map_err(|error| StorageError::damaged_object(name, error))?;
+            let node = nodes[*index].insert(Arc::new(node));
+            self.lock_nodes().put(infos[*index].object, node.clone());
+        }
+        Ok(nodes.into_iter().flatten().collect())
+    }
+
+    fn lock_nodes(&self) -> MutexGuard<'_, LruCache<ObjectDigest, Arc<Node>>> {
+        self.nodes.lock().expect("no holder of the lock panics")
+    }
+}

@@ -1,0 +1,226 @@
+//! The segment manifest: which segments a history has, and where each is.
+//!
+//! Archived segments are described by a tree whose nodes are in the archive too. Memory and
+//! snapshots hold only its roots, at most 15 per level, and the segments that are on the local disk.
+
+mod account_index;
+mod node;
+mod search;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bursa_protocol::ShardId;
+use bursa_protocol::wire::{DecodeError, encode_value, take_value};
+use serde::{Deserialize, Serialize};
+
+pub use self::account_index::merge_entries;
+pub use self::node::{Child, FAN_OUT, Node, NodeInfo};
+use super::key::IdRange;
+use super::segment::IndexKind;
+use super::{Layout, SegmentInfo};
+use crate::ObjectDigest;
+
+/// Cheap to clone. `roots` and `objects` are replicated through [`ManifestUpdate`]s. The rest
+/// follows this replica's own writes and deletions, so it can lag behind them.
+#[derive(Clone, Debug, Default)]
+pub struct SegmentManifest {
+    /// Cover consecutive segments from 0 on, which are called folded.
+    roots: Arc<Vec<NodeInfo>>,
+    /// The archived segments after the folded ones.
+    objects: Arc<Vec<ObjectDigest>>,
+    /// Segments below this one are read from the archive.
+    first_local: u64,
+    /// The written segments that are local or not folded.
+    resident: Arc<VecDeque<SegmentInfo>>,
+}
+
+/// A change that the shard's log commits. The objects that it names are durable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ManifestUpdate {
+    AddSegments {
+        first_segment: u64,
+        objects: Vec<ObjectDigest>,
+    },
+    /// Replaces the last [`FAN_OUT`] objects or roots with their parent.
+    Fold(NodeInfo),
+}
+
+/// What has to be uploaded next.
+pub enum Upload {
+    Segments(std::ops::Range<u64>),
+    Node(Vec<Child>),
+}
+
+impl SegmentManifest {
+    /// Returns the number of segments that this replica has written.
+    pub fn get_segment_count(&self) -> u64 {
+        self.get_first_resident() + self.resident.len() as u64
+    }
+
+    pub fn get_archived_count(&self) -> u64 {
+        self.get_folded_count() + self.objects.len() as u64
+    }
+
+    pub fn get_first_local(&self) -> u64 {
+        self.first_local
+    }
+
+    pub(super) fn get_folded_count(&self) -> u64 {
+        self.roots.last().map_or(0, |root| root.segments.end)
+    }
+
+    pub(super) fn get_first_resident(&self) -> u64 {
+        self.first_local.min(self.get_folded_count())
+    }
+
+    pub(super) fn get_resident(&self) -> &VecDeque<SegmentInfo> {
+        &self.resident
+    }
+
+    pub(super) fn find_resident(&self, number: u64) -> Option<&SegmentInfo> {
+        self.resident.get(number.checked_sub(self.get_first_resident())? as usize)
+    }
+
+    pub(super) fn get_roots(&self) -> &[NodeInfo] {
+        &self.roots
+    }
+
+    /// Returns the object of an archived segment that is not folded.
+    pub(super) fn find_unfolded_object(&self, number: u64) -> Option<ObjectDigest> {
+        self.objects.get(number.checked_sub(self.get_folded_count())? as usize).copied()
+    }
+
+    pub(super) fn get_id_range(&self, kind: IndexKind) -> IdRange {
+        let roots = self.roots.iter().map(|root| root.get_id_range(kind));
+        let segments = self.resident.iter().map(|segment| segment.get_index(kind).id_range);
+        roots.chain(segments).collect()
+    }
+
+    pub(super) fn push(&mut self, segment: SegmentInfo) {
+        Arc::make_mut(&mut self.resident).push_back(segment);
+    }
+
+    /// Folding comes first, which keeps `objects` and each level of `roots` within [`FAN_OUT`].
+    pub(super) fn get_next_upload(&self) -> Option<Upload> {
+        let (folded_count, archived_count) = (self.get_folded_count(), self.get_archived_count());
+        if let Some(roots) = self.get_foldable_roots() {
+            Some(Upload::Node(roots.iter().cloned().map(Child::Node).collect()))
+        } else if self.objects.len() == FAN_OUT {
+            let children = (folded_count..).zip(self.objects.iter()).map(|(number, &object)| {
+                Some(Child::Segment(self.find_resident(number)?.clone(), object))
+            });
+            children.collect::<Option<_>>().map(Upload::Node)
+        } else {
+            let end = self.get_segment_count().min(folded_count + FAN_OUT as u64);
+            (archived_count < end).then_some(Upload::Segments(archived_count..end))
+        }
+    }
+
+    /// Ignores an update that is not the next one, since two leaders may each have proposed it.
+    pub(super) fn apply_update(&mut self, update: &ManifestUpdate) {
+        let (folded_count, first_resident) = (self.get_folded_count(), self.get_first_resident());
+        let foldable_start = self.get_foldable_roots().map(|roots| roots[0].segments.start);
+        match update {
+            ManifestUpdate::AddSegments { first_segment, objects } => {
+                if *first_segment == self.get_archived_count()
+                    && self.objects.len() + objects.len() <= FAN_OUT
+                {
+                    Arc::make_mut(&mut self.objects).extend(objects);
+                }
+            }
+            ManifestUpdate::Fold(node) => {
+                if foldable_start.is_some_and(|start| node.segments == (start..folded_count)) {
+                    let roots = Arc::make_mut(&mut self.roots);
+                    roots.splice(roots.len() - FAN_OUT.., [node.clone()]);
+                } else if self.objects.len() == FAN_OUT
+                    && node.segments == (folded_count..self.get_archived_count())
+                {
+                    self.objects = Arc::default();
+                    Arc::make_mut(&mut self.roots).push(node.clone());
+                    self.trim_resident(first_resident);
+                }
+            }
+        }
+    }
+
+    /// Stops reading the archived segments below `end` from the local disk.
+    pub(super) fn release_local(&mut self, end: u64) {
+        let first_resident = self.get_first_resident();
+        let end = end.min(self.get_archived_count()).min(self.get_segment_count());
+        self.first_local = self.first_local.max(end);
+        self.trim_resident(first_resident);
+    }
+
+    fn trim_resident(&mut self, previous_first: u64) {
+        let count = (self.get_first_resident() - previous_first) as usize;
+        if count > 0 {
+            self.resident = Arc::new(self.resident.iter().skip(count).cloned().collect());
+        }
+    }
+
+    fn get_foldable_roots(&self) -> Option<&[NodeInfo]> {
+        let roots = self.roots.last_chunk::<FAN_OUT>()?;
+        (roots[0].get_segment_count() == roots[FAN_OUT - 1].get_segment_count()).then_some(roots)
+    }
+
+    /// Appends the part that format 1 lacks.
+    pub(super) fn encode_archived(&self, output: &mut Vec<u8>) {
+        encode_value(&(&self.roots, &self.objects, self.first_local), output);
+    }
+
+    pub(super) fn take_archived(input: &mut &[u8]) -> Result<Self, DecodeError> {
+        let (roots, objects, first_local) = take_value(input)?;
+        Ok(Self { roots, objects, first_local, resident: Arc::default() })
+    }
+
+    /// Completes a decoded manifest, and checks it, so that later arithmetic can trust it.
+    pub(super) fn with_resident(
+        mut self,
+        resident: VecDeque<SegmentInfo>,
+        shard: ShardId,
+        layout: Layout,
+    ) -> Result<Self, DecodeError> {
+        self.resident = Arc::new(resident);
+        self.roots.iter().try_fold(0, |start, root| root.validate(shard, start))?;
+        for (number, segment) in (self.get_first_resident()..).zip(self.resident.iter()) {
+            segment.validate(shard, number, layout)?;
+        }
+        let first_local_max = self.get_archived_count().min(self.get_segment_count());
+        if self.objects.len() > FAN_OUT || self.first_local > first_local_max {
+            let Self { objects, first_local, .. } = self;
+            let object_count = objects.len();
+            return Err(DecodeError(format!(
+                "a manifest has {object_count} objects and first_local {first_local}"
+            )));
+        }
+        Ok(self)
+    }
+}
+
+impl FromIterator<IdRange> for IdRange {
+    fn from_iter<I: IntoIterator<Item = Self>>(ranges: I) -> Self {
+        let mut union = Self::default();
+        ranges.into_iter().for_each(|range| union.merge(range));
+        union
+    }
+}
+
+/// The id index still addresses segments by position.
+impl SegmentManifest {
+    pub(super) fn len(&self) -> usize {
+        self.get_segment_count() as usize
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &SegmentInfo> {
+        self.resident.iter()
+    }
+}
+
+impl std::ops::Index<usize> for SegmentManifest {
+    type Output = SegmentInfo;
+
+    fn index(&self, number: usize) -> &SegmentInfo {
+        self.find_resident(number as u64).expect("nothing is archived yet")
+    }
+}

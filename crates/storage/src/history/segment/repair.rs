@@ -1,0 +1,189 @@
+//! Verifies a segment file, and repairs it page by page from other copies, which may all be damaged.
+
+use std::io;
+use std::ops::Range;
+
+use bursa_protocol::ShardId;
+use bursa_protocol::wire::DecodeError;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::writer::encode_segment;
+use super::{PageEntry, SegmentInfo, get_segment_name};
+use crate::checksum::compute_checksum;
+use crate::file::PAYLOAD_OFFSET;
+use crate::history::Layout;
+use crate::history::block::EncodedBlock;
+use crate::{BLOCK_BYTES, Disk, OpenMode, StorageError, read_file, write_file};
+
+/// All that is needed to verify a copy of a segment. Decoding validates it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "(SegmentInfo, usize)", into = "(SegmentInfo, usize)")]
+pub struct Segment {
+    pub info: SegmentInfo,
+    pub(in crate::history) layout: Layout,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RepairReport {
+    pub repaired_page_count: usize,
+    /// The pages that no copy has intact. If there are none, the whole file is intact.
+    pub damaged_page_count: usize,
+}
+
+/// A page that matches its directory entry.
+#[derive(Clone, Copy)]
+struct Page<'a> {
+    entry: PageEntry,
+    bytes: &'a [u8],
+}
+
+impl Segment {
+    /// Returns the payload of the file, read from the device and verified to the last byte.
+    pub fn read_payload(&self, disk: &dyn Disk) -> Result<Vec<u8>, StorageError> {
+        let name = self.info.get_file_name();
+        let payload = read_file(disk, &name).map_err(|error| match error {
+            StorageError::Io(error) => StorageError::from_required_read(&name, error),
+            error => error,
+        })?;
+        if payload.len() != self.get_payload_bytes()
+            || !self.is_whole(&self.find_pages(&[&payload]))
+        {
+            return Err(StorageError::damaged(
+                &name,
+                "the pages do not match the segment's digest",
+            ));
+        }
+        Ok(payload)
+    }
+
+    /// Rewrites the file with each page that it or one of `copies` has intact. The copies are not
+    /// trusted, and the file may be missing.
+    pub fn repair(&self, disk: &dyn Disk, copies: &[Bytes]) -> Result<RepairReport, StorageError> {
+        let local_copy = read_segment_copy(disk, self.info.shard, self.info.number)?;
+        let damaged_page_count_before = count_missing(&self.find_pages(&[&local_copy]));
+        let copies: Vec<&[u8]> =
+            [&local_copy[..]].into_iter().chain(copies.iter().map(|copy| &copy[..])).collect();
+        let pages = self.find_pages(&copies);
+        let (payload, damaged_page_count) = if self.is_whole(&pages) {
+            (self.assemble_payload(&[], &pages), 0)
+        } else if let Some(payload) = self.rebuild_indexes(&pages) {
+            (payload, 0)
+        } else {
+            (self.assemble_payload(&local_copy, &pages), count_missing(&pages).max(1))
+        };
+        let repaired_page_count = damaged_page_count_before.saturating_sub(damaged_page_count);
+        if damaged_page_count == 0 || repaired_page_count > 0 {
+            write_file(disk, &self.info.get_file_name(), &payload)?;
+        }
+        Ok(RepairReport { repaired_page_count, damaged_page_count })
+    }
+
+    pub fn get_payload_bytes(&self) -> usize {
+        self.info.get_entry_offset(self.info.get_page_count(self.layout))
+    }
+
+    /// Returns each page that some copy has intact. Its entry may come from another copy.
+    fn find_pages<'a>(&self, copies: &[&'a [u8]]) -> Vec<Option<Page<'a>>> {
+        // Two pages can have the same bytes, so the checksum alone does not prove the offset.
+        let mut expected_start = Some(0);
+        let find_page = |number: usize| {
+            let offset = self.info.get_entry_offset(number);
+            let entries = (copies.iter())
+                .filter_map(|copy| Some(PageEntry::read_from_prefix(copy.get(offset..)?).ok()?.0))
+                .filter(|entry| entry.get_extent().end <= self.info.directory_offset as usize)
+                .filter(|entry| expected_start.is_none_or(|at| at == entry.get_extent().start));
+            let page = entries.into_iter().find_map(|entry| {
+                let mut candidates = copies.iter().filter_map(|copy| copy.get(entry.get_extent()));
+                let bytes = candidates.find(|bytes| self.info.is_page(number, &entry, bytes))?;
+                Some(Page { entry, bytes })
+            });
+            expected_start = page.map(|page| page.entry.get_extent().end);
+            page
+        };
+        (0..self.info.get_page_count(self.layout)).map(find_page).collect()
+    }
+
+    /// Whether no page is missing, and together they have the segment's digest.
+    fn is_whole(&self, pages: &[Option<Page>]) -> bool {
+        let remove_salt = |(number, page): (usize, &Option<Page>)| {
+            let entry = page.as_ref()?.entry;
+            let checksum = self.info.salt_checksum(number, entry.checksum.get()).into();
+            Some(PageEntry { checksum, ..entry })
+        };
+        let directory: Option<Vec<_>> = pages.iter().enumerate().map(remove_salt).collect();
+        directory.is_some_and(|entries| compute_checksum(&[entries.as_bytes()]) == self.info.digest)
+    }
+
+    /// Writes `pages` over `base`. What remains of `base` may complete a page in a later repair.
+    fn assemble_payload(&self, base: &[u8], pages: &[Option<Page>]) -> Vec<u8> {
+        let mut payload = base.to_vec();
+        payload.resize(self.get_payload_bytes(), 0);
+        for (number, page) in pages.iter().enumerate() {
+            let Some(Page { entry, bytes }) = page else { continue };
+            payload[entry.get_extent()].copy_from_slice(bytes);
+            let offsets =
+                self.info.get_entry_offset(number)..self.info.get_entry_offset(number + 1);
+            payload[offsets].copy_from_slice(entry.as_bytes());
+        }
+        payload
+    }
+
+    /// The indexes follow from the blocks, so an index page is repairable without any good copy.
+    fn rebuild_indexes(&self, pages: &[Option<Page>]) -> Option<Vec<u8>> {
+        let Self { info, layout } = self;
+        let parse_block = |block: usize| {
+            let (bytes, length) = (pages[block]?.bytes, layout.get_block_length(block));
+            let first_index = layout.get_first_index(info.number, block);
+            Some((bytes, EncodedBlock::take(&mut &*bytes, first_index, length).ok()?))
+        };
+        let blocks: Vec<_> =
+            (0..layout.get_block_count()).map(parse_block).collect::<Option<_>>()?;
+        encode_segment(info.shard, info.number, blocks.into_iter(), |rebuilt, payload| {
+            (rebuilt == *info).then(|| payload.to_vec())
+        })
+    }
+}
+
+impl TryFrom<(SegmentInfo, usize)> for Segment {
+    type Error = DecodeError;
+
+    fn try_from((info, segment_length): (SegmentInfo, usize)) -> Result<Self, DecodeError> {
+        let layout = Layout::new(segment_length)?;
+        info.validate(info.shard, info.number, layout)?;
+        Ok(Self { info, layout })
+    }
+}
+
+impl From<Segment> for (SegmentInfo, usize) {
+    fn from(segment: Segment) -> Self {
+        (segment.info, segment.layout.segment_length)
+    }
+}
+
+fn count_missing(pages: &[Option<Page>]) -> usize {
+    pages.iter().filter(|page| page.is_none()).count()
+}
+
+/// Returns what can be read of a segment's payload, unverified: zeros for unreadable sectors, and
+/// nothing for a missing file.
+pub fn read_segment_copy(disk: &dyn Disk, shard: ShardId, number: u64) -> io::Result<Bytes> {
+    let file = match disk.open_file(&get_segment_name(shard, number), OpenMode::Cached) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Bytes::new()),
+        result => result?,
+    };
+    let mut bytes = vec![0; file.get_length()? as usize];
+    let length = bytes.len();
+    let mut is_readable =
+        |range: Range<usize>| match file.read_at(range.start as u64, &mut bytes[range]) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(false),
+            result => result.map(|()| true),
+        };
+    if !is_readable(0..length)? {
+        for start in (0..length).step_by(BLOCK_BYTES) {
+            is_readable(start..length.min(start + BLOCK_BYTES))?;
+        }
+    }
+    Ok(Bytes::from(bytes).slice(PAYLOAD_OFFSET.min(length)..))
+}
