@@ -4,6 +4,7 @@
 //! any replica applies it, and a response must match the model at some moment between its request
 //! and its arrival.
 
+mod delay;
 mod model;
 mod reads;
 mod replicas;
@@ -18,6 +19,7 @@ use bursa_protocol::{
     RequestError, Response, ShardId, TransferResult,
 };
 
+use self::delay::BacklogTrace;
 pub use self::model::{Model, TransferKey};
 use self::replicas::{ReplicaCursor, ShardTrace};
 use self::transfers::KeyHistory;
@@ -34,6 +36,7 @@ pub struct Checker {
     audit_captures: BTreeMap<u64, BTreeMap<ShardId, AuditCapture>>,
     /// By node and shard.
     cursors: Vec<Vec<ReplicaCursor>>,
+    backlogs: BTreeMap<(NodeId, ShardId), BacklogTrace>,
     traces: Vec<ShardTrace>,
     /// By version.
     maps: BTreeMap<u64, Arc<ClusterMap>>,
@@ -62,6 +65,7 @@ impl Checker {
             external_ids: BTreeMap::new(),
             audit_captures: BTreeMap::new(),
             cursors: Vec::new(),
+            backlogs: BTreeMap::new(),
             traces: (0..config.shard_count).map(|_| ShardTrace::default()).collect(),
             maps: BTreeMap::new(),
             damaged_files: BTreeSet::new(),

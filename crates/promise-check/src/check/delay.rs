@@ -45,23 +45,17 @@ pub fn check_credit_delay(history: &History, report: &mut Report) {
 }
 
 /// Arrival is not observable, but a backlog had arrived by the height at which it was reported.
-/// A new term restarts arrival, so the bound applies if the term is known to have outlasted it.
+/// The bound holds from there, whatever happens to either shard afterwards.
 fn check_backlogs(
     statuses: &[(ShardIndex, &ShardStatus)],
     credit_heights: &CreditHeights,
     report: &mut Report,
 ) {
-    let mut last_heights = HashMap::new();
-    for &(shard, status) in statuses {
-        let height = last_heights.entry((shard, status.term)).or_insert(0);
-        *height = status.height.max(*height);
-    }
     for &(shard, status) in statuses {
         let deadline = compute_deadline(status);
-        let is_term_longer = last_heights[&(shard, status.term)] > deadline;
         for pair in &status.pairs {
             require!(report, P4, !pair.halted, "shard {shard} has halted {pair:?}");
-            if is_term_longer && pair.backlog > 0 {
+            if pair.backlog > 0 {
                 let receipt_count = pair.next_expected + pair.backlog;
                 check_deadline(
                     credit_heights,

@@ -193,9 +193,19 @@ fn detects_late_credits_oversized_blocks_and_halted_pairs() {
 }
 
 #[test]
-fn new_term_restarts_arrival_but_recovery_has_a_deadline() {
+fn a_new_term_does_not_extend_the_deadline_of_a_backlog() {
+    assert_violation(Promise::P4, "due at 2 after arrival", |record| {
+        record.operations.pop();
+        record.events[1][1].height = 3;
+        append_call(record, build_status_read(2, 3, 2, 0));
+    });
+}
+
+#[test]
+fn a_receipt_that_no_status_showed_has_a_deadline_after_recovery() {
     let delay_credit = |record: &mut Record, height| {
         record.operations.pop();
+        record.operations[4].call = build_status_read(1, 1, 0, 0);
         record.events[1][1].height = height;
         append_call(record, build_status_read(2, height, 2, 0));
         let sent = PairStatus { peer: 1, next_send: 2, ..IDLE_PAIR };

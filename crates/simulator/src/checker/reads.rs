@@ -140,7 +140,8 @@ impl Checker {
             "P4",
             "{block:?} has {credit_count} credit events"
         );
-        require!(block.max_delay_blocks <= bound, "P4", "{block:?} exceeds the bound {bound}");
+        // One block of the bound is for the transit.
+        require!(block.max_delay_blocks < bound, "P4", "{block:?} exceeds the bound {bound}");
         require!(
             block.backlog == 0 || credit_count == quota,
             "P4",

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bursa_ledger::Ledger;
+use bursa_ledger::{Ledger, Limits};
 use bursa_protocol::{Event, NodeId, ReplicaStatus, Role, ShardId, ShardSummary};
 use bursa_storage::HistoryView;
 
@@ -75,6 +75,11 @@ impl Checker {
                 self.check_accounts(node, shard, ledger, event_count)?;
             }
             self.check_replica_status(node, replica)?;
+            if !is_continuous {
+                self.backlogs.remove(&(node, shard));
+            }
+            let backlogs = self.backlogs.entry((node, shard)).or_default();
+            backlogs.check_ledger(shard, ledger, &Limits::new(&self.model.config))?;
         }
         Ok(())
     }
