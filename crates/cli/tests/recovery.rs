@@ -153,17 +153,13 @@ fn recover_and_resume(cluster: &TestCluster, shard: ShardId, target: &str) {
     assert_eq!(report["recovered"][0]["event_count"], 2);
 
     let (account, other_account) = (u64::from(shard), u64::from(1 - shard));
-    assert_eq!([cluster.get_balance(account), cluster.get_balance(other_account)], [1000, 1070]);
-    wait_until("the pair halts", || {
-        let status = cluster.block_on(cluster.client.get_shard_status(1 - shard)).unwrap();
-        status.summary.halted_pair_count > 0
-    });
+    assert_eq!([cluster.get_balance(account), cluster.get_balance(other_account)], [930, 1070]);
     cluster.run_json(&format!("cluster resume-pair {shard} --all"), 0);
     assert_credited(cluster, account, other_account, 5);
     assert_credited(cluster, other_account, account, 2);
-    assert_eq!([cluster.get_balance(account), cluster.get_balance(other_account)], [997, 1073]);
+    assert_eq!([cluster.get_balance(account), cluster.get_balance(other_account)], [927, 1073]);
     let audit = cluster.block_on(cluster.client.audit()).unwrap();
-    assert!(audit.is_ok() && audit.recovery_adjustment == 70, "{audit:?}");
+    assert!(audit.is_ok() && audit.recovery_adjustment == 0, "{audit:?}");
 }
 
 fn wait_for_three_voters(cluster: &TestCluster, shard: ShardId) {

@@ -1,11 +1,11 @@
 //! Statements: pages of events, and their lines with a running balance.
 
+pub use bursa_protocol::PostingKind as LineKind;
 use bursa_protocol::{
-    AccountId, Amount, Event, HistoryQuery, ISSUER_ACCOUNT, Operation, Response, StatementCursor,
-    StatementPage, is_system_account,
+    AccountId, Amount, Event, HistoryQuery, Operation, Posting, Response, SHARD_COUNT_MAX,
+    StatementCursor, StatementPage, get_shard,
 };
 use futures::{Stream, stream};
-use serde::Serialize;
 
 use crate::error::match_response;
 use crate::{Client, ClientError};
@@ -20,17 +20,6 @@ pub struct StatementLine {
     pub fee: Amount,
     /// The balance after this line.
     pub balance: Amount,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum LineKind {
-    /// Subtracts `amount + fee`.
-    Debit,
-    /// Adds `amount`.
-    Credit,
-    /// Adds `amount` to a shard's fee account.
-    Fee,
 }
 
 impl Client {
@@ -70,26 +59,15 @@ impl Client {
 /// Returns the lines of `page`, which belongs to `account`. An event gives one line, or two if a
 /// fee account pays a fee to itself.
 pub fn create_statement_lines(account: AccountId, page: &StatementPage) -> Vec<StatementLine> {
-    let is_fee_account = is_system_account(account) && account != ISSUER_ACCOUNT;
+    // The shard matters only to a fee account, whose id names it under any shard count.
+    let shard = get_shard(account, SHARD_COUNT_MAX);
     let mut balance = page.opening_balance;
     let mut lines = Vec::with_capacity(page.events.len());
-    for &event @ Event { record, .. } in &page.events {
-        let mut push_line = |kind, amount: Amount, fee| {
-            // Wrapping, because a caller can supply a cursor with any balance.
-            balance = match kind {
-                LineKind::Debit => balance.wrapping_sub(amount + fee),
-                LineKind::Credit | LineKind::Fee => balance.wrapping_add(amount),
-            };
+    for &event in &page.events {
+        for posting in event.record.get_account_postings(shard, account) {
+            let Posting { kind, amount, fee, .. } = posting;
+            balance = posting.apply_to(balance);
             lines.push(StatementLine { kind, event, amount, fee, balance });
-        };
-        if record.get_debited_account() == Some(account) {
-            push_line(LineKind::Debit, record.amount, record.fee);
-        }
-        if record.get_credited_account() == Some(account) {
-            push_line(LineKind::Credit, record.amount, 0);
-        }
-        if is_fee_account && record.fee > 0 {
-            push_line(LineKind::Fee, record.fee, 0);
         }
     }
     lines

@@ -1,12 +1,16 @@
 //! The accounts of one shard.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bursa_protocol::columns::{Column, ColumnWriter};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_protocol::*;
 use prefetch_index::prefetch_index;
+
+use crate::account_set::AccountSet;
+use crate::account_table::AccountTable;
 
 /// Balances are preloaded for this many transfers at a time, so that they stay in the L1 cache.
 pub const PRELOAD_LENGTH: usize = 64;
@@ -15,7 +19,8 @@ pub const PRELOAD_LENGTH: usize = 64;
 pub struct Accounts {
     shard: ShardId,
     shard_count: u32,
-    /// Indexed by `id / shard_count`.
+    table: AccountTable,
+    /// Indexed by the offsets of `table`.
     balances: Vec<Amount>,
     pub fee_balance: Amount,
     /// Zero except on the issuer's shard.
@@ -39,11 +44,13 @@ pub fn get_genesis_count(config: &LedgerConfig, shard: ShardId) -> u64 {
 
 impl Accounts {
     pub fn new(config: &LedgerConfig, shard: ShardId) -> Self {
+        let genesis_count = get_genesis_count(config, shard);
         let has_issuer = get_shard(ISSUER_ACCOUNT, config.shard_count) == shard;
         Self {
             shard,
             shard_count: config.shard_count,
-            balances: vec![config.initial_balance; get_genesis_count(config, shard) as usize],
+            table: AccountTable::new(genesis_count),
+            balances: vec![config.initial_balance; genesis_count as usize],
             fee_balance: 0,
             issuer_balance: if has_issuer { config.get_genesis_balance(ISSUER_ACCOUNT) } else { 0 },
             frozen: BTreeSet::new(),
@@ -59,11 +66,24 @@ impl Accounts {
         self.balances.len() as u64
     }
 
+    /// Returns the index of the next new account. An index is `id / shard_count`.
+    pub fn get_index_end(&self) -> u64 {
+        self.table.get_end()
+    }
+
+    pub fn skip_to(&mut self, index: u64) {
+        self.table.skip_to(index);
+    }
+
+    pub fn to_set(&self) -> AccountSet {
+        self.table.to_set()
+    }
+
     /// Returns `None` unless `account` exists on this shard.
     #[inline]
     pub fn get_balance(&self, account: AccountId) -> Option<Amount> {
-        match self.get_index(account) {
-            Some(index) => Some(self.balances[index]),
+        match self.get_offset(account) {
+            Some(offset) => Some(self.balances[offset]),
             None if account == get_fee_account(self.shard) => Some(self.fee_balance),
             None => self.is_own_issuer(account).then_some(self.issuer_balance),
         }
@@ -71,8 +91,8 @@ impl Accounts {
 
     #[inline]
     pub fn get_balance_mut(&mut self, account: AccountId) -> Option<&mut Amount> {
-        match self.get_index(account) {
-            Some(index) => Some(&mut self.balances[index]),
+        match self.get_offset(account) {
+            Some(offset) => Some(&mut self.balances[offset]),
             None if account == get_fee_account(self.shard) => Some(&mut self.fee_balance),
             None => self.is_own_issuer(account).then_some(&mut self.issuer_balance),
         }
@@ -90,9 +110,9 @@ impl Accounts {
     }
 
     #[inline]
-    fn get_index(&self, account: AccountId) -> Option<usize> {
+    fn get_offset(&self, account: AccountId) -> Option<usize> {
         let (index, shard) = split_account(account, self.shard_count);
-        (shard == self.shard && index < self.get_count()).then_some(index as usize)
+        if shard == self.shard { self.table.get_offset(index) } else { None }
     }
 
     fn is_own_issuer(&self, account: AccountId) -> bool {
@@ -123,11 +143,21 @@ impl Accounts {
 
     pub fn get_external_id(&self, account: AccountId) -> Option<&str> {
         let genesis_count = self.balances.len() - self.created.external_ids.len();
-        self.created.external_ids[self.get_index(account)?.checked_sub(genesis_count)?].as_deref()
+        self.created.external_ids[self.get_offset(account)?.checked_sub(genesis_count)?].as_deref()
     }
 
     pub fn create_account(&mut self, external_id: Option<&str>) -> AccountId {
-        let account = self.get_count() * u64::from(self.shard_count) + u64::from(self.shard);
+        self.insert_account(self.get_index_end(), external_id)
+    }
+
+    /// Creates the account at `index` without an external id, unless it exists.
+    pub fn recreate_account(&mut self, index: u64) -> Option<AccountId> {
+        self.table.get_offset(index).is_none().then(|| self.insert_account(index, None))
+    }
+
+    fn insert_account(&mut self, index: u64, external_id: Option<&str>) -> AccountId {
+        let account = index * u64::from(self.shard_count) + u64::from(self.shard);
+        self.table.insert(index, self.balances.len());
         self.balances.push(0);
         let created = Arc::make_mut(&mut self.created);
         let external_id = external_id.map(Arc::<str>::from);
@@ -139,16 +169,29 @@ impl Accounts {
     pub fn encode(&self, output: &mut Vec<u8>) {
         let external_ids = &self.created.external_ids;
         encode_value(&(self.fee_balance, self.issuer_balance, &self.frozen, external_ids), output);
+        encode_value(&(self.table.get_ranges_by_offset(), self.get_index_end()), output);
         ColumnWriter::new(output).write_column(self.balances.iter().copied());
     }
 
-    /// Replaces the genesis state with what [`Self::encode`] wrote.
-    pub fn restore(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+    /// Replaces the genesis state with what [`Self::encode`] wrote in format `version`.
+    pub fn restore(&mut self, input: &mut &[u8], version: u8) -> Result<(), DecodeError> {
         let external_ids: Vec<Option<&str>>;
         (self.fee_balance, self.issuer_balance, self.frozen, external_ids) = take_value(input)?;
+        let (ranges, index_end): (Vec<Range<u64>>, u64) = match version {
+            1 => (Vec::from_iter(std::iter::once(0..u64::MAX)), 0),
+            _ => take_value(input)?,
+        };
+        let mut indexes = ranges.into_iter().flatten().skip(self.balances.len());
+        let index_limit = ACCOUNT_ID_END / u64::from(self.shard_count);
         for external_id in external_ids {
-            self.create_account(external_id);
+            let is_free =
+                |&index: &u64| index < index_limit && self.table.get_offset(index).is_none();
+            let Some(index) = indexes.next().filter(is_free) else {
+                return Err(DecodeError(format!("account {} has no index", self.get_count())));
+            };
+            self.insert_account(index, external_id);
         }
+        self.skip_to(index_end.min(index_limit));
         let count = self.balances.len();
         Column::take(input, count)?.unpack(0..count, &mut self.balances);
         self.balances.shrink_to_fit();

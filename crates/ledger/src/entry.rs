@@ -7,6 +7,7 @@ use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_protocol::{AccountId, Amount, Record, RecordBatch, RecordKind, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::ledger::RecoveryStep;
 use crate::pair::{Halt, Window};
 use crate::receipt::{EncodedReceipts, Position, Receipt, encode_receipts, take_column};
 
@@ -44,18 +45,19 @@ pub enum PairUpdate {
     Incoming(Window),
     PeerAccountCount(u64),
     HaltOutgoing {
-        generation: u32,
+        resume_count: u32,
         halt: Halt,
     },
     HaltIncoming {
-        generation: u32,
+        resume_count: u32,
     },
+    /// Only in format 1 logs.
     ResumeOutgoing {
         acknowledged: u64,
     },
-    /// The destination adopts the source's view of the pair.
+    /// Only in format 1 logs. The destination adopts the source's view of the pair.
     ResumeIncoming {
-        generation: u32,
+        resume_count: u32,
         credited: Position,
         window: Window,
         account_count: u64,
@@ -78,6 +80,7 @@ pub struct CreditRun {
 pub enum AccountUpdate {
     Create { external_id: String },
     SetFrozen { account: AccountId, is_frozen: bool },
+    Recovery(RecoveryStep),
 }
 
 /// Ends the open block.

@@ -5,6 +5,8 @@
 //! entry, and releases replies and messages once that entry is applied. An entry holds decisions,
 //! so a follower only checks invariants.
 
+mod account_set;
+mod account_table;
 mod accounts;
 mod backlog;
 mod entry;
@@ -16,6 +18,7 @@ mod pair;
 mod planted_bugs;
 mod policy;
 mod receipt;
+mod stream;
 
 pub use leader::{IdIndex, Leader, LeaderOptions, Output, RequestId};
 pub use ledger::{InvariantViolation, Ledger};
@@ -24,3 +27,4 @@ pub use message::PairMessage;
 #[cfg(feature = "planted-bugs")]
 pub use planted_bugs::{PlantedBug, set_planted_bug};
 pub use policy::Policy;
+pub use stream::{StreamPage, StreamRead};

@@ -9,8 +9,10 @@ use bursa_protocol::columns::ColumnWriter;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::account_set::AccountSet;
 use crate::pair::{Outgoing, Window};
-use crate::receipt::{EncodedReceipts, Receipt, encode_receipts};
+use crate::receipt::{EncodedReceipts, Position, Receipt, encode_receipts};
+use crate::stream::{PageRequest, Side, StreamPage, StreamPoint};
 
 const MESSAGE_RECEIPTS_MAX: usize = 8192;
 
@@ -25,19 +27,28 @@ pub struct PairMessage {
 pub enum Body {
     Delivery(Delivery),
     Feedback(Feedback),
+    // The rest pass only between shards that have a halted pair.
+    StateReport(Box<StateReport>),
+    PageRequest(PageRequest),
+    Page(Box<StreamPage>),
 }
 
 impl PairMessage {
     pub fn get_receipt_count(&self) -> usize {
         match &self.body {
             Body::Delivery(delivery) => delivery.receipts.len(),
-            Body::Feedback(_) => 0,
+            Body::Page(page) => page.receipts.len(),
+            Body::Feedback(_) | Body::StateReport(_) | Body::PageRequest(_) => 0,
         }
     }
 
-    /// Whether the peer's leader answers: true from a pair's source, false from its destination.
+    /// Whether the peer's leader answers.
     pub fn expects_answer(&self) -> bool {
-        matches!(self.body, Body::Delivery(_))
+        match &self.body {
+            Body::Delivery(_) | Body::PageRequest(_) => true,
+            Body::StateReport(report) => report.state.is_halted(),
+            Body::Feedback(_) | Body::Page(_) => false,
+        }
     }
 }
 
@@ -58,13 +69,11 @@ impl Serial {
 /// From source to destination. Without receipts it is a probe.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Delivery {
-    pub generation: u32,
+    pub resume_count: u32,
     pub is_halted: bool,
     pub acknowledged: u64,
-    /// The checksum and amount at `acknowledged`, once the pair has been resumed.
-    pub resume_totals: Option<(u64, Amount)>,
     pub window: Window,
-    /// The destination's account count, as far as the source knows it.
+    /// The index of the destination's next account, as far as the source knows it.
     pub account_count: u64,
     pub first_sequence: u64,
     /// The stream's checksum before `first_sequence`.
@@ -100,9 +109,8 @@ pub struct Feedback {
     /// The sender committed an entry after this delivery arrived, so the other fields were
     /// current at some instant after that delivery was sent.
     pub confirmed: Serial,
-    pub generation: u32,
+    pub resume_count: u32,
     pub is_halted: bool,
-    pub is_resume_requested: bool,
     pub next_expected: u64,
     /// The stream's checksum before `next_expected`.
     pub checksum: u64,
@@ -113,6 +121,50 @@ pub struct Feedback {
     pub backlog: u64,
     /// Present while the destination is congested.
     pub base_fee: Option<Amount>,
+}
+
+/// Sent when the state changes, and at each seal while the sender has a halted end.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StateReport {
+    pub serial: Serial,
+    /// The sender committed an entry after it had heard from the leadership with this nonce.
+    pub confirmed_nonce: u64,
+    pub state: PairState,
+}
+
+/// A shard's ends of its two pairs with one peer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PairState {
+    pub source: EndState,
+    pub destination: EndState,
+    /// Of the source's end.
+    pub acknowledged: Position,
+    pub resume_token: Option<u64>,
+    /// The peer's accounts, as far as the shard knows them.
+    pub peer_accounts: AccountSet,
+    /// The shard's own accounts. Absent until it has recreated those that it lost.
+    pub accounts: Option<AccountSet>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EndState {
+    pub resume_count: u32,
+    pub is_halted: bool,
+    /// The point after the end's last receipt.
+    pub head: StreamPoint,
+}
+
+impl PairState {
+    pub fn get_end(&self, side: Side) -> &EndState {
+        match side {
+            Side::Source => &self.source,
+            Side::Destination => &self.destination,
+        }
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.source.is_halted || self.destination.is_halted
+    }
 }
 
 impl Delivery {
@@ -128,11 +180,9 @@ impl Delivery {
             let length = MESSAGE_RECEIPTS_MAX.min((range.end - first_sequence) as usize);
             let receipts = pair.outbox.range(offset..offset + length).map(|saved| saved.receipt);
             Self {
-                generation: pair.generation,
+                resume_count: pair.resume_count,
                 is_halted: pair.halt.is_some(),
                 acknowledged: acknowledged.sequence,
-                resume_totals: (pair.generation > 0)
-                    .then_some((acknowledged.checksum, acknowledged.amount)),
                 window: pair.window,
                 account_count: pair.account_count,
                 first_sequence,

@@ -11,24 +11,22 @@ use crate::receipt::{Position, Receipt};
 /// The source's end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Outgoing {
-    /// Counts resumes, so that a message from before one is recognized as stale.
-    pub generation: u32,
+    /// Rises with each resume, so that a message from before one is recognized as stale.
+    pub resume_count: u32,
     pub halt: Option<Halt>,
-    /// `next_send` when this shard was last rebuilt from an old replica.
-    pub recovered_end: Option<u64>,
+    /// Lets the destination verify that the last resume was decided on the state that it has.
+    pub resume_token: Option<u64>,
     /// The destination has credited everything before this position.
     pub acknowledged: Position,
     pub outbox: VecDeque<SavedReceipt>,
     pub window: Window,
-    /// A lower bound on the destination's account count.
+    /// A lower bound on the index of the destination's next account.
     pub account_count: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Halt {
-    /// Receipts below this sequence predate the rewind, so both ends agree on their contents.
-    pub common_end: u64,
-}
+/// Its value is unused. Format 1 stored a sequence in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Halt(u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SavedReceipt {
@@ -42,7 +40,7 @@ pub struct SavedReceipt {
 /// The destination's end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Incoming {
-    pub generation: u32,
+    pub resume_count: u32,
     pub is_halted: bool,
     /// Its `sequence` is `next_expected`.
     pub credited: Position,
@@ -77,9 +75,10 @@ impl Outgoing {
         self.acknowledged.sequence + self.outbox.len() as u64
     }
 
-    /// Returns `recovered_end`, unless an acknowledgement has shown agreement beyond it.
-    pub fn get_possible_divergence(&self) -> Option<u64> {
-        self.recovered_end.filter(|&end| end >= self.acknowledged.sequence)
+    /// Returns the position after the last saved receipt.
+    #[inline]
+    pub fn get_end(&self) -> Position {
+        self.get_position(self.outbox.len())
     }
 
     /// Returns the checksum of the receipts before `sequence`, if the outbox spans it.
@@ -98,7 +97,7 @@ impl Outgoing {
 
     #[inline]
     pub fn push_receipt(&mut self, receipt: Receipt, height: u64) {
-        let mut end = self.get_position(self.outbox.len());
+        let mut end = self.get_end();
         end.advance(&receipt);
         push_with_prefetch(
             &mut self.outbox,

@@ -13,6 +13,12 @@ pub enum PlantedBug {
     Overdraft,
     FeeAboveMax,
     WindowIgnored,
+    /// A recovered shard serves at once, from the state that survived.
+    RecoveryWithoutReconciliation,
+    /// A halted pair resumes without a comparison, which skips or repeats receipts.
+    ResumeWithoutComparison,
+    /// A recovered shard continues with the next account id that any shard knows to be unused.
+    AccountIdReissued,
 }
 
 #[cfg(feature = "planted-bugs")]
@@ -25,6 +31,13 @@ impl PlantedBug {
         Self::Overdraft,
         Self::FeeAboveMax,
         Self::WindowIgnored,
+    ];
+
+    /// These show only after a shard has lost committed entries.
+    pub const IN_RECOVERY: [Self; 3] = [
+        Self::RecoveryWithoutReconciliation,
+        Self::ResumeWithoutComparison,
+        Self::AccountIdReissued,
     ];
 }
 

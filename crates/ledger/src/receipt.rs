@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bursa_protocol::columns::{Column, ColumnWriter};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
-use bursa_protocol::{AccountId, Amount, Record, RecordBatch};
+use bursa_protocol::{AccountId, Amount, Record, RecordBatch, RecordKind, TransferId};
 use serde::{Deserialize, Serialize};
 
 /// The part of a transfer that travels to the destination shard.
@@ -28,17 +28,47 @@ impl Receipt {
         }
     }
 
+    /// The record has no fee.
+    #[inline]
+    pub fn to_record(self, kind: RecordKind, sequence: u64) -> Record {
+        let Self { id: (high, low), from, to, amount } = self;
+        Record {
+            kind,
+            id: TransferId::from_u64_pair(high, low),
+            from,
+            to,
+            amount,
+            fee: 0,
+            sequence,
+        }
+    }
+
     #[inline]
     pub fn extend_checksum(&self, checksum: u64) -> u64 {
+        mix(checksum, self.compute_hash())
+    }
+
+    /// The inverse of [`Self::extend_checksum`].
+    pub fn retract_checksum(&self, checksum: u64) -> u64 {
+        (checksum.wrapping_mul(MIX_FACTOR_INVERSE) ^ self.compute_hash()).rotate_right(MIX_ROTATION)
+    }
+
+    #[inline]
+    fn compute_hash(&self) -> u64 {
         let accounts = self.from ^ self.to.rotate_left(32);
-        mix(checksum, mix(mix(self.id.0, self.id.1), mix(accounts, self.amount)))
+        mix(mix(self.id.0, self.id.1), mix(accounts, self.amount))
     }
 }
+
+const MIX_ROTATION: u32 = 29;
+const MIX_FACTOR: u64 = 0x9E37_79B9_7F4A_7C15;
+const MIX_FACTOR_INVERSE: u64 = 0xF1DE_83E1_9937_733D;
+const _: () = assert!(MIX_FACTOR.wrapping_mul(MIX_FACTOR_INVERSE) == 1);
 
 /// Folds `value` into `state`. Detects accidents, not forgery. Part of the data format.
 #[inline]
 pub fn mix(state: u64, value: u64) -> u64 {
-    (state.rotate_left(29) ^ value).wrapping_mul(0x9E37_79B9_7F4A_7C15)
+    (state.rotate_left(MIX_ROTATION) ^ value).wrapping_mul(MIX_FACTOR)
 }
 
 /// A point in a pair's receipt stream, with the totals of everything before it.

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Amount, SHARD_COUNT_MAX, ShardId};
 
-/// Dense id assigned by the ledger, or the id of a system account.
+/// An id assigned by the ledger, or that of a system account. A shard assigns consecutive ids,
+/// except that a recovery skips ahead.
 pub type AccountId = u64;
 
 /// The cap on supply, which makes overflow of a credit impossible.
@@ -15,6 +16,10 @@ pub const EXTERNAL_ID_BYTES_MAX: usize = 128;
 /// The system account on shard 0 that holds `SUPPLY_MAX - supply`. A mint is a transfer from it
 /// and a burn is a transfer to it, so both get the guarantees of an ordinary transfer.
 pub const ISSUER_ACCOUNT: AccountId = 0xFFFF_0000_0000_0000;
+
+/// The payer of `Shortfall` records. It cannot be read or paid: the audit's `recovery_adjustment` is
+/// what it has paid in all.
+pub const RECOVERY_ACCOUNT: AccountId = ISSUER_ACCOUNT - 1;
 
 const FIRST_FEE_ACCOUNT: AccountId = ISSUER_ACCOUNT + 1;
 

@@ -1,19 +1,21 @@
 //! Names for the system accounts, whose ids JavaScript and spreadsheets round.
 
 use crate::{
-    AccountId, ISSUER_ACCOUNT, SHARD_COUNT_MAX, ShardId, get_fee_account, is_system_account,
+    AccountId, ISSUER_ACCOUNT, RECOVERY_ACCOUNT, SHARD_COUNT_MAX, ShardId, get_fee_account,
+    is_system_account,
 };
 
 /// Returns `None` for an ordinary account.
 pub fn get_account_name(account: AccountId) -> Option<String> {
     match account {
         ISSUER_ACCOUNT => Some("issuer".into()),
+        RECOVERY_ACCOUNT => Some("recovery".into()),
         _ if is_system_account(account) => Some(format!("fees:{}", account - get_fee_account(0))),
         _ => None,
     }
 }
 
-/// The inverse of [`get_account_name`].
+/// The inverse of [`get_account_name`], for the accounts that a request can name.
 pub fn parse_account_name(name: &str) -> Option<AccountId> {
     match name.strip_prefix("fees:") {
         Some(shard) => parse_digits::<ShardId>(shard)

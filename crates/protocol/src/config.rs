@@ -8,6 +8,8 @@ use crate::{AccountId, Amount, ISSUER_ACCOUNT, SUPPLY_MAX};
 
 pub const SHARD_COUNT_MAX: u32 = 4096;
 pub const ACCOUNTS_PER_SHARD_MAX: u64 = 1 << 27;
+/// Every ordinary account id is below this, and so is exact as a JSON number.
+pub const ACCOUNT_ID_END: AccountId = 1 << 53;
 pub const RECEIPT_QUOTA_MAX: u64 = 1 << 26;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

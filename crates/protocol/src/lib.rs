@@ -9,6 +9,7 @@ mod grid;
 mod node_status;
 mod record;
 mod record_batch;
+mod recovery;
 mod request;
 mod shard_status;
 mod transfer;
@@ -22,6 +23,7 @@ pub use grid::*;
 pub use node_status::*;
 pub use record::*;
 pub use record_batch::*;
+pub use recovery::*;
 pub use request::*;
 pub use shard_status::*;
 pub use transfer::*;
@@ -40,6 +42,6 @@ pub type Amount = u64;
 pub struct Time {
     /// Time since an arbitrary origin. Drives every timeout.
     pub monotonic: std::time::Duration,
-    /// Wall-clock time, which may jump. It only labels history; no decision depends on it.
+    /// Wall-clock time, which may jump. It labels history and recoveries, and drives nothing.
     pub unix_ms: u64,
 }

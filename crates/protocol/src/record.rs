@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, RejectReason, TransferId};
+use crate::{AccountId, Amount, RejectReason, ShardId, TransferId, get_fee_account};
 
 /// Fields that a kind does not use are zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,47 +34,52 @@ pub enum RecordKind {
     Frozen,
     /// Account `from` was unfrozen.
     Unfrozen,
-    /// An operator resumed the halted pair from shard `from` to shard `to`.
+    /// The halted pair from shard `from` to shard `to` continues at `sequence`.
     PairResumed,
     Rejected(RejectReason),
+    /// The recovery account paid `amount` to `to`, which could not fund the restored debit `id`.
+    Shortfall,
+    /// The shard has reconciled with every peer after a recovery, and serves clients again.
+    Recovered,
+}
+
+/// Defines both directions of the mapping from one table, whose codes must be consecutive.
+macro_rules! define_kind_codes {
+    ($($code:literal => $kind:ident $(($reason:ident))?,)+) => {
+        impl RecordKind {
+            const BY_CODE: &[Self] = &[$(Self::$kind $((RejectReason::$reason))?),+];
+
+            #[inline]
+            pub const fn to_code(self) -> u64 {
+                match self {
+                    $(Self::$kind $((RejectReason::$reason))? => $code),+
+                }
+            }
+        }
+    };
+}
+
+// The codes are stored, so they never change.
+define_kind_codes! {
+    0 => Local,
+    1 => Debit,
+    2 => Credit,
+    3 => AccountCreated,
+    4 => Frozen,
+    5 => Unfrozen,
+    6 => PairResumed,
+    7 => Rejected(Cancelled),
+    8 => Rejected(IdConflict),
+    9 => Rejected(InvalidAmount),
+    10 => Rejected(SameAccount),
+    11 => Rejected(UnknownAccount),
+    12 => Rejected(AccountFrozen),
+    13 => Rejected(InsufficientFunds),
+    14 => Shortfall,
+    15 => Recovered,
 }
 
 impl RecordKind {
-    /// Indexed by stored code, so new kinds go at the end.
-    const BY_CODE: [Self; 14] = [
-        Self::Local,
-        Self::Debit,
-        Self::Credit,
-        Self::AccountCreated,
-        Self::Frozen,
-        Self::Unfrozen,
-        Self::PairResumed,
-        Self::Rejected(RejectReason::Cancelled),
-        Self::Rejected(RejectReason::IdConflict),
-        Self::Rejected(RejectReason::InvalidAmount),
-        Self::Rejected(RejectReason::SameAccount),
-        Self::Rejected(RejectReason::UnknownAccount),
-        Self::Rejected(RejectReason::AccountFrozen),
-        Self::Rejected(RejectReason::InsufficientFunds),
-    ];
-
-    #[inline]
-    pub const fn to_code(self) -> u64 {
-        // Two matches compile without branches. One becomes a jump table that mixed kinds mispredict.
-        let reason = if let Self::Rejected(reason) = self { reason as u64 } else { 0 };
-        let base = match self {
-            Self::Local => 0,
-            Self::Debit => 1,
-            Self::Credit => 2,
-            Self::AccountCreated => 3,
-            Self::Frozen => 4,
-            Self::Unfrozen => 5,
-            Self::PairResumed => 6,
-            Self::Rejected(_) => 7,
-        };
-        base + reason
-    }
-
     #[inline]
     pub fn from_code(code: u64) -> Option<Self> {
         Self::BY_CODE.get(usize::try_from(code).ok()?).copied()
@@ -87,7 +92,70 @@ impl RecordKind {
     }
 }
 
+/// The change that a record makes to one balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Posting {
+    pub kind: PostingKind,
+    pub account: AccountId,
+    pub amount: Amount,
+    /// Zero except for a debit.
+    pub fee: Amount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PostingKind {
+    /// Subtracts `amount + fee`.
+    Debit,
+    /// Adds `amount`.
+    Credit,
+    /// Adds `amount` to a shard's fee account.
+    Fee,
+}
+
+impl Posting {
+    /// Returns the balance after the posting. Wraps, because a client's cursor can hold any `balance`.
+    pub const fn apply_to(&self, balance: Amount) -> Amount {
+        match self.kind {
+            PostingKind::Debit => balance.wrapping_sub(self.amount.wrapping_add(self.fee)),
+            PostingKind::Credit | PostingKind::Fee => balance.wrapping_add(self.amount),
+        }
+    }
+}
+
 impl Record {
+    /// Returns a record without an id or an amount.
+    pub const fn new(kind: RecordKind, from: AccountId, to: AccountId) -> Self {
+        Self { kind, id: TransferId::nil(), from, to, amount: 0, fee: 0, sequence: 0 }
+    }
+
+    /// Returns the effect on balances of a record of `shard`. An array, so that a loop over records
+    /// need not branch on their unpredictable kinds.
+    #[inline]
+    pub fn get_postings(&self, shard: ShardId) -> [Option<Posting>; 3] {
+        let Self { kind, from, to, amount, fee, .. } = *self;
+        let is_debit = matches!(kind, RecordKind::Local | RecordKind::Debit);
+        let is_credit =
+            matches!(kind, RecordKind::Local | RecordKind::Credit | RecordKind::Shortfall);
+        let create_posting = |kind, account, amount, fee| Posting { kind, account, amount, fee };
+        let fee_posting = create_posting(PostingKind::Fee, get_fee_account(shard), fee, 0);
+        [
+            is_debit.then_some(create_posting(PostingKind::Debit, from, amount, fee)),
+            is_credit.then_some(create_posting(PostingKind::Credit, to, amount, 0)),
+            (is_debit & (fee > 0)).then_some(fee_posting),
+        ]
+    }
+
+    /// Returns the postings of a record of `shard` that change the balance of `account`.
+    pub fn get_account_postings(
+        &self,
+        shard: ShardId,
+        account: AccountId,
+    ) -> impl Iterator<Item = Posting> + use<> {
+        let postings = self.get_postings(shard).into_iter().flatten();
+        postings.filter(move |posting| posting.account == account)
+    }
+
     /// Returns the account of this shard that the record takes `amount + fee` from.
     pub const fn get_debited_account(&self) -> Option<AccountId> {
         match self.kind {
@@ -99,7 +167,7 @@ impl Record {
     /// Returns the account of this shard that the record adds `amount` to.
     pub const fn get_credited_account(&self) -> Option<AccountId> {
         match self.kind {
-            RecordKind::Local | RecordKind::Credit => Some(self.to),
+            RecordKind::Local | RecordKind::Credit | RecordKind::Shortfall => Some(self.to),
             _ => None,
         }
     }
@@ -145,7 +213,7 @@ mod tests {
 
     #[test]
     fn kind_codes_round_trip() {
-        for kind in RecordKind::BY_CODE {
+        for &kind in RecordKind::BY_CODE {
             assert_eq!(RecordKind::from_code(kind.to_code()), Some(kind));
         }
         assert_eq!(RecordKind::from_code(RecordKind::BY_CODE.len() as u64), None);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, ShardId, TransferResult};
+use crate::{Amount, RecoverySummary, ShardId, TransferResult};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardSummary {
@@ -20,6 +20,7 @@ pub struct ShardSummary {
     /// Age of the oldest outgoing receipt that is not acknowledged yet.
     pub oldest_receipt_age_blocks: u64,
     pub halted_pair_count: u32,
+    pub recovery: RecoverySummary,
     /// Totals since genesis.
     pub local_count: u64,
     pub debit_count: u64,
@@ -80,7 +81,7 @@ pub struct AuditCapture {
     pub fees: Amount,
     /// `SUPPLY_MAX` less the issuer's balance on shard 0; zero on other shards.
     pub supply: Amount,
-    /// Money that resumed pairs of this shard created (positive) or lost (negative).
+    /// What the recovery account has paid on this shard. Format 1 could also leave a negative value.
     pub recovery_adjustment: i128,
     /// Indexed by source shard.
     pub next_expected: Vec<u64>,

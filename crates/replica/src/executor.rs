@@ -8,6 +8,7 @@ mod files;
 mod leadership;
 mod membership;
 mod reads;
+mod reconciliation;
 mod recovery;
 mod rejoin;
 mod status;
@@ -15,7 +16,7 @@ mod status;
 use std::mem;
 use std::time::Duration;
 
-use bursa_ledger::{PairMessage, RequestId};
+use bursa_ledger::{PairMessage, RequestId, StreamPage, StreamRead};
 use bursa_protocol::{NodeId, Operation, RequestError, ShardId};
 use bursa_storage::StorageError;
 use rand::rngs::SmallRng;
@@ -120,6 +121,7 @@ pub enum ShardOutcome {
     File(FileOutcome),
     SegmentRead(SegmentRead),
     HistoryRead { request: RequestId, result: Result<HistoryAnswer, StorageError> },
+    StreamRead { read: StreamRead, result: Result<StreamPage, StorageError> },
 }
 
 impl ShardOutcome {
@@ -127,7 +129,7 @@ impl ShardOutcome {
     pub fn get_request(&self) -> Option<RequestId> {
         match self {
             Self::HistoryRead { request, .. } => Some(*request),
-            Self::File(_) | Self::SegmentRead(_) => None,
+            Self::File(_) | Self::SegmentRead(_) | Self::StreamRead { .. } => None,
         }
     }
 }
@@ -239,6 +241,9 @@ impl ShardExecutor {
             ShardOutcome::SegmentRead(read) => self.complete_segment_read(read, context),
             ShardOutcome::HistoryRead { request, result } => {
                 self.complete_history_read(request, result, context)
+            }
+            ShardOutcome::StreamRead { read, result } => {
+                self.complete_stream_read(&read, result, context)
             }
         }
     }

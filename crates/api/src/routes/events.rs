@@ -57,6 +57,8 @@ enum EventKind {
     Frozen,
     Unfrozen,
     PairResumed,
+    Shortfall,
+    Recovered,
 }
 
 /// A local transfer is one record, and is shown as a debit followed by a credit.
@@ -70,12 +72,15 @@ fn create_views(Event { stamp, record, .. }: Event) -> impl Iterator<Item = Even
         RecordKind::Frozen => (EventKind::Frozen, None, None),
         RecordKind::Unfrozen => (EventKind::Unfrozen, None, None),
         RecordKind::PairResumed => (EventKind::PairResumed, None, None),
+        RecordKind::Shortfall => (EventKind::Shortfall, None, None),
+        RecordKind::Recovered => (EventKind::Recovered, None, None),
     };
     let view = EventView {
         kind,
         height: stamp.height,
         unix_ms: stamp.unix_ms,
-        id: record.id,
+        // The id of a resume is the ledger's own bookkeeping.
+        id: if record.kind == RecordKind::PairResumed { Uuid::nil() } else { record.id },
         from: record.from,
         from_name: get_account_name(record.from),
         to: record.to,

@@ -54,7 +54,7 @@ impl<'a> Gate<'a> {
             self.refuse(decisions, &waiting, RetryReason::DestinationUnavailable);
         } else if self.is_known_payee(payee) {
             self.offer_verified(decisions, waiting);
-        } else if split_account(payee, self.ledger.config.shard_count).0 >= ACCOUNTS_PER_SHARD_MAX {
+        } else if payee >= ACCOUNT_ID_END {
             decisions.reject(attempt, RejectReason::UnknownAccount);
         } else if self.is_unavailable() {
             self.refuse(decisions, &waiting, RetryReason::DestinationUnavailable);
@@ -65,7 +65,8 @@ impl<'a> Gate<'a> {
 
     #[inline]
     fn is_known_payee(&self, payee: AccountId) -> bool {
-        split_account(payee, self.ledger.config.shard_count).0 < self.link.account_count
+        let (index, _) = split_account(payee, self.ledger.config.shard_count);
+        index < self.link.account_count && !self.ledger.is_skipped_account(self.peer, index)
             || payee == get_fee_account(self.peer)
             || payee == ISSUER_ACCOUNT
     }

@@ -18,9 +18,8 @@ pub struct Inlink {
     arrivals: ArrivalRuns,
     arrived: Position,
     pub window: Window,
-    /// A halt or resume that is not applied yet. Deliveries are ignored until it is.
-    pub transition: Option<PairUpdate>,
-    pub is_resume_requested: bool,
+    /// A halt that is not applied yet. Deliveries are ignored until it is.
+    pub halt: Option<PairUpdate>,
     /// The latest demand, its arrival height, and the end of the receipts sent up to it.
     pub demand: Demand,
     pub demand_height: u64,
@@ -76,37 +75,26 @@ impl Inlink {
         self.arrivals.get_oldest()
     }
 
-    /// Checks `delivery` for a rewind and returns the transition to commit, if any.
+    /// Checks `delivery` for a rewind of either end, and returns the halt to commit, if any.
     ///
     /// Everything in a delivery was committed. So a contradiction is real however old the message
     /// is, unless this leader is deposed, and then the entry that would halt the pair cannot commit.
-    pub fn check_generation(
+    pub fn check_delivery(
         &self,
         pair: &Incoming,
         delivery: &Delivery,
         account_count: u64,
     ) -> Option<PairUpdate> {
-        let generation = delivery.generation;
-        if generation < pair.generation || (generation == pair.generation && pair.is_halted) {
+        let resume_count = delivery.resume_count;
+        if pair.is_halted || resume_count < pair.resume_count {
             return None;
         }
-        if let Some((checksum, amount)) = delivery.resume_totals
-            && pair.is_halted
-            && !delivery.is_halted
-        {
-            return Some(PairUpdate::ResumeIncoming {
-                generation,
-                credited: Position { sequence: delivery.acknowledged, checksum, amount },
-                window: delivery.window,
-                account_count: delivery.account_count,
-            });
-        }
-        let is_consistent = generation == pair.generation
+        let is_consistent = resume_count == pair.resume_count
             && !delivery.is_halted
             && delivery.acknowledged <= self.get_next_expected()
             && delivery.account_count <= account_count
             && self.is_checksum_consistent(delivery);
-        (!is_consistent).then_some(PairUpdate::HaltIncoming { generation })
+        (!is_consistent).then_some(PairUpdate::HaltIncoming { resume_count })
     }
 
     fn is_checksum_consistent(&self, delivery: &Delivery) -> bool {

@@ -1,6 +1,7 @@
 //! The volatile state of one leadership term, which decides what each log entry holds.
 
 mod admission;
+mod comparison;
 mod congestion;
 mod decisions;
 mod entry_limit;
@@ -8,7 +9,9 @@ mod fair_share;
 mod inlink;
 mod operations;
 mod outlink;
+mod pair_reconciler;
 mod receiver;
+mod reconciler;
 mod requests;
 mod sender;
 mod shard_set;
@@ -19,16 +22,20 @@ use std::time::Duration;
 
 use bursa_protocol::*;
 
+use self::comparison::Location;
 use self::decisions::{Attempt, Decisions};
 use self::entry_limit::EntryLimit;
 use self::operations::{Planner, Query};
 use self::receiver::{ENTRY_ENQUEUES_MAX, Receiver};
+use self::reconciler::Reconciler;
 use self::requests::{OpenRequests, Slot};
 use self::sender::Sender;
 use crate::entry::{Header, PairUpdate, SECTION_LENGTH_MAX, encode_entry};
 use crate::ledger::Ledger;
 use crate::message::{Body, PairMessage};
 use crate::policy::Policy;
+use crate::receipt::mix;
+use crate::stream::{Side, StreamPage, StreamRead};
 
 /// The most operations other than transfers in the intake, weighted by their size.
 const OPERATION_WEIGHT_MAX: usize = 1 << 16;
@@ -56,6 +63,7 @@ pub struct Leader {
     acknowledged_peers: Vec<ShardId>,
     sender: Sender,
     receiver: Receiver,
+    reconciler: Reconciler,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -98,6 +106,7 @@ pub struct Output {
     pub responses: Vec<(RequestId, Response)>,
     /// Each with the shard that it is for.
     pub messages: Vec<(ShardId, PairMessage)>,
+    pub stream_reads: Vec<StreamRead>,
 }
 
 /// The settled transfer ids of every applied record.
@@ -145,7 +154,7 @@ impl Leader {
         let credits_max = SECTION_LENGTH_MAX - ENTRY_ENQUEUES_MAX;
         assert!((1..=credits_max).contains(&options.entry_credits_max), "{options:?}");
         // A shard that was rebuilt from an old replica can repeat a nonce that its peers have seen.
-        let nonce = nonce << 16 | u64::from(now.monotonic.subsec_micros() as u16);
+        let nonce = mix(nonce, now.monotonic.subsec_micros().into());
         // Under `seal_only`, it takes a seal to ask the sources.
         let round_trip_blocks =
             if options.seal_only { 0 } else { ledger.limits.round_trip_blocks as u32 };
@@ -168,6 +177,7 @@ impl Leader {
             acknowledged_peers: Vec::new(),
             sender: Sender::new(ledger, &options, nonce),
             receiver: Receiver::new(ledger, &options, nonce),
+            reconciler: Reconciler::new(ledger, nonce),
         }
     }
 
@@ -223,7 +233,7 @@ impl Leader {
         peer: ShardId,
         message: PairMessage,
         _now: Time,
-        _output: &mut Output,
+        output: &mut Output,
     ) {
         if !ledger.is_peer(peer) {
             return;
@@ -232,7 +242,25 @@ impl Leader {
         match message.body {
             Body::Delivery(delivery) => self.receiver.receive_delivery(ledger, peer, &delivery),
             Body::Feedback(feedback) => self.sender.receive_feedback(peer, feedback),
+            Body::StateReport(report) => self.reconciler.receive_report(ledger, peer, *report),
+            Body::PageRequest(request) => {
+                self.reconciler.receive_page_request(ledger, peer, request, output);
+            }
+            Body::Page(page) => {
+                self.reconciler.receive_page(ledger, (peer, Location::Remote), *page, output);
+            }
         }
+    }
+
+    /// Takes the result of one of [`Output::stream_reads`]. Without a `page`, it is repeated.
+    pub fn complete_stream_read(
+        &mut self,
+        ledger: &Ledger,
+        read: &StreamRead,
+        page: Option<StreamPage>,
+        output: &mut Output,
+    ) {
+        self.reconciler.complete_read(ledger, read, page, output);
     }
 
     /// A hint to probe `peer` now instead of at the next seal.
@@ -248,7 +276,10 @@ impl Leader {
     /// Whether an entry is worth building now.
     pub fn has_work(&self, now: Time) -> bool {
         let has_requests = self.intake.transfer_count + self.intake.operation_weight > 0;
-        let has_early_work = has_requests || self.sender.has_work() || self.receiver.has_work();
+        let has_early_work = has_requests
+            || self.sender.has_work()
+            || self.receiver.has_work()
+            || self.reconciler.has_work();
         now.monotonic >= self.get_next_seal() || (has_early_work && !self.options.seal_only)
     }
 
@@ -292,6 +323,8 @@ impl Leader {
             let elapsed_blocks = elapsed_ms / u64::from(self.config.block_interval_ms);
             header.seal = Some(self.receiver.seal_block(ledger, elapsed_blocks));
             self.next_seal = next_seal;
+            // An idle source hears of a halt in no other way.
+            self.reconciler.get_peers().for_each(|peer| self.receiver.send_feedback(peer));
         }
         if !self.is_disk_full {
             self.receiver.grant_windows(ledger);
@@ -299,13 +332,32 @@ impl Leader {
         self.receiver.finish_entry(ledger, &mut header);
 
         self.sender.process_feedback(ledger, &mut header);
+        if let Some(error) = ledger.get_closure_error() {
+            self.refuse_intake(&error);
+        }
         self.entry_limit.record_build(self.intake.transfer_count, now.monotonic);
         let transfers = self.decide_requests(ledger, ids, &mut header)?;
-        let acknowledgements = header.pair_updates.iter().filter(|(_, update)| {
-            matches!(update, PairUpdate::Outgoing { .. } | PairUpdate::ResumeOutgoing { .. })
-        });
+        self.reconciler.plan_entry(ledger, now, &mut header);
+        let updates = header.pair_updates.iter();
+        let acknowledgements =
+            updates.filter(|(_, update)| matches!(update, PairUpdate::Outgoing { .. }));
         self.acknowledged_peers.extend(acknowledgements.map(|&(peer, _)| peer));
         Ok(encode_entry(&header, &transfers, &receipts))
+    }
+
+    /// A closed shard takes only the operator's `ResumePair`, which also starts its recovery.
+    fn refuse_intake(&mut self, error: &RequestError) {
+        let Intake { batches, operations, .. } = self.intake.take_prefix(usize::MAX);
+        let mut refused: Vec<_> = batches.into_iter().map(|(request, ..)| request).collect();
+        for (request, operation) in operations {
+            if let LedgerOperation::ResumePair { .. } = operation {
+                self.reconciler.request_recovery();
+                self.intake.operations.push((request, operation));
+            } else {
+                refused.push(request);
+            }
+        }
+        self.queries.extend(refused.into_iter().map(|id| (id, Query::Fail(error.clone()), 0)));
     }
 
     fn decide_requests(
@@ -356,6 +408,15 @@ impl Leader {
     /// Releases the replies and messages of the entry that was just applied to `ledger`.
     pub fn complete_entry(&mut self, ledger: &Ledger, now: Time, output: &mut Output) {
         self.entry_limit.record_commit(now.monotonic);
+        for (side, peer) in self.reconciler.complete_entry(ledger, output) {
+            if side == Side::Source {
+                self.sender.reload_link(ledger, peer);
+                self.acknowledged_peers.push(peer);
+            } else {
+                self.receiver.reload_link(ledger, peer);
+                self.receiver.send_feedback(peer);
+            }
+        }
         for peer in self.acknowledged_peers.drain(..) {
             self.requests
                 .report_credits(peer, ledger.outgoing[peer as usize].acknowledged.sequence);
@@ -376,10 +437,6 @@ impl Leader {
             };
             let response = query.answer(ledger, &self.sender).or_else(timeout);
             let is_pending = response.is_none();
-            if let Query::ResumePair { peer, .. } = *query {
-                self.sender.set_resume_requested(peer, is_pending);
-                self.receiver.set_resume_requested(ledger, peer, is_pending);
-            }
             output.responses.extend(response.map(|response| (*request, response)));
             is_pending
         });

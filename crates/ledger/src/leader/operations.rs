@@ -14,7 +14,7 @@ use crate::ledger::Ledger;
 const AUDIT_EPOCH_STEP_MAX: u64 = 1 << 24;
 
 /// An operation whose writes are in the log, and that is answered from the applied state.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug)]
 pub enum Query {
     Cancel {
         record: Record,
@@ -43,12 +43,12 @@ pub enum Query {
         destination: ShardId,
         probe_number: u64,
     },
-    /// Waits until both directions run and the peer has confirmed a probe.
+    /// Waits until the shard is open, both directions run and the peer has confirmed a probe.
     ResumePair {
         peer: ShardId,
         probe_number: u64,
     },
-    Fail(String),
+    Fail(RequestError),
 }
 
 /// Checks `operation` and returns its weight against the intake limits.
@@ -156,7 +156,8 @@ impl Planner<'_, '_> {
         let accounts = &self.decisions.ledger.accounts;
         let count = accounts.get_count() + (self.created.len() + external_ids.len()) as u64;
         if count > ACCOUNTS_PER_SHARD_MAX {
-            return Query::Fail(format!("a shard holds at most {ACCOUNTS_PER_SHARD_MAX} accounts"));
+            let message = format!("a shard holds at most {ACCOUNTS_PER_SHARD_MAX} accounts");
+            return Query::Fail(RequestError::Invalid(message));
         }
         let create = |external_id: String| {
             let is_new = accounts.find_account(&external_id).is_none()
@@ -217,6 +218,11 @@ impl Query {
                 let start = blocks.partition_point(|block| block.height < first_height);
                 Response::Blocks(blocks.range(start..).copied().collect())
             }
+            Self::Audit { .. } if ledger.has_halted_pair() => {
+                let message =
+                    format!("shard {} has a halted pair, so no cut is consistent", ledger.shard);
+                Response::Failed(RequestError::Unavailable(message))
+            }
             Self::Audit { epoch } => Response::Audit {
                 current_epoch: ledger.audit.epoch,
                 capture: ledger.get_audit_capture(epoch).cloned(),
@@ -226,10 +232,12 @@ impl Query {
                 Response::Quote(is_fresh.then(|| sender.get_quote(ledger, destination))?)
             }
             Self::ResumePair { peer, probe_number } => {
-                let is_running = !ledger.is_halted(peer) && sender.is_confirmed(peer, probe_number);
+                let is_running = ledger.get_recovery_phase() == RecoveryPhase::Open
+                    && !ledger.is_halted(peer)
+                    && sender.is_confirmed(peer, probe_number);
                 Response::PairResumed(is_running.then(|| ledger.get_pair(peer))?)
             }
-            Self::Fail(ref message) => Response::Failed(RequestError::Invalid(message.clone())),
+            Self::Fail(ref error) => Response::Failed(error.clone()),
         })
     }
 }

@@ -25,10 +25,6 @@ pub struct Outlink {
     pub window: Window,
     pub account_count: u64,
     pub is_halted: bool,
-    pub is_resume_requested: bool,
-    /// `next_send` when this leader took over. The best guess at where an unannounced rewind
-    /// diverges, since a rewind always comes with a new leader.
-    inherited_end: u64,
 
     /// Receipts below this sequence were sent and are presumed to arrive.
     pub next_transmit: u64,
@@ -69,16 +65,17 @@ pub struct Outlink {
 
 impl Outlink {
     pub fn new(pair: &Outgoing) -> Self {
-        Self {
-            next_send: pair.get_next_send(),
-            acknowledged: pair.acknowledged.sequence,
-            window: pair.window,
-            account_count: pair.account_count,
-            is_halted: pair.halt.is_some(),
-            inherited_end: pair.get_next_send(),
-            next_transmit: pair.acknowledged.sequence,
-            ..Self::default()
-        }
+        let mut link = Self::default();
+        link.load_pair(pair);
+        link
+    }
+
+    /// Takes the counters from `pair`, which no entry in flight may change.
+    pub fn load_pair(&mut self, pair: &Outgoing) {
+        (self.next_send, self.acknowledged) = (pair.get_next_send(), pair.acknowledged.sequence);
+        (self.window, self.account_count) = (pair.window, pair.account_count);
+        self.is_halted = pair.halt.is_some();
+        self.next_transmit = self.acknowledged;
     }
 
     #[inline]
@@ -119,38 +116,20 @@ impl Outlink {
         self.offered_count += 1;
     }
 
-    /// Checks `feedback` for a rewind and returns the transition to commit, if any.
+    /// Checks `feedback` for a rewind of either end, and returns the halt to commit, if any.
     ///
     /// The feedback's counters were committed, and `pair` is fully applied. So a contradiction is
     /// real however old the message is, unless this leader is deposed, and then the entry that
     /// would halt the pair cannot commit.
-    pub fn check_generation(&mut self, pair: &Outgoing, feedback: &Feedback) -> Option<PairUpdate> {
-        let Feedback { generation, next_expected, .. } = *feedback;
-        if generation < pair.generation {
-            return None;
-        }
-        let is_checksum_equal = pair.get_checksum(next_expected) == Some(feedback.checksum);
-        if let Some(Halt { common_end }) = pair.halt
-            && generation == pair.generation
-        {
-            if !(feedback.is_halted && (self.is_resume_requested || feedback.is_resume_requested)) {
-                return None;
-            }
-            let credited_end =
-                if is_checksum_equal { next_expected } else { common_end.min(next_expected) };
-            self.acknowledged = self.acknowledged.max(credited_end);
-            self.next_transmit = self.acknowledged;
-            (self.is_halted, self.is_resume_requested) = (false, false);
-            return Some(PairUpdate::ResumeOutgoing { acknowledged: self.acknowledged });
-        }
-        let is_consistent = next_expected < pair.acknowledged.sequence || is_checksum_equal;
-        if generation == pair.generation && is_consistent && !feedback.is_halted {
-            return None;
-        }
-        self.is_halted = true;
-        let common_end = pair.get_possible_divergence().unwrap_or(self.inherited_end);
-        let halt = pair.halt.unwrap_or(Halt { common_end });
-        Some(PairUpdate::HaltOutgoing { generation, halt })
+    pub fn check_feedback(&mut self, pair: &Outgoing, feedback: &Feedback) -> Option<PairUpdate> {
+        let Feedback { resume_count, next_expected, .. } = *feedback;
+        let is_consistent = !feedback.is_halted
+            && (next_expected < pair.acknowledged.sequence
+                || pair.get_checksum(next_expected) == Some(feedback.checksum));
+        let must_halt = resume_count > pair.resume_count
+            || resume_count == pair.resume_count && !is_consistent && pair.halt.is_none();
+        self.is_halted |= must_halt;
+        must_halt.then_some(PairUpdate::HaltOutgoing { resume_count, halt: Halt::default() })
     }
 
     /// Takes the counters and hints of a consistent `feedback`. Returns whether to send now.

@@ -49,8 +49,8 @@ pub struct Receiver {
     /// Sources that get feedback after the next entry, and after the entry in flight.
     due: ShardSet,
     replying: Vec<ShardId>,
-    /// Sources whose halt or resume is in the entry in flight.
-    transitioning: Vec<ShardId>,
+    /// Sources whose halt is in the entry in flight.
+    halting: Vec<ShardId>,
 }
 
 impl Receiver {
@@ -76,7 +76,7 @@ impl Receiver {
             requesting: ShardSet::default(),
             due: ShardSet::default(),
             replying: Vec::new(),
-            transitioning: Vec::new(),
+            halting: Vec::new(),
         };
         for peer in ledger.get_peers() {
             receiver.update_shared_window(peer);
@@ -111,9 +111,20 @@ impl Receiver {
         self.unsynchronized_count > 0 && self.remaining_quota > 0
     }
 
-    pub fn set_resume_requested(&mut self, ledger: &Ledger, peer: ShardId, is_requested: bool) {
-        let is_halted = ledger.incoming[peer as usize].is_halted;
-        self.links[peer as usize].is_resume_requested = is_requested && is_halted;
+    pub fn send_feedback(&mut self, peer: ShardId) {
+        self.due.insert(peer);
+    }
+
+    /// Follows a halt, or a change that reconciliation has applied to the pair. Either leaves no
+    /// backlog.
+    pub fn reload_link(&mut self, ledger: &Ledger, peer: ShardId) {
+        let link = &mut self.links[peer as usize];
+        self.backlog -= link.get_backlog();
+        self.unlogged_count -= link.get_unlogged_count();
+        self.shared_window -= link.shared_window;
+        self.unsynchronized_count -= u32::from(link.is_unsynchronized);
+        *link = Inlink::new(&ledger.incoming[peer as usize], None);
+        self.update_shared_window(peer);
     }
 
     pub fn receive_delivery(&mut self, ledger: &Ledger, peer: ShardId, delivery: &Delivery) {
@@ -123,15 +134,15 @@ impl Receiver {
             link.is_unsynchronized = false;
             self.unsynchronized_count -= 1;
         }
-        if link.transition.is_some() {
+        if link.halt.is_some() {
             return;
         }
-        link.transition = link.check_generation(pair, delivery, ledger.accounts.get_count());
-        if link.transition.is_some() {
+        link.halt = link.check_delivery(pair, delivery, ledger.accounts.get_index_end());
+        if link.halt.is_some() {
             self.backlog -= link.get_backlog();
             self.unlogged_count -= link.get_unlogged_count();
             link.drop_backlog();
-        } else if !pair.is_halted && delivery.generation == pair.generation {
+        } else if !pair.is_halted && delivery.resume_count == pair.resume_count {
             let arrived_count = link.accept_receipts(delivery, self.next_height);
             self.congestion.offered_count += link.accept_demand(delivery, ledger.get_height());
             self.congestion.arrived_count += arrived_count;
@@ -268,7 +279,7 @@ impl Receiver {
 
     fn get_deficit(&self, ledger: &Ledger, peer: ShardId) -> u64 {
         let link = &self.links[peer as usize];
-        if link.transition.is_some() || ledger.incoming[peer as usize].is_halted {
+        if link.halt.is_some() || ledger.incoming[peer as usize].is_halted {
             return 0;
         }
         let requested = if is_demand_live(link, ledger) { link.demand.requested_limit } else { 0 };
@@ -306,9 +317,9 @@ impl Receiver {
         for &peer in &self.replying {
             let link = &mut self.links[peer as usize];
             link.confirm();
-            if let Some(transition) = link.transition {
-                header.pair_updates.push((peer, transition));
-                self.transitioning.push(peer);
+            if let Some(halt) = link.halt {
+                header.pair_updates.push((peer, halt));
+                self.halting.push(peer);
             } else if link.window != ledger.incoming[peer as usize].window {
                 header.pair_updates.push((peer, PairUpdate::Incoming(link.window)));
             }
@@ -316,12 +327,8 @@ impl Receiver {
     }
 
     pub fn complete_entry(&mut self, ledger: &Ledger, output: &mut Output) {
-        for peer in std::mem::take(&mut self.transitioning) {
-            let link = &mut self.links[peer as usize];
-            self.shared_window -= link.shared_window;
-            self.unsynchronized_count -= u32::from(link.is_unsynchronized);
-            *link = Inlink::new(&ledger.incoming[peer as usize], None);
-            self.update_shared_window(peer);
+        for peer in std::mem::take(&mut self.halting) {
+            self.reload_link(ledger, peer);
         }
         self.serial.number += 1;
         for peer in self.replying.drain(..) {
@@ -329,14 +336,13 @@ impl Receiver {
             let feedback = Feedback {
                 serial: self.serial,
                 confirmed: link.confirmed,
-                generation: pair.generation,
+                resume_count: pair.resume_count,
                 is_halted: pair.is_halted,
-                is_resume_requested: link.is_resume_requested,
                 next_expected: pair.credited.sequence,
                 checksum: pair.credited.checksum,
                 resend_from: link.resend_from,
                 window: pair.window,
-                account_count: ledger.accounts.get_count(),
+                account_count: ledger.accounts.get_index_end(),
                 backlog: ledger.progress.open_block.backlog,
                 base_fee: self.congestion.base_fee,
             };

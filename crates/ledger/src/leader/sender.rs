@@ -92,9 +92,11 @@ impl Sender {
         self.links[peer as usize].confirmed_number >= probe_number
     }
 
-    pub fn set_resume_requested(&mut self, peer: ShardId, is_requested: bool) {
-        let link = &mut self.links[peer as usize];
-        link.is_resume_requested = is_requested && link.is_halted;
+    /// Follows a change that reconciliation has applied to the pair.
+    pub fn reload_link(&mut self, ledger: &Ledger, peer: ShardId) {
+        self.links[peer as usize].load_pair(&ledger.outgoing[peer as usize]);
+        self.changed.insert(peer);
+        self.send_probe(peer);
     }
 
     pub fn get_quote(&self, ledger: &Ledger, peer: ShardId) -> Quote {
@@ -113,10 +115,10 @@ impl Sender {
         for (peer, feedback) in std::mem::take(&mut self.feedback) {
             let (link, pair) = (&mut self.links[peer as usize], &ledger.outgoing[peer as usize]);
             link.feedback_index = None;
-            if let Some(transition) = link.check_generation(pair, &feedback) {
+            if let Some(transition) = link.check_feedback(pair, &feedback) {
                 header.pair_updates.push((peer, transition));
                 self.send_probe(peer);
-            } else if feedback.generation < pair.generation {
+            } else if feedback.resume_count < pair.resume_count {
                 // The feedback is stale, or the destination missed a resume or was rewound past it.
                 self.send_probe(peer);
             } else if !link.is_halted

@@ -7,8 +7,10 @@ use bursa_protocol::*;
 
 use super::{Ledger, RETAINED_BLOCK_COUNT};
 use crate::entry::{AccountUpdate, Header, PairUpdate, decode_entry};
+use crate::pair::{Incoming, Window};
 use crate::planted_bugs::{PlantedBug, is_planted};
-use crate::receipt::{Receipt, mix};
+use crate::receipt::{Position, Receipt, mix};
+use crate::stream::create_resume_record;
 
 /// This many records and their balances fit in the L1 cache.
 const BATCH_LENGTH: usize = 128;
@@ -60,7 +62,9 @@ impl Ledger {
         }
         self.apply_receipts(&header, &encoded, &mut records, &mut emit)?;
         for update in &header.account_updates {
-            emit(&self.apply_account_update(update)?.into());
+            let mut records = Vec::new();
+            self.apply_account_update(update, &mut records)?;
+            emit(&RecordBatch::from_iter(records));
         }
         self.advance_block(&header);
         Ok(())
@@ -84,6 +88,10 @@ impl Ledger {
                 .collect(),
         });
         self.audit.previous_epoch = std::mem::replace(&mut self.audit.epoch, epoch);
+        // The ends of a halted pair may disagree on what is in flight, so the capture fits no cut.
+        if self.has_halted_pair() {
+            self.audit.previous_epoch = epoch;
+        }
     }
 
     fn apply_pair_update(
@@ -106,26 +114,23 @@ impl Ledger {
             PairUpdate::Outgoing { window, .. } => outgoing.window.merge(window),
             PairUpdate::Incoming(window) => incoming.window.merge(window),
             PairUpdate::PeerAccountCount(count) => outgoing.account_count = count,
-            PairUpdate::HaltOutgoing { generation, halt } => {
-                (outgoing.generation, outgoing.halt) = (generation, Some(halt));
+            PairUpdate::HaltOutgoing { resume_count, halt } => {
+                (outgoing.resume_count, outgoing.halt) = (resume_count, Some(halt));
             }
-            PairUpdate::HaltIncoming { generation } => {
-                (incoming.generation, incoming.is_halted) = (generation, true);
+            PairUpdate::HaltIncoming { resume_count } => {
+                (incoming.resume_count, incoming.is_halted) = (resume_count, true);
                 self.backlogs.clear(peer);
             }
             PairUpdate::ResumeOutgoing { acknowledged } => {
                 ensure!(outgoing.halt.take().is_some(), "the pair to shard {peer} is not halted");
-                outgoing.generation += 1;
-                emit(&create_resume_record(self.shard, peer, acknowledged).into());
+                outgoing.resume_count += 1;
+                emit(&create_resume_record((self.shard, peer), acknowledged, 0).into());
             }
-            PairUpdate::ResumeIncoming { generation, credited, window, account_count } => {
+            PairUpdate::ResumeIncoming { resume_count, credited, window, account_count } => {
                 ensure!(incoming.is_halted, "the pair from shard {peer} is not halted");
                 ensure!(account_count <= ACCOUNTS_PER_SHARD_MAX, "{account_count} accounts");
-                let surplus = incoming.credited.amount.wrapping_sub(credited.amount).cast_signed();
-                self.audit.recovery_adjustment += i128::from(surplus);
-                *incoming =
-                    crate::pair::Incoming { generation, is_halted: false, credited, window };
-                emit(&create_resume_record(peer, self.shard, credited.sequence).into());
+                self.resume_incoming(peer, resume_count, credited, window);
+                emit(&create_resume_record((peer, self.shard), credited.sequence, 0).into());
                 // The source may hold receipts for accounts that this shard lost in a rewind.
                 while self.accounts.get_count() < account_count {
                     emit(&self.create_account(None).into());
@@ -135,6 +140,21 @@ impl Ledger {
             PairUpdate::Enqueue { .. } => {}
         }
         Ok(())
+    }
+
+    /// The amounts of the two positions differ only across a resume of format 1, which could skip or
+    /// repeat receipts.
+    pub(super) fn resume_incoming(
+        &mut self,
+        source: ShardId,
+        resume_count: u32,
+        credited: Position,
+        window: Window,
+    ) {
+        let pair = &mut self.incoming[source as usize];
+        let surplus = pair.credited.amount.wrapping_sub(credited.amount).cast_signed();
+        self.audit.recovery_adjustment += i128::from(surplus);
+        *pair = Incoming { resume_count, is_halted: false, credited, window };
     }
 
     fn apply_transfers(&mut self, records: &mut RecordBatch) -> Result {
@@ -207,24 +227,30 @@ impl Ledger {
         Ok(())
     }
 
-    fn apply_account_update(&mut self, update: &AccountUpdate) -> Result<Record> {
+    fn apply_account_update(
+        &mut self,
+        update: &AccountUpdate,
+        records: &mut Vec<Record>,
+    ) -> Result {
         match *update {
             AccountUpdate::Create { ref external_id } => {
                 let existing = self.accounts.find_account(external_id);
                 ensure!(existing.is_none(), "{update:?} duplicates account {existing:?}");
-                Ok(self.create_account(Some(external_id)))
+                records.push(self.create_account(Some(external_id)));
             }
             AccountUpdate::SetFrozen { account, is_frozen } => {
                 ensure!(self.accounts.get_balance(account).is_some(), "{update:?} has no account");
                 self.accounts.set_frozen(account, is_frozen);
                 let kind = if is_frozen { RecordKind::Frozen } else { RecordKind::Unfrozen };
-                Ok(create_record(kind, account, 0))
+                records.push(Record::new(kind, account, 0));
             }
+            AccountUpdate::Recovery(ref step) => self.apply_recovery_step(step, records)?,
         }
+        Ok(())
     }
 
     fn create_account(&mut self, external_id: Option<&str>) -> Record {
-        create_record(RecordKind::AccountCreated, 0, self.accounts.create_account(external_id))
+        Record::new(RecordKind::AccountCreated, 0, self.accounts.create_account(external_id))
     }
 
     fn advance_block(&mut self, header: &Header) {
@@ -246,13 +272,4 @@ impl Ledger {
 
 pub(super) fn split_into_batches(length: usize) -> impl Iterator<Item = Range<usize>> {
     (0..length).step_by(BATCH_LENGTH).map(move |start| start..length.min(start + BATCH_LENGTH))
-}
-
-fn create_record(kind: RecordKind, from: AccountId, to: AccountId) -> Record {
-    Record { kind, id: TransferId::nil(), from, to, amount: 0, fee: 0, sequence: 0 }
-}
-
-/// The record's `sequence` is where the stream continues.
-fn create_resume_record(source: ShardId, destination: ShardId, sequence: u64) -> Record {
-    Record { sequence, ..create_record(RecordKind::PairResumed, source.into(), destination.into()) }
 }

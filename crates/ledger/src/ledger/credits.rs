@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use bursa_protocol::{Record, RecordBatch, RecordKind, TransferId};
+use bursa_protocol::{Record, RecordBatch, RecordKind};
 
 use super::Ledger;
 use super::apply::{Result, create_violation, ensure, split_into_batches};
@@ -78,7 +78,8 @@ impl Ledger {
             run.length > 0
         });
         for indexes in split_into_batches(receipts.len()) {
-            let mut records = receipts[indexes].iter().map(create_credit_record).collect();
+            let create_record = |receipt: &Receipt| receipt.to_record(RecordKind::Credit, 0);
+            let mut records = receipts[indexes].iter().map(create_record).collect();
             self.apply_credits(&mut dequeued_runs, &mut records)?;
             emit(&records);
         }
@@ -133,9 +134,4 @@ impl Ledger {
 
 fn count_credits(runs: &VecDeque<CreditRun>) -> usize {
     runs.iter().fold(0, |total, run| run.length.saturating_add(total))
-}
-
-fn create_credit_record(&Receipt { id, from, to, amount }: &Receipt) -> Record {
-    let id = TransferId::from_u64_pair(id.0, id.1);
-    Record { kind: RecordKind::Credit, id, from, to, amount, fee: 0, sequence: 0 }
 }

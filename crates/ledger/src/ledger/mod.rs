@@ -2,6 +2,7 @@
 
 mod apply;
 mod credits;
+mod recovery;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,14 +12,17 @@ use bursa_protocol::*;
 use serde::{Deserialize, Serialize};
 
 pub use self::apply::InvariantViolation;
+use self::recovery::RecoveryState;
+pub(crate) use self::recovery::{ENTRY_COPIES_MAX, RecoveryStep};
 use crate::accounts::{Accounts, get_genesis_count};
 use crate::backlog::Backlogs;
 use crate::limits::Limits;
 use crate::message::{Body, Delivery, PairMessage};
 use crate::pair::{Incoming, Outgoing, Window};
 use crate::receipt::mix;
+use crate::stream::Side;
 
-/// Format 2 appends `backlogs` to format 1.
+/// Format 2 adds the account indexes, `backlogs` and `recovery` to format 1.
 const SNAPSHOT_VERSION: u8 = 2;
 
 const RETAINED_BLOCK_COUNT: usize = 4096;
@@ -36,6 +40,7 @@ pub struct Ledger {
     pub(crate) backlogs: Backlogs,
     pub(crate) progress: Progress,
     pub(crate) audit: AuditState,
+    recovery: RecoveryState,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -86,6 +91,7 @@ impl Ledger {
                 ..Progress::default()
             },
             audit: AuditState::default(),
+            recovery: RecoveryState::default(),
         }
     }
 
@@ -93,7 +99,7 @@ impl Ledger {
         encode_value(&(SNAPSHOT_VERSION, self.config, self.shard), output);
         self.accounts.encode(output);
         encode_value(&(&self.outgoing, &self.incoming, &self.progress, &self.audit), output);
-        encode_value(&self.backlogs, output);
+        encode_value(&(&self.backlogs, &self.recovery), output);
     }
 
     pub fn decode_snapshot(
@@ -110,10 +116,10 @@ impl Ledger {
             return Err(DecodeError(format!("snapshot of {owner:?}, not {:?}", (config, shard))));
         }
         let mut ledger = Self::new(config, shard);
-        ledger.accounts.restore(&mut input)?;
+        ledger.accounts.restore(&mut input, version)?;
         (ledger.outgoing, ledger.incoming, ledger.progress, ledger.audit) = take_value(&mut input)?;
         if version >= 2 {
-            ledger.backlogs = take_value(&mut input)?;
+            (ledger.backlogs, ledger.recovery) = take_value(&mut input)?;
         }
         if !input.is_empty() {
             return Err(DecodeError(format!("{} trailing bytes", input.len())));
@@ -126,14 +132,6 @@ impl Ledger {
             )));
         }
         Ok(ledger)
-    }
-
-    /// Records that committed entries after this state may be lost, so that a resume can tell the
-    /// receipts saved from now on from older ones. Every replica must start from the result.
-    pub fn mark_recovered(&mut self) {
-        for pair in &mut self.outgoing {
-            pair.recovered_end = pair.get_possible_divergence().or(Some(pair.get_next_send()));
-        }
     }
 
     /// Returns a running digest of every applied entry and of the balances that it left.
@@ -151,9 +149,11 @@ impl Ledger {
         self.progress.open_block.height
     }
 
-    /// Whether a block was sealed or a receipt saved since genesis.
+    /// Whether a block was sealed, a receipt saved or the shard recovered since genesis.
     pub(crate) fn has_history(&self) -> bool {
-        self.get_height() > 0 || self.progress.debit_count > 0
+        self.get_height() > 0
+            || self.progress.debit_count > 0
+            || self.recovery.summary.recovery_count > 0
     }
 
     pub fn get_summary(&self) -> ShardSummary {
@@ -172,6 +172,7 @@ impl Ledger {
             outbox_receipts: self.outgoing.iter().map(|pair| pair.outbox.len() as u64).sum(),
             oldest_receipt_age_blocks: oldest_height.map_or(0, |saved| open_block.height - saved),
             halted_pair_count: self.get_peers().filter(|&peer| self.is_halted(peer)).count() as u32,
+            recovery: self.recovery.summary,
             local_count,
             debit_count,
             credit_count,
@@ -200,7 +201,18 @@ impl Ledger {
     }
 
     pub(crate) fn is_halted(&self, peer: ShardId) -> bool {
-        self.outgoing[peer as usize].halt.is_some() || self.incoming[peer as usize].is_halted
+        Side::ALL.into_iter().any(|side| self.is_side_halted(side, peer))
+    }
+
+    pub(crate) fn is_side_halted(&self, side: Side, peer: ShardId) -> bool {
+        match side {
+            Side::Source => self.outgoing[peer as usize].halt.is_some(),
+            Side::Destination => self.incoming[peer as usize].is_halted,
+        }
+    }
+
+    pub(crate) fn has_halted_pair(&self) -> bool {
+        self.get_peers().any(|peer| self.is_halted(peer))
     }
 
     pub(crate) fn is_peer(&self, shard: ShardId) -> bool {

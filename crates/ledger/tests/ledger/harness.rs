@@ -1,6 +1,7 @@
 //! Several shards on virtual time. An entry commits one tick after it is built.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use rand::prelude::*;
 pub const BALANCE: Amount = 1_000_000;
 pub const TICKS_PER_BLOCK: u64 = 10;
 const BLOCK_INTERVAL_MS: u32 = 500;
+const START_UNIX_MS: u64 = 1_800_000_000_000;
 
 pub struct Cluster {
     pub config: LedgerConfig,
@@ -83,10 +85,14 @@ impl Shard {
         let Some(entry) = self.entry_in_flight.take() else { return false };
         let History { records, settled } = &mut self.history;
         let first = records.len();
+        let is_open = self.ledger.get_recovery_phase() == RecoveryPhase::Open;
         self.ledger.apply(&entry, &mut |_, applied| records.extend(applied.iter())).unwrap();
         for record in records[first..].iter().filter(|record| record.kind.settles_id()) {
-            let previous = settled.insert((record.from, record.id), *record);
-            assert_eq!(previous, None, "{record:?} settles its id a second time");
+            let previous = settled.get(&(record.from, record.id));
+            // A shard that did not know of its rewind may have rejected the id of a lost debit.
+            let is_restored = !is_open && previous.is_some_and(|first| first.kind != record.kind);
+            assert!(previous.is_none() || is_restored, "{record:?} settles its id a second time");
+            settled.entry((record.from, record.id)).or_insert(*record);
         }
         true
     }
@@ -141,8 +147,8 @@ impl Cluster {
     }
 
     pub fn get_time(&self) -> Time {
-        let unix_ms = self.tick * u64::from(BLOCK_INTERVAL_MS) / TICKS_PER_BLOCK;
-        Time { monotonic: Duration::from_millis(unix_ms), unix_ms }
+        let elapsed_ms = self.tick * u64::from(BLOCK_INTERVAL_MS) / TICKS_PER_BLOCK;
+        Time { monotonic: Duration::from_millis(elapsed_ms), unix_ms: START_UNIX_MS + elapsed_ms }
     }
 
     pub fn get_ledger(&self, shard: ShardId) -> &Ledger {
@@ -224,6 +230,16 @@ impl Cluster {
         for (to, message) in output.messages {
             self.network.send(self.tick, shard, to, &message);
         }
+        for read in output.stream_reads {
+            let Shard { ledger, history, leader, .. } = &mut self.shards[shard as usize];
+            let Ok(page) = read.run(history.records.len() as u64, |indexes| {
+                let records = &history.records[indexes.start as usize..indexes.end as usize];
+                Ok::<_, Infallible>(records.to_vec())
+            });
+            let mut output = Output::default();
+            leader.as_mut().unwrap().complete_stream_read(ledger, &read, Some(page), &mut output);
+            self.route_output(shard, output);
+        }
     }
 
     /// A request to a shard without a leader is never answered.
@@ -302,29 +318,51 @@ impl Cluster {
         Audit::from_captures(&shards.map(get_capture).collect::<Vec<_>>())
     }
 
-    pub fn get_halted_count(&self) -> u32 {
-        self.shards.iter().map(|shard| shard.ledger.get_summary().halted_pair_count).sum()
-    }
-
     /// Asserts that each pair's credits equal its debits in order, and that no pair is halted.
     pub fn assert_settled(&self) {
-        let get_streams = |kind| {
-            let mut streams: BTreeMap<_, Vec<Record>> = BTreeMap::new();
-            let records = self.shards.iter().flat_map(|shard| &shard.history.records);
-            for record in records.filter(|record| record.kind == kind) {
-                let pair =
-                    [record.from, record.to].map(|id| get_shard(id, self.config.shard_count));
-                let stream = streams.entry(pair).or_default();
-                assert_eq!(record.sequence, stream.len() as u64, "{record:?}");
-                stream.push(Record { kind: RecordKind::Credit, fee: 0, ..*record });
-            }
-            streams
-        };
-        assert!(get_streams(RecordKind::Debit) == get_streams(RecordKind::Credit));
-        assert_eq!(self.get_halted_count(), 0);
-        assert!(self.shards.iter().all(|shard| shard.ledger.get_summary().outbox_receipts == 0));
+        assert!(self.get_streams(RecordKind::Debit) == self.get_streams(RecordKind::Credit));
+        self.assert_idle();
+    }
+
+    /// Like [`Self::assert_settled`], but the ends of a pair may have different orders.
+    #[track_caller]
+    pub fn assert_reconciled(&self) {
+        self.assert_idle();
+        let [debits, credits] = [RecordKind::Debit, RecordKind::Credit].map(|kind| {
+            let mut receipts = Vec::from_iter(self.get_streams(kind).into_values().flatten());
+            receipts.sort_unstable();
+            receipts
+        });
+        assert!(debits == credits, "{} debits, {} credits", debits.len(), credits.len());
+        let is_unique =
+            credits.is_sorted_by(|first, second| (first.0, first.1) < (second.0, second.1));
+        assert!(is_unique, "an id was paid twice");
+    }
+
+    #[track_caller]
+    fn assert_idle(&self) {
+        for summary in self.shards.iter().map(|shard| shard.ledger.get_summary()) {
+            let state =
+                (summary.recovery.phase, summary.halted_pair_count, summary.outbox_receipts);
+            assert_eq!(state, (RecoveryPhase::Open, 0, 0));
+        }
+    }
+
+    /// Returns the records of `kind` by pair, and asserts that their sequences are consecutive.
+    fn get_streams(&self, kind: RecordKind) -> BTreeMap<[ShardId; 2], Vec<ReceiptFields>> {
+        let mut streams: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let records = self.shards.iter().flat_map(|shard| &shard.history.records);
+        for record in records.filter(|record| record.kind == kind) {
+            let pair = [record.from, record.to].map(|id| get_shard(id, self.config.shard_count));
+            let stream = streams.entry(pair).or_default();
+            assert_eq!(record.sequence, stream.len() as u64, "{record:?}");
+            stream.push((record.from, record.id, record.to, record.amount));
+        }
+        streams
     }
 }
+
+type ReceiptFields = (AccountId, TransferId, AccountId, Amount);
 
 /// Returns each result's reason, or its status if it has none.
 pub fn get_outcomes(results: &[TransferResult]) -> Vec<&'static str> {

@@ -1,115 +1,270 @@
-//! A shard that comes back with an old state: detection, halt and resume.
+//! A shard that comes back with an old state: detection and reconciliation.
 
 use bursa_protocol::*;
 
 use crate::harness::*;
 
+/// Pays from account 0 on shard 0 to account 1 on shard 1.
 fn send_transfer(cluster: &mut Cluster, id: u64, amount: Amount) -> &'static str {
-    get_outcomes(&cluster.execute_transfers(&[create_transfer(id, 0, 1, amount)], Wait::Credited))
-        [0]
+    pay(cluster, create_transfer(id, 0, 1, amount))
 }
 
+fn pay(cluster: &mut Cluster, transfer: Transfer) -> &'static str {
+    get_outcomes(&cluster.execute_transfers(&[transfer], Wait::Credited))
+        .first()
+        .unwrap_or(&"closed")
+}
+
+/// A rewind that the shard does not know of.
 fn rewind_shard(cluster: &mut Cluster, index: ShardId, backup: Shard) {
     cluster.shards[index as usize] = backup;
     cluster.start_leader(index);
 }
 
-/// Checks the halt at both ends, resumes it from `operator_shard` and checks the audit.
-#[track_caller]
-fn check_recovery(cluster: &mut Cluster, operator_shard: ShardId, expected_adjustment: i128) {
-    cluster.run_blocks(4);
-    assert_eq!(cluster.get_halted_count(), 2);
-    assert_eq!(send_transfer(cluster, 100, 1), "destination_unavailable");
-
-    let response =
-        cluster.execute(operator_shard, LedgerOperation::ResumePair { peer: 1 - operator_shard });
-    assert!(
-        matches!(response, Response::PairResumed(PairStatus { halted: false, .. })),
-        "{response:?}"
-    );
-    (0..cluster.network.sent.len()).for_each(|index| cluster.deliver_message(index));
-    assert_eq!(send_transfer(cluster, 100, 1), "credited");
-    let audit = cluster.run_audit(1);
-    assert_eq!((audit.is_ok(), audit.recovery_adjustment), (true, expected_adjustment));
-    assert_eq!(cluster.get_halted_count(), 0);
-}
-
-#[test]
-fn a_rewind_of_either_end_halts_the_pair_and_shows_in_the_audit() {
-    // A rewound source forgets a debit, which creates money. A rewound destination loses a credit.
-    for (rewound_shard, adjustment) in [(0, 30), (1, -30)] {
-        for operator_shard in [0, 1] {
-            let mut cluster = Cluster::new(2, 100);
-            send_transfer(&mut cluster, 1, 5);
-            cluster.run_blocks(1);
-            let backup = cluster.shards[rewound_shard as usize].clone();
-            send_transfer(&mut cluster, 2, 30);
-            rewind_shard(&mut cluster, rewound_shard, backup);
-            check_recovery(&mut cluster, operator_shard, adjustment);
-        }
-    }
-}
-
-#[test]
-fn a_reused_sequence_is_detected_and_its_receipt_is_credited_after_the_resume() {
-    let mut cluster = Cluster::new(2, 100);
-    cluster.run_blocks(2);
-    cluster.execute_transfers(&[create_transfer(1, 0, 1, 5)], Wait::Saved);
-    let backup = cluster.shards[0].clone();
-    send_transfer(&mut cluster, 2, 30);
-
-    rewind_shard(&mut cluster, 0, backup);
-    let results = cluster.execute_transfers(&[create_transfer(3, 0, 1, 700)], Wait::Saved);
-    assert_eq!(results, [TransferResult::Saved { fee: 0, sequence: 1, replayed: false }]);
-    check_recovery(&mut cluster, 0, 30);
-    assert_eq!(cluster.get_balance(1), BALANCE + 5 + 30 + 700 + 1);
-}
-
-#[test]
-fn a_receipt_for_a_lost_account_is_credited_after_the_resume() {
-    let mut cluster = Cluster::new(2, 100);
-    cluster.run_blocks(2);
-    let backup = cluster.shards[1].clone();
-    let keys = (0..).map(|index: u32| index.to_string());
-    let external_ids = keys.filter(|key| get_external_id_shard(key, 2) == 1).take(1).collect();
-    cluster.execute(1, LedgerOperation::CreateAccounts { external_ids });
-    cluster.execute_transfers(&[create_transfer(1, 0, 201, 9)], Wait::Saved);
-
-    rewind_shard(&mut cluster, 1, backup);
-    check_recovery(&mut cluster, 1, 0);
-    assert_eq!(cluster.get_balance(201), 9);
-}
-
-#[test]
-fn a_rewind_past_an_earlier_resume_halts_the_pair_again() {
-    for (rewound_shard, adjustment) in [(0, 31), (1, -31)] {
-        let mut cluster = Cluster::new(2, 100);
-        cluster.run_blocks(2);
-        let backup = cluster.shards[rewound_shard as usize].clone();
-        send_transfer(&mut cluster, 1, 30);
-        rewind_shard(&mut cluster, rewound_shard, backup.clone());
-        cluster.run_blocks(4);
-        cluster.execute(0, LedgerOperation::ResumePair { peer: 1 });
-        send_transfer(&mut cluster, 2, 1);
-
-        rewind_shard(&mut cluster, rewound_shard, backup);
-        check_recovery(&mut cluster, 0, adjustment);
-    }
-}
-
-#[test]
-fn a_failover_before_the_rewind_is_detected_loses_no_receipt() {
-    let mut cluster = Cluster::new(2, 100);
-    cluster.run_blocks(2);
-    let mut backup = cluster.shards[0].clone();
-    send_transfer(&mut cluster, 1, 30);
-
-    cluster.network.blocked.extend([(0, 1), (1, 0)]);
+fn recover_shard(cluster: &mut Cluster, index: ShardId, mut backup: Shard) {
     backup.ledger.mark_recovered();
-    rewind_shard(&mut cluster, 0, backup);
-    cluster.execute_transfers(&[create_transfer(2, 0, 1, 700)], Wait::Saved);
+    rewind_shard(cluster, index, backup);
+}
+
+fn create_cluster(shard_count: u32) -> Cluster {
+    let mut cluster = Cluster::new(shard_count, 100);
+    cluster.run_blocks(2);
+    cluster
+}
+
+fn create_account(cluster: &mut Cluster, shard: ShardId, prefix: &str) -> Option<AccountId> {
+    let keys = (0..).map(|index: u32| format!("{prefix}-{index}"));
+    let is_on_shard =
+        |key: &String| get_external_id_shard(key, cluster.config.shard_count) == shard;
+    let external_ids = keys.filter(is_on_shard).take(1).collect();
+    match cluster.execute(shard, LedgerOperation::CreateAccounts { external_ids }) {
+        Response::AccountsCreated(accounts) => Some(accounts[0].id),
+        _ => None,
+    }
+}
+
+fn get_recovery(cluster: &Cluster, shard: ShardId) -> RecoverySummary {
+    cluster.get_ledger(shard).get_summary().recovery
+}
+
+/// Waits for the reconciliation, replays every message ever sent, and checks the books.
+#[track_caller]
+fn assert_reconciled(cluster: &mut Cluster, expected_adjustment: i128) {
+    cluster.run_blocks(8);
+    cluster.assert_reconciled();
+    (0..cluster.network.sent.len()).for_each(|index| cluster.deliver_message(index));
+    cluster.run_blocks(8);
+    cluster.assert_reconciled();
+    let audit = cluster.run_audit(cluster.network.sent.len() as u64);
+    assert_eq!((audit.is_ok(), audit.recovery_adjustment), (true, expected_adjustment));
+}
+
+#[test]
+fn a_recovery_of_either_end_keeps_a_credited_transfer_and_its_id() {
+    for shard in [0, 1] {
+        let mut cluster = create_cluster(2);
+        send_transfer(&mut cluster, 1, 5);
+        let backup = cluster.shards[shard as usize].clone();
+        send_transfer(&mut cluster, 2, 30);
+        recover_shard(&mut cluster, shard, backup);
+        assert_reconciled(&mut cluster, 0);
+
+        let results = cluster.execute_transfers(&[create_transfer(2, 0, 1, 30)], Wait::Saved);
+        assert_eq!(
+            results,
+            [TransferResult::Credited { fee: 0, sequence: Some(1), replayed: true }]
+        );
+        assert_eq!([0, 1].map(|id| cluster.get_balance(id)), [BALANCE - 35, BALANCE + 35]);
+        let summary = get_recovery(&cluster, shard);
+        let expected_counts = if shard == 0 { (1, 0) } else { (0, 1) };
+        assert_eq!((summary.restored_debit_count, summary.replayed_credit_count), expected_counts);
+        assert_eq!(send_transfer(&mut cluster, 3, 1), "credited");
+    }
+}
+
+#[test]
+fn a_recovered_shard_is_closed_until_every_peer_has_answered() {
+    let mut cluster = create_cluster(3);
+    let backup = cluster.shards[0].clone();
+    pay(&mut cluster, create_transfer(1, 0, 2, 30));
+    cluster.stop_leader(2, false);
+    recover_shard(&mut cluster, 0, backup);
+    cluster.run_blocks(20);
+    assert_eq!(pay(&mut cluster, create_transfer(1, 0, 3, 30)), "closed");
+    assert_eq!(create_account(&mut cluster, 0, "customer"), None);
+    let response = cluster.execute(0, LedgerOperation::GetAccounts { accounts: vec![0] });
+    assert!(matches!(response, Response::Failed(RequestError::Unavailable(_))), "{response:?}");
+    assert_eq!(pay(&mut cluster, create_transfer(1, 1, 0, 1)), "destination_unavailable");
+    assert_eq!(pay(&mut cluster, create_transfer(2, 1, 4, 1)), "credited");
+
+    cluster.start_leader(2);
+    assert_reconciled(&mut cluster, 0);
+    assert_eq!(pay(&mut cluster, create_transfer(1, 0, 3, 30)), "id_conflict");
+}
+
+#[test]
+fn an_unannounced_rewind_stops_only_the_rewound_shard_until_an_operator_acts() {
+    for shard in [0, 1] {
+        let mut cluster = create_cluster(2);
+        let backup = cluster.shards[shard as usize].clone();
+        send_transfer(&mut cluster, 1, 30);
+        rewind_shard(&mut cluster, shard, backup);
+        cluster.run_blocks(20);
+        let witness = 1 - shard;
+        assert_eq!(get_recovery(&cluster, shard).phase, RecoveryPhase::Rewound { witness });
+        assert_eq!(get_recovery(&cluster, witness).phase, RecoveryPhase::Open);
+        let [rewound, intact] = [shard, witness].map(AccountId::from);
+        assert_eq!(pay(&mut cluster, create_transfer(9, rewound, rewound + 2, 1)), "closed");
+        assert_eq!(
+            pay(&mut cluster, create_transfer(9, intact, rewound, 1)),
+            "destination_unavailable"
+        );
+
+        let response = cluster.execute(shard, LedgerOperation::ResumePair { peer: witness });
+        assert!(
+            matches!(response, Response::PairResumed(PairStatus { halted: false, .. })),
+            "{response:?}"
+        );
+        assert_reconciled(&mut cluster, 0);
+        assert_eq!([0, 1].map(|id| cluster.get_balance(id)), [BALANCE - 30, BALANCE + 30]);
+    }
+}
+
+#[test]
+fn diverged_streams_are_merged_and_a_resent_transfer_is_paid_once() {
+    let mut cluster = create_cluster(2);
+    let backup = cluster.shards[0].clone();
+    send_transfer(&mut cluster, 1, 30);
+    send_transfer(&mut cluster, 2, 4);
+    cluster.network.blocked.extend([(0, 1), (1, 0)]);
+    rewind_shard(&mut cluster, 0, backup.clone());
+    let transfers =
+        [(3, 700), (4, 8000), (1, 30)].map(|(id, amount)| create_transfer(id, 0, 1, amount));
+    assert_eq!(get_outcomes(&cluster.execute_transfers(&transfers, Wait::Saved)), ["saved"; 3]);
     cluster.start_leader(0);
     cluster.network.blocked.clear();
-    check_recovery(&mut cluster, 0, 30);
-    assert_eq!(cluster.get_balance(1), BALANCE + 30 + 700 + 1);
+    cluster.run_blocks(4);
+    cluster.execute(0, LedgerOperation::ResumePair { peer: 1 });
+    assert_reconciled(&mut cluster, 0);
+    let expected = [BALANCE - 8734, BALANCE + 8734];
+    assert_eq!([0, 1].map(|id| cluster.get_balance(id)), expected);
+
+    // The search for a common point now has to pass the resume, where the checksum was replaced.
+    recover_shard(&mut cluster, 0, backup);
+    assert_reconciled(&mut cluster, 0);
+    assert_eq!([0, 1].map(|id| cluster.get_balance(id)), expected);
+}
+
+#[test]
+fn a_second_recovery_credits_nothing_twice() {
+    let mut cluster = create_cluster(2);
+    let backup = cluster.shards[0].clone();
+    recover_shard(&mut cluster, 0, backup);
+    cluster.run_blocks(200);
+    cluster.execute_transfers(&[create_transfer(1, 0, 1, 700)], Wait::Saved);
+    let backup = cluster.shards[0].clone();
+    send_transfer(&mut cluster, 2, 30);
+    recover_shard(&mut cluster, 0, backup);
+    assert_reconciled(&mut cluster, 0);
+    assert_eq!(cluster.get_balance(1), BALANCE + 700 + 30);
+}
+
+#[test]
+fn both_ends_keep_whatever_either_still_holds() {
+    for first_rewound in [0, 1] {
+        let mut cluster = create_cluster(2);
+        let older = cluster.shards[first_rewound as usize].clone();
+        pay(&mut cluster, create_transfer(1, 0, 1, 30));
+        pay(&mut cluster, create_transfer(1, 1, 0, 4));
+        let newer = cluster.shards[1 - first_rewound as usize].clone();
+        pay(&mut cluster, create_transfer(2, 0, 1, 700));
+        recover_shard(&mut cluster, first_rewound, older);
+        recover_shard(&mut cluster, 1 - first_rewound, newer);
+        cluster.run_blocks(8);
+        cluster.assert_reconciled();
+        assert_eq!([0, 1].map(|id| cluster.get_balance(id)), [BALANCE - 26, BALANCE + 26]);
+    }
+}
+
+#[test]
+fn lost_credits_fund_lost_debits_and_the_recovery_account_pays_the_rest() {
+    let mut cluster = create_cluster(3);
+    let backup = cluster.shards[0].clone();
+    pay(&mut cluster, create_transfer(1, 2, 0, 500));
+    pay(&mut cluster, create_transfer(2, 3, 0, 70));
+    pay(&mut cluster, create_transfer(3, 0, 1, BALANCE + 570));
+    recover_shard(&mut cluster, 0, backup);
+    assert_reconciled(&mut cluster, 70);
+    assert_eq!([0, 3].map(|id| cluster.get_balance(id)), [0, BALANCE]);
+    assert_eq!(get_recovery(&cluster, 0).shortfall, 70);
+    let records = cluster.shards[0].history.records.iter();
+    let shortfalls = records.filter(|record| record.kind == RecordKind::Shortfall);
+    let expected = (create_transfer(3, 0, 1, 0).id, RECOVERY_ACCOUNT, 0, 70);
+    assert_eq!(Vec::from_iter(shortfalls.map(|r| (r.id, r.from, r.to, r.amount))), [expected]);
+}
+
+#[test]
+fn a_receipt_for_a_lost_account_reaches_no_other_customer() {
+    let mut cluster = create_cluster(2);
+    let backup = cluster.shards[1].clone();
+    let lost = create_account(&mut cluster, 1, "first").unwrap();
+    cluster.execute(0, LedgerOperation::GetQuote { destination: 1 });
+    let unheard_of = create_account(&mut cluster, 1, "second").unwrap();
+    cluster.network.blocked.extend([(0, 1), (1, 0)]);
+    let results = cluster.execute_transfers(&[create_transfer(1, 0, lost, 9)], Wait::Saved);
+    assert_eq!(get_outcomes(&results), ["saved"]);
+    recover_shard(&mut cluster, 1, backup.clone());
+    assert_eq!(create_account(&mut cluster, 1, "third"), None);
+    cluster.network.blocked.clear();
+    assert_reconciled(&mut cluster, 0);
+    let account = cluster.get_ledger(1).get_account(lost).unwrap();
+    assert_eq!((account.balance, account.external_id), (9, None));
+
+    let third = create_account(&mut cluster, 1, "third").unwrap();
+    assert_eq!(pay(&mut cluster, create_transfer(2, 0, third, 1)), "credited");
+    assert_eq!(pay(&mut cluster, create_transfer(3, 0, unheard_of, 1)), "unknown_account");
+    let fourth = create_account(&mut cluster, 1, "fourth").unwrap();
+    recover_shard(&mut cluster, 1, backup);
+    cluster.run_blocks(8);
+    let fifth = create_account(&mut cluster, 1, "fifth").unwrap();
+    assert!(
+        [lost, unheard_of, third, fourth, fifth].is_sorted_by(|earlier, later| earlier < later)
+    );
+    assert_eq!([lost, third].map(|id| cluster.get_balance(id)), [9, 1]);
+}
+
+#[test]
+fn a_lost_payer_that_no_peer_had_counted_is_recreated() {
+    let mut cluster = create_cluster(2);
+    let backup = cluster.shards[0].clone();
+    let payer = create_account(&mut cluster, 0, "payer").unwrap();
+    pay(&mut cluster, create_transfer(1, 0, payer, 50));
+    pay(&mut cluster, create_transfer(2, payer, 1, 20));
+    recover_shard(&mut cluster, 0, backup);
+    assert_reconciled(&mut cluster, 20);
+    assert_eq!(pay(&mut cluster, create_transfer(2, payer, 1, 20)), "credited");
+    assert_eq!(pay(&mut cluster, create_transfer(3, 1, payer, 5)), "credited");
+    assert_eq!([payer, 1].map(|id| cluster.get_balance(id)), [5, BALANCE + 15]);
+}
+
+#[test]
+fn a_loss_of_many_pages_and_entries_is_restored_through_leader_changes() {
+    let mut cluster = Cluster::new(2, 100_000);
+    let backup = cluster.shards[0].clone();
+    for batch in 0..5 {
+        for from in [0, 1] {
+            let ids = batch * 10_000..(batch + 1) * 10_000;
+            let transfers: Vec<_> =
+                ids.map(|id| create_transfer(id, from, 1 - from, 1 + from)).collect();
+            cluster.execute_transfers(&transfers, Wait::Credited);
+        }
+    }
+    recover_shard(&mut cluster, 0, backup);
+    while get_recovery(&cluster, 0).replayed_credit_count == 0 {
+        cluster.run_tick();
+    }
+    assert!(get_recovery(&cluster, 0).replayed_credit_count < 50_000);
+    (0..2).for_each(|shard| cluster.start_leader(shard));
+    assert_reconciled(&mut cluster, 0);
+    assert_eq!(cluster.get_balance(0), BALANCE + 50_000);
 }

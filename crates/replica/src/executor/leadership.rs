@@ -8,7 +8,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_ledger::{Leader, Output, PairMessage, RequestId};
+use bursa_ledger::{Leader, Ledger, Output, PairMessage, RequestId};
 use bursa_protocol::wire::encode_value;
 use bursa_protocol::{
     CLUSTER_MAP_SHARD, ClusterMap, LedgerOperation, Operation, RequestError, Response, ShardId,
@@ -225,19 +225,32 @@ impl ShardExecutor {
         message: PairMessage,
         context: &NodeContext,
     ) {
-        let (Some(leadership), Some(machine)) = (&mut self.leadership, &self.machine) else {
-            return;
-        };
-        match &mut leadership.state {
-            LeaderState::Serving { leader, .. } => {
-                let mut output = Output::default();
-                leader.receive(&machine.ledger, source, message, context.now, &mut output);
-                leadership.emit(output, context, &mut self.output);
-            }
-            LeaderState::Preparing { messages, .. } if messages.len() < EARLY_MESSAGES_MAX => {
+        match self.leadership.as_mut().map(|leadership| &mut leadership.state) {
+            Some(LeaderState::Preparing { messages, .. })
+                if messages.len() < EARLY_MESSAGES_MAX =>
+            {
                 messages.push((source, message));
             }
-            LeaderState::Preparing { .. } => {}
+            _ => self.run_leader(context, |leader, ledger, output| {
+                leader.receive(ledger, source, message, context.now, output);
+            }),
+        }
+    }
+
+    /// Calls `step` if this replica serves as leader, and acts on its output.
+    pub(super) fn run_leader(
+        &mut self,
+        context: &NodeContext,
+        step: impl FnOnce(&mut Leader, &Ledger, &mut Output),
+    ) {
+        if let (Some(leadership), Some(machine)) = (&mut self.leadership, &self.machine)
+            && let LeaderState::Serving { leader, .. } = &mut leadership.state
+        {
+            let mut output = Output::default();
+            step(leader, &machine.ledger, &mut output);
+            let stream_reads = mem::take(&mut output.stream_reads);
+            leadership.emit(output, context, &mut self.output);
+            stream_reads.into_iter().for_each(|read| self.start_stream_read(read));
         }
     }
 
@@ -345,20 +358,18 @@ impl ShardExecutor {
     /// Releases what waited for the entry that was just applied.
     pub(super) fn complete_entry(&mut self, context: &NodeContext) {
         let (applied_index, map) = (self.raft.get_applied_index(), self.get_map(context).clone());
-        let (Some(leadership), Some(machine)) = (&mut self.leadership, &self.machine) else {
-            return;
-        };
+        let Some(leadership) = &mut self.leadership else { return };
         if let Some((_, Some(id))) =
             leadership.map_proposal.take_if(|(index, _)| *index == applied_index)
         {
             self.output.respond(id, Response::ClusterMap(map));
         }
-        if let LeaderState::Serving { leader, in_flight } = &mut leadership.state
+        if let LeaderState::Serving { in_flight, .. } = &mut leadership.state
             && let Some(entry) = in_flight.take_if(|entry| entry.index == applied_index)
         {
-            let mut output = Output::default();
-            leader.complete_entry(&machine.ledger, context.now, &mut output);
-            leadership.emit(output, context, &mut self.output);
+            self.run_leader(context, |leader, ledger, output| {
+                leader.complete_entry(ledger, context.now, output);
+            });
             for (id, read) in entry.reads {
                 self.answer_read(id, read, context);
             }

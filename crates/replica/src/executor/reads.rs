@@ -6,8 +6,7 @@ use std::sync::Arc;
 use bursa_ledger::RequestId;
 use bursa_protocol::{
     AccountId, BATCH_LENGTH_MAX, ClusterMap, Event, HistoryQuery, LedgerConfig, PAGE_LENGTH_MAX,
-    RecordKind, RequestError, Response, ShardId, StatementCursor, StatementPage, TransferStatus,
-    get_fee_account, get_shard,
+    RequestError, Response, ShardId, StatementCursor, StatementPage, TransferStatus, get_shard,
 };
 use bursa_storage::{History, HistoryView, StorageError};
 
@@ -59,6 +58,7 @@ impl ShardExecutor {
         let (machine, shard, config) =
             (self.machine.as_mut().expect("a leader has state"), self.shard, context.map.ledger);
         validate_query(&query, shard, &config).map_err(RequestError::Invalid)?;
+        machine.ledger.get_closure_error().map_or(Ok(()), Err)?;
         if let HistoryQuery::GetStatement { account, .. } = query
             && machine.ledger.get_account(account).is_none()
         {
@@ -177,20 +177,9 @@ fn read_statement(
     limit: usize,
 ) -> Result<StatementPage, StorageError> {
     let events = view.get_account_events(account, cursor.event_index, limit)?;
-    // The arithmetic wraps because the cursor's balance comes from the client.
-    let balance =
-        events.iter().map(|event| &event.record).fold(cursor.balance, |mut balance, record| {
-            if record.get_debited_account() == Some(account) {
-                balance = balance.wrapping_sub(record.amount + record.fee);
-            }
-            if record.get_credited_account() == Some(account) {
-                balance = balance.wrapping_add(record.amount);
-            }
-            if record.kind == RecordKind::Debit && account == get_fee_account(shard) {
-                balance = balance.wrapping_add(record.fee);
-            }
-            balance
-        });
+    let postings =
+        events.iter().flat_map(|event| event.record.get_account_postings(shard, account));
+    let balance = postings.fold(cursor.balance, |balance, posting| posting.apply_to(balance));
     let event_index = match events.last() {
         Some(last) if events.len() == limit => last.index + 1,
         _ => view.get_event_count().max(cursor.event_index),

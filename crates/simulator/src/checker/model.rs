@@ -135,7 +135,7 @@ impl Model {
                 let frozen = record.kind == RecordKind::Frozen;
                 self.update_account(shard, record.from, |state| state.frozen = frozen)?;
             }
-            RecordKind::PairResumed => {}
+            RecordKind::PairResumed | RecordKind::Shortfall | RecordKind::Recovered => {}
         }
         self.shards[shard as usize].events.push(event);
         Ok(())

@@ -187,8 +187,8 @@ impl<'a> ShardChecker<'a> {
             RecordKind::AccountCreated => self.accounts.apply_creation(event, violations),
             RecordKind::Frozen => self.accounts.apply_freeze(event, true, violations),
             RecordKind::Unfrozen => self.accounts.apply_freeze(event, false, violations),
-            RecordKind::PairResumed => {
-                violations.add(Promise::P2, format_args!("a pair was rewound: {event:?}"));
+            RecordKind::PairResumed | RecordKind::Shortfall | RecordKind::Recovered => {
+                violations.add(Promise::P2, format_args!("a shard was rewound: {event:?}"));
             }
         }
     }
@@ -199,8 +199,8 @@ fn is_on_correct_shard(record: &Record, owns_payer: bool, owns_payee: bool) -> b
         RecordKind::Local => owns_payer && owns_payee,
         RecordKind::Debit => owns_payer && !owns_payee,
         RecordKind::Credit => !owns_payer && owns_payee,
-        RecordKind::AccountCreated => owns_payee,
+        RecordKind::AccountCreated | RecordKind::Shortfall => owns_payee,
         RecordKind::Rejected(_) | RecordKind::Frozen | RecordKind::Unfrozen => owns_payer,
-        RecordKind::PairResumed => true,
+        RecordKind::PairResumed | RecordKind::Recovered => true,
     }
 }

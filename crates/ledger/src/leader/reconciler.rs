@@ -1,0 +1,242 @@
+//! Reconciles a shard's halted pairs, and takes a recovered shard through its phases.
+
+use std::collections::BTreeMap;
+
+use bursa_protocol::{ACCOUNTS_PER_SHARD_MAX, RecoveryPhase, ShardId, Time};
+
+use super::Output;
+use super::comparison::Location;
+use super::pair_reconciler::{PairReconciler, SourceVerdict, can_resume};
+use crate::entry::{AccountUpdate, Header, PairUpdate};
+use crate::ledger::{ENTRY_COPIES_MAX, Ledger, RecoveryStep};
+use crate::message::{Body, Serial, StateReport};
+use crate::planted_bugs::{PlantedBug, is_planted};
+use crate::receipt::mix;
+use crate::stream::{PageRequest, Side, StreamPage, StreamRead};
+
+/// After a recovery, account ids continue from this many per millisecond of the recovery clock.
+/// They have at most 15 digits until 2055, which a spreadsheet holds exactly.
+const ACCOUNT_IDS_PER_MS: u64 = 1024;
+
+#[derive(Clone, Debug)]
+pub struct Reconciler {
+    serial: Serial,
+    /// The peers with which either shard has a halted end. Normally there is none.
+    pairs: BTreeMap<ShardId, PairReconciler>,
+    has_work: bool,
+    /// An operator has asked a rewound shard to recover.
+    is_recovery_requested: bool,
+    /// The ends that the entry in flight changes, which the links then have to reload.
+    changed_ends: Vec<(Side, ShardId)>,
+}
+
+impl Reconciler {
+    pub fn new(ledger: &Ledger, nonce: u64) -> Self {
+        let mut reconciler = Self {
+            serial: Serial { nonce, number: 0 },
+            pairs: BTreeMap::new(),
+            has_work: false,
+            is_recovery_requested: false,
+            changed_ends: Vec::new(),
+        };
+        reconciler.add_halted_pairs(ledger);
+        reconciler.has_work =
+            !reconciler.pairs.is_empty() || ledger.get_recovery_phase() != RecoveryPhase::Open;
+        reconciler
+    }
+
+    fn add_halted_pairs(&mut self, ledger: &Ledger) {
+        for peer in ledger.get_peers().filter(|&peer| ledger.is_halted(peer)) {
+            self.get_pair(peer);
+        }
+    }
+
+    fn get_pair(&mut self, peer: ShardId) -> &mut PairReconciler {
+        self.pairs.entry(peer).or_insert_with(|| PairReconciler::new(peer, self.serial.nonce))
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.has_work
+    }
+
+    /// Returns the peers that have to learn of a halt, or to answer one.
+    pub fn get_peers(&self) -> impl Iterator<Item = ShardId> {
+        self.pairs.keys().copied()
+    }
+
+    /// Starts the recovery of a rewound shard. Has no effect in any other phase.
+    pub fn request_recovery(&mut self) {
+        (self.is_recovery_requested, self.has_work) = (true, true);
+    }
+
+    pub fn receive_report(&mut self, ledger: &Ledger, peer: ShardId, report: StateReport) {
+        self.get_pair(peer).receive_report(ledger, report);
+        self.has_work = true;
+    }
+
+    pub fn receive_page_request(
+        &mut self,
+        ledger: &Ledger,
+        peer: ShardId,
+        request: PageRequest,
+        output: &mut Output,
+    ) {
+        self.get_pair(peer).start_read(ledger, request, true, output);
+    }
+
+    pub fn receive_page(
+        &mut self,
+        ledger: &Ledger,
+        (peer, location): (ShardId, Location),
+        page: StreamPage,
+        output: &mut Output,
+    ) {
+        if let Some(pair) = self.pairs.get_mut(&peer) {
+            self.has_work |= pair.receive_page(location, page);
+            pair.request_pages(ledger, output);
+        }
+    }
+
+    /// A read without a `page` has failed, and is repeated after the next seal.
+    pub fn complete_read(
+        &mut self,
+        ledger: &Ledger,
+        read: &StreamRead,
+        page: Option<StreamPage>,
+        output: &mut Output,
+    ) {
+        let is_own = read.request.nonce == self.serial.nonce;
+        let Some(pair) = self.pairs.get_mut(&read.peer).filter(|_| is_own) else { return };
+        pair.complete_read(read);
+        match page {
+            Some(page) if read.is_for_peer => {
+                output
+                    .messages
+                    .push((read.peer, ledger.create_message(Body::Page(Box::new(page)))));
+            }
+            Some(page) => self.receive_page(ledger, (read.peer, Location::Local), page, output),
+            None => {}
+        }
+    }
+
+    /// Adds the next steps to `header`, which must already hold the entry's halts.
+    pub fn plan_entry(&mut self, ledger: &Ledger, now: Time, header: &mut Header) {
+        self.has_work = false;
+        if header.seal.is_some() {
+            self.pairs.retain(|_, pair| !pair.is_idle(ledger));
+        }
+        let mut is_halting = false;
+        for (peer, update) in &header.pair_updates {
+            if let PairUpdate::HaltOutgoing { .. } | PairUpdate::HaltIncoming { .. } = update {
+                self.get_pair(*peer);
+                is_halting = true;
+            }
+        }
+        self.pairs.values_mut().for_each(|pair| pair.begin_entry(ledger, header.seal.is_some()));
+        let is_recovery_requested = std::mem::take(&mut self.is_recovery_requested);
+        let mut steps = match ledger.get_recovery_phase() {
+            RecoveryPhase::Rewound { .. } => {
+                Vec::from_iter(is_recovery_requested.then_some(RecoveryStep::Begin))
+            }
+            RecoveryPhase::Copying => self.plan_copying(ledger, now),
+            RecoveryPhase::Open | RecoveryPhase::Resuming => self.plan_resuming(ledger, header),
+        };
+        let is_resuming = ledger.get_recovery_phase() == RecoveryPhase::Resuming;
+        if is_resuming && steps.is_empty() && !is_halting && !ledger.has_halted_pair() {
+            steps.push(RecoveryStep::Reopen);
+        }
+        if !can_resume(ledger) {
+            self.judge_sources(ledger, header, &mut steps);
+        }
+        self.has_work = is_halting || !steps.is_empty();
+        if !steps.is_empty() {
+            let ends = ledger.get_peers().flat_map(|peer| Side::ALL.map(|side| (side, peer)));
+            let is_changed =
+                |&(side, peer): &_| steps.iter().any(|step| step.changes_pair(side, peer));
+            self.changed_ends.extend(ends.filter(is_changed));
+            header.account_updates.extend(steps.into_iter().map(AccountUpdate::Recovery));
+        }
+    }
+
+    /// Credits come before debits, because the lost credits may be what funded the lost debits.
+    fn plan_copying(&mut self, ledger: &Ledger, now: Time) -> Vec<RecoveryStep> {
+        if let Some(lost) = self.pairs.values().find_map(|pair| pair.find_lost_accounts(ledger)) {
+            let indexes = lost.start..lost.end.min(lost.start + ENTRY_COPIES_MAX as u64);
+            return vec![RecoveryStep::RecreateAccounts { indexes }];
+        }
+        for side in [Side::Destination, Side::Source] {
+            if !self.pairs.values_mut().all(|pair| pair.has_all_receipts(side)) {
+                return self.plan_copies(side);
+            }
+        }
+        let known_ends = self.pairs.values().map(PairReconciler::get_known_account_end);
+        let known_end = known_ends.fold(ledger.accounts.get_index_end(), u64::max);
+        let first_account_index = match is_planted(PlantedBug::AccountIdReissued) {
+            true => known_end,
+            false => choose_first_account_index(ledger, known_end, now, self.serial.nonce),
+        };
+        vec![RecoveryStep::FinishCopying { first_account_index }]
+    }
+
+    fn plan_copies(&mut self, side: Side) -> Vec<RecoveryStep> {
+        let mut remaining_count = ENTRY_COPIES_MAX;
+        let plan_copy = |(&peer, pair): (&ShardId, &mut PairReconciler)| {
+            let receipts = pair.take_missing_receipts(side, remaining_count)?;
+            remaining_count -= receipts.len();
+            Some(match side {
+                Side::Source => RecoveryStep::RestoreDebits { destination: peer, receipts },
+                Side::Destination => RecoveryStep::ReplayCredits { source: peer, receipts },
+            })
+        };
+        self.pairs.iter_mut().filter_map(plan_copy).collect()
+    }
+
+    /// The only receipts that such a shard may lack are those that were in flight at the halt.
+    fn plan_resuming(&mut self, ledger: &Ledger, header: &mut Header) -> Vec<RecoveryStep> {
+        let mut pairs = self.pairs.iter_mut();
+        if let Some(witness) =
+            pairs.find_map(|(&peer, pair)| pair.shows_rewind(ledger).then_some(peer))
+        {
+            return vec![RecoveryStep::Stop { witness }];
+        }
+        let mut steps = self.plan_copies(Side::Destination);
+        steps.extend(self.pairs.values_mut().filter_map(|pair| pair.plan_source_resume(ledger)));
+        self.judge_sources(ledger, header, &mut steps);
+        steps
+    }
+
+    fn judge_sources(&self, ledger: &Ledger, header: &mut Header, steps: &mut Vec<RecoveryStep>) {
+        for (&peer, pair) in &self.pairs {
+            match pair.judge_source(ledger) {
+                Some(SourceVerdict::Follow(step)) => steps.push(step),
+                Some(SourceVerdict::Halt(update)) => header.pair_updates.push((peer, update)),
+                None => {}
+            }
+        }
+    }
+
+    /// Returns the ends that the applied entry has changed.
+    pub fn complete_entry(&mut self, ledger: &Ledger, output: &mut Output) -> Vec<(Side, ShardId)> {
+        if !self.changed_ends.is_empty() {
+            self.add_halted_pairs(ledger);
+        }
+        self.serial.number += u64::from(!self.pairs.is_empty());
+        for pair in self.pairs.values_mut() {
+            pair.send_report(ledger, self.serial, output);
+            pair.request_pages(ledger, output);
+        }
+        std::mem::take(&mut self.changed_ends)
+    }
+}
+
+/// Returns an index above all that the lost state can have issued. `known_end` is the highest that
+/// any shard knows of, but the lost state may have passed it, or have been recovered itself.
+fn choose_first_account_index(ledger: &Ledger, known_end: u64, now: Time, nonce: u64) -> u64 {
+    let first_id = now.get_recovery_clock_ms() * ACCOUNT_IDS_PER_MS;
+    let clock_index = first_id / u64::from(ledger.config.shard_count);
+    if clock_index > known_end {
+        return clock_index;
+    }
+    // This clock, or that of an earlier recovery, is wrong.
+    known_end + ACCOUNTS_PER_SHARD_MAX + (mix(nonce, now.unix_ms) >> (u64::BITS - 30))
+}

@@ -1,0 +1,304 @@
+//! The replicated state of a recovery, and the steps that an entry takes in it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bursa_protocol::*;
+use serde::{Deserialize, Serialize};
+
+use super::Ledger;
+use super::apply::{Result, create_violation, ensure};
+use crate::account_set::{AccountSet, Gaps};
+use crate::pair::{Halt, Window};
+use crate::planted_bugs::{PlantedBug, is_planted};
+use crate::receipt::{Position, Receipt, mix};
+use crate::stream::{Side, StreamPoint, create_resume_record};
+
+/// The most receipts and accounts that the steps of one entry copy.
+pub const ENTRY_COPIES_MAX: usize = 1 << 15;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RecoveryState {
+    pub summary: RecoverySummary,
+    /// The account indexes that recoveries of the peers have skipped.
+    peer_gaps: BTreeMap<ShardId, Gaps>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecoveryStep {
+    /// Enters `Rewound`, and halts every pair.
+    Stop {
+        witness: ShardId,
+    },
+    /// Enters `Copying`, and halts every pair.
+    Begin,
+    RecreateAccounts {
+        indexes: Range<u64>,
+    },
+    ReplayCredits {
+        source: ShardId,
+        receipts: Vec<Receipt>,
+    },
+    RestoreDebits {
+        destination: ShardId,
+        receipts: Vec<Receipt>,
+    },
+    /// Enters `Resuming`. New accounts get the indexes from `first_account_index`.
+    FinishCopying {
+        first_account_index: u64,
+    },
+    /// The destination has credited every receipt of the source, and no other.
+    ResumeSource {
+        destination: ShardId,
+        resume_count: u32,
+        token: u64,
+        accounts: AccountSet,
+    },
+    /// The destination follows a source that has resumed at `credited`.
+    ResumeDestination {
+        source: ShardId,
+        resume_count: u32,
+        credited: Position,
+    },
+    /// Enters `Open`.
+    Reopen,
+}
+
+impl RecoveryStep {
+    /// Whether the step changes the shard's end of the pair with `peer` in which it is `side`.
+    pub fn changes_pair(&self, side: Side, peer: ShardId) -> bool {
+        match *self {
+            Self::Stop { .. } | Self::Begin => true,
+            Self::RestoreDebits { destination, .. } | Self::ResumeSource { destination, .. } => {
+                (side, peer) == (Side::Source, destination)
+            }
+            Self::ReplayCredits { source, .. } | Self::ResumeDestination { source, .. } => {
+                (side, peer) == (Side::Destination, source)
+            }
+            Self::RecreateAccounts { .. } | Self::FinishCopying { .. } | Self::Reopen => false,
+        }
+    }
+}
+
+impl Ledger {
+    /// Records that committed entries after this state may be lost. The shard stays closed until it
+    /// has reconciled with every peer. Every replica must start from the result.
+    pub fn mark_recovered(&mut self) {
+        if is_planted(PlantedBug::RecoveryWithoutReconciliation) {
+            return;
+        }
+        let (previous, stamp) = (self.recovery.summary, self.get_stamp());
+        let unfinished = match previous.phase {
+            RecoveryPhase::Open => {
+                RecoverySummary { last_intact_entry: Some(stamp), ..Default::default() }
+            }
+            RecoveryPhase::Rewound { .. } => RecoverySummary::default(),
+            RecoveryPhase::Copying | RecoveryPhase::Resuming => previous,
+        };
+        self.recovery.summary =
+            RecoverySummary { recovery_count: previous.recovery_count + 1, ..unfinished };
+        self.close(RecoveryPhase::Copying);
+    }
+
+    pub fn get_recovery_phase(&self) -> RecoveryPhase {
+        self.recovery.summary.phase
+    }
+
+    /// Returns the error for every client request, unless the shard is open.
+    pub fn get_closure_error(&self) -> Option<RequestError> {
+        self.get_recovery_phase().describe_closure(self.shard).map(RequestError::Unavailable)
+    }
+
+    /// Whether a recovery of `peer` has skipped the account at `index`.
+    #[inline]
+    pub(crate) fn is_skipped_account(&self, peer: ShardId, index: u64) -> bool {
+        self.recovery.peer_gaps.get(&peer).is_some_and(|gaps| gaps.contains(index))
+    }
+
+    /// Returns the accounts of `peer` that this shard may send receipts to.
+    pub(crate) fn get_peer_accounts(&self, peer: ShardId) -> AccountSet {
+        let gaps = self.recovery.peer_gaps.get(&peer).cloned().unwrap_or_default();
+        AccountSet { end: self.outgoing[peer as usize].account_count, gaps }
+    }
+
+    /// Returns the point after every receipt of the pair in which this shard is `side`.
+    pub(crate) fn get_stream_head(&self, side: Side, peer: ShardId) -> StreamPoint {
+        match side {
+            Side::Source => self.outgoing[peer as usize].get_end().into(),
+            Side::Destination => self.incoming[peer as usize].credited.into(),
+        }
+    }
+
+    fn close(&mut self, phase: RecoveryPhase) {
+        self.recovery.summary.phase = phase;
+        for peer in self.get_peers().collect::<Vec<_>>() {
+            self.outgoing[peer as usize].halt = Some(Halt::default());
+            self.incoming[peer as usize].is_halted = true;
+            self.backlogs.clear(peer);
+        }
+    }
+
+    /// Appends the records of `step` to `records`.
+    pub(super) fn apply_recovery_step(
+        &mut self,
+        step: &RecoveryStep,
+        records: &mut Vec<Record>,
+    ) -> Result {
+        use RecoveryPhase::{Copying, Open, Resuming, Rewound};
+        use RecoveryStep::*;
+        match (step, self.get_recovery_phase()) {
+            (&Stop { witness }, Open | Resuming) => self.close(Rewound { witness }),
+            (Begin, Rewound { .. }) => self.mark_recovered(),
+            (RecreateAccounts { indexes }, Copying) => {
+                let count = indexes.end.saturating_sub(indexes.start);
+                ensure!(count <= ENTRY_COPIES_MAX as u64, "{step:?} has {count} accounts");
+                for index in indexes.clone() {
+                    self.recreate_account(index, records)?;
+                }
+            }
+            (ReplayCredits { source, receipts }, Open | Copying | Resuming) => {
+                self.check_halted(Side::Destination, *source)?;
+                for receipt in receipts {
+                    self.replay_credit(*source, receipt, records)?;
+                }
+            }
+            (RestoreDebits { destination, receipts }, Copying) => {
+                self.check_halted(Side::Source, *destination)?;
+                for receipt in receipts {
+                    self.restore_debit(*destination, receipt, records)?;
+                }
+            }
+            (&FinishCopying { first_account_index }, Copying) => {
+                self.check_account_index(first_account_index)?;
+                self.accounts.skip_to(first_account_index);
+                self.recovery.summary.phase = Resuming;
+            }
+            (&ResumeSource { destination, resume_count, token, ref accounts }, Open | Resuming) => {
+                self.check_halted(Side::Source, destination)?;
+                let window = self.get_window_after(self.get_stream_head(Side::Source, destination));
+                let pair = &mut self.outgoing[destination as usize];
+                pair.acknowledge(pair.get_next_send());
+                (pair.resume_count, pair.halt, pair.resume_token) =
+                    (resume_count, None, Some(token));
+                (pair.window, pair.account_count) = (window, accounts.end);
+                let sequence = pair.acknowledged.sequence;
+                self.recovery.peer_gaps.insert(destination, accounts.gaps.clone());
+                self.recovery.peer_gaps.retain(|_, gaps| !gaps.0.is_empty());
+                records.push(create_resume_record((self.shard, destination), sequence, 0));
+            }
+            (&ResumeDestination { source, resume_count, credited }, Open | Resuming) => {
+                self.check_halted(Side::Destination, source)?;
+                let replaced = self.incoming[source as usize].credited;
+                self.resume_incoming(
+                    source,
+                    resume_count,
+                    credited,
+                    self.get_window_after(credited),
+                );
+                let ends = (source, self.shard);
+                records.push(create_resume_record(ends, credited.sequence, replaced.checksum));
+            }
+            (Reopen, Resuming) => {
+                ensure!(!self.has_halted_pair(), "shard {} reopens with a halted pair", self.shard);
+                self.recovery.summary.phase = Open;
+                records.push(Record::new(RecordKind::Recovered, 0, 0));
+            }
+            (_, phase) => {
+                return Err(create_violation(format_args!("{step:?} in phase {phase:?}")));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_halted(&self, side: Side, peer: ShardId) -> Result {
+        let is_halted = self.is_peer(peer) && self.is_side_halted(side, peer);
+        ensure!(is_halted, "shard {} is not a halted {side:?} of shard {peer}", self.shard);
+        Ok(())
+    }
+
+    fn check_account_index(&self, index: u64) -> Result {
+        let end = ACCOUNT_ID_END / u64::from(self.config.shard_count);
+        ensure!(index < end, "account index {index} is not below {end}");
+        Ok(())
+    }
+
+    /// A resumed pair starts with the window of a new one.
+    fn get_window_after(&self, point: impl Into<StreamPoint>) -> Window {
+        Window { send_limit: point.into().sequence + self.limits.base_window, released: 0 }
+    }
+
+    fn recreate_account(&mut self, index: u64, records: &mut Vec<Record>) -> Result {
+        self.check_account_index(index)?;
+        if let Some(account) = self.accounts.recreate_account(index) {
+            self.recovery.summary.recreated_account_count += 1;
+            records.push(Record::new(RecordKind::AccountCreated, 0, account));
+        }
+        Ok(())
+    }
+
+    /// Checks that `receipt` is from the first of `shards` to the second, and that the account on
+    /// this shard exists. A payer may have been lost before any peer had counted it.
+    fn prepare_receipt(
+        &mut self,
+        receipt: &Receipt,
+        shards: [ShardId; 2],
+        records: &mut Vec<Record>,
+    ) -> Result {
+        let owners = [receipt.from, receipt.to].map(|id| get_shard(id, self.config.shard_count));
+        ensure!(owners == shards, "{receipt:?} is not between shards {shards:?}");
+        let account = if shards[0] == self.shard { receipt.from } else { receipt.to };
+        if self.accounts.get_balance(account).is_none() {
+            self.recreate_account(split_account(account, self.config.shard_count).0, records)?;
+        }
+        Ok(())
+    }
+
+    /// The credit takes no quota: its pair is halted, and its window long gone.
+    fn replay_credit(
+        &mut self,
+        source: ShardId,
+        receipt: &Receipt,
+        records: &mut Vec<Record>,
+    ) -> Result {
+        self.prepare_receipt(receipt, [source, self.shard], records)?;
+        let position = &mut self.incoming[source as usize].credited;
+        let record = receipt.to_record(RecordKind::Credit, position.sequence);
+        position.advance(receipt);
+        self.credit_payee(&record)?;
+        self.progress.credit_count += 1;
+        if self.get_recovery_phase() == RecoveryPhase::Copying {
+            self.recovery.summary.replayed_credit_count += 1;
+        }
+        records.push(record);
+        Ok(())
+    }
+
+    /// The payee has the money, so the debit stands even if the payer is frozen or cannot fund it.
+    /// A receipt does not carry the fee, which therefore stays with the payer.
+    fn restore_debit(
+        &mut self,
+        destination: ShardId,
+        receipt: &Receipt,
+        records: &mut Vec<Record>,
+    ) -> Result {
+        self.prepare_receipt(receipt, [self.shard, destination], records)?;
+        let balance = self.accounts.get_balance_mut(receipt.from).expect("it was prepared");
+        let shortfall = receipt.amount.saturating_sub(*balance);
+        *balance = balance.saturating_sub(receipt.amount);
+        self.progress.digest = mix(self.progress.digest, *balance);
+        if shortfall > 0 {
+            let summary = &mut self.recovery.summary;
+            summary.shortfall = summary.shortfall.saturating_add(shortfall);
+            self.audit.recovery_adjustment += i128::from(shortfall);
+            let payment =
+                Receipt { from: RECOVERY_ACCOUNT, to: receipt.from, amount: shortfall, ..*receipt };
+            records.push(payment.to_record(RecordKind::Shortfall, 0));
+        }
+        let pair = &mut self.outgoing[destination as usize];
+        records.push(receipt.to_record(RecordKind::Debit, pair.get_next_send()));
+        pair.push_receipt(*receipt, self.progress.open_block.height);
+        self.progress.debit_count += 1;
+        self.recovery.summary.restored_debit_count += 1;
+        Ok(())
+    }
+}
