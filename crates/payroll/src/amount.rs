@@ -1,11 +1,16 @@
 //! Parses amounts as spreadsheets format them, and refuses any that has two readings.
 
+use std::sync::LazyLock;
+
 use bursa_client::{AmountError, Currency};
 use bursa_protocol::Amount;
+use regex::Regex;
 
-use crate::spreadsheet::{SCIENTIFIC_NOTATION_CAUSE, is_scientific_notation};
+use crate::spreadsheet::{
+    SCIENTIFIC_NOTATION_CAUSE, compile_pattern, is_date, is_scientific_notation,
+};
 
-const CURRENCY_SYMBOLS: [char; 10] = ['$', '€', '£', '¥', '₹', '₩', '₦', '₱', '₺', '₽'];
+pub const CURRENCY_SYMBOLS: [char; 10] = ['$', '€', '£', '¥', '₹', '₩', '₦', '₱', '₺', '₽'];
 
 /// Thousands separators that are never a decimal separator.
 const GROUP_SEPARATORS: [char; 6] = [' ', '\u{A0}', '\u{202F}', '\u{2009}', '\'', '’'];
@@ -32,6 +37,19 @@ impl AmountParser {
 
     /// Returns a positive amount in minor units, or the cause of the failure.
     pub fn parse_cell(&mut self, cell: &str) -> Result<Amount, String> {
+        self.parse_text(cell, self.separator)
+    }
+
+    /// Parses a cell that a workbook stores as a number, which has no locale.
+    pub fn parse_number(&mut self, cell: &str) -> Result<Amount, String> {
+        self.parse_text(cell, Some(DecimalSeparator::Point))
+    }
+
+    fn parse_text(
+        &mut self,
+        cell: &str,
+        separator: Option<DecimalSeparator>,
+    ) -> Result<Amount, String> {
         let text = self.strip_symbol(cell)?;
         if text.is_empty() {
             return Err("is empty".into());
@@ -43,7 +61,7 @@ impl AmountParser {
             return Err(SCIENTIFIC_NOTATION_CAUSE.into());
         }
         let text = text.strip_prefix('+').unwrap_or(text);
-        let (decimal, group) = match self.separator.map_or_else(|| infer_separator(text), Ok)? {
+        let (decimal, group) = match separator.map_or_else(|| infer_separator(text), Ok)? {
             DecimalSeparator::Point => ('.', ','),
             DecimalSeparator::Comma => (',', '.'),
         };
@@ -57,8 +75,7 @@ impl AmountParser {
     }
 
     fn strip_symbol<'a>(&mut self, cell: &'a str) -> Result<&'a str, String> {
-        let Some(symbol) = cell.chars().find(|character| CURRENCY_SYMBOLS.contains(character))
-        else {
+        let Some(symbol) = find_currency_symbol(cell) else {
             return Ok(cell);
         };
         let first_symbol = *self.symbol.get_or_insert(symbol);
@@ -67,6 +84,28 @@ impl AmountParser {
         }
         Ok(cell.strip_prefix(symbol).or(cell.strip_suffix(symbol)).unwrap_or(cell).trim())
     }
+}
+
+pub fn find_currency_symbol(cell: &str) -> Option<char> {
+    cell.chars().find(|character| CURRENCY_SYMBOLS.contains(character))
+}
+
+/// Whether a person could have meant `cell` as an amount, valid or not.
+pub fn resembles_amount(cell: &str) -> bool {
+    static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+        let (symbols, groups) =
+            (String::from_iter(CURRENCY_SYMBOLS), String::from_iter(GROUP_SEPARATORS));
+        let affix = format!("([-+−(){symbols}{groups}]|[A-Z]{{3}})*");
+        compile_pattern(&format!("^{affix}[.,]?[0-9][0-9.,{groups}]*([eE][-+]?[0-9]+)?{affix}$"))
+    });
+    PATTERN.is_match(cell) && !is_date(cell)
+}
+
+/// Whether `cell` resembles an amount and has two decimal places, unlike a count or a year.
+pub fn has_cents(cell: &str) -> bool {
+    let count_digits = |text: &str| text.bytes().filter(u8::is_ascii_digit).count();
+    cell.rsplit_once(['.', ',']).is_some_and(|(_, fraction)| count_digits(fraction) == 2)
+        && resembles_amount(cell)
 }
 
 fn infer_separator(text: &str) -> Result<DecimalSeparator, &'static str> {

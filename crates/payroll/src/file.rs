@@ -5,14 +5,24 @@ use bursa_protocol::{AccountId, Amount, SUPPLY_MAX, is_system_account};
 use foldhash::{HashMap, HashMapExt};
 
 use crate::amount::AmountParser;
+use crate::currency_check::CurrencyCheck;
+use crate::normalize::normalize_appearance;
 use crate::reference::create_row_key;
-use crate::spreadsheet::{Sheet, SheetRow, check_identifier, parse_external_id, unescape_cell};
+use crate::sheet::{Column, ColumnKind, Sheet, SheetRow};
+use crate::split_amount::SplitDetector;
+use crate::spreadsheet::{check_identifier, parse_external_id, unescape_cell};
 use crate::{DecimalSeparator, Problem};
 
 const REFERENCE: &str = "reference";
 const ACCOUNT: &str = "account";
 const EXTERNAL_ID: &str = "external_id";
 const AMOUNT: &str = "amount";
+
+const COLUMNS: [Column; 3] = [
+    Column { names: &[REFERENCE], kind: ColumnKind::Reference },
+    Column { names: &[ACCOUNT, EXTERNAL_ID], kind: ColumnKind::Account },
+    Column { names: &[AMOUNT], kind: ColumnKind::Amount },
+];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
@@ -34,8 +44,12 @@ pub enum Payee {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct FileOptions {
+pub struct FileOptions<'a> {
     pub currency: Currency,
+    /// The worksheet to read, if a workbook has several.
+    pub sheet_name: Option<&'a str>,
+    /// Accepts an amount that could be joined with the next cell.
+    pub trusts_columns: bool,
     pub decimal_separator: Option<DecimalSeparator>,
     pub expected_row_count: Option<usize>,
     pub expected_total: Option<Amount>,
@@ -59,57 +73,77 @@ impl Payee {
 
 /// Returns the file's rows, or every problem in it.
 pub fn read_rows(bytes: &[u8], options: &FileOptions) -> Result<Vec<Row>, Vec<Problem>> {
-    let sheet = Sheet::open(bytes, &[&[REFERENCE], &[ACCOUNT, EXTERNAL_ID], &[AMOUNT]])
-        .map_err(|problem| vec![problem])?;
+    let sheet =
+        Sheet::open(bytes, options.sheet_name, &COLUMNS).map_err(|problem| vec![problem])?;
     let mut parser = RowParser::new(&sheet, options);
     let mut rows = Vec::new();
     let mut problems =
-        sheet.visit_rows(|row, problems| rows.extend(parser.parse_row(&row, problems)));
+        sheet.visit_rows(|row, problems| rows.extend(parser.parse_row(row, problems)));
     problems.extend(find_duplicates(&rows));
-    problems.sort_by_key(|problem| problem.line);
     if problems.is_empty() {
         problems = check_totals(&rows, options);
     }
+    // A matching control total shows that no amount was split.
+    if options.expected_total.is_none() || !problems.is_empty() {
+        problems.append(&mut parser.possible_splits);
+    }
+    problems.sort_by_key(|problem| (problem.line.is_none(), problem.line));
     if problems.is_empty() { Ok(rows) } else { Err(problems) }
 }
 
 struct RowParser {
-    reference_column: Option<usize>,
+    reference_column: usize,
     account_column: Option<usize>,
     external_id_column: Option<usize>,
-    amount_column: Option<usize>,
+    amount_column: usize,
     amounts: AmountParser,
+    currency_check: CurrencyCheck,
+    split_detector: Option<SplitDetector>,
+    possible_splits: Vec<Problem>,
 }
 
 impl RowParser {
     fn new(sheet: &Sheet, options: &FileOptions) -> Self {
         // With three decimals, most amounts look ambiguous. Commas between cells imply a point.
-        let is_point_implied = options.currency.decimals >= 3 && sheet.get_delimiter() == b',';
+        let is_point_implied = options.currency.decimals >= 3 && sheet.is_comma_separated();
         let separator =
             options.decimal_separator.or(is_point_implied.then_some(DecimalSeparator::Point));
+        let columns = [REFERENCE, ACCOUNT, EXTERNAL_ID, AMOUNT].map(|name| sheet.find_column(name));
+        let used_columns = Vec::from_iter(columns.into_iter().flatten());
+        let [Some(reference_column), account_column, external_id_column, Some(amount_column)] =
+            columns
+        else {
+            unreachable!("the header has the required columns")
+        };
         Self {
-            reference_column: sheet.find_column(REFERENCE),
-            account_column: sheet.find_column(ACCOUNT),
-            external_id_column: sheet.find_column(EXTERNAL_ID),
-            amount_column: sheet.find_column(AMOUNT),
+            reference_column,
+            account_column,
+            external_id_column,
+            amount_column,
             amounts: AmountParser::new(options.currency, separator),
+            currency_check: CurrencyCheck::new(sheet, amount_column, &used_columns),
+            split_detector: SplitDetector::new(sheet, amount_column, &used_columns, options),
+            possible_splits: Vec::new(),
         }
     }
 
     fn parse_row(&mut self, row: &SheetRow, problems: &mut Vec<Problem>) -> Option<Row> {
         let get_cell = |column: Option<usize>| column.map_or("", |column| row.get_cell(column));
-        let (line, reference) = (row.line, get_cell(self.reference_column));
+        let (line, reference) = (row.line, row.get_cell(self.reference_column));
         let key = create_row_key(reference)
             .map_err(|cause| Problem::for_cell(line, REFERENCE, reference, cause));
         let payee =
             parse_payee(line, get_cell(self.account_column), get_cell(self.external_id_column));
-        let cell = get_cell(self.amount_column);
-        let amount = self
-            .amounts
-            .parse_cell(cell)
-            .map_err(|cause| Problem::for_cell(line, AMOUNT, cell, cause));
-        match (key, payee, amount) {
+        let cell = row.get_cell(self.amount_column);
+        let amount = match row.is_numeric(self.amount_column) {
+            true => self.amounts.parse_number(cell),
+            false => self.amounts.parse_cell(cell),
+        };
+        match (key, payee, amount.map_err(|cause| Problem::for_cell(line, AMOUNT, cell, cause))) {
             (Ok(key), Ok(payee), Ok(amount)) => {
+                problems.extend(self.currency_check.check_row(row));
+                let detector = self.split_detector.as_ref();
+                self.possible_splits.extend(detector.and_then(|detector| detector.check_row(row)));
                 Some(Row { line, reference: unescape_cell(reference).into(), key, payee, amount })
             }
             (key, payee, amount) => {
@@ -153,7 +187,7 @@ fn find_duplicates(rows: &[Row]) -> Vec<Problem> {
     let mut first_lines = HashMap::with_capacity(rows.len());
     let mut problems = Vec::new();
     for row in rows {
-        let first_line = *first_lines.entry(&row.key[..]).or_insert(row.line);
+        let first_line = *first_lines.entry(normalize_appearance(&row.key)).or_insert(row.line);
         if first_line != row.line {
             let cause = format!("duplicates the reference on line {first_line}");
             problems.push(Problem::for_cell(row.line, REFERENCE, &row.reference, cause));
@@ -190,6 +224,8 @@ mod tests {
 
     const OPTIONS: FileOptions = FileOptions {
         currency: Currency { decimals: 2 },
+        sheet_name: None,
+        trusts_columns: false,
         decimal_separator: None,
         expected_row_count: None,
         expected_total: None,

@@ -21,8 +21,12 @@ impl Problem {
     }
 
     pub fn for_cell(line: u64, column: &str, text: &str, cause: impl fmt::Display) -> Self {
+        Self::for_line(line, Self::describe_cell(column, text, cause))
+    }
+
+    pub(crate) fn describe_cell(subject: &str, text: &str, cause: impl fmt::Display) -> String {
         let text: String = text.chars().take(QUOTED_CHARS_MAX).collect();
-        Self::for_line(line, format!("{column} {text:?} {cause}"))
+        format!("{subject} {text:?} {cause}")
     }
 }
 

@@ -1,35 +1,14 @@
 //! A row's identity. Changing anything here makes existing batches payable again.
 
-use std::sync::LazyLock;
-
 use bursa_protocol::TransferId;
-use regex::Regex;
 use ring::digest::{Context, SHA256};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::spreadsheet::{check_identifier, compile_pattern};
+use crate::spreadsheet::{
+    NUMBER_DIGITS_MAX, check_identifier, is_date, is_formatted_number, is_total_label,
+};
 
 const ID_DOMAIN: &[u8] = b"bursa payroll id, format 1";
-
-/// The digits of a number that a spreadsheet keeps.
-const NUMBER_DIGITS_MAX: usize = 15;
-
-const TOTAL_LABELS: [&str; 14] = [
-    "total",
-    "totals",
-    "grand total",
-    "subtotal",
-    "sum",
-    "summe",
-    "gesamt",
-    "gesamtsumme",
-    "totaal",
-    "totale",
-    "somme",
-    "suma",
-    "合计",
-    "合計",
-];
 
 /// Returns the text that identifies a row, which saving the file in a spreadsheet cannot change.
 ///
@@ -88,45 +67,6 @@ fn expand_exponent(text: &str) -> Option<String> {
     let scale = 10_u64.checked_pow(exponent.parse().ok()?)?;
     let number = mantissa.parse::<u64>().ok()?.checked_mul(scale)?.to_string();
     (number.len() <= NUMBER_DIGITS_MAX).then_some(number)
-}
-
-/// Matches the numbers whose value depends on the locale or on a cell format.
-fn is_formatted_number(text: &str) -> bool {
-    static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
-        let number = "[0-9][0-9.,]*";
-        let space = "[ \u{A0}\u{202F}]";
-        let unit = "[%$£¥\u{20A0}-\u{20BF}]";
-        let forms = [
-            format!("[1-9][0-9]{{0,2}}(([.,'’]|{space})[0-9]{{3}})+([.,][0-9]*)?"),
-            format!("{unit}{space}?{number}|{number}{space}?{unit}"),
-            format!(r"\({number}\)"),
-            "[0-9]+(:[0-9]{1,2}){1,2}( [AP]M)?".into(),
-        ];
-        compile_pattern(&format!("^[-+]?({})$", forms.join("|")))
-    });
-    PATTERN.is_match(text)
-}
-
-/// A total row may sum the account column too, which makes it look like a payment.
-fn is_total_label(text: &str) -> bool {
-    let label = text.trim_end_matches([':', '.', ' ']);
-    TOTAL_LABELS.iter().any(|total| total.eq_ignore_ascii_case(label))
-}
-
-fn is_date(text: &str) -> bool {
-    static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
-        let day = "(0?[1-9]|[12][0-9]|3[01])";
-        let year = "(19|20)?[0-9]{2}";
-        let month = "(?i-u:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)";
-        let forms = [
-            format!("{year}[-/.]{day}[-/.]{day}"),
-            format!("{day}[-/.]{day}[-/.]{year}"),
-            format!("{day}[-/ ]{month}([-/ ]{year})?"),
-            format!("{month}[-/ ]{year}"),
-        ];
-        compile_pattern(&format!("^({})$", forms.join("|")))
-    });
-    text.contains(['-', '/', '.', ' ']) && PATTERN.is_match(text)
 }
 
 /// Returns the id of a row's transfer. `generation` counts the row's committed rejections.

@@ -1,7 +1,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use bursa_payroll::spreadsheet::{escape_cell, read_external_ids};
+use bursa_payroll::read_account_rows;
+use bursa_payroll::spreadsheet::escape_cell;
 use bursa_protocol::{AccountId, CreatedAccount};
 use serde::Serialize;
 
@@ -29,9 +30,12 @@ enum Action {
         /// Your own key for the account
         #[arg(value_name = "EXTERNAL_ID", required_unless_present = "file")]
         external_ids: Vec<String>,
-        /// A CSV file with an external_id column
+        /// A CSV or .xlsx file with an external_id column
         #[arg(long, conflicts_with = "external_ids")]
         file: Option<PathBuf>,
+        /// The worksheet to read, if a workbook has several
+        #[arg(long, value_name = "NAME", requires = "file")]
+        sheet: Option<String>,
     },
     /// Block debits from an account. It can still be credited
     Freeze { account: AccountArgument },
@@ -54,16 +58,25 @@ struct AccountReport<'a> {
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let context = arguments.client.connect().await?;
     match arguments.action {
-        Action::Create { file: Some(path), .. } => create_from_file(&context, &path).await,
+        Action::Create { file: Some(path), sheet, .. } => {
+            create_from_file(&context, &path, sheet.as_deref()).await
+        }
         Action::Create { external_ids, .. } => create_accounts(&context, &external_ids).await,
         Action::Freeze { account } => set_frozen(&context, &account, true).await,
         Action::Unfreeze { account } => set_frozen(&context, &account, false).await,
     }
 }
 
-async fn create_from_file(context: &Context, path: &Path) -> anyhow::Result<Exit> {
-    match read_external_ids(&read_input_file(path)?) {
-        Ok(external_ids) => create_accounts(context, &external_ids).await,
+async fn create_from_file(
+    context: &Context,
+    path: &Path,
+    sheet_name: Option<&str>,
+) -> anyhow::Result<Exit> {
+    match read_account_rows(&read_input_file(path)?, sheet_name) {
+        Ok(rows) => {
+            create_accounts(context, &Vec::from_iter(rows.into_iter().map(|row| row.external_id)))
+                .await
+        }
         Err(problems) => {
             print_problems(context, &problems)?;
             Ok(Exit::BadInput)

@@ -60,7 +60,7 @@ enum Action {
 
 #[derive(clap::Args)]
 struct Source {
-    /// A CSV file with the columns reference, account (or external_id) and amount
+    /// A CSV or .xlsx file with the columns reference, account (or external_id) and amount
     file: PathBuf,
     /// The payer: an account id or @EXTERNAL_ID
     #[arg(long, value_name = "ACCOUNT")]
@@ -77,6 +77,12 @@ struct Source {
     /// How to read an amount such as 1,234
     #[arg(long, value_name = "SEPARATOR", value_parser = create_separator_parser())]
     decimal_separator: Option<DecimalSeparator>,
+    /// The worksheet to read, if a workbook has several
+    #[arg(long, value_name = "NAME")]
+    sheet: Option<String>,
+    /// Accept an amount that could be joined with the next cell, as in 100,40
+    #[arg(long)]
+    trust_columns: bool,
 }
 
 #[derive(clap::Args)]
@@ -156,6 +162,8 @@ impl Source {
         let parse_total = |text| context.parse_amount("--expected-total", text);
         let options = FileOptions {
             currency: context.currency,
+            sheet_name: self.sheet.as_deref(),
+            trusts_columns: self.trust_columns,
             decimal_separator: self.decimal_separator,
             expected_row_count: self.expected_rows,
             expected_total: self.expected_total.as_deref().map(parse_total).transpose()?,

@@ -1,0 +1,255 @@
+//! The columns of a header, and the checks that keep a data row from being skipped as a title or
+//! absorbed into another row's cell.
+
+use super::text::{DELIMITERS, has_unclosed_quote, split_line};
+use super::{Origin, SheetRow};
+use crate::Problem;
+use crate::amount::{has_cents, resembles_amount};
+use crate::spreadsheet::{is_total_label, trim_cell};
+
+/// A required column, which may have any of several names.
+#[derive(Clone, Copy)]
+pub struct Column {
+    pub names: &'static [&'static str],
+    pub kind: ColumnKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ColumnKind {
+    Reference,
+    Account,
+    Amount,
+}
+
+pub struct Layout {
+    /// Lowercase, with `_` between words, and without trailing empty names.
+    pub names: Vec<String>,
+    pub header_line: u64,
+    required_columns: Vec<(usize, ColumnKind)>,
+}
+
+impl Layout {
+    /// Returns `None` unless `row` names each of `columns`.
+    pub fn from_header(row: &SheetRow, columns: &[Column]) -> Option<Self> {
+        let mut names: Vec<String> = row.cells.iter().map(normalize_name).collect();
+        while names.pop_if(|name| name.is_empty()).is_some() {}
+        let mut required_columns = Vec::new();
+        for column in columns {
+            let mut indexes = (0..names.len()).filter(|&i| column.names.contains(&&names[i][..]));
+            required_columns.push((indexes.next()?, column.kind));
+            required_columns.extend(indexes.map(|index| (index, column.kind)));
+        }
+        Some(Self { names, header_line: row.line, required_columns })
+    }
+
+    pub fn check_unique_names(&self, columns: &[Column]) -> Result<(), Problem> {
+        let is_repeated =
+            |name: &&&str| self.names.iter().filter(|other| other == name).count() > 1;
+        match columns.iter().flat_map(|column| column.names).find(is_repeated) {
+            Some(name) => Err(Problem::for_line(
+                self.header_line,
+                format!("the header has two {name} columns"),
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns whether `row` is a data row, as opposed to a title, the header or a blank row.
+    pub fn check_row(&self, row: &SheetRow) -> Result<bool, String> {
+        if row.line < self.header_line && self.could_hold_data(row) {
+            return Err(format!(
+                "the row could be data, but is above the header on line {}; move the header to \
+                 the top, or delete the row",
+                self.header_line
+            ));
+        }
+        if let Origin::Text { source, delimiter } = row.origin
+            && source.contains('"')
+        {
+            let is_multiline = row.cells.as_slice().contains(['\r', '\n']);
+            if (is_multiline || row.line >= self.header_line)
+                && has_unclosed_quote(source, delimiter)
+            {
+                return Err(
+                    "a quote is not closed, so the cell includes the following cells or lines"
+                        .into(),
+                );
+            }
+            if is_multiline {
+                self.check_multiline_cells(row, delimiter)?;
+            }
+        }
+        if row.line <= self.header_line {
+            return Ok(false);
+        }
+        if let Origin::Workbook { problem: Some(problem), .. } = row.origin {
+            return Err(problem.into());
+        }
+        let is_blank = |cell| trim_cell(cell).is_empty();
+        if !row.cells.iter().skip(self.names.len()).all(is_blank) {
+            let advice = match row.origin {
+                Origin::Text { delimiter, .. } => {
+                    format!("quote any value that contains {:?}", char::from(delimiter))
+                }
+                Origin::Workbook { .. } => "give every column a name".into(),
+            };
+            let (cell_count, column_count) = (row.cells.len(), self.names.len());
+            return Err(format!(
+                "the row has {cell_count} cells, but the header has {column_count}; {advice}"
+            ));
+        }
+        if let Some(other) = self.find_other_delimiter(row) {
+            return Err(format!("the row's cells are separated by {other:?}, unlike the header's"));
+        }
+        let is_name = |&(index, _): &(usize, _)| {
+            let (cell, name) = (row.get_cell(index), &self.names[index]);
+            cell.len() == name.len() && normalize_name(cell) == *name
+        };
+        if self.required_columns.iter().all(is_name) {
+            return Err("the row repeats the header; if files were joined, delete it".into());
+        }
+        Ok(!row.cells.iter().all(is_blank))
+    }
+
+    /// Detects a row that was pasted from a file with another delimiter.
+    fn find_other_delimiter(&self, row: &SheetRow) -> Option<char> {
+        let Origin::Text { source, delimiter } = row.origin else { return None };
+        let separates_cells = |&other: &u8| {
+            let is_in_cell =
+                |&(index, _): &(usize, _)| row.get_cell(index).contains(char::from(other));
+            other != delimiter
+                && self.has_column(ColumnKind::Amount)
+                && self
+                    .required_columns
+                    .iter()
+                    .any(|column| column.1 != ColumnKind::Amount && is_in_cell(column))
+                && self.matches_columns(&split_line(source, other))
+        };
+        DELIMITERS.into_iter().find(separates_cells).map(char::from)
+    }
+
+    /// Whether a row outside the table could be data, also if it has another delimiter or is
+    /// quoted as a whole.
+    pub fn could_hold_data(&self, row: &SheetRow) -> bool {
+        let could_be_data =
+            |cells: &[String]| self.matches_columns(cells) || self.resembles_shifted_payment(cells);
+        let cells: Vec<String> = row.cells.iter().map(String::from).collect();
+        let source = match row.origin {
+            // A stray quote would hide the delimiters after it.
+            Origin::Text { source, .. } => source.replace('"', ""),
+            Origin::Workbook { .. } => String::new(),
+        };
+        let mut lines =
+            row.cells.iter().chain([&source[..]]).flat_map(|text| text.split(['\r', '\n']));
+        could_be_data(&cells)
+            || lines.any(|line| {
+                let mut splits = DELIMITERS.iter().map(|&delimiter| split_line(line, delimiter));
+                splits.any(|cells| cells.len() > 1 && could_be_data(&cells))
+            })
+    }
+
+    /// Whether the required columns of `cells` hold what a data row would.
+    fn matches_columns(&self, cells: &[String]) -> bool {
+        let get_values = |kind| self.get_values(cells, kind);
+        let is_one_word = |value: &str| !value.contains(char::is_whitespace);
+        if !self.has_column(ColumnKind::Amount) {
+            let value_count = cells.iter().filter(|cell| !trim_cell(cell).is_empty()).count();
+            return value_count >= self.names.len().min(2)
+                && get_values(ColumnKind::Account)
+                    .any(|value| is_one_word(value) && !value.starts_with("sep="));
+        }
+        let has_reference = get_values(ColumnKind::Reference).next().is_some();
+        get_values(ColumnKind::Amount).any(resembles_amount)
+            && get_values(ColumnKind::Account).any(|value| has_reference || is_one_word(value))
+    }
+
+    /// Whether `cells` could be a payment whose columns are in another order.
+    fn resembles_shifted_payment(&self, cells: &[String]) -> bool {
+        let values = || cells.iter().map(|cell| trim_cell(cell)).filter(|cell| !cell.is_empty());
+        self.has_column(ColumnKind::Amount)
+            && values().count() >= 3
+            && values().any(has_cents)
+            && !values().any(is_total_label)
+    }
+
+    /// Two stray quotes make valid CSV in which one cell holds all the rows between them.
+    fn check_multiline_cells(&self, row: &SheetRow, delimiter: u8) -> Result<(), String> {
+        let cells: Vec<String> = row.cells.iter().map(String::from).collect();
+        for (column, cell) in
+            cells.iter().enumerate().filter(|(_, cell)| cell.contains(['\r', '\n']))
+        {
+            let lines: Vec<&str> = cell.split(['\r', '\n']).collect();
+            let is_row = |&(index, line): &(usize, &&str)| {
+                let before = if index == 0 { &cells[..column] } else { &[] };
+                let after = if index + 1 == lines.len() { &cells[column + 1..] } else { &[] };
+                DELIMITERS.into_iter().any(|other| {
+                    let quoted = split_line(line, other);
+                    let parts = if other == delimiter {
+                        [before, &quoted, after]
+                    } else {
+                        [&[], &quoted[..], &[]]
+                    };
+                    quoted.len() > 1 && self.is_absorbed_row(parts, &cells)
+                })
+            };
+            if let Some((_, line)) = lines.iter().enumerate().find(is_row) {
+                return Err(Problem::describe_cell(
+                    "a quoted cell spans several lines, and its line",
+                    line,
+                    "could belong to another row; remove the stray quotes, or reword the cell",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether one line of the row `own_cells` would be a data row if its quotes were plain text.
+    /// `parts` are the line's cells before, inside and after the quotes.
+    fn is_absorbed_row(&self, parts: [&[String]; 3], own_cells: &[String]) -> bool {
+        let (cells, [before, quoted, _]) = (parts.concat(), parts);
+        let quoted_columns = before.len()..before.len() + quoted.len();
+        let (amounts, identifiers): (Vec<_>, Vec<_>) = (self.required_columns.iter())
+            .filter(|(index, _)| quoted_columns.contains(index))
+            .partition(|(_, kind)| *kind == ColumnKind::Amount);
+        // The end of the row itself may also match, but then its cells are in other columns.
+        let is_aligned = cells.len() == own_cells.len() || !self.has_column(ColumnKind::Amount);
+        let has_quoted_value = !amounts.is_empty() || (!identifiers.is_empty() && is_aligned);
+
+        // A sentence or an address has spaces where the row has none, and other words.
+        let has_spaces = |cells: &[String]| {
+            cells.iter().any(|cell| cell.starts_with(' '))
+                || identifiers.iter().any(|&&(index, _)| get_value(cells, index).contains(' '))
+        };
+        let has_own_pattern = |&&(index, _): &&(usize, ColumnKind)| {
+            let values = [&cells, own_cells].map(|cells| get_value(cells, index));
+            let patterns = values.map(|value| value.replace(|c: char| c.is_ascii_digit(), ""));
+            !values.contains(&"") && patterns[0] == patterns[1]
+        };
+        let is_prose = has_spaces(&cells)
+            && !has_spaces(own_cells)
+            && !identifiers.iter().any(has_own_pattern);
+        has_quoted_value && !is_prose && self.matches_columns(&cells)
+    }
+
+    fn has_column(&self, kind: ColumnKind) -> bool {
+        self.required_columns.iter().any(|column| column.1 == kind)
+    }
+
+    /// Returns the values of the columns of `kind` that are not blank.
+    fn get_values<'a>(
+        &self,
+        cells: &'a [String],
+        kind: ColumnKind,
+    ) -> impl Iterator<Item = &'a str> {
+        let columns = self.required_columns.iter().filter(move |column| column.1 == kind);
+        columns.map(|&(index, _)| get_value(cells, index)).filter(|value| !value.is_empty())
+    }
+}
+
+fn get_value(cells: &[String], index: usize) -> &str {
+    cells.get(index).map_or("", |cell| trim_cell(trim_cell(cell).trim_matches('"')))
+}
+
+fn normalize_name(cell: &str) -> String {
+    trim_cell(cell).to_lowercase().replace(|c: char| c == '-' || c.is_whitespace(), "_")
+}

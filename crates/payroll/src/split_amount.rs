@@ -1,0 +1,110 @@
+//! Detects an unquoted comma that has split an amount, or moved it into the next column.
+//!
+//! A row with too many cells is refused anyway. These rows fit the header only because they leave
+//! out its last columns, and each also has a valid reading as it stands.
+
+use std::sync::LazyLock;
+
+use bursa_client::Currency;
+use regex::Regex;
+
+use crate::amount::{AmountParser, CURRENCY_SYMBOLS, has_cents};
+use crate::sheet::{Sheet, SheetRow};
+use crate::spreadsheet::compile_pattern;
+use crate::{DecimalSeparator, FileOptions, Problem};
+
+/// Enough for `1,23,45,678.00`.
+const JOINED_CELL_COUNT_MAX: usize = 4;
+
+/// Parts of the names of columns that hold free text.
+const TEXT_COLUMN_WORDS: [&str; 7] =
+    ["note", "name", "comment", "memo", "description", "remark", "purpose"];
+
+const ADVICE: &str = "quote the value that contains the comma, or if the cells are separate, \
+    pass --expected-total or --trust-columns";
+
+pub struct SplitDetector {
+    amount_column: usize,
+    last_used_column: usize,
+    /// Whether an ignored column precedes the amount, and a column of free text follows it.
+    can_shift: bool,
+    currency: Currency,
+    separators: Vec<DecimalSeparator>,
+}
+
+impl SplitDetector {
+    /// Returns `None` if no row of `sheet` can be split unnoticed.
+    pub fn new(
+        sheet: &Sheet,
+        amount_column: usize,
+        used_columns: &[usize],
+        options: &FileOptions,
+    ) -> Option<Self> {
+        let next_name = sheet.get_column_names().get(amount_column + 1)?;
+        let both_separators = vec![DecimalSeparator::Point, DecimalSeparator::Comma];
+        (sheet.is_comma_separated() && !options.trusts_columns).then(|| Self {
+            amount_column,
+            last_used_column: used_columns.iter().copied().fold(amount_column, usize::max),
+            can_shift: (0..amount_column).any(|column| !used_columns.contains(&column))
+                && TEXT_COLUMN_WORDS.iter().any(|word| next_name.contains(word)),
+            // An author may write cents even if the ledger has none.
+            currency: Currency { decimals: options.currency.decimals.max(2) },
+            separators: options.decimal_separator.map_or(both_separators, |given| vec![given]),
+        })
+    }
+
+    pub fn check_row(&self, row: &SheetRow) -> Option<Problem> {
+        let [amount, next] = [0, 1].map(|offset| row.get_cell(self.amount_column + offset));
+        // With one cell less, the row must still reach the last column that is used.
+        let spare_cell_count = row.get_cell_count().saturating_sub(self.last_used_column + 1);
+        if spare_cell_count == 0 || !next.contains(|character: char| character.is_ascii_digit()) {
+            return None;
+        }
+        let cause = if let Some(joined) = self.join_cells(row, spare_cell_count) {
+            format!("and the next cell could be the one amount {joined}")
+        } else if self.can_shift && has_cents(next) {
+            format!(
+                "is followed by {next:?} in a text column, so a comma may have shifted the cells"
+            )
+        } else {
+            return None;
+        };
+        Some(Problem::for_cell(row.line, "amount", amount, format_args!("{cause}; {ADVICE}")))
+    }
+
+    /// Returns the other amount that the cell and the following ones could spell.
+    fn join_cells(&self, row: &SheetRow, spare_cell_count: usize) -> Option<String> {
+        let amount = row.get_cell(self.amount_column);
+        let mut joined = amount.to_owned();
+        for offset in 1..=spare_cell_count.min(JOINED_CELL_COUNT_MAX - 1) {
+            let digits = self.get_continuation(row.get_cell(self.amount_column + offset))?;
+            joined.extend([",", digits]);
+            let is_other_amount = |&separator: &DecimalSeparator| {
+                let mut parser = AmountParser::new(self.currency, Some(separator));
+                // `100,00` is 100 either way, but it still shifts the later columns.
+                parser.parse_cell(&joined).is_ok_and(|value| {
+                    self.last_used_column > self.amount_column
+                        || parser.parse_cell(amount) != Ok(value)
+                })
+            };
+            if self.separators.iter().any(is_other_amount) {
+                return row.is_adjacent_to_next(self.amount_column).then_some(joined);
+            }
+        }
+        None
+    }
+
+    /// Returns the digits of a cell that could continue an amount, without a unit after them.
+    fn get_continuation<'a>(&self, cell: &'a str) -> Option<&'a str> {
+        static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+            let symbols = String::from_iter(CURRENCY_SYMBOLS);
+            let unit = format!("[ \u{A0}\u{202F}]?([{symbols}]|[A-Z]{{3}}|kr\\.?|zł|Kč)");
+            compile_pattern(&format!(r"^([0-9]{{3}}\.[0-9]+([^0-9.].*)?|[0-9]+(\.-?|{unit})?)$"))
+        });
+        let digits = cell.split(|c: char| c != '.' && !c.is_ascii_digit()).next()?;
+        let integer_length = digits.find('.').unwrap_or(digits.len());
+        let length_max = usize::from(self.currency.decimals).max(3);
+        (integer_length <= length_max && PATTERN.is_match(cell))
+            .then(|| digits.trim_end_matches('.'))
+    }
+}

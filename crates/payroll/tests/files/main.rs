@@ -1,0 +1,45 @@
+//! Payroll files that people and spreadsheets have formatted or damaged.
+
+mod damage;
+mod text;
+mod workbook;
+
+use bursa_client::Currency;
+use bursa_payroll::{FileOptions, Payee, Problem, read_rows};
+use bursa_protocol::Amount;
+
+const OPTIONS: FileOptions = FileOptions {
+    currency: Currency { decimals: 2 },
+    sheet_name: None,
+    trusts_columns: false,
+    decimal_separator: None,
+    expected_row_count: None,
+    expected_total: None,
+};
+
+/// Returns each row's payee and amount, or the problems as text.
+fn read_payments(
+    bytes: impl AsRef<[u8]>,
+    options: &FileOptions,
+) -> Result<Vec<(String, Amount)>, String> {
+    let format_problems =
+        |problems: Vec<Problem>| Vec::from_iter(problems.iter().map(Problem::to_string)).join("\n");
+    let rows = read_rows(bytes.as_ref(), options).map_err(format_problems)?;
+    let payments = rows.into_iter().map(|row| match row.payee {
+        Payee::ExternalId(external_id) => (external_id, row.amount),
+        Payee::Account(account) | Payee::Both(account, _) => (account.to_string(), row.amount),
+    });
+    Ok(payments.collect())
+}
+
+fn read_amounts(bytes: impl AsRef<[u8]>, options: &FileOptions) -> Result<Vec<Amount>, String> {
+    Ok(read_payments(bytes, options)?.into_iter().map(|(_, amount)| amount).collect())
+}
+
+#[track_caller]
+fn assert_refused(bytes: impl AsRef<[u8]>, start: &str, cause: &str) {
+    let result = read_payments(&bytes, &OPTIONS);
+    let is_expected = |message: &String| message.starts_with(start) && message.contains(cause);
+    let text = String::from_utf8_lossy(bytes.as_ref());
+    assert!(result.as_ref().is_err_and(is_expected), "{text:.200}\n{result:?}");
+}

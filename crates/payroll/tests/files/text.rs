@@ -1,0 +1,111 @@
+use bursa_payroll::{DecimalSeparator, FileOptions};
+
+use crate::{OPTIONS, assert_refused, read_amounts};
+
+const HEADER: &str = "reference,external_id,amount";
+
+#[test]
+fn an_amount_that_could_join_the_next_cell_is_refused() {
+    let amounts =
+        ["2,500.00", "1234,50", "1234,5", "$2,500", "1 234,50 €", "2,500.00 USD", "1,23,456.00"];
+    for amount in amounts {
+        let text = format!("{HEADER},note,team\nE-1,e1,900.00,jan\nE-2,e2,{amount}\n");
+        assert_refused(text, "line 3: amount", "could be the one amount");
+    }
+    assert_refused("reference,amount,account,note\nE-1,100,00,5\n", "line 2", "one amount 100,00");
+    let shifted = "reference,external_id,gross,amount,note\nE-1,e1,3,100.00,2500.00\n";
+    assert_refused(shifted, "line 2", "shifted");
+}
+
+#[test]
+fn a_flag_or_a_matching_total_confirms_separate_cells() {
+    let text = format!("{HEADER},hours\nE-1,e1,100,40\n");
+    assert_refused(&text, "line 2", "--expected-total or --trust-columns");
+    let confirmations = [
+        FileOptions { trusts_columns: true, ..OPTIONS },
+        FileOptions { expected_total: Some(10_000), ..OPTIONS },
+        FileOptions { decimal_separator: Some(DecimalSeparator::Point), ..OPTIONS },
+    ];
+    for options in confirmations {
+        assert_eq!(read_amounts(&text, &options), Ok(vec![10_000]));
+    }
+    let mismatch = read_amounts(&text, &FileOptions { expected_total: Some(10_040), ..OPTIONS });
+    assert!(mismatch.unwrap_err().starts_with("line 2"));
+}
+
+#[test]
+fn ordinary_files_need_no_flag() {
+    let files = [
+        format!("Acme Ltd\nPayroll, January 2027\nCreated,by Ann,2027-01-28\n{HEADER}\nE-1,e1,100"),
+        format!("Total,,100.00\n{HEADER}\nE-1,e1,100"),
+        format!("{HEADER},note,team\nE-1,e1,100\n"),
+        format!("{HEADER},note\nE-1,e1,100,\"Smith, Ann said \"\"thanks\"\"\"\n"),
+        format!("{HEADER},note\nE-1,e1,100,\"Flat 2\r\nMain Street, Springfield, 12345\"\n"),
+        format!("{HEADER},note\nE-1,e1,100,\"Includes\nbonus, overtime, 25.00\"\n"),
+        format!("note,{HEADER}\n\"two\nlines\",E-1,e1,100\n"),
+        format!("{HEADER},hours,tax\nE-1,e1,100.00,40,12.50\n"),
+        format!("{HEADER},tax\nE-1,e1,100,12.50\n"),
+        format!("{HEADER},year\nE-1,e1,100,2027\n"),
+        format!("{HEADER},overtime\nE-1,e1,100,0\n"),
+        format!("{HEADER},date\nE-1,e1,100,28.01.2027\n"),
+        format!("{HEADER},hours\nE-1,e1,\"100\",40\n"),
+        format!("{HEADER},currency\nE-1,e1,$100,usd\n"),
+        "reference;external_id;amount;hours\nE-1;e1;100;40\n".into(),
+        "reference,amount,account\nE-1,100,5\n".into(),
+    ];
+    for text in files {
+        assert_eq!(read_amounts(&text, &OPTIONS), Ok(vec![10_000]), "{text}");
+    }
+}
+
+#[test]
+fn a_payment_above_the_header_is_refused() {
+    let rows = [
+        "E-1,e1,100.00",
+        "E-1,e1,-5",
+        ",e1,100",
+        "E-1;e1;100,00",
+        "\"E-1,e1,100\"",
+        "E-1,e1,\"1,200 EUR\"",
+        "100.00,E-1,e1",
+    ];
+    for row in rows {
+        let text = format!("January\n{row}\n{HEADER}\nS-3,e3,300.00\n");
+        assert_refused(text, "line 2", "above the header on line 3");
+    }
+}
+
+#[test]
+fn rows_between_stray_quotes_are_refused() {
+    let files = [
+        (2, format!("{HEADER},name\nE-1,e1,100.00,\"Ann\nE-2,e2,200.00,Bob\nE-3,e3,300.00,Cy\"\n")),
+        (2, format!("{HEADER},name\nE-1,e1,100,\"\nE-2, e2, 200,\"\n")),
+        (2, format!("name,{HEADER}\n\"Ann,E-1,e1,100\nCy\",E-3,e3,300\n")),
+        (1, format!("{HEADER},\"name\nE-1,e1,100,Ann\"\nE-2,e2,200,Bob\n")),
+    ];
+    for (line, text) in files {
+        assert_refused(text, &format!("line {line}:"), "stray quotes");
+    }
+}
+
+#[test]
+fn a_second_currency_is_refused() {
+    let cases = [
+        ("currency", "2500.00,USD", "300000,JPY"),
+        ("Pay Ccy", "2500.00", "300000,yen"),
+        ("unit", "2500.00,USD", "300000,JPY"),
+        ("currency", "2500.00,EUR", "$30.00,EUR"),
+    ];
+    for (name, first, second) in cases {
+        let text = format!("{HEADER},{name}\nE-1,e1,{first}\nE-2,e2,{second}\n");
+        assert_refused(text, "line 3: currency", "one currency");
+    }
+}
+
+#[test]
+fn references_that_look_the_same_are_duplicates() {
+    for reference in ["E\u{200D}-1", "E\u{2011}1"] {
+        let text = format!("{HEADER}\nE-1,e1,1\n{reference},e2,1\n");
+        assert_refused(text, "line 3", "duplicates the reference on line 2");
+    }
+}
