@@ -2,6 +2,7 @@
 
 import os
 import random
+import signal
 import socket
 import subprocess
 import time
@@ -38,6 +39,12 @@ class LocalCluster:
         process = self.processes.pop(node)
         process.kill()
         process.wait()
+
+    def pause_node(self, node: int) -> None:
+        self.processes[node].send_signal(signal.SIGSTOP)
+
+    def resume_node(self, node: int) -> None:
+        self.processes[node].send_signal(signal.SIGCONT)
 
     def get_path(self, path: str, node: int = 0) -> httpx.Response:
         """Send a GET request to a cluster that serves plain HTTP."""

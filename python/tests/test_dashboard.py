@@ -3,16 +3,24 @@
 import os
 import re
 import shutil
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
+import httpx
 import pytest
 from local_cluster import LocalCluster, run_cluster, wait_until
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Locator, Page, Route, expect, sync_playwright
 
-from bursa import Client, Transfer
+from bursa import Client, Transfer, create_transfer_id
 
 expect.set_options(timeout=30_000)
+
+GREEN = "rgb(61, 219, 176)"
+SMALL_QUOTA_OPTIONS = "--shards 4 --accounts 100 --initial-balance 1000000000 --receipt-quota 64"
 
 
 @pytest.fixture
@@ -24,12 +32,83 @@ def page() -> Iterator[Page]:
         errors: list[str] = []
         page.on("pageerror", lambda error: errors.append(error.message))
         yield page
+        page.unroute_all(behavior="ignoreErrors")
         assert errors == []
 
 
 def open_dashboard(page: Page, cluster: LocalCluster) -> None:
     page.goto(f"{cluster.endpoints[0]}/#token={cluster.token}")
     expect(page.get_by_role("status")).to_have_text("All shards serving")
+
+
+def get_green_texts(page: Page) -> list[str]:
+    texts: list[str] = page.locator("body *").evaluate_all(
+        "(elements, green) => elements"
+        ".filter((element) => getComputedStyle(element).color === green)"
+        ".map((element) => element.textContent)",
+        GREEN,
+    )
+    return texts
+
+
+def get_shard_cells(page: Page, shard: int) -> Locator:
+    """The shard, its state, leader, credit rate, peak backlog and fee."""
+    return page.locator(f"#shards tr:has(> td:first-child:text-is('{shard}')) > td")
+
+
+def assert_page_fits_320_pixels(page: Page) -> None:
+    page.set_viewport_size({"width": 320, "height": 640})
+    assert page.evaluate("document.documentElement.scrollWidth") <= 320
+
+
+def wait_for_polls(page: Page, count: int) -> list[dict[str, Any]]:
+    statuses = []
+    for _ in range(count):
+        with page.expect_response("**/v1/status") as response:
+            pass
+        statuses.append(response.value.json())
+    return statuses
+
+
+def edit_statuses(page: Page, edit: Callable[[dict[str, Any]], object]) -> None:
+    """Apply `edit` to each status, for states that a correct cluster does not reach."""
+
+    def fulfill_route(route: Route) -> None:
+        status = route.fetch().json()
+        edit(status)
+        route.fulfill(json=status)
+
+    page.route("**/v1/status", fulfill_route)
+
+
+@contextmanager
+def run_flood(cluster: LocalCluster, get_max_fee: Callable[[int], int]) -> Iterator[list[int]]:
+    """Send far more than the quota to shard 0, and yield the growing list of the fees paid."""
+    fees: list[int] = []
+    stop = threading.Event()
+
+    def send_batches(payer: int) -> None:
+        headers = {"Authorization": f"Bearer {cluster.token}"}
+        with httpx.Client(headers=headers, timeout=30, trust_env=False) as session:
+            while not stop.wait(0.05):
+                common = {"from": payer, "to": 0, "amount": 1}
+                transfers = [
+                    {"id": str(create_transfer_id()), "max_fee": get_max_fee(index), **common}
+                    for index in range(300)
+                ]
+                url = f"{cluster.endpoints[0]}/v1/transfers"
+                results = session.post(url, json={"transfers": transfers}).json()["results"]
+                fees.extend(int(result["fee"]) for result in results if "fee" in result)
+
+    payers = [payer for payer in range(12) if payer % 4 > 0]
+    with ThreadPoolExecutor(len(payers)) as executor:
+        senders = [executor.submit(send_batches, payer) for payer in payers]
+        try:
+            yield fees
+        finally:
+            stop.set()
+        for sender in senders:
+            sender.result()
 
 
 def test_shows_load_audit_and_failures(page: Page, cluster: LocalCluster, client: Client) -> None:
@@ -39,6 +118,7 @@ def test_shows_load_audit_and_failures(page: Page, cluster: LocalCluster, client
     assert cluster.token not in page.url
     expect(page.locator("#audit")).to_have_text("Balanced")
     expect(page.locator("#money tr").last).to_have_text("Supply1,000,000.00")
+    assert "Balanced" in get_green_texts(page)
 
     def is_load_shown() -> bool:
         client.send_transfers([Transfer(0, 1, 1) for _ in range(10)], wait="credited")
@@ -46,19 +126,202 @@ def test_shows_load_audit_and_failures(page: Page, cluster: LocalCluster, client
         return all(re.search("[1-9]", figure) for figure in figures)
 
     wait_until(is_load_shown)
+    assert_page_fits_320_pixels(page)
 
     cluster.kill_node(2)
-    expect(page.get_by_role("status")).to_have_text("1 node unhealthy")
-    expect(page.locator("#nodes .node").last).to_have_text("node 2down")
+    expect(page.get_by_role("status")).to_have_text("Node 2: down · Degraded")
+    address = cluster.endpoints[2].removeprefix("http://")
+    expect(page.get_by_text(f"Down: node 2 ({address})")).to_be_in_viewport()
     cluster.kill_node(1)
-    expect(page.get_by_role("status")).to_have_text("4 shards impaired")
-    expect(page.locator("#shards tr").first).to_contain_text("no leader")
-    cluster.kill_node(0)
-    expect(page.get_by_role("status")).to_have_text("This node does not answer")
+    expect(page.get_by_role("status")).to_contain_text("Payments are stopped · 2 nodes: down")
+    expect(page.locator("#node-summary")).to_have_text("0 of 3 ready")
+    assert page.locator("#audit, #in-flight").all_inner_texts() == ["Unknown", "Unknown"]
+    assert get_green_texts(page) == []
+    expect(get_shard_cells(page, 0).nth(1)).to_have_text("no leader")
+    assert_page_fits_320_pixels(page)
     assert all(url.startswith(cluster.endpoints[0]) for url in urls)
 
 
-def test_prompts_until_the_token_is_valid(page: Page, cluster: LocalCluster) -> None:
+def test_frozen_or_dead_node_shows_age_and_other_nodes(page: Page, cluster: LocalCluster) -> None:
+    open_dashboard(page, cluster)
+    cluster.pause_node(0)
+    expect(page.get_by_role("status")).to_have_text("No update from this node")
+    assert get_green_texts(page) == []
+    expect(page.locator("#age")).to_have_text(re.compile(r"data is ([5-9]|\d\d) s old"))
+    cluster.resume_node(0)
+    expect(page.get_by_role("status")).to_have_text("All shards serving")
+
+    cluster.kill_node(0)
+    expect(page.get_by_role("status")).to_have_text("This node does not answer")
+    assert get_green_texts(page) == []
+    expect(page.get_by_role("link")).to_have_text(["node 1", "node 2"])
+    page.get_by_role("link", name="node 1").click()
+    expect(page).to_have_url(f"{cluster.endpoints[1]}/")
+    expect(page.get_by_label("Access token")).to_be_visible()
+
+
+def test_flood_without_bids_is_congestion(page: Page, data_directory: Path) -> None:
+    with run_cluster(data_directory, SMALL_QUOTA_OPTIONS) as cluster:
+        open_dashboard(page, cluster)
+        with run_flood(cluster, lambda _: 0):
+            expect(page.get_by_role("status")).to_have_text("Congested")
+            expect(get_shard_cells(page, 0).nth(1)).to_have_text("congested")
+            expect(get_shard_cells(page, 1).nth(1)).to_have_text("ok")
+            # Senders wait for an auction at a block's seal, and none waits for a credit.
+            expect(page.locator("#latency")).to_have_text(re.compile(r"^(\d{3} ms|[\d.]+ s)$"))
+            expect(page.locator("#latency-note")).to_contain_text("until saved")
+
+            cluster.kill_node(2)
+            expect(page.get_by_role("status")).to_have_text("Node 2: down · Congested · Degraded")
+            expect(get_shard_cells(page, 0).nth(1)).to_have_text("congested, degraded")
+        expect(page.get_by_role("status")).to_have_text("Node 2: down · Degraded")
+
+
+def test_flood_with_bids_shows_the_price_and_the_backlog(page: Page, data_directory: Path) -> None:
+    with run_cluster(data_directory, SMALL_QUOTA_OPTIONS) as cluster:
+        open_dashboard(page, cluster)
+        with run_flood(cluster, lambda index: 700 + index) as fees:
+            expect(get_shard_cells(page, 0).nth(5)).to_have_text(re.compile(r"^[7-9]\.\d\d$"))
+            expect(get_shard_cells(page, 0).nth(4)).to_have_text(re.compile("^[1-9]"))
+            shards = [status["shards"][0] for status in wait_for_polls(page, 5)]
+        assert max(fees) >= 700
+        for shard in shards:
+            assert shard["congested"]
+            assert shard["backlog_peak"] > 0
+            assert int(shard["base_fee"]) < 700 <= int(shard["current_fee"]) < 1000
+
+
+def test_latency_is_that_of_the_slower_stage(page: Page, cluster: LocalCluster) -> None:
+    open_dashboard(page, cluster)
+    fast, slow = {"p50": 3, "p99": 5}, {"p50": 600, "p99": 940}
+    latencies: dict[str, object] = {}
+    edit_statuses(page, lambda status: status.update(latencies))
+    for save, credit, stage in [(slow, fast, "saved"), (fast, slow, "credited")]:
+        latencies.update(save_latency_ms=save, credit_latency_ms=credit)
+        expect(page.locator("#latency-note")).to_have_text(f"until {stage}; median 600 ms")
+        expect(page.locator("#latency")).to_have_text("940 ms")
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_replay_after_a_restart_is_not_throughput(
+    page: Page, data_directory: Path, node_count: int
+) -> None:
+    options = "--shards 4 --accounts 8 --initial-balance 1000000"
+    with run_cluster(data_directory, options, node_count) as cluster:
+        with Client.from_config(cluster.config_path) as client:
+            transfers = [Transfer(index % 8, (index + 1) % 8, 1) for index in range(100_000)]
+            client.send_transfers(transfers, wait="credited")
+        for node in range(node_count):
+            cluster.kill_node(node)
+        # Node 0 reports its state before it knows which entries are committed.
+        cluster.start_node(0)
+        wait_until(lambda: is_serving_http(cluster))
+        page.goto(f"{cluster.endpoints[0]}/#token={cluster.token}")
+        statuses = wait_for_polls(page, 1)
+        for node in range(1, node_count):
+            cluster.start_node(node)
+        while sum(all(shard["serving"] for shard in status["shards"]) for status in statuses) < 2:
+            statuses += wait_for_polls(page, 1)
+        assert {status["credited_per_second"] for status in statuses} <= {None, 0}
+        expect(page.locator("#credited")).to_have_text("0")
+
+
+def is_serving_http(cluster: LocalCluster) -> bool:
+    try:
+        return cluster.get_path("/healthz").is_success
+    except httpx.TransportError:
+        return False
+
+
+def test_full_disks_stop_payments(page: Page, cluster: LocalCluster) -> None:
+    open_dashboard(page, cluster)
+    for node in range(3):
+        cluster.kill_node(node)
+        path = cluster.directory / f"node-{node}" / "node.toml"
+        settings = path.read_text().split("[tuning]")[0]
+        path.write_text(f"{settings}\n[tuning]\ndisk_reserve_mib = {2**24}\n")
+        cluster.start_node(node)
+    expect(page.get_by_role("status")).to_have_text("Payments are stopped · 3 nodes: disk full")
+    expect(get_shard_cells(page, 0).nth(1)).to_have_text("disk full")
+    expect(page.locator("#problems")).to_contain_text("Disk full: node 0")
+
+
+def test_halted_pair_and_audit_mismatch_are_critical(page: Page, cluster: LocalCluster) -> None:
+    open_dashboard(page, cluster)
+    expect(page.locator("#audit")).to_have_text("Balanced")
+
+    def add_faults(status: dict[str, Any]) -> None:
+        status["shards"][2]["halted_pair_count"] = 1
+        status["audit"].update(ok=False, fees="70")
+
+    edit_statuses(page, add_faults)
+    expect(page.get_by_role("status")).to_have_text("Audit mismatch · Pair halted")
+    expect(page.get_by_role("status")).to_have_class("badge critical")
+    expect(page.locator("#audit")).to_have_text("Mismatch")
+    expect(page.locator("#problems li")).to_contain_text(["by 0.70", "Pair halted: shard 2."])
+
+
+def test_down_node_of_a_large_cluster_is_named(page: Page, data_directory: Path) -> None:
+    with run_cluster(data_directory, "--shards 8", node_count=10) as cluster:
+        open_dashboard(page, cluster)
+        cluster.kill_node(9)
+        expect(page.get_by_text("Down: node 9")).to_be_in_viewport()
+        expect(page.locator("#nodes b").first).to_have_text("node 9")
+        page.get_by_label("Show all nodes").press("Space")
+        expect(page.locator("#nodes .node")).to_have_count(10)
+
+
+def test_search_finds_accounts_and_transfers(
+    page: Page, cluster: LocalCluster, client: Client
+) -> None:
+    markup = "<img src=x> & b"
+    alice, seven, other = (account.id for account in client.create_accounts(["alice", "7", markup]))
+    mint_id, transfer = create_transfer_id(), Transfer(alice, other, 1250)
+    client.mint_money(mint_id, alice, 10_000, wait="credited")
+    client.send_transfer(transfer, wait="credited")
+    client.send_transfers([Transfer(1, 2, 1) for _ in range(25)], wait="credited")
+    open_dashboard(page, cluster)
+    results = page.locator("#results")
+
+    def assert_search(text: str, *expected_texts: str) -> None:
+        page.get_by_role("searchbox").fill(text)
+        page.keyboard.press("Enter")
+        for expected_text in expected_texts:
+            expect(results).to_contain_text(expected_text)
+
+    assert_search("7", "Account 7", f"Account {seven}")
+    assert_search(markup, f"External id{markup}", "Balance12.50")
+    assert_search("fees:3", "Account fees:3")
+    assert_search("nobody", "No account matches")
+    assert_search(str(transfer.id), "needs its payer")
+    assert_search(f"@alice {transfer.id}", "StageCredited", "Amount12.50")
+    assert_search(f"{transfer.id} 7", "No outcome for this payer")
+    assert_search("2", "The oldest 20 lines")
+    results.get_by_role("button", name="Show more").click()
+    expect(results.locator("tbody tr")).to_have_count(25)
+    assert_search("alice", "Balance87.50", "-12.50")
+    assert_page_fits_320_pixels(page)
+    results.get_by_role("button", name=str(mint_id)).click()
+    expect(results).to_contain_text("Payerissuer")
+
+
+def test_refresh_keeps_the_selection_and_updates_the_tooltip(
+    page: Page, cluster: LocalCluster
+) -> None:
+    open_dashboard(page, cluster)
+    expect(page.locator("#audit")).to_have_text("Balanced")
+    for selector, pattern in [("#money tr:last-child", "1,000,000.00"), ("#age", "^data .* old$")]:
+        page.locator(selector).select_text()
+        wait_for_polls(page, 2)
+        assert re.search(pattern, page.evaluate("getSelection().toString()"))
+
+    page.locator("#heat-map").hover(position={"x": 50, "y": 10})
+    expect(page.locator("#tooltip")).to_have_text("Shard 0 → 0: 0 in flight")
+    edit_statuses(page, lambda status: status["in_flight"].update(receipts=[[9] * 4] * 4))
+    expect(page.locator("#tooltip")).to_have_text("Shard 0 → 0: 9 in flight")
+
+
+def test_prompts_for_a_valid_token_and_signs_out(page: Page, cluster: LocalCluster) -> None:
     page.goto(cluster.endpoints[0])
     page.get_by_label("Access token").fill("wrong")
     page.keyboard.press("Enter")
@@ -67,6 +330,11 @@ def test_prompts_until_the_token_is_valid(page: Page, cluster: LocalCluster) -> 
     page.keyboard.press("Enter")
     expect(page.locator("#node-summary")).to_have_text("3 of 3 ready")
 
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_label("Access token")).to_be_visible()
+    expect(page.locator("#node-summary")).to_be_empty()
+    assert page.evaluate("sessionStorage.length") == 0
+
 
 def test_renders_1024_shards(page: Page, data_directory: Path) -> None:
     with run_cluster(data_directory, "--shards 1024 --block-interval-ms 1000") as cluster:
@@ -74,3 +342,5 @@ def test_renders_1024_shards(page: Page, data_directory: Path) -> None:
         expect(page.locator("#cluster-summary")).to_contain_text("1,024 shards")
         page.locator("#heat-map").hover(position={"x": 50, "y": 10})
         expect(page.locator("#tooltip")).to_have_text(re.compile("Shard 0.15 → 0.15: 0 in flight"))
+        page.get_by_label("Show all shards").check()
+        expect(page.locator("#shards tr")).to_have_count(1024)

@@ -7,7 +7,7 @@ const BAR_WIDTH_MIN = 3;
 const TOOLTIP_OFFSET = 14;
 
 /** From no receipts to the most. */
-export const HEAT_COLORS = ["#182232", "#1d3f66", "#1f7a8c", "#3ddbb0", "#fff3a8"];
+export const HEAT_COLORS = ["#182232", "#1d3f66", "#3a62c4", "#b995ff", "#fff3a8"];
 
 const style = getComputedStyle(document.documentElement);
 const getColor = (name) => style.getPropertyValue(`--${name}`);
@@ -56,17 +56,26 @@ function getShardTicks(shardCount) {
   return Array.from({ length: Math.ceil(shardCount / step) }, (_, index) => index * step);
 }
 
+/** The latest pointer event over a canvas, until the pointer leaves it. */
+let pointerEvent;
+
 /** `describePoint(x, y)` returns the tooltip for a point of `canvas`, or nothing. */
 function setTooltip(canvas, describePoint) {
   const tooltip = document.getElementById("tooltip");
-  canvas.onpointerleave = () => (tooltip.hidden = true);
-  canvas.onpointermove = (event) => {
-    tooltip.textContent = describePoint(event.offsetX, event.offsetY) ?? "";
+  const renderTooltip = (event) => {
+    pointerEvent = event;
+    const { left, top } = canvas.getBoundingClientRect();
+    tooltip.textContent = (event && describePoint(event.clientX - left, event.clientY - top)) ?? "";
     tooltip.hidden = !tooltip.textContent;
+    if (tooltip.hidden) return;
     const leftMax = innerWidth - tooltip.offsetWidth - TOOLTIP_OFFSET;
     tooltip.style.left = `${Math.min(event.clientX + TOOLTIP_OFFSET, leftMax)}px`;
     tooltip.style.top = `${event.clientY + TOOLTIP_OFFSET}px`;
   };
+  canvas.onpointerleave = () => renderTooltip(undefined);
+  canvas.onpointerdown = canvas.onpointermove = renderTooltip;
+  // A pointer at rest sends no event when the data under it changes.
+  if (pointerEvent?.target === canvas) renderTooltip(pointerEvent);
 }
 
 /**
@@ -79,8 +88,8 @@ export function drawTimeSeries(canvas, samples, spanMs, allSeries, format) {
   const values = samples.flatMap((sample) => allSeries.map(({ key }) => sample[key] ?? 0));
   const getY = drawValueAxis(plot, values, 4, format);
   const getX = (sample) => plot.left + plot.width * (1 - (samples.at(-1).timeMs - sample.timeMs) / spanMs);
-  drawBottomLabel(plot, `${Math.round(spanMs / 1000)} s ago`, plot.left, "left");
-  drawBottomLabel(plot, "now", plot.left + plot.width, "right");
+  drawBottomLabel(plot, `${Math.round(spanMs / 1000)} s earlier`, plot.left, "left");
+  drawBottomLabel(plot, new Date(samples.at(-1).timeMs).toLocaleTimeString(), plot.left + plot.width, "right");
 
   context.lineWidth = 1.75;
   context.lineCap = "round";

@@ -1,8 +1,11 @@
-// Formatting of numbers for display. A missing value is shown as a dash.
+// Formatting of values for display. A missing value is shown as a dash.
 
 const MISSING = "–";
+const LIST_LENGTH_MAX = 12;
 const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const timeFormat = new Intl.DateTimeFormat("en", { dateStyle: "medium", timeStyle: "long", hourCycle: "h23" });
+const listFormat = new Intl.ListFormat("en");
 
 export function formatInteger(value) {
   return value == null ? MISSING : integerFormat.format(value);
@@ -32,4 +35,13 @@ export function formatBytes(bytes) {
 export function formatMoney(minorUnits, decimals) {
   const format = new Intl.NumberFormat("en", { minimumFractionDigits: decimals });
   return format.format(`${minorUnits}e-${decimals}`);
+}
+
+export function formatTime(unixMs) {
+  return timeFormat.format(unixMs);
+}
+
+export function formatList(items) {
+  const rest = items.length > LIST_LENGTH_MAX ? [`${formatInteger(items.length - LIST_LENGTH_MAX)} more`] : [];
+  return listFormat.format([...items.slice(0, LIST_LENGTH_MAX).map(String), ...rest]);
 }

@@ -1,73 +1,74 @@
-// Obtains a token and polls the API.
+// Polls the API, and marks the page as stale when the polls stop.
 
-import { createSample, renderCharts, renderDashboard, renderHealth } from "./view.js";
+import { fetchJson, promptForToken, signOut, storeFragmentToken } from "./api.js";
+import { setContent } from "./dom.js";
+import { formatInteger } from "./format.js";
+import { enableSearch } from "./search.js";
+import { createSample, renderCharts, renderDashboard, renderStale } from "./view.js";
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 10_000;
+const AGE_INTERVAL_MS = 250;
 const HISTORY_MS = 180_000;
-const TOKEN_KEY = "bursa-token";
-
-class UnauthorizedError extends Error {}
+/** A live node answers within the poll interval plus the 3 s that it waits for a silent peer. */
+const STALE_MS = 4500;
 
 let cluster;
 let status;
 let samples = [];
-
-/** Moves a token in the URL's fragment, which no server sees, out of the address bar. */
-function storeFragmentToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (!token) return;
-  sessionStorage.setItem(TOKEN_KEY, token);
-  history.replaceState(null, "", location.pathname);
-  document.getElementById("login").close();
-}
-
-async function promptForToken() {
-  const [dialog, input] = [document.getElementById("login"), document.getElementById("token")];
-  document.getElementById("login-note").textContent = sessionStorage.getItem(TOKEN_KEY)
-    ? "That token is unknown or revoked."
-    : "The read scope is enough. client.toml has a token.";
-  dialog.showModal();
-  await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
-  if (input.value) sessionStorage.setItem(TOKEN_KEY, input.value.trim());
-  input.value = "";
-}
-
-async function fetchJson(path) {
-  const token = sessionStorage.getItem(TOKEN_KEY);
-  if (!token) throw new UnauthorizedError();
-  const headers = { Authorization: `Bearer ${encodeURIComponent(token)}` };
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (response.status === 401) throw new UnauthorizedError();
-  if (!response.ok) throw new Error(`${path} returned status ${response.status}`);
-  return response.json();
-}
+let receivedMs;
+/** Why the latest poll failed, if it did. */
+let failure;
 
 async function refreshDashboard() {
-  status = await fetchJson("v1/status");
-  if (cluster?.map_version !== status.map_version) cluster = await fetchJson("v1/cluster");
+  const newStatus = await fetchJson("v1/status");
+  if (cluster?.map_version !== newStatus.map_version) cluster = await fetchJson("v1/cluster");
+  [status, receivedMs, failure] = [newStatus, Date.now(), undefined];
   // A cached status repeats its time, and a clock that jumped back makes later samples obsolete.
   const isKept = ({ timeMs }) => timeMs < status.unix_ms && timeMs >= status.unix_ms - HISTORY_MS;
   samples = [...samples.filter(isKept), createSample(status)];
-  renderDashboard(cluster, status, samples);
+  renderPage();
+}
+
+function getStaleReason() {
+  return failure ?? (Date.now() - receivedMs > STALE_MS ? "No update from this node" : undefined);
+}
+
+function renderPage() {
+  if (status) renderDashboard(cluster, status);
+  renderAge();
+  if (status) renderCharts(cluster, status, samples);
+}
+
+function renderAge() {
+  const [reason, { classList }] = [getStaleReason(), document.documentElement];
+  const wasStale = classList.contains("stale");
+  classList.toggle("stale", reason != null);
+  if (reason) renderStale(reason, cluster, status);
+  if (!status) return;
+  setContent("age", `data is ${formatInteger((Date.now() - receivedMs + status.age_ms) / 1000)} s old`);
+  if (reason && !wasStale) renderCharts(cluster, status, samples);
 }
 
 addEventListener("hashchange", storeFragmentToken);
-addEventListener("resize", () => samples.length > 0 && renderCharts(cluster, status, samples));
+addEventListener("resize", renderPage);
+document.getElementById("sign-out").addEventListener("click", signOut);
+for (const checkbox of document.querySelectorAll(".show-all input")) checkbox.addEventListener("change", renderPage);
+enableSearch(() => cluster);
 storeFragmentToken();
+setInterval(renderAge, AGE_INTERVAL_MS);
 
 for (;;) {
   const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   try {
     if (!document.hidden) await refreshDashboard();
   } catch (error) {
-    if (error instanceof UnauthorizedError) {
-      renderHealth("Token required", "warning", true);
+    failure = error.status === 401 ? "Token required" : "This node does not answer";
+    renderAge();
+    if (error.status === 401) {
       await promptForToken();
       continue;
     }
     console.error(error);
-    renderHealth("This node does not answer", "critical", true);
   }
   await interval;
 }

@@ -1,107 +1,115 @@
-// Renders the responses of /v1/cluster and /v1/status. Text is only ever inserted as text.
+// Renders the responses of /v1/cluster and /v1/status. Green means healthy now, and nothing else.
 
 import { HEAT_COLORS, drawHeatMap, drawShardBars, drawTimeSeries } from "./charts.js";
+import { createElement, createRow, setContent } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, formatDuration, formatInteger, formatMoney } from "./format.js";
+import { SEVERITIES, findProblems, getHealthName, getNodeAddress, getNodeSeverity, getShardConditions, isAuditCurrent } from "./health.js";
 
-const NODE_CARD_COUNT_MAX = 9;
+const NODE_CARD_COUNT = 9;
 const SHARD_ROW_COUNT = 6;
+const NODE_LINK_COUNT = 8;
 const CHART_SPAN_MS_MIN = 20_000;
-const AUDIT_STALE_MS = 60_000;
-const SEVERITIES = ["good", "warning", "critical"];
 
 const THROUGHPUT_SERIES = [
-  { key: "credited", label: "credited", color: "good", isFilled: true },
+  { key: "credited", label: "credited", color: "info", isFilled: true },
   { key: "refused", label: "refused", color: "critical" },
 ];
 const LATENCY_SERIES = [
-  { key: "creditP99", label: "credit p99", color: "accent", isFilled: true },
-  { key: "creditP50", label: "credit p50", color: "info" },
-  { key: "saveP99", label: "save p99", color: "warning" },
+  { key: "p99", label: "p99", color: "accent", isFilled: true },
+  { key: "p50", label: "median", color: "info" },
 ];
 
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  if (className) element.className = className;
-  element.append(...children);
-  return element;
-}
-
-function setContent(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
-}
-
-function createRow(...cells) {
-  return createElement("tr", null, ...cells.map((cell) => createElement("td", null, cell)));
+/**
+ * A caller waits for `saved` or for `credited`, and the slower of the two is shown. The credit
+ * latency alone would cover only local transfers when no caller waits for a credit.
+ */
+function getClientLatency({ save_latency_ms: save, credit_latency_ms: credit }) {
+  if (credit && !(save?.p99 >= credit.p99)) return { ...credit, stage: "credited" };
+  return save && { ...save, stage: "saved" };
 }
 
 /** Returns the part of `status` that the time series keep. */
 export function createSample(status) {
-  return {
-    timeMs: status.unix_ms,
-    credited: status.credited_per_second,
-    refused: status.refused_per_second,
-    creditP99: status.credit_latency_ms?.p99,
-    creditP50: status.credit_latency_ms?.p50,
-    saveP99: status.save_latency_ms?.p99,
+  const { p50, p99 } = getClientLatency(status) ?? {};
+  return { timeMs: status.unix_ms, credited: status.credited_per_second, refused: status.refused_per_second, p50, p99 };
+}
+
+function renderBadge(text, severity) {
+  setContent("health", text);
+  document.getElementById("health").className = `badge ${severity}`;
+  document.title = severity === "good" ? "Bursa" : `${text} · Bursa`;
+}
+
+/** Replaces the verdict on the cluster, which is unknown now, with links to its other nodes. */
+export function renderStale(reason, cluster, status) {
+  renderBadge(reason, "critical");
+  if (!status) return;
+  const createLink = ({ index }) => {
+    const link = createElement("a", null, `node ${index}`);
+    link.href = `${location.protocol}//${getNodeAddress(cluster, index)}/`;
+    return link;
   };
+  const otherNodes = status.nodes.filter((node) => node.index !== status.node);
+  const links = sortByRank(otherNodes, (node) => Number(node.health !== "down")).slice(0, NODE_LINK_COUNT).map(createLink);
+  const text = `Everything below is the last report of node ${status.node}.${links.length > 0 ? " Try " : ""}`;
+  setContent("problems", createElement("li", "critical", text, ...links.flatMap((link) => [link, " "])));
 }
 
-export function renderHealth(text, severity, isStale) {
-  const badge = document.getElementById("health");
-  badge.textContent = text;
-  badge.className = `badge ${severity}`;
-  document.querySelector("main").classList.toggle("stale", isStale);
-}
-
-export function renderDashboard(cluster, status, samples) {
+export function renderDashboard(cluster, status) {
   const facts = [
     formatCount(cluster.shard_count, "shard"),
     formatCount(status.nodes.length, "node"),
     `${formatDuration(cluster.block_interval_ms)} blocks`,
     `height ${formatInteger(Math.max(...status.shards.map((shard) => shard.height)))}`,
   ];
-  setContent("cluster-summary", facts.join("  ·  "));
-  renderHealth(...getClusterState(cluster, status), false);
+  setContent("cluster-summary", facts.join(" · "));
+  renderProblems(findProblems(cluster, status));
   renderFigures(status);
   renderAudit(cluster, status);
   renderNodes(cluster, status);
   renderShards(cluster, status);
-  renderCharts(cluster, status, samples);
 }
 
-function getShardState(cluster, shard) {
-  if (shard.replica_mismatch) return ["mismatch", "critical"];
-  if (shard.leader == null) return ["no leader", "critical"];
-  if (shard.halted_pair_count > 0) return ["pair halted", "critical"];
-  if (shard.caught_up_replicas < cluster.placement[shard.index].length) return ["degraded", "warning"];
-  if (shard.base_fee !== "0") return ["congested", "warning"];
-  return ["ok", "good"];
-}
-
-function getClusterState(cluster, status) {
-  const criticalCount = status.shards.filter((shard) => getShardState(cluster, shard)[1] === "critical").length;
-  const unhealthyCount = status.nodes.filter((node) => node.health !== "ready").length;
-  if (status.audit?.ok === false) return ["Audit mismatch", "critical"];
-  if (criticalCount > 0) return [`${formatCount(criticalCount, "shard")} impaired`, "critical"];
-  if (unhealthyCount > 0) return [`${formatCount(unhealthyCount, "node")} unhealthy`, "warning"];
-  return ["All shards serving", "good"];
+function renderProblems(problems) {
+  const labels = problems.flatMap(({ label }) => label ?? []);
+  renderBadge(labels.join(" · ") || "All shards serving", problems[0]?.severity ?? "good");
+  const described = problems.filter(({ text }) => text);
+  setContent("problems", ...described.map(({ severity, text }) => createElement("li", severity, text)));
 }
 
 function renderFigures(status) {
-  const oldestAge = Math.max(...status.shards.map((shard) => shard.oldest_receipt_age_blocks));
+  const latency = getClientLatency(status);
   setContent("credited", formatInteger(status.credited_per_second));
-  setContent("latency", formatDuration(status.credit_latency_ms?.p99));
-  setContent("latency-note", `median ${formatDuration(status.credit_latency_ms?.p50)}`);
-  setContent("in-flight", formatInteger(status.shards.reduce((sum, shard) => sum + shard.outbox_receipts, 0)));
-  setContent("in-flight-note", `receipts; the oldest is ${formatCount(oldestAge, "block")} old`);
+  setContent("latency", formatDuration(latency?.p99));
+  setContent("latency-note", latency ? `until ${latency.stage}; median ${formatDuration(latency.p50)}` : "no transfers");
   setContent("refused", formatInteger(status.refused_per_second));
+
+  // Ages are in blocks, which a shard without a leader does not produce.
+  const leaderlessCount = status.shards.filter((shard) => shard.leader == null).length;
+  const receiptCount = status.shards.reduce((sum, shard) => sum + shard.outbox_receipts, 0);
+  const oldestAge = Math.max(...status.shards.map((shard) => shard.oldest_receipt_age_blocks));
+  const [figure, note] =
+    leaderlessCount > 0
+      ? ["Unknown", `${formatCount(leaderlessCount, "shard")} without a leader`]
+      : [formatInteger(receiptCount), receiptCount > 0 ? `receipts; the oldest is ${formatCount(oldestAge, "block")} old` : "receipts"];
+  setContent("in-flight", figure);
+  setContent("in-flight-note", note);
 }
 
-function renderAudit(cluster, { audit, audit_age_ms: ageMs }) {
-  if (!audit) return setContent("audit-note", "waiting for every shard");
-  const severity = !audit.ok ? "critical" : ageMs > AUDIT_STALE_MS ? "warning" : "good";
-  setContent("audit", createElement("span", severity, audit.ok ? "Balanced" : "Mismatch"));
-  setContent("audit-note", `checked ${formatInteger(ageMs / 1000)} s ago`);
+function renderAudit(cluster, status) {
+  const { audit } = status;
+  if (!audit) {
+    setContent("audit", "Unknown");
+    setContent("audit-note", "waiting for every shard");
+    return setContent("money");
+  }
+  const [verdict, severity, verb] = !audit.ok
+    ? ["Mismatch", "critical", "checked"]
+    : isAuditCurrent(status)
+      ? ["Balanced", "good", "checked"]
+      : ["Unknown", null, "last completed"];
+  setContent("audit", createElement("span", severity, verdict));
+  setContent("audit-note", `${verb} ${formatInteger(status.audit_age_ms / 1000)} s ago`);
   const rows = [
     ["Account balances", audit.balances],
     ["In flight between shards", audit.in_flight],
@@ -112,52 +120,59 @@ function renderAudit(cluster, { audit, audit_age_ms: ageMs }) {
   setContent("money", ...rows.map(([name, amount]) => createRow(name, formatMoney(amount, cluster.currency_decimals))));
 }
 
+/** Sorts by descending rank, and keeps the order of equal ranks. */
+function sortByRank(items, getRank) {
+  return items.toSorted((first, second) => getRank(second) - getRank(first));
+}
+
+/** Returns all `items` if the checkbox `id` is set, or else the `count` most urgent. */
+function selectVisibleItems(id, items, count, sortByUrgency) {
+  const checkbox = document.getElementById(id);
+  checkbox.parentElement.hidden = items.length <= count;
+  return checkbox.checked || items.length <= count ? items : sortByUrgency(items).slice(0, count);
+}
+
 function renderNodes(cluster, { nodes }) {
-  const isCompact = nodes.length > NODE_CARD_COUNT_MAX;
-  const addresses = new Map(cluster.nodes.map((node) => [node.index, `${node.host}:${node.client_port}`]));
-  const createNode = (node) => {
-    const severity = { ready: "good", not_ready: "warning" }[node.health] ?? "critical";
-    const name = `node ${node.index}`;
-    const lines = describeNode(node);
-    const paragraphs = lines.map((line) => createElement("p", null, line));
-    const element = isCompact
-      ? createElement("div", severity)
-      : createElement("div", "node", createElement("b", severity, name), ...paragraphs);
-    element.title = [name, addresses.get(node.index), ...lines].join("\n");
-    return element;
+  const createCard = (node) => {
+    const lines = [getNodeAddress(cluster, node.index), ...describeNode(node)];
+    const name = createElement("b", getNodeSeverity(node), `node ${node.index}`);
+    return createElement("div", "node", name, ...lines.map((line) => createElement("p", null, line)));
   };
-  document.getElementById("nodes").classList.toggle("compact", isCompact);
-  setContent("nodes", ...nodes.map(createNode));
+  const sortByUrgency = (nodes) => sortByRank(nodes, (node) => SEVERITIES.indexOf(getNodeSeverity(node)));
+  setContent("nodes", ...selectVisibleItems("all-nodes", nodes, NODE_CARD_COUNT, sortByUrgency).map(createCard));
   setContent("node-summary", `${nodes.filter((node) => node.health === "ready").length} of ${nodes.length} ready`);
 }
 
 function describeNode(node) {
   if (node.health === "down") return ["down"];
   return [
-    node.health === "ready" ? `leads ${node.leader_count} of ${node.replica_count}` : node.health.replace("_", " "),
+    node.health === "ready" ? `leads ${node.leader_count} of ${node.replica_count}` : getHealthName(node),
     `${formatInteger(node.cpu_percent)}% CPU · ${formatBytes(node.rss_bytes)}`,
     `${formatBytes(node.disk_free_bytes)} disk free`,
   ];
 }
 
 function renderShards(cluster, { shards }) {
-  const getRank = (shard) => SEVERITIES.indexOf(getShardState(cluster, shard)[1]);
-  const compareShards = (first, second) =>
-    getRank(second) - getRank(first) ||
-    second.backlog - first.backlog ||
-    second.credited_per_second - first.credited_per_second;
+  const getSeverity = (shard) => getShardConditions(cluster, shard)[0]?.severity ?? "good";
+  const sortByUrgency = (shards) =>
+    [
+      (shard) => shard.credited_per_second ?? 0,
+      (shard) => shard.backlog_peak,
+      (shard) => Number(shard.congested),
+      (shard) => SEVERITIES.indexOf(getSeverity(shard)),
+    ].reduce(sortByRank, shards);
   const createShardRow = (shard) => {
-    const [state, severity] = getShardState(cluster, shard);
+    const state = getShardConditions(cluster, shard).map(({ name }) => name);
     return createRow(
       shard.index,
+      createElement("span", `state ${getSeverity(shard)}`, state.join(", ") || "ok"),
       shard.leader == null ? "–" : `node ${shard.leader}`,
       formatInteger(shard.credited_per_second),
-      formatInteger(shard.backlog),
-      formatMoney(shard.base_fee, cluster.currency_decimals),
-      createElement("span", severity, state),
+      shard.serving ? formatInteger(shard.backlog_peak) : "–",
+      shard.serving ? formatMoney(shard.current_fee, cluster.currency_decimals) : "–",
     );
   };
-  setContent("shards", ...shards.toSorted(compareShards).slice(0, SHARD_ROW_COUNT).map(createShardRow));
+  setContent("shards", ...selectVisibleItems("all-shards", shards, SHARD_ROW_COUNT, sortByUrgency).map(createShardRow));
 }
 
 export function renderCharts(cluster, status, samples) {
@@ -171,9 +186,9 @@ export function renderCharts(cluster, status, samples) {
   }
 
   for (const [id, key, color, format] of [
-    ["credited-bars", "credited_per_second", "good", formatCompact],
-    ["backlog-bars", "backlog", "info", formatCompact],
-    ["fee-bars", "base_fee", "warning", (fee) => formatMoney(fee, cluster.currency_decimals)],
+    ["credited-bars", "credited_per_second", "info", formatCompact],
+    ["backlog-bars", "backlog_peak", "accent", formatCompact],
+    ["fee-bars", "current_fee", "warning", (fee) => formatMoney(fee, cluster.currency_decimals)],
   ]) {
     drawShardBars(document.getElementById(id), status.shards.map((shard) => Number(shard[key])), color, format);
   }

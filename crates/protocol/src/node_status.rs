@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, PairStatus, ShardId, ShardSummary};
+use crate::{Amount, NodeId, PairStatus, ShardId, ShardSummary};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -90,6 +90,22 @@ pub struct ReplicaStatus {
     pub members: Vec<MemberStatus>,
     /// On the leader only: unacknowledged receipts per destination, where not zero.
     pub in_flight: Vec<(ShardId, u64)>,
+    /// On the leader only, once it has applied the earlier terms and serves requests.
+    pub load: Option<ShardLoad>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardLoad {
+    /// The highest backlog within [`Self::PEAK_WINDOW_MS`]. The backlog itself falls to zero early
+    /// in each block, so a poll can miss it every time.
+    pub backlog_peak: u64,
+    /// The congested destinations, each with the fee that gets a transfer through from this shard.
+    pub congestion_fees: Vec<(ShardId, Amount)>,
+}
+
+impl ShardLoad {
+    /// Longer than the time between two polls of the dashboard.
+    pub const PEAK_WINDOW_MS: u32 = 5000;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,7 +28,7 @@ const AUDIT_AGE_MAX: Duration = Duration::from_secs(10);
 
 pub(crate) struct Monitor {
     client: Client,
-    node: NodeId,
+    pub node: NodeId,
     local_status: Cache<Result<Arc<NodeStatus>, ClientError>>,
     overview: Cache<Arc<Overview>>,
     audit: Cache<Option<AuditReport>>,

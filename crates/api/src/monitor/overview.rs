@@ -5,8 +5,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bursa_client::ClientError;
 use bursa_protocol::{
-    ClusterMap, LATENCY_BOUNDS_MS, LatencyHistogram, NodeId, NodeStatus, ReplicaStatus, Role,
-    ShardId, ShardSummary,
+    Amount, ClusterMap, LATENCY_BOUNDS_MS, LatencyHistogram, NodeId, NodeStatus, ReplicaStatus,
+    Role, ShardId, ShardLoad, ShardSummary,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -87,13 +87,25 @@ pub(crate) enum Health {
 pub(crate) struct ShardOverview {
     index: ShardId,
     pub leader: Option<NodeId>,
+    /// The leader has loaded its state and answers requests.
+    serving: bool,
+    /// The leader's node is short of disk space, so the shard refuses new transfers.
+    disk_full: bool,
+    /// `open`, or why a shard that lost entries serves no client: `rewound` or `reconciling`.
+    recovery_phase: &'static str,
     /// Replicas that the leader sees as caught up, itself included.
     caught_up_replicas: usize,
     /// A replica has stopped on a broken invariant, or two differ at the same log index.
     pub replica_mismatch: bool,
     height: u64,
     backlog: u64,
+    /// The highest backlog in the last 5 s.
+    backlog_peak: u64,
+    /// More is sent to the shard than its quota. The fee is still 0 if no sender bids.
+    congested: bool,
     base_fee: Decimal,
+    /// The fee that gets a transfer through to the shard, from the source where that is highest.
+    current_fee: Decimal,
     outbox_receipts: u64,
     oldest_receipt_age_blocks: u64,
     halted_pair_count: u32,
@@ -121,9 +133,12 @@ impl Overview {
         let interval = previous
             .filter(|previous| time - previous.sample.time < RATE_INTERVAL_MAX)
             .map(|previous| Interval { start: &previous.sample, end: &sample });
+        let congestion_fees = get_congestion_fees(&groups);
         let shards: Vec<_> = (0..)
             .zip(&groups)
-            .map(|(shard, group)| group.create_overview(shard, interval))
+            .map(|(shard, group)| {
+                group.create_overview(shard, congestion_fees[shard as usize], &sample, interval)
+            })
             .collect();
         let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Self {
@@ -146,6 +161,10 @@ impl Overview {
             in_flight: HeatMap::new(&groups),
             sample,
         }
+    }
+
+    pub fn get_age(&self) -> Duration {
+        self.sample.time.elapsed()
     }
 }
 
@@ -196,6 +215,17 @@ fn group_replicas<'a>(
     groups
 }
 
+/// By destination, and `None` where it is not congested. Each source runs its own auction.
+fn get_congestion_fees(groups: &[Group]) -> Vec<Option<Amount>> {
+    let mut fees = vec![None; groups.len()];
+    for (_, load) in groups.iter().filter_map(Group::get_serving_leader) {
+        for &(destination, fee) in &load.congestion_fees {
+            fees[destination as usize] = fees[destination as usize].max(Some(fee));
+        }
+    }
+    fees
+}
+
 impl<'a> Group<'a> {
     fn get_replicas(&self) -> impl Iterator<Item = &'a ReplicaStatus> {
         self.0.iter().map(|&(_, replica)| replica)
@@ -205,6 +235,11 @@ impl<'a> Group<'a> {
     fn get_leader(&self) -> Option<(NodeId, &'a ReplicaStatus)> {
         let leaders = self.0.iter().filter(|(_, replica)| replica.role == Role::Leader);
         leaders.max_by_key(|(_, replica)| replica.term).copied()
+    }
+
+    fn get_serving_leader(&self) -> Option<(&'a ReplicaStatus, &'a ShardLoad)> {
+        let (_, leader) = self.get_leader()?;
+        Some((leader, leader.load.as_ref()?))
     }
 
     fn get_latest_summary(&self) -> Option<ShardSummary> {
@@ -224,18 +259,33 @@ impl<'a> Group<'a> {
                 .any(|first| get_states().any(|second| first.0 == second.0 && first != second))
     }
 
-    fn create_overview(&self, index: ShardId, interval: Option<Interval>) -> ShardOverview {
+    fn create_overview(
+        &self,
+        index: ShardId,
+        congestion_fee: Option<Amount>,
+        sample: &Sample,
+        interval: Option<Interval>,
+    ) -> ShardOverview {
         let leader = self.get_leader();
+        let load = self.get_serving_leader().map(|(_, load)| load);
         let members = leader.iter().flat_map(|(_, replica)| &replica.members);
         let summary = self.get_latest_summary().unwrap_or_default();
         ShardOverview {
             index,
             leader: leader.map(|(node, _)| node),
+            serving: load.is_some(),
+            disk_full: leader
+                .and_then(|(node, _)| sample.nodes.get(&node))
+                .is_some_and(|node| node.disk_full),
+            recovery_phase: summary.recovery.phase.get_name(),
             caught_up_replicas: members.filter(|member| member.caught_up).count(),
             replica_mismatch: self.has_mismatch(),
             height: summary.height,
             backlog: summary.backlog,
+            backlog_peak: load.map_or(summary.backlog, |load| load.backlog_peak),
+            congested: congestion_fee.is_some(),
             base_fee: summary.base_fee.into(),
+            current_fee: congestion_fee.unwrap_or(0).into(),
             outbox_receipts: summary.outbox_receipts,
             oldest_receipt_age_blocks: summary.oldest_receipt_age_blocks,
             halted_pair_count: summary.halted_pair_count,
@@ -266,8 +316,10 @@ impl Sample {
         statuses: &[(NodeId, Result<NodeStatus, ClientError>)],
         groups: &[Group],
     ) -> Self {
+        // Any other replica may be replaying its log, which would count old transfers as new.
         let get_credited_count = |group: &Group| {
-            group.get_latest_summary().map(|summary| summary.local_count + summary.credit_count)
+            let (leader, _) = group.get_serving_leader()?;
+            leader.summary.map(|summary| summary.local_count + summary.credit_count)
         };
         let nodes = statuses.iter().filter_map(|(node, status)| {
             Some((*node, NodeStatus { replicas: Vec::new(), ..*status.as_ref().ok()? }))
@@ -352,6 +404,7 @@ mod tests {
             summary: Some(ShardSummary::default()),
             members: Vec::new(),
             in_flight: Vec::new(),
+            load: None,
         }
     }
 

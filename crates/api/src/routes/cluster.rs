@@ -74,6 +74,10 @@ pub(super) async fn get_cluster(
 
 #[derive(Serialize, ToSchema)]
 struct Status<'a> {
+    /// The node that answered.
+    node: NodeId,
+    /// The time since the poll started.
+    age_ms: u64,
     #[serde(flatten)]
     overview: &'a Overview,
     /// The latest background audit. Null until one has completed.
@@ -90,6 +94,8 @@ pub(super) async fn get_status(_: ReadAccess, State(gateway): State<Gateway>) ->
     let audit = gateway.monitor.poll_audit();
     let overview = gateway.monitor.get_overview().await;
     axum::Json(Status {
+        node: gateway.monitor.node,
+        age_ms: overview.get_age().as_millis() as u64,
         overview: &overview,
         audit: audit.map(|report| report.audit.into()),
         audit_age_ms: audit.map(|report| report.completed.elapsed().as_millis() as u64),

@@ -7,6 +7,7 @@ mod decisions;
 mod entry_limit;
 mod fair_share;
 mod inlink;
+mod load;
 mod operations;
 mod outlink;
 mod pair_reconciler;

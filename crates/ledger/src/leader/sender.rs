@@ -2,7 +2,7 @@
 
 use std::io;
 
-use bursa_protocol::{Quote, ShardId};
+use bursa_protocol::{Amount, Quote, ShardId};
 
 use super::admission::Gate;
 use super::decisions::{Attempt, Decisions};
@@ -97,6 +97,12 @@ impl Sender {
         self.links[peer as usize].load_pair(&ledger.outgoing[peer as usize]);
         self.changed.insert(peer);
         self.send_probe(peer);
+    }
+
+    /// Returns the fee that gets a transfer through to `peer`, if it is congested.
+    pub fn get_congestion_fee(&self, ledger: &Ledger, peer: ShardId) -> Option<Amount> {
+        let (link, height) = (&self.links[peer as usize], ledger.get_height());
+        link.get_base_fee(height).map(|_| link.get_current_fee(height))
     }
 
     pub fn get_quote(&self, ledger: &Ledger, peer: ShardId) -> Quote {

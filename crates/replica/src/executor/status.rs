@@ -27,6 +27,10 @@ impl ShardExecutor {
             summary: machine.map(|machine| machine.ledger.get_summary()),
             members: self.get_member_statuses(),
             in_flight: in_flight.filter(|&(_, count)| count > 0).collect(),
+            load: self
+                .get_leader()
+                .zip(machine)
+                .map(|(leader, machine)| leader.get_load(&machine.ledger)),
         }
     }
 

@@ -1,0 +1,156 @@
+// Derives what is wrong from a status. Every condition that holds is reported, so none hides another.
+
+import { formatCount, formatInteger, formatList, formatMoney } from "./format.js";
+
+export const SEVERITIES = ["good", "warning", "critical"];
+
+/** A background audit starts every 10 s. */
+const AUDIT_AGE_MS_MAX = 25_000;
+
+/** Most severe first. Under one with `stopsPayments`, the shard saves no transfer. */
+const SHARD_CONDITIONS = [
+  {
+    name: "no leader",
+    severity: "critical",
+    stopsPayments: true,
+    isPresent: (shard) => shard.leader == null,
+    advice: "Bring back a majority of each shard's nodes.",
+  },
+  {
+    name: "rewound",
+    severity: "critical",
+    stopsPayments: true,
+    isPresent: (shard) => shard.recovery_phase === "rewound",
+    advice: "Another shard has seen entries that it lost. Run bursa cluster recover-shard.",
+  },
+  {
+    name: "reconciling",
+    severity: "critical",
+    stopsPayments: true,
+    isPresent: (shard) => shard.recovery_phase === "reconciling",
+    advice: "A recovered shard opens once it has reconciled with every other shard.",
+  },
+  {
+    name: "disk full",
+    severity: "critical",
+    stopsPayments: true,
+    isPresent: (shard) => shard.disk_full,
+    advice: "The leader refuses new transfers until its node has free space.",
+  },
+  {
+    name: "replica mismatch",
+    label: "Replica mismatch",
+    severity: "critical",
+    isPresent: (shard) => shard.replica_mismatch,
+    advice: "A replica stopped or diverged. Keep its state directory and log.",
+  },
+  {
+    name: "pair halted",
+    label: "Pair halted",
+    severity: "critical",
+    isPresent: (shard) => shard.halted_pair_count > 0,
+    advice: "Transfers between the pair's shards are refused until bursa cluster resume-pair.",
+  },
+  {
+    name: "congested",
+    label: "Congested",
+    severity: "warning",
+    isPresent: (shard) => shard.congested,
+    advice: "Demand exceeds the receipt quota, so transfers with the lowest max_fee are refused.",
+  },
+  {
+    name: "leader starting",
+    label: "Leader starting",
+    severity: "warning",
+    isPresent: (shard) => shard.leader != null && !shard.serving,
+    advice: "Transfers wait until the new leader has loaded its state.",
+  },
+  {
+    name: "degraded",
+    label: "Degraded",
+    severity: "warning",
+    isPresent: (shard, cluster) => shard.leader != null && shard.caught_up_replicas < cluster.placement[shard.index].length,
+    advice: "A replica is missing or behind, so another failure may stop payments.",
+  },
+];
+
+export function getShardConditions(cluster, shard) {
+  return SHARD_CONDITIONS.filter(({ isPresent }) => isPresent(shard, cluster));
+}
+
+export function getNodeSeverity(node) {
+  return { ready: "good", not_ready: "warning" }[node.health] ?? "critical";
+}
+
+export function getHealthName(node) {
+  return node.health.replaceAll("_", " ");
+}
+
+export function getNodeAddress(cluster, index) {
+  const node = cluster.nodes.find((node) => node.index === index);
+  return node && `${node.host.includes(":") ? `[${node.host}]` : node.host}:${node.client_port}`;
+}
+
+/** An audit needs every shard, so without them the latest one says nothing about the present. */
+export function isAuditCurrent({ audit, audit_age_ms: ageMs, shards }) {
+  return audit != null && ageMs <= AUDIT_AGE_MS_MAX && shards.every((shard) => shard.leader != null);
+}
+
+/** Returns `{severity, text}` items, most severe first. Those with a `label` are on the badge too. */
+export function findProblems(cluster, status) {
+  const problems = [
+    ...findAuditProblems(cluster, status),
+    ...findStoppedPayments(cluster, status),
+    ...findNodeProblems(cluster, status),
+    ...findShardProblems(cluster, status),
+    ...findRefusals(status),
+  ];
+  return problems.toSorted((first, second) => SEVERITIES.indexOf(second.severity) - SEVERITIES.indexOf(first.severity));
+}
+
+function findAuditProblems(cluster, { audit }) {
+  if (audit?.ok !== false) return [];
+  const total = BigInt(audit.balances) + BigInt(audit.fees) + BigInt(audit.in_flight);
+  const excess = formatMoney(total - BigInt(audit.supply) - BigInt(audit.recovery_adjustment), cluster.currency_decimals);
+  const text = `The money differs from the supply by ${excess}. Stop accepting transfers, and confirm with bursa audit.`;
+  return [{ label: "Audit mismatch", severity: "critical", text }];
+}
+
+function findStoppedPayments(cluster, { shards }) {
+  const isStopped = (shard) => getShardConditions(cluster, shard).some(({ stopsPayments }) => stopsPayments);
+  const count = shards.filter(isStopped).length;
+  if (count === 0) return [];
+  const extent = count < shards.length ? ` on ${formatInteger(count)} of ${formatCount(shards.length, "shard")}` : "";
+  return [{ label: `Payments are stopped${extent}`, severity: "critical" }];
+}
+
+function findNodeProblems(cluster, { nodes }) {
+  const unhealthyNodes = nodes.filter((node) => node.health !== "ready");
+  return [...Map.groupBy(unhealthyNodes, getHealthName)].map(([health, group]) => {
+    const names = group.map(({ index }) => `node ${index} (${getNodeAddress(cluster, index)})`);
+    return {
+      label: `${group.length === 1 ? `Node ${group[0].index}` : formatCount(group.length, "node")}: ${health}`,
+      severity: getNodeSeverity(group[0]),
+      text: `${capitalizeText(health)}: ${formatList(names)}.`,
+    };
+  });
+}
+
+function findShardProblems(cluster, { shards }) {
+  return SHARD_CONDITIONS.flatMap(({ name, label, severity, isPresent, advice }) => {
+    const indexes = shards.filter((shard) => isPresent(shard, cluster)).map((shard) => shard.index);
+    if (indexes.length === 0) return [];
+    const subject = indexes.length === shards.length ? "every shard" : `shard${indexes.length > 1 ? "s" : ""} ${formatList(indexes)}`;
+    return [{ label, severity, text: `${capitalizeText(name)}: ${subject}. ${advice}` }];
+  });
+}
+
+/** Congestion has its own label, but a burst between two polls shows only in the refusals. */
+function findRefusals({ refused_per_second: rate, shards }) {
+  if (!rate || shards.some((shard) => shard.congested)) return [];
+  return [{ label: "Refusing transfers", severity: "warning" }];
+}
+
+function capitalizeText(text) {
+  return text[0].toUpperCase() + text.slice(1);
+}
