@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    ClusterMap, NodeId, NodeInfo, NodeState, NodeStatus, ReplicaStatus, Request, RequestError,
-    Response, Role, ShardId, ShardSummary,
+    ClusterHealth, ClusterMap, NodeId, NodeInfo, NodeState, NodeStatus, ReplicaStatus, Request,
+    RequestError, Response, Role, ShardId, ShardSummary,
 };
 
 /// A silent node is reported as down after this long.
@@ -17,6 +17,7 @@ pub struct Overview {
     pub nodes: Vec<NodeOverview>,
     /// Indexed by shard. `None` if no reachable node leads it.
     pub leaders: Vec<Option<ShardLeader>>,
+    pub health: ClusterHealth,
 }
 
 pub struct NodeOverview {
@@ -79,7 +80,8 @@ impl Overview {
                 }
             }
         }
-        Self { map, nodes, leaders }
+        let health = ClusterHealth::new(&map, nodes.iter().flat_map(|node| &node.status));
+        Self { map, nodes, leaders, health }
     }
 
     pub fn get_shards(&self) -> impl Iterator<Item = (ShardId, Option<&ShardLeader>)> {
@@ -108,9 +110,9 @@ impl Overview {
         self.get_led_shard_count() == self.leaders.len() && self.get_halted_pair_count() == 0
     }
 
-    /// Whether the cluster is available and every node is ready.
+    /// Whether the cluster is available, and any one node may now fail.
     pub fn is_healthy(&self) -> bool {
-        self.is_available() && self.get_ready_node_count() == self.nodes.len()
+        self.is_available() && self.health.is_healthy()
     }
 
     pub fn get_health_name(&self) -> &'static str {

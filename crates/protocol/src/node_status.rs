@@ -9,7 +9,7 @@ use crate::{Amount, NodeId, PairStatus, ShardId, ShardSummary};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub node: NodeId,
-    /// Every local replica is caught up and has a leader.
+    /// Every replica that is placed here is a committed, caught-up voter.
     pub ready: bool,
     pub map_version: u64,
     pub boot_epoch: u64,
@@ -86,6 +86,8 @@ pub struct ReplicaStatus {
     pub event_count: u64,
     /// Absent while the replica has no usable state.
     pub summary: Option<ShardSummary>,
+    /// The replica ids of the voters. Empty while they are changing.
+    pub voter_ids: Vec<u64>,
     /// On the leader only.
     pub members: Vec<MemberStatus>,
     /// On the leader only: unacknowledged receipts per destination, where not zero.
@@ -120,6 +122,8 @@ pub enum Role {
     Recovering,
     /// It found a broken invariant and stopped.
     Stopped,
+    /// The shard's replicas hold conflicting commits, and wait for `recover-shard`.
+    Diverged,
 }
 
 /// A member of a Raft group, as the leader sees it.

@@ -2,11 +2,14 @@
 //! through a [`ReplicaOutput`], so any thread can run it. Each submodule adds one duty.
 
 mod catch_up;
+mod comparison;
 mod consensus;
+mod divergence;
 mod election;
 mod files;
 mod leadership;
 mod membership;
+mod readiness;
 mod reads;
 mod reconciliation;
 mod recovery;
@@ -23,10 +26,14 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::catch_up::SegmentRead;
+use self::comparison::Nominations;
+use self::divergence::{EventRead, LeaderCheck};
 use self::election::Election;
 use self::files::{FileOutcome, Files};
 use self::leadership::Leadership;
+use self::readiness::Readiness;
 use self::reads::HistoryAnswer;
+use self::recovery::RecoveryCause;
 use crate::context::NodeContext;
 use crate::file_scheduler::FileScheduler;
 use crate::message::{Report, ShardMessage};
@@ -60,8 +67,12 @@ pub struct ShardExecutor {
     state: ReplicaState,
     /// Repeated in the replies to this replica's membership queries.
     query_nonce: u64,
-    /// It was read from disk at start, so evidence of a rollback concerns it.
+    /// It was read from disk at start, and no comparison or recovery has vouched for it since. So
+    /// evidence of a rollback concerns it.
     is_loaded: bool,
+    nominations: Nominations,
+    leader_check: Option<LeaderCheck>,
+    readiness: Readiness,
     election: Election,
     last_leader_contact: Duration,
     next_retry: Duration,
@@ -120,6 +131,7 @@ pub enum ShardInput {
 pub enum ShardOutcome {
     File(FileOutcome),
     SegmentRead(SegmentRead),
+    EventRead(EventRead),
     HistoryRead { request: RequestId, result: Result<HistoryAnswer, StorageError> },
     StreamRead { read: StreamRead, result: Result<StreamPage, StorageError> },
 }
@@ -129,7 +141,9 @@ impl ShardOutcome {
     pub fn get_request(&self) -> Option<RequestId> {
         match self {
             Self::HistoryRead { request, .. } => Some(*request),
-            Self::File(_) | Self::SegmentRead(_) | Self::StreamRead { .. } => None,
+            Self::File(_) | Self::SegmentRead(_) | Self::EventRead(_) | Self::StreamRead { .. } => {
+                None
+            }
         }
     }
 }
@@ -175,6 +189,9 @@ impl ShardExecutor {
             election: Election::new(raft.get_term()),
             raft,
             is_loaded: machine.is_some(),
+            nominations: Nominations::default(),
+            leader_check: None,
+            readiness: Readiness::default(),
             machine,
             state: ReplicaState::new(state.trust, draw_replica_id(context.node, &mut rng), now),
             query_nonce: rng.random(),
@@ -196,7 +213,7 @@ impl ShardExecutor {
     fn replace_replica(&mut self, stored: StoredReplica, context: &NodeContext) {
         let (output, seed) = (mem::take(&mut self.output), self.rng.random());
         let executor = Self::with_output(self.shard, stored, output, seed, context);
-        *self = Self { file_scheduler: self.file_scheduler, ..executor };
+        *self = Self { file_scheduler: self.file_scheduler, is_loaded: false, ..executor };
     }
 
     pub fn handle(&mut self, input: ShardInput, context: &NodeContext) {
@@ -209,7 +226,7 @@ impl ShardExecutor {
             }
             ShardInput::Request { id, operation } => self.submit(id, operation, context),
             ShardInput::Recover { id } => {
-                if let Err(message) = self.request_recovery(id, context) {
+                if let Err(message) = self.request_recovery(RecoveryCause::Operator(id), context) {
                     self.output.fail_request(id, RequestError::Invalid(message));
                 }
             }
@@ -229,6 +246,14 @@ impl ShardExecutor {
             ShardMessage::Raft(message) => self.receive_raft_message(message, context),
             ShardMessage::MembershipQuery(query) => self.answer_query(peer, query, context),
             ShardMessage::MembershipReply(reply) => self.receive_membership_reply(reply, context),
+            ShardMessage::Nomination { voter, last_entry } => {
+                self.receive_nomination(voter, last_entry, context)
+            }
+            ShardMessage::CommitProbe(probe) => self.answer_probe(probe),
+            ShardMessage::CommitVerdict { probe, verdict } => {
+                self.receive_verdict(probe, verdict, context)
+            }
+            ShardMessage::Divergence { term } => self.receive_divergence(term, context),
             ShardMessage::SnapshotOffer(offer) => self.receive_snapshot_offer(offer, context),
             ShardMessage::Fetch(part) => self.serve_part(peer, part, context),
             ShardMessage::Fetched { part, data } => self.receive_part(part, data),
@@ -239,6 +264,7 @@ impl ShardExecutor {
         match outcome {
             ShardOutcome::File(outcome) => self.complete_file_job(outcome, context),
             ShardOutcome::SegmentRead(read) => self.complete_segment_read(read, context),
+            ShardOutcome::EventRead(read) => self.complete_event_read(read, context),
             ShardOutcome::HistoryRead { request, result } => {
                 self.complete_history_read(request, result, context)
             }
@@ -257,9 +283,12 @@ impl ShardExecutor {
             self.tick_snapshot_receiver(context);
             self.send_undelivered_receipts(context);
         }
+        self.tick_readiness(context);
         if context.get_time() >= self.next_retry {
             self.next_retry = context.get_time() + RETRY_INTERVAL;
             self.send_membership_queries(context);
+            self.compare_logs(context);
+            self.announce_divergence(context);
             self.invite_placed_nodes(context);
             self.tick_snapshot_sender(context);
             self.request_repairs(context);
@@ -268,13 +297,13 @@ impl ShardExecutor {
 
     /// Does what the inputs since the last call have made possible, except proposing an entry.
     pub fn poll(&mut self, context: &NodeContext) {
-        self.poll_comparison(context);
         if self.state.is_active() {
             self.poll_early_campaign(context);
             self.process_ready(context);
-            self.apply_committed_entries(context);
         }
+        self.apply_committed_entries(context);
         if self.state.is_active() {
+            self.poll_leader_check(context);
             if self.is_preparing_to_lead() {
                 self.prepare_to_lead(context);
             }
@@ -286,7 +315,7 @@ impl ShardExecutor {
     /// Returns when a poll next has work without further input.
     pub fn get_deadline(&self, context: &NodeContext) -> Option<Duration> {
         if !self.state.is_active() {
-            None
+            self.can_apply(context).then_some(Duration::ZERO)
         } else if self.can_apply(context) || self.raft.has_ready() || self.is_preparing_to_lead() {
             Some(Duration::ZERO)
         } else {

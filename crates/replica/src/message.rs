@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bursa_ledger::PairMessage;
-use bursa_protocol::{ClusterMap, NodeId, ShardId};
+use bursa_protocol::{ClusterMap, Event, NodeId, ShardId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -96,9 +96,27 @@ pub enum ShardMessage {
     Raft(RaftMessage),
     MembershipQuery(MembershipQuery),
     MembershipReply(MembershipReply),
+    /// A majority was restored, and `voter` asks the replica whose log ends at `last_entry` to
+    /// start a new epoch.
+    Nomination {
+        voter: ReplicaId,
+        last_entry: LogPosition,
+    },
+    CommitProbe(CommitProbe),
+    CommitVerdict {
+        probe: CommitProbe,
+        verdict: CommitVerdict,
+    },
+    /// The replicas of the epoch of `term` hold conflicting commits.
+    Divergence {
+        term: u64,
+    },
     SnapshotOffer(SnapshotOffer),
     Fetch(Part),
-    Fetched { part: Part, data: Bytes },
+    Fetched {
+        part: Part,
+        data: Bytes,
+    },
 }
 
 /// Sent by a replica that is not a voter with a leader, to find out where it stands.
@@ -121,8 +139,32 @@ pub struct MembershipReply {
     pub membership: Membership,
     /// The log is complete as far as the replica knows, and holds no unapplied membership change.
     pub is_comparable: bool,
+    /// Its files were restored, and it has not caught up since.
+    pub is_restored: bool,
     /// The replica leads, and every voter knows that `membership` is committed.
     pub is_membership_final: bool,
+}
+
+/// Asks the leader of `term` whether it holds the follower's last commit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CommitProbe {
+    pub nonce: u64,
+    pub follower: ReplicaId,
+    pub leader: ReplicaId,
+    pub term: u64,
+    pub position: LogPosition,
+    /// Absent if the entry has left the follower's log.
+    pub entry_checksum: Option<u32>,
+    /// As of `position`.
+    pub event_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum CommitVerdict {
+    Held,
+    Missing,
+    /// The leader's event at the index of the follower's last one.
+    LastEvent(Event),
 }
 
 /// Tells a follower what to fetch in order to install the leader's snapshot.

@@ -45,6 +45,10 @@ pub struct LogPosition {
     pub index: u64,
 }
 
+/// The log of a first voter starts after this position. An empty log is therefore behind it, and
+/// always gets a snapshot.
+pub const GENESIS: LogPosition = LogPosition { term: 1, index: 1 };
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEntry {
     pub position: LogPosition,
@@ -93,6 +97,13 @@ impl Membership {
 
     pub fn is_voter(&self, replica: ReplicaId) -> bool {
         self.voters.contains(&replica) || self.outgoing_voters.contains(&replica)
+    }
+
+    /// Whether `replica` counts in every majority. Halfway through its promotion it does not, and
+    /// the replica that it replaces still does.
+    pub fn is_committed_voter(&self, replica: ReplicaId) -> bool {
+        self.voters.contains(&replica)
+            && (!self.is_joint() || self.outgoing_voters.contains(&replica))
     }
 
     pub fn contains(&self, replica: ReplicaId) -> bool {

@@ -31,6 +31,8 @@ pub enum ReplicaState {
     Lost {
         join_as: ReplicaId,
     },
+    /// The shard's replicas hold conflicting commits. Only `recover-shard` ends this.
+    Diverged,
     /// No longer a member, and no longer placed on this node.
     Removed,
     /// It found a broken invariant, or is being rebuilt by `recover-shard`.
@@ -50,6 +52,7 @@ impl ReplicaState {
                 replies: BTreeMap::new(),
             },
             Trust::Lost => Self::Lost { join_as },
+            Trust::Diverged => Self::Diverged,
         }
     }
 
@@ -61,6 +64,15 @@ impl ReplicaState {
     /// Whether the log holds everything that the replica ever acknowledged.
     pub fn is_complete(&self) -> bool {
         matches!(self, Self::Trusted)
+    }
+
+    /// What an old copy knows to be committed still is, and a comparison needs its membership.
+    pub fn can_apply(&self) -> bool {
+        self.is_active() || matches!(self, Self::Suspect { .. } | Self::Diverged)
+    }
+
+    pub fn is_diverged(&self) -> bool {
+        matches!(self, Self::Diverged)
     }
 
     pub fn is_removed(&self) -> bool {
@@ -99,6 +111,7 @@ impl ReplicaState {
             Self::Trusted => Trust::Trusted,
             Self::Compared { .. } | Self::Suspect { .. } => Trust::Suspect,
             Self::Lost { .. } | Self::Removed => Trust::Lost,
+            Self::Diverged => Trust::Diverged,
             Self::Stopped { trust } => *trust,
         }
     }

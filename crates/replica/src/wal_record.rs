@@ -38,6 +38,8 @@ pub enum Trust {
     Suspect,
     /// It is known to have lost something, and never votes under this id again.
     Lost,
+    /// Some replica of the shard holds a commit that another one contradicts.
+    Diverged,
 }
 
 pub fn encode_state(shard: ShardId, state: DurableState) -> WalRecord {

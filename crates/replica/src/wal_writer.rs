@@ -53,6 +53,11 @@ impl WalWriter {
         std::mem::take(&mut self.records)
     }
 
+    /// Answers as of the last call to [`Self::get_durable_sequence`].
+    pub fn is_known_durable(&self, sequence: RecordSequence) -> bool {
+        sequence <= self.durable_sequence
+    }
+
     /// Returns the sequence up to which all records are durable.
     pub fn get_durable_sequence(&mut self, status: &WalStatus) -> RecordSequence {
         while let Some((_, sequence)) =

@@ -300,8 +300,11 @@ impl Cluster {
                     JobClass::Wal => &self.options.wal_latency,
                     JobClass::Background | JobClass::Read => &self.options.job_latency,
                 };
-                let time =
+                let mut time =
                     self.now + self.rng.random_range(latency.clone()) + self.draw_disk_delay(node);
+                if job.get_class() == JobClass::Read {
+                    time += self.machines[node as usize].read_delay;
+                }
                 self.events.push(time, Event::Job { node, boot: self.get_boot_count(node), job });
             }
             Effect::MapChanged(map) if map.version > self.map.version => {

@@ -21,6 +21,9 @@ pub use cluster::{
 };
 pub use counters::Counters;
 pub use harness::{Call, Harness, create_transfer_operation};
-pub use seed::{SeedReport, SweepReport, get_fault_names, run_seed, run_seed_on_disks, run_seeds};
+pub use seed::{
+    HealthCheck, SeedOverrides, SeedReport, SweepReport, get_fault_names, run_seed, run_seed_with,
+    run_seeds,
+};
 pub use violation::{Verdict, Violation};
 pub use workload::{NetworkReport, SimulationError, WorkloadOptions, WorkloadReport, run_workload};

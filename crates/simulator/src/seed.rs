@@ -7,6 +7,7 @@ mod config;
 mod disaster;
 mod faults;
 mod load;
+mod restores;
 mod state_loss;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -14,7 +15,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use bursa_protocol::{LedgerConfig, NodeId};
+use bursa_protocol::LedgerConfig;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
@@ -23,6 +24,7 @@ use serde::Serialize;
 use self::faults::FaultState;
 pub use self::faults::get_fault_names;
 use self::load::Load;
+use self::restores::Backups;
 use self::state_loss::StateLoss;
 use crate::cluster::{ClusterOptions, MountDisk};
 use crate::counters::Counters;
@@ -63,25 +65,36 @@ struct SeedRun {
     load: Load,
     faults: FaultState,
     loss: StateLoss,
+    backups: Backups,
     rng: StdRng,
 }
 
-pub fn run_seed(seed: u64) -> SeedReport {
-    run_seed_on_disks(seed, None)
+/// Tells the operator whether the next node may be erased.
+pub type HealthCheck = fn(&Harness) -> bool;
+
+/// The parts of a run that a test can replace in order to plant a bug.
+#[derive(Clone, Copy, Default)]
+pub struct SeedOverrides {
+    pub mount_disk: Option<MountDisk>,
+    pub is_healthy: Option<HealthCheck>,
 }
 
-/// Like [`run_seed`], but `mount_disk` may replace the disks in order to plant a bug.
-pub fn run_seed_on_disks(seed: u64, mount_disk: Option<MountDisk>) -> SeedReport {
+pub fn run_seed(seed: u64) -> SeedReport {
+    run_seed_with(seed, SeedOverrides::default())
+}
+
+pub fn run_seed_with(seed: u64, overrides: SeedOverrides) -> SeedReport {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut options = config::draw_cluster_options(&mut rng);
-    options.mount_disk = mount_disk.unwrap_or(options.mount_disk);
+    options.mount_disk = overrides.mount_disk.unwrap_or(options.mount_disk);
     tracing::info!(?options, "drew the configuration");
     let ClusterOptions { ledger, node_count, .. } = options;
     let mut run = SeedRun {
         harness: Harness::new(options),
         load: Load::new(ledger, rng.random()),
         faults: FaultState::new(&mut rng),
-        loss: StateLoss::new(node_count),
+        loss: StateLoss::new(node_count, overrides.is_healthy.unwrap_or(Harness::is_healthy)),
+        backups: Backups::default(),
         rng,
     };
     // Production code asserts its invariants, so a panic is a finding like any other.
@@ -128,9 +141,10 @@ impl SeedRun {
         }
         self.run_with_load(Duration::from_millis(200))?;
 
-        let absent_node = self.heal_majority();
-        self.verify_progress(absent_node)?;
+        self.heal_majority();
+        self.verify_progress()?;
 
+        self.harness.cluster.network.heal();
         self.start_all_nodes();
         // The nodes that remain must recognize every id, whichever of them leads now.
         let timeout = self.get_progress_timeout();
@@ -162,8 +176,8 @@ impl SeedRun {
     }
 
     /// Every saved receipt must be credited, and every pair must carry a new transfer.
-    fn verify_progress(&mut self, absent_node: Option<NodeId>) -> Verdict {
-        tracing::info!(time = ?self.harness.get_time(), ?absent_node, "healed");
+    fn verify_progress(&mut self) -> Verdict {
+        tracing::info!(time = ?self.harness.get_time(), "healed");
         let timeout = self.get_progress_timeout();
         self.harness.wait_until_resolved("P4", timeout, Harness::find_uncredited_receipt)?;
         self.harness.execute_all(self.load.create_probes(), timeout, crate::Call::is_settled)?;

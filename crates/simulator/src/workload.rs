@@ -34,6 +34,9 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
 /// Clients batch for this long per 64 shards, which bounds the rate of simulated requests.
 const SEND_INTERVAL: Duration = Duration::from_millis(2);
 
+/// Every transfer stays in memory, with its outcome and on three simulated disks.
+const TRANSFER_COUNT_MAX: u64 = 50_000_000;
+
 /// Block summaries are collected this often, since a shard retains a limited number.
 const BLOCKS_PER_COLLECTION: u32 = 100;
 
@@ -75,6 +78,10 @@ pub enum SimulationError {
     Workload(#[from] WorkloadError),
     #[error("{field} is {value}, but must be from {min} to {max}")]
     OutOfRange { field: &'static str, value: u32, min: u32, max: u32 },
+    #[error(
+        "transfers_per_block and the scale give {0} transfers, but a simulation holds at most {TRANSFER_COUNT_MAX}"
+    )]
+    TooManyTransfers(u64),
     #[error("node {0} exited: {1}")]
     NodeExited(NodeId, String),
     #[error("shard {0} has no leader at the end of the run")]
@@ -145,6 +152,11 @@ impl WorkloadRun {
         )?);
 
         let config = plan.get_ledger_config();
+        let transfer_count =
+            (0..config.shard_count).map(|shard| plan.get_transfer_count(shard)).sum();
+        if transfer_count > TRANSFER_COUNT_MAX {
+            return Err(SimulationError::TooManyTransfers(transfer_count));
+        }
         let mut cluster_options = ClusterOptions::new(config, options.node_count, options.seed);
         cluster_options.node.routing = options.routing;
         cluster_options.node.sends_to_self = options.feedback_lag_blocks > 0;

@@ -254,7 +254,7 @@ impl<'a> Group<'a> {
                 .filter(|replica| replica.summary.is_some() && replica.role != Role::Recovering);
             replicas.map(|replica| (replica.applied_index, replica.state_digest))
         };
-        self.get_replicas().any(|replica| replica.role == Role::Stopped)
+        self.get_replicas().any(|replica| matches!(replica.role, Role::Stopped | Role::Diverged))
             || get_states()
                 .any(|first| get_states().any(|second| first.0 == second.0 && first != second))
     }
@@ -402,6 +402,7 @@ mod tests {
             state_digest,
             event_count: 0,
             summary: Some(ShardSummary::default()),
+            voter_ids: Vec::new(),
             members: Vec::new(),
             in_flight: Vec::new(),
             load: None,

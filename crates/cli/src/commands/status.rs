@@ -1,6 +1,6 @@
 use std::time::{Duration, Instant};
 
-use bursa_protocol::ShardId;
+use bursa_protocol::{REPLICA_COUNT, ShardHealth, ShardId};
 use serde_json::{Value, json};
 
 use crate::context::{ClientOptions, Context, parse_duration};
@@ -33,13 +33,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         "cluster_id": overview.map.cluster_id,
         "map_version": overview.map.version,
         "health": overview.get_health_name(),
+        "notes": list_notes(&overview),
         "nodes": Vec::from_iter(overview.nodes.iter().map(create_node_json)),
-        "shards": Vec::from_iter(overview.get_shards().map(create_shard_json)),
+        "shards": Vec::from_iter(overview.get_shards().map(|shard| create_shard_json(&overview, shard))),
     });
     let row_limit = if arguments.all { usize::MAX } else { ROW_COUNT_MAX };
     context.print_result(&json, || {
         let nodes = format_nodes(&overview, row_limit);
-        [format_summary(&overview), nodes, format_shards(&context, &overview, row_limit)].join("\n")
+        let tables =
+            [format_summary(&overview), nodes, format_shards(&context, &overview, row_limit)];
+        let notes = list_notes(&overview).into_iter().map(|note| note + "\n");
+        Vec::from_iter(tables.into_iter().chain(notes)).join("\n")
     })?;
     let is_ok =
         if arguments.wait.is_some() { overview.is_healthy() } else { overview.is_available() };
@@ -83,12 +87,35 @@ fn create_node_json(node: &NodeOverview) -> Value {
     })
 }
 
-fn create_shard_json((shard, leader): (ShardId, Option<&ShardLeader>)) -> Value {
+/// Explains what the tables cannot.
+fn list_notes(overview: &Overview) -> Vec<String> {
+    let shards = (0..).zip(&overview.health.shards);
+    let diverged = shards.filter(|(_, health)| **health == ShardHealth::Diverged);
+    let mut notes = Vec::from_iter(diverged.map(|(shard, _): (ShardId, _)| {
+        format!(
+            "Shard {shard} has stopped: its replicas hold conflicting commits, as after a restored disk \
+             image. Choose the one to continue from with `bursa cluster recover-shard {shard}`."
+        )
+    }));
+    if overview.nodes.len() < REPLICA_COUNT {
+        notes.push(format!(
+            "With fewer than {REPLICA_COUNT} nodes, the cluster survives no node's failure."
+        ));
+    }
+    notes
+}
+
+fn create_shard_json(
+    overview: &Overview,
+    (shard, leader): (ShardId, Option<&ShardLeader>),
+) -> Value {
+    let health = overview.health.shards[shard as usize];
     let Some(ShardLeader { node, summary, replica }) = leader else {
-        return json!({"shard": shard, "leader": null});
+        return json!({"shard": shard, "health": health, "leader": null});
     };
     json!({
         "shard": shard,
+        "health": health,
         "leader": node,
         "height": summary.height,
         "account_count": summary.account_count,
@@ -134,9 +161,11 @@ fn format_nodes(overview: &Overview, row_limit: usize) -> String {
 
 fn format_shards(context: &Context, overview: &Overview, row_limit: usize) -> String {
     let rows = overview.get_shards().map(|(shard, leader)| {
+        let health = overview.health.shards[shard as usize];
         let Some(leader @ ShardLeader { summary, .. }) = leader else {
             let mut cells = ["-"; 7].map(String::from);
-            (cells[0], cells[1]) = (shard.to_string(), "none".into());
+            let state = if health == ShardHealth::Diverged { "diverged" } else { "none" };
+            (cells[0], cells[1]) = (shard.to_string(), state.into());
             return (true, cells);
         };
         let cells = [
@@ -148,7 +177,10 @@ fn format_shards(context: &Context, overview: &Overview, row_limit: usize) -> St
             context.format_amount(summary.base_fee),
             summary.halted_pair_count.to_string(),
         ];
-        (summary.base_fee > 0 || summary.halted_pair_count > 0, cells)
+        (
+            health != ShardHealth::Healthy || summary.base_fee > 0 || summary.halted_pair_count > 0,
+            cells,
+        )
     });
     let header = ["shard", "leader", "caught up", "height", "backlog", "base fee", "halted"];
     format_limited_table(header, rows.collect(), row_limit)

@@ -121,6 +121,9 @@ impl ShardExecutor {
         {
             return;
         }
+        if !self.confirm_leader(offer.from, offer.term, context.get_time()) {
+            return self.hold_message(ShardMessage::SnapshotOffer(offer));
+        }
         if self.raft.covers_snapshot(offer.last_entry) {
             self.raft.step_snapshot(&offer);
             return self.finish_step(offer.from, context);

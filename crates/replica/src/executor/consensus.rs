@@ -25,6 +25,13 @@ impl ShardExecutor {
         {
             return;
         }
+        if let RaftMessageKind::Append | RaftMessageKind::Heartbeat = message.kind {
+            // A heartbeat keeps the check alive, and commits only what this leader has appended.
+            let is_confirmed = self.confirm_leader(message.from, message.term, context.get_time());
+            if !is_confirmed && message.kind == RaftMessageKind::Append {
+                return self.hold_message(ShardMessage::Raft(message));
+            }
+        }
         let is_congested = context.wal.is_congested() || self.is_apply_lagging(context);
         if is_congested && !message.entries.is_empty() {
             return;
@@ -91,7 +98,7 @@ impl ShardExecutor {
     }
 
     pub(super) fn can_apply(&self, context: &NodeContext) -> bool {
-        self.state.is_active()
+        self.state.can_apply()
             && self.raft.get_applicable_count() > 0
             && !self.is_history_congested(context)
     }
@@ -126,10 +133,14 @@ impl ShardExecutor {
             EntryKind::Ledger => {}
             EntryKind::ClusterMap => self.publish_map(),
             EntryKind::Membership => {
+                let was_voter = self.raft.get_membership().is_committed_voter(self.raft.get_id());
                 self.raft.apply_membership_change(&entry.data)?;
                 // A restart should not take the replica back to the previous membership.
                 let sequence = self.write_state();
                 self.raft.record_membership_write(sequence);
+                if !was_voter {
+                    self.readiness.promotion_sequence = sequence;
+                }
                 // The library leaves it to the application to depose a removed leader.
                 if self.raft.is_leader() && !self.raft.is_voter() {
                     self.raft.step_down();

@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use bursa_ledger::RequestId;
 use bursa_protocol::ShardId;
 use bursa_storage::{Disk, SegmentInfo, StorageError, parse_segment_name, write_file};
 use bytes::Bytes;
 use rand::seq::IndexedRandom;
 
-use super::{ShardExecutor, ShardOutcome};
+use super::{RecoveryCause, ShardExecutor, ShardOutcome};
 use crate::JobClass;
 use crate::context::NodeContext;
 use crate::message::{Part, ShardMessage};
@@ -26,7 +25,7 @@ pub struct Files {
     is_checkpoint_requested: bool,
     /// Damaged segments, each with a peer's copy once that has arrived.
     repairs: BTreeMap<String, Option<Bytes>>,
-    pub recovery_request: Option<RequestId>,
+    pub recovery_request: Option<RecoveryCause>,
     is_deleted: bool,
 }
 

@@ -11,11 +11,18 @@ use crate::raft_types::{LogPosition, Membership, get_next_generation_start};
 use crate::snapshot::SnapshotHeader;
 use crate::wal_record::{DurableState, Trust};
 
+#[derive(Clone, Copy)]
+pub enum RecoveryCause {
+    Operator(RequestId),
+    /// The files of a majority were restored, and this replica has the best log.
+    Restore,
+}
+
 impl ShardExecutor {
     /// Makes this replica the shard's only voter, with its whole log taken as committed.
     pub(super) fn request_recovery(
         &mut self,
-        request: RequestId,
+        cause: RecoveryCause,
         context: &NodeContext,
     ) -> Result<(), String> {
         if self.machine.is_none() || self.state.is_removed() || self.state.is_stopped() {
@@ -43,7 +50,7 @@ impl ShardExecutor {
         if let Some(machine) = &mut self.machine {
             machine.ledger.mark_recovered();
         }
-        self.files.recovery_request = Some(request);
+        self.files.recovery_request = Some(cause);
         Ok(())
     }
 
@@ -69,7 +76,7 @@ impl ShardExecutor {
             event_count: machine.history.get_event_count(),
         };
         tracing::warn!(shard = self.shard, ?report, "recovered the shard from this replica alone");
-        if let Some(request) = self.files.recovery_request {
+        if let Some(RecoveryCause::Operator(request)) = self.files.recovery_request {
             self.output.respond(request, Response::ShardRecovered(report));
         }
         let LogPosition { term, index } = snapshot.last_entry;

@@ -74,7 +74,7 @@ impl ShardExecutor {
         self.update_leadership(context);
     }
 
-    fn deactivate(&mut self, state: ReplicaState, context: &NodeContext) {
+    pub(super) fn deactivate(&mut self, state: ReplicaState, context: &NodeContext) {
         self.state = state;
         self.snapshot_receiver = None;
         self.update_leadership(context);
@@ -93,6 +93,7 @@ impl ShardExecutor {
                 (now >= join_after).then_some(join_as)
             }
             ReplicaState::Lost { join_as } => Some(join_as),
+            ReplicaState::Diverged => None,
             // Its own membership may be stale. A leader ignores the request of a voter.
             _ if !self.raft.get_membership().is_voter(id) || self.is_catching_up() => Some(id),
             _ if now >= self.last_leader_contact + LEADERLESS_TIMEOUT => Some(id),
@@ -136,13 +137,14 @@ impl ShardExecutor {
             last_entry: self.raft.get_last_position(),
             applied_index: self.raft.get_applied_index(),
             membership: self.raft.get_membership().clone(),
-            is_comparable: self.state.get_trust() != Trust::Lost && self.is_membership_stable(),
+            is_comparable: self.state.get_trust() < Trust::Lost && self.is_membership_stable(),
+            is_restored: self.state.get_trust() == Trust::Suspect,
             is_membership_final: self.is_membership_final(),
         };
         self.output.send(peer, ShardMessage::MembershipReply(reply));
     }
 
-    fn is_membership_stable(&self) -> bool {
+    pub(super) fn is_membership_stable(&self) -> bool {
         let mut unapplied = self.raft.get_unapplied_entries();
         !self.raft.get_membership().is_joint()
             && unapplied.all(|entry| entry.kind != EntryKind::Membership)
@@ -172,27 +174,7 @@ impl ShardExecutor {
             && reply.is_comparable
         {
             replies.insert(reply.replica, reply);
+            self.compare_logs(context);
         }
-    }
-
-    /// Activates a suspect replica once every other voter has described its log.
-    pub(super) fn poll_comparison(&mut self, context: &NodeContext) {
-        let ReplicaState::Suspect { replies, .. } = &self.state else { return };
-        let (id, voters) = (self.raft.get_id(), &self.raft.get_membership().voters);
-        let others = voters.iter().filter(|&&voter| voter != id);
-        let replies: Option<Vec<_>> = others
-            .map(|voter| replies.get(voter).filter(|reply| reply.membership.voters == *voters))
-            .collect();
-        let Some(replies) = replies.filter(|_| voters.contains(&id) && self.is_membership_stable())
-        else {
-            return;
-        };
-
-        let floor = replies.iter().map(|reply| reply.last_entry).max().unwrap_or_default();
-        let term = replies.iter().map(|reply| reply.term).fold(self.raft.get_term(), u64::max);
-        self.raft.enter_term_without_vote(term);
-        self.state = ReplicaState::Compared { floor };
-        self.write_state();
-        self.start(context);
     }
 }

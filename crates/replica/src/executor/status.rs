@@ -12,7 +12,7 @@ const READY_LAG_ENTRIES: u64 = 64;
 
 impl ShardExecutor {
     pub fn get_status(&self) -> ReplicaStatus {
-        let machine = self.machine.as_ref();
+        let (machine, membership) = (self.machine.as_ref(), self.raft.get_membership());
         let pairs = machine.filter(|_| self.is_leading()).map(|machine| machine.ledger.get_pairs());
         let in_flight =
             pairs.into_iter().flatten().map(|pair| (pair.peer, pair.next_send - pair.acknowledged));
@@ -25,6 +25,7 @@ impl ShardExecutor {
             state_digest: machine.map_or(0, |machine| machine.ledger.get_digest()),
             event_count: machine.map_or(0, |machine| machine.history.get_event_count()),
             summary: machine.map(|machine| machine.ledger.get_summary()),
+            voter_ids: if membership.is_joint() { Vec::new() } else { membership.voters.clone() },
             members: self.get_member_statuses(),
             in_flight: in_flight.filter(|&(_, count)| count > 0).collect(),
             load: self
@@ -37,6 +38,7 @@ impl ShardExecutor {
     fn get_role(&self) -> Role {
         match self.raft.get_role() {
             _ if self.state.is_stopped() => Role::Stopped,
+            _ if self.state.is_diverged() => Role::Diverged,
             _ if !self.state.is_active() || self.machine.is_none() => Role::Recovering,
             _ if !self.raft.is_voter() => Role::Learner,
             RaftRole::Leader => Role::Leader,
@@ -49,15 +51,6 @@ impl ShardExecutor {
     pub fn is_catching_up(&self) -> bool {
         self.snapshot_receiver.is_some()
             || self.state.is_active() && self.raft.get_applicable_count() > READY_LAG_ENTRIES
-    }
-
-    /// Whether the replica is a voter that has applied an entry of its current leader.
-    pub fn is_ready(&self) -> bool {
-        matches!(self.get_role(), Role::Leader | Role::Follower)
-            && self.state.is_complete()
-            && self.get_leader_node().is_some()
-            && self.raft.has_applied_current_term()
-            && !self.is_catching_up()
     }
 
     pub(super) fn get_shard_status(&self, context: &NodeContext) -> ShardStatus {

@@ -23,7 +23,7 @@ use crate::node_file::NodeFile;
 use crate::outbox::Outbox;
 use crate::pacer::Pacer;
 use crate::peers::Peers;
-use crate::raft_types::{FIRST_INCARNATION, LogPosition, Membership, create_replica_id, get_node};
+use crate::raft_types::{FIRST_INCARNATION, GENESIS, Membership, create_replica_id, get_node};
 use crate::router::Router;
 use crate::snapshot::{SnapshotHeader, parse_snapshot_name, read_snapshot, write_snapshot};
 use crate::state_machine::StateStore;
@@ -32,10 +32,6 @@ use crate::wal_record::{DurableState, Replay, Trust, encode_state};
 use crate::{Effect, NodeConfig};
 
 pub const MAP_FILE: &str = "cluster-map";
-
-/// The log of a first voter starts after this position. An empty log is therefore behind it, and
-/// always gets a snapshot.
-const GENESIS: LogPosition = LogPosition { term: 1, index: 1 };
 
 /// Writes the state of a first voter of each shard that `map` places on `node`. Only `init` may
 /// call this: a node that recreated lost state would vote with an empty log.

@@ -66,6 +66,11 @@ impl Log {
         self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
     }
 
+    /// Tells apart two entries of one position, which only a rolled-back disk can produce.
+    pub fn compute_checksum(&self, index: u64) -> Option<u32> {
+        self.get(index).map(|stored| crc32fast::hash(&stored.entry.data))
+    }
+
     pub fn get_entries_after(&self, index: u64) -> impl Iterator<Item = &LogEntry> {
         let start = (index.saturating_sub(self.base.index) as usize).min(self.entries.len());
         self.entries.range(start..).map(|stored| &stored.entry)

@@ -117,6 +117,10 @@ impl Cluster {
         self.machines[node as usize].disk_delay_max = delay_max;
     }
 
+    pub fn set_read_delay(&mut self, node: NodeId, delay: Duration) {
+        self.machines[node as usize].read_delay = delay;
+    }
+
     /// Tells the node how busy its core is, which changes its pace of entries.
     pub fn report_load(&mut self, node: NodeId, busy_percent: u8) {
         self.schedule_input(self.now, node, Input::Load { busy_percent });

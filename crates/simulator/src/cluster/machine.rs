@@ -22,6 +22,8 @@ pub struct Machine {
     pub is_disk_stalled: bool,
     /// Each job starts up to this much later, and again reports up to this much later.
     pub disk_delay_max: Duration,
+    /// Added to the duration of each read job.
+    pub read_delay: Duration,
     /// How the process ends at an injected write failure. If absent, it sees the error.
     pub stop_at_write_failure: Option<Stop>,
     pub monotonic_offset: Duration,
@@ -49,6 +51,7 @@ impl Machine {
             is_powered: true,
             is_disk_stalled: false,
             disk_delay_max: Duration::ZERO,
+            read_delay: Duration::ZERO,
             stop_at_write_failure: None,
             monotonic_offset: Duration::ZERO,
             wall_clock_offset_ms: 0,

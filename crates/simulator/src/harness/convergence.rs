@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    LedgerOperation, NodeId, NodeStatus, Operation, ReplicaStatus, Response, Role, ShardId,
+    ClusterHealth, LedgerOperation, NodeId, Operation, ReplicaStatus, Response, ShardHealth,
 };
 
 use super::{Call, Harness};
@@ -17,14 +17,21 @@ impl Harness {
         })
     }
 
-    /// Describes why some shard cannot lose a replica now. Without an obstacle, the placement's
-    /// nodes are the only members of each shard, and all are caught-up voters.
+    /// Whether `bursa status` would report `healthy`.
+    pub fn is_healthy(&self) -> bool {
+        self.get_health().is_healthy()
+    }
+
+    pub fn get_health(&self) -> ClusterHealth {
+        ClusterHealth::new(self.cluster.get_map(), self.get_node_statuses().iter().flatten())
+    }
+
+    /// Describes a shard that cannot lose a replica now.
     pub fn find_unsettled_shard(&self) -> Option<String> {
-        let (statuses, map) = (self.get_node_statuses(), self.cluster.get_map());
-        let (shard, nodes) = (0..)
-            .zip(&map.placement)
-            .find(|&(shard, nodes)| !is_settled(shard, nodes, &statuses))?;
-        Some(format!("shard {shard} is not settled on nodes {nodes:?}"))
+        let mut shards = (0..).zip(self.get_health().shards);
+        let (shard, health) = shards.find(|&(_, health)| health != ShardHealth::Healthy)?;
+        let nodes = self.cluster.get_map().get_replica_nodes(shard);
+        Some(format!("shard {shard} is {health:?} on nodes {nodes:?}"))
     }
 
     /// Describes a replica that lacks committed events, or that should have been deleted.
@@ -70,28 +77,4 @@ impl Harness {
         self.execute_all(operations.collect(), timeout, is_done)?;
         Ok(())
     }
-}
-
-fn is_settled(shard: ShardId, nodes: &[NodeId], statuses: &[Option<NodeStatus>]) -> bool {
-    let get_ready_replica = |&node: &NodeId| {
-        let status = statuses[node as usize].as_ref().filter(|status| status.ready)?;
-        status.replicas.iter().find(|replica| replica.shard == shard)
-    };
-    let Some(replicas) = nodes.iter().map(get_ready_replica).collect::<Option<Vec<_>>>() else {
-        return false;
-    };
-    replicas.iter().find(|replica| replica.role == Role::Leader).is_some_and(|leader| {
-        let has_voter = |&node: &NodeId| {
-            leader
-                .members
-                .iter()
-                .any(|member| member.node == node && member.voter && member.caught_up)
-        };
-        let is_in_term = |replica: &&ReplicaStatus| {
-            replica.term == leader.term && matches!(replica.role, Role::Leader | Role::Follower)
-        };
-        leader.members.len() == nodes.len()
-            && nodes.iter().all(has_voter)
-            && replicas.iter().all(is_in_term)
-    })
 }

@@ -37,8 +37,10 @@ const FAULTS: &[(&str, Fault)] = &[
     ("faults/full disk", SeedRun::fill_disk),
     ("faults/stalled disk", SeedRun::stall_disk),
     ("faults/slow disk", SeedRun::slow_disk),
+    ("faults/slow history reads", SeedRun::slow_reads),
     ("faults/busy core", SeedRun::report_load),
     ("faults/wiped disk", SeedRun::wipe_disk),
+    ("faults/erase as soon as healthy", SeedRun::erase_nodes_in_turn),
     ("faults/old files copied into place", SeedRun::restore_backup),
     ("faults/block-level rollback", SeedRun::roll_back_disk),
     ("faults/bit flip", SeedRun::flip_bit),
@@ -73,6 +75,7 @@ enum Repair {
     FreeDisk(NodeId),
     UnstallDisk(NodeId),
     RestoreDiskSpeed(NodeId),
+    RestoreReadSpeed(NodeId),
 }
 
 impl FaultState {
@@ -99,11 +102,13 @@ impl FaultState {
 impl SeedRun {
     pub(super) fn inject_fault(&mut self) -> Verdict {
         let (name, inject) = pick(&mut self.rng, &self.faults.enabled);
-        self.update_victim();
+        self.update_target_node();
         let cluster = &mut self.harness.cluster;
         let shard = self.rng.random_range(0..cluster.get_map().ledger.shard_count);
         let leader = cluster.find_leader(shard).filter(|_| self.rng.random());
         let node = leader.unwrap_or_else(|| self.rng.random_range(cluster.get_node_ids()));
+        let backup_node = self.rng.random_range(cluster.get_node_ids());
+        self.take_backup(backup_node);
         if inject(self, node)? {
             tracing::info!(time = ?self.harness.get_time(), name, node, "injected");
             self.harness.cluster.counters.add(name, 1);
@@ -117,15 +122,17 @@ impl SeedRun {
         }
     }
 
-    /// Ends every fault, but may keep one node down for good, and returns that node.
-    pub(super) fn heal_majority(&mut self) -> Option<NodeId> {
+    /// Ends every fault, but may keep one node down, or one of its links broken.
+    pub(super) fn heal_majority(&mut self) {
         self.perform_all_repairs();
-        let cluster = &mut self.harness.cluster;
-        let node =
-            self.loss.victim.unwrap_or_else(|| self.rng.random_range(cluster.get_node_ids()));
-        let absent_node = (self.loss.is_allowed && self.rng.random()).then_some(node)?;
-        cluster.stop_node(absent_node, pick(&mut self.rng, &[Stop::Kill, Stop::PowerLoss]));
-        Some(absent_node)
+        let (cluster, rng) = (&mut self.harness.cluster, &mut self.rng);
+        let [other_node, _] = [(); 2].map(|()| rng.random_range(cluster.get_node_ids()));
+        let node = self.loss.target_node.unwrap_or(other_node);
+        match rng.random_range(0..4) {
+            _ if !self.loss.is_allowed => {}
+            0 | 1 => cluster.stop_node(node, pick(rng, &[Stop::Kill, Stop::PowerLoss])),
+            _ => {}
+        }
     }
 
     pub(super) fn start_all_nodes(&mut self) {
@@ -166,6 +173,7 @@ impl SeedRun {
                 cluster.start_node(node);
             }
             Repair::RestoreDiskSpeed(node) => cluster.set_disk_delay(node, Duration::ZERO),
+            Repair::RestoreReadSpeed(node) => cluster.set_read_delay(node, Duration::ZERO),
             Repair::UnstallDisk(node) => cluster.set_disk_stalled(node, false),
         }
     }
@@ -306,6 +314,12 @@ impl SeedRun {
         let delay_max = Duration::from_millis(pick(&mut self.rng, &[100, 1_500]));
         self.harness.cluster.set_disk_delay(node, delay_max);
         Ok(self.schedule_repair(Repair::RestoreDiskSpeed(node)))
+    }
+
+    fn slow_reads(&mut self, node: NodeId) -> Verdict<bool> {
+        let delay = Duration::from_millis(pick(&mut self.rng, &[20, 300, 3_000]));
+        self.harness.cluster.set_read_delay(node, delay);
+        Ok(self.schedule_repair(Repair::RestoreReadSpeed(node)))
     }
 
     fn report_load(&mut self, node: NodeId) -> Verdict<bool> {

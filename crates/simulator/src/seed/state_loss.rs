@@ -1,57 +1,65 @@
-//! Faults that destroy state. To stay within the fault model they hit one node, the victim, until
+//! Faults that destroy state. To stay within the fault model they hit one node, the target node, until
 //! every shard has all its replicas again.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bursa_protocol::{NodeId, REPLICA_COUNT, Role};
-use bursa_storage::{Disk, DiskImage, parse_segment_name, read_file};
+use bursa_storage::{Disk, parse_segment_name, read_file};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::faults::Fault;
-use super::{SeedRun, pick};
+use super::{HealthCheck, SeedRun, pick};
 use crate::cluster::Stop;
 use crate::violation::{Verdict, require};
 
 /// Long enough for peers to persist a node's mark, and for a starting node to ask them for it.
 const MARK_EXCHANGE_TIME: Duration = Duration::from_millis(1200);
 
-#[derive(Default)]
+const ERASE_SERIES_DURATION: Duration = Duration::from_secs(4);
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
 pub struct StateLoss {
     /// False while some shard may have fewer than three replicas.
     pub is_allowed: bool,
     /// The node that may be without some of its state.
-    pub victim: Option<NodeId>,
-    /// Files of the victim whose damage it may not have noticed.
+    pub target_node: Option<NodeId>,
+    /// Files of the target node whose damage it may not have noticed.
     pub damaged_files: Vec<String>,
-    all_victims: BTreeSet<NodeId>,
-    backup: Option<(NodeId, DiskImage)>,
+    past_target_nodes: BTreeSet<NodeId>,
+    is_healthy: HealthCheck,
 }
 
 impl StateLoss {
-    pub fn new(node_count: u32) -> Self {
-        Self { is_allowed: node_count as usize >= REPLICA_COUNT, ..Self::default() }
+    pub fn new(node_count: u32, is_healthy: HealthCheck) -> Self {
+        Self {
+            is_allowed: node_count as usize >= REPLICA_COUNT,
+            target_node: None,
+            damaged_files: Vec::new(),
+            past_target_nodes: BTreeSet::new(),
+            is_healthy,
+        }
     }
 
-    /// Returns the node whose state may be destroyed now: the current victim, or else `node`.
-    fn choose_victim(&mut self, node: NodeId) -> Option<NodeId> {
-        let victim = self.is_allowed.then(|| *self.victim.get_or_insert(node));
-        self.all_victims.extend(victim);
-        victim
+    /// Returns the node whose state may be destroyed now: the current target, or else `node`.
+    pub fn choose_target_node(&mut self, node: NodeId) -> Option<NodeId> {
+        let target_node = self.is_allowed.then(|| *self.target_node.get_or_insert(node));
+        self.past_target_nodes.extend(target_node);
+        target_node
     }
 }
 
 impl SeedRun {
-    /// Forgets the victim once it has all its state again.
-    pub(super) fn update_victim(&mut self) {
-        let Some(victim) = self.loss.victim else { return };
-        let disk = self.harness.cluster.get_disk(victim);
+    /// Forgets the target node once it has all its state again.
+    pub(super) fn update_target_node(&mut self) {
+        let Some(target_node) = self.loss.target_node else { return };
+        let disk = self.harness.cluster.get_disk(target_node);
         let is_damaged =
             |file: &String| read_file(disk, file).is_err_and(|error| !error.is_not_found());
         self.loss.damaged_files.retain(is_damaged);
         if self.loss.damaged_files.is_empty() && self.harness.find_unsettled_shard().is_none() {
-            self.loss.victim = None;
+            self.loss.target_node = None;
         }
     }
 
@@ -61,7 +69,8 @@ impl SeedRun {
         if !self.harness.is_checking || cluster.get_map().version > 1 {
             return Ok(());
         }
-        let nodes = cluster.get_node_ids().filter(|node| !self.loss.all_victims.contains(node));
+        let nodes =
+            cluster.get_node_ids().filter(|node| !self.loss.past_target_nodes.contains(node));
         for status in nodes.filter_map(|node| cluster.get_node_status(node)) {
             let lost = status.replicas.iter().find(|replica| replica.role == Role::Recovering);
             require!(lost.is_none(), "durability", "intact node {} has {lost:?}", status.node);
@@ -70,7 +79,7 @@ impl SeedRun {
     }
 
     pub(super) fn wipe_disk(&mut self, node: NodeId) -> Verdict<bool> {
-        let Some(node) = self.loss.choose_victim(node) else { return Ok(false) };
+        let Some(node) = self.loss.choose_target_node(node) else { return Ok(false) };
         let stop = self.draw_stop();
         self.stop_and_restart(node, stop);
         self.harness.cluster.get_disk(node).wipe();
@@ -78,35 +87,36 @@ impl SeedRun {
     }
 
     pub(super) fn restart_with_recover(&mut self, node: NodeId) -> Verdict<bool> {
-        let Some(node) = self.loss.choose_victim(node) else { return Ok(false) };
+        let Some(node) = self.loss.choose_target_node(node) else { return Ok(false) };
         self.harness.cluster.stop_node(node, Stop::Kill);
         self.harness.cluster.recover_node(node);
         Ok(true)
     }
 
-    /// The first call takes a backup, and the next one copies it into place.
-    pub(super) fn restore_backup(&mut self, node: NodeId) -> Verdict<bool> {
-        let Some((node, _)) = self.loss.backup else {
-            self.take_backup(node);
-            return Ok(false);
-        };
-        if self.loss.choose_victim(node) != Some(node) {
+    /// Erases one node after another, each at the first moment that the cluster is healthy.
+    pub(super) fn erase_nodes_in_turn(&mut self, _: NodeId) -> Verdict<bool> {
+        self.perform_all_repairs();
+        if !self.loss.is_allowed || !self.loss.damaged_files.is_empty() {
             return Ok(false);
         }
-        self.stop_and_restart(node, Stop::Kill);
-        let (_, image) = self.loss.backup.take().expect("there is a backup");
-        self.harness.cluster.get_disk(node).copy_image(image);
-        Ok(true)
-    }
-
-    fn take_backup(&mut self, node: NodeId) {
-        let image = self.harness.cluster.get_disk(node).get_image();
-        self.loss.backup = self.loss.damaged_files.is_empty().then_some((node, image));
+        let deadline = self.harness.get_time() + ERASE_SERIES_DURATION;
+        let mut erase_count = 0;
+        while self.harness.get_time() < deadline {
+            if (self.loss.is_healthy)(&self.harness) {
+                let node = self.rng.random_range(self.harness.cluster.get_node_ids());
+                self.loss.target_node = None;
+                self.wipe_disk(node)?;
+                self.harness.cluster.start_node(node);
+                erase_count += 1;
+            }
+            self.run_with_load(HEALTH_POLL_INTERVAL)?;
+        }
+        Ok(erase_count > 1)
     }
 
     /// Damage to a segment waits for a read. Other files are read at start, so the node restarts.
     pub(super) fn flip_bit(&mut self, node: NodeId) -> Verdict<bool> {
-        let Some(node) = self.loss.choose_victim(node) else { return Ok(false) };
+        let Some(node) = self.loss.choose_target_node(node) else { return Ok(false) };
         let disk = self.harness.cluster.get_disk(node).clone();
         let files = disk.list_files().expect("a memory disk lists its files");
         let (segments, mut others): (Vec<_>, Vec<_>) =
@@ -136,10 +146,10 @@ impl SeedRun {
     /// the marks from being persisted, or the last peer from reporting one.
     pub(super) fn roll_back_disk(&mut self, node: NodeId) -> Verdict<bool> {
         self.perform_all_repairs();
-        self.update_victim();
+        self.update_target_node();
         let is_healthy =
-            self.loss.victim.is_none() && self.harness.find_unsettled_shard().is_none();
-        if !is_healthy || self.loss.choose_victim(node).is_none() {
+            self.loss.target_node.is_none() && self.harness.find_unsettled_shard().is_none();
+        if !is_healthy || self.loss.choose_target_node(node).is_none() {
             return Ok(false);
         }
         let image = self.harness.cluster.get_disk(node).get_image();
@@ -167,24 +177,25 @@ impl SeedRun {
     }
 
     pub(super) fn lose_state_after_minority_commit(&mut self, node: NodeId) -> Verdict<bool> {
-        let Some(victim) = self.loss.choose_victim(node) else { return Ok(false) };
-        self.take_backup(victim);
+        let Some(target_node) = self.loss.choose_target_node(node) else { return Ok(false) };
+        self.take_backup(target_node);
         let destroy_state: Fault =
             pick(&mut self.rng, &[Self::wipe_disk, Self::restore_backup, Self::flip_bit]);
-        let is_injected = self.commit_on_minority(victim)? && destroy_state(self, victim)?;
-        self.harness.cluster.start_node(victim);
+        let is_injected =
+            self.commit_on_minority(target_node)? && destroy_state(self, target_node)?;
+        self.harness.cluster.start_node(target_node);
         Ok(is_injected)
     }
 
-    /// Lets one shard commit on `victim` and one peer only, and then stops that peer. If the
-    /// victim forgets those commits, it must not help the third replica to win an election.
-    fn commit_on_minority(&mut self, victim: NodeId) -> Verdict<bool> {
+    /// Lets one shard commit on `target_node` and one peer only, and then stops that peer. If the
+    /// target node forgets those commits, it must not help the third replica to win an election.
+    fn commit_on_minority(&mut self, target_node: NodeId) -> Verdict<bool> {
         let map = self.harness.cluster.get_map().clone();
-        let Some(shard) = map.get_assigned_shards(victim).choose(&mut self.rng) else {
+        let Some(shard) = map.get_assigned_shards(target_node).choose(&mut self.rng) else {
             return Ok(false);
         };
         let mut peers = map.get_replica_nodes(shard).to_vec();
-        peers.retain(|&peer| peer != victim);
+        peers.retain(|&peer| peer != target_node);
         peers.shuffle(&mut self.rng);
         self.harness.cluster.set_isolated(peers[0], true);
         let duration = self.rng.random_range(Duration::ZERO..Duration::from_millis(1500));

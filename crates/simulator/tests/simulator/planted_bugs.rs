@@ -4,8 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use bursa_ledger::{PlantedBug, set_planted_bug};
+use bursa_protocol::{ReplicaStatus, Role};
 use bursa_replica::create_state;
-use bursa_simulator::{MountDisk, Stop, run_seed, run_seed_on_disks};
+use bursa_simulator::{Harness, MountDisk, SeedOverrides, Stop, run_seed, run_seed_with};
 use bursa_storage::{Disk, DiskFile, MemoryDisk, OpenMode};
 
 use crate::scenario::{Scenario, TIMEOUT, create_options};
@@ -15,8 +16,13 @@ const SEED_COUNT: u64 = 200;
 /// A hang or a panic does not count as detection: the checker must see the wrong answer.
 #[track_caller]
 fn assert_detected(bug: Option<PlantedBug>, mount_disk: Option<MountDisk>, promises: &[&str]) {
+    assert_detected_with(bug, SeedOverrides { mount_disk, is_healthy: None }, promises);
+}
+
+#[track_caller]
+fn assert_detected_with(bug: Option<PlantedBug>, overrides: SeedOverrides, promises: &[&str]) {
     set_planted_bug(bug);
-    let mut reports = (0..SEED_COUNT).map(|seed| run_seed_on_disks(seed, mount_disk));
+    let mut reports = (0..SEED_COUNT).map(|seed| run_seed_with(seed, overrides));
     let report = reports.find(|report| {
         report.violation.as_ref().is_some_and(|violation| promises.contains(&violation.promise))
     });
@@ -83,22 +89,51 @@ fn a_wiped_voter() {
 
 #[test]
 fn a_reply_before_fsync() {
-    assert_detected(None, Some(|disk, _, _| Arc::new(LateSyncDisk(disk.clone()))), LOST_COMMIT);
+    assert_detected(
+        None,
+        Some(|disk, _, _| Arc::new(FaultyDisk(disk.clone(), DiskBug::LateSync))),
+        LOST_COMMIT,
+    );
+}
+
+/// Each node reports voters with leaders, although a promotion may be half done.
+#[test]
+fn an_early_report_of_health() {
+    let is_healthy = |harness: &Harness| {
+        let is_voter = |replica: &ReplicaStatus| {
+            matches!(replica.role, Role::Leader | Role::Follower) && replica.leader.is_some()
+        };
+        let statuses = harness.get_node_statuses();
+        statuses.iter().all(|status| {
+            status.as_ref().is_some_and(|status| status.replicas.iter().all(is_voter))
+        })
+    };
+    let overrides = SeedOverrides { mount_disk: None, is_healthy: Some(is_healthy) };
+    // The harm is a shard without a leader.
+    assert_detected_with(None, overrides, &["liveness", "P4"]);
 }
 
 /// How the loss of a committed entry shows.
 const LOST_COMMIT: &[&str] = &["replica equality", "linearizability", "P1"];
 
-/// Never syncs the file that records the WAL's end, so that an append is acknowledged early.
 #[derive(Debug)]
-struct LateSyncDisk(MemoryDisk);
+struct FaultyDisk(MemoryDisk, DiskBug);
+
+#[derive(Debug, PartialEq)]
+enum DiskBug {
+    /// Never syncs the file that records the WAL's end, so that an append is acknowledged early.
+    LateSync,
+    /// A file that was restored keeps its identity.
+    HiddenRestore,
+}
 
 struct UnsyncedFile(Box<dyn DiskFile>);
 
-impl Disk for LateSyncDisk {
+impl Disk for FaultyDisk {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
         let file = self.0.open_file(name, mode)?;
-        Ok(if name == "wal-bounds" { Box::new(UnsyncedFile(file)) } else { file })
+        let is_unsynced = self.1 == DiskBug::LateSync && name == "wal-bounds";
+        Ok(if is_unsynced { Box::new(UnsyncedFile(file)) } else { file })
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
@@ -122,7 +157,8 @@ impl Disk for LateSyncDisk {
     }
 
     fn get_file_identity(&self, name: &str) -> io::Result<u128> {
-        self.0.get_file_identity(name)
+        let identity = self.0.get_file_identity(name)?;
+        Ok(if self.1 == DiskBug::HiddenRestore { 0 } else { identity })
     }
 }
 

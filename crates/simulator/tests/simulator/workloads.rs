@@ -82,3 +82,14 @@ fn invalid_options_name_the_field() {
     let error = run_workload(&create_workload(4, 4, ""), &options).unwrap_err();
     assert_eq!(error.to_string(), "the node count is 0, but must be from 1 to 2048");
 }
+
+#[test]
+fn a_workload_that_cannot_fit_in_memory_is_refused() {
+    let mut workload = create_workload(4, 4, "");
+    workload.streams[0].transfers_per_block = u32::MAX.into();
+    let error = run_workload(&workload, &WorkloadOptions::default()).unwrap_err().to_string();
+    assert!(
+        error.starts_with("transfers_per_block") && error.ends_with("at most 50000000"),
+        "{error}"
+    );
+}
