@@ -119,7 +119,7 @@ pub struct Feedback {
     pub window: Window,
     pub account_count: u64,
     pub backlog: u64,
-    /// Present while the destination is congested.
+    /// Present while the destination is congested and this source exceeds its fair share.
     pub base_fee: Option<Amount>,
 }
 

@@ -210,6 +210,29 @@ fn light_sources_and_light_payers_are_accepted() {
     run.check("utilization", run.get_utilization(0, run.get_blocks("heavy_payers")), 0.97..);
 }
 
+#[test]
+fn one_flooding_source_pays_and_does_not_price_out_the_others() {
+    const MERCHANT_SHARD: ShardId = 19;
+    const FLOODING_SHARD: ShardId = 4;
+    let check_run = |&lag_blocks: &u32| {
+        let run = Run::from_file("one-flooder", &create_options(1.0, lag_blocks));
+        for stream in ["small_bids", "no_bids"] {
+            run.check(&format!("{stream} credited"), run.get_accepted_fraction(stream), 0.95..);
+            let others = run.get_rows(stream).filter(|&(source, _)| source != FLOODING_SHARD);
+            let is_free = |row: &Row| f64::from(is_credited(row) && row.outcome.get_fee() == 0);
+            let free_fraction = get_mean(others.map(|(_, row)| is_free(row)));
+            run.check(&format!("{stream} of other shards credited free"), free_fraction, 0.99..);
+        }
+        let Range { start, end } = run.get_blocks("flooder");
+        let blocks = start + (3 * lag_blocks / 2) as usize..end;
+        run.check("utilization", run.get_utilization(MERCHANT_SHARD, blocks), 0.97..);
+        let winners = run.get_rows("flooder").filter(|(_, row)| is_credited(row));
+        let mean_fee = get_mean(winners.map(|(_, row)| row.outcome.get_fee() as f64));
+        run.check("the flooder's mean fee", mean_fee, 8_000.0..);
+    };
+    [0, 4].par_iter().for_each(check_run);
+}
+
 fn check_lagged_floods(lag_blocks: u32) {
     for scale in [1.0, 5.0] {
         let run = Run::from_file("congestion/three-floods", &create_options(scale, lag_blocks));

@@ -74,6 +74,10 @@ impl Congestion {
         self.base_fee = base_fee.map(|fee| fee.min(ledger.config.fee_ceiling));
     }
 
+    pub fn has_excess_demand(&self) -> bool {
+        self.excess_demand > 0
+    }
+
     /// Grants leave at the rate of the quota, so receipts return at that rate whatever the round
     /// trip is. The correction holds the backlog near half a block, which absorbs jitter. Its gain
     /// is divided by the round trip, which keeps the loop stable.

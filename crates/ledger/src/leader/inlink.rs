@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use super::source_demand::SourceDemand;
 use crate::backlog::{ArrivalRuns, Backlog};
 use crate::entry::PairUpdate;
 use crate::message::{Delivery, Demand, Serial};
@@ -24,6 +25,8 @@ pub struct Inlink {
     pub demand: Demand,
     pub demand_height: u64,
     sent_end: u64,
+    /// Measured only while the destination has excess demand.
+    pub offered: SourceDemand,
     /// The latest delivery that arrived before the last entry was built, and the gap it showed.
     pub confirmed: Serial,
     pub resend_from: Option<u64>,

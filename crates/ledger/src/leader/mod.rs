@@ -16,6 +16,7 @@ mod reconciler;
 mod requests;
 mod sender;
 mod shard_set;
+mod source_demand;
 
 use std::collections::VecDeque;
 use std::io;

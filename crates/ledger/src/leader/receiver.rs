@@ -6,6 +6,7 @@ use super::congestion::Congestion;
 use super::fair_share::divide_fairly;
 use super::inlink::Inlink;
 use super::shard_set::ShardSet;
+use super::source_demand::{FairShare, SourceDemand};
 use super::{LeaderOptions, Output};
 use crate::entry::{CreditRun, Header, PairUpdate, Seal};
 use crate::ledger::Ledger;
@@ -32,6 +33,7 @@ pub struct Receiver {
     /// Indexed by source.
     links: Vec<Inlink>,
     congestion: Congestion,
+    fair_share: FairShare,
     /// The height of the next entry, which is the arrival height of a receipt that arrives now.
     next_height: u64,
     /// The sums of the links' backlogs, and of their unlogged parts.
@@ -65,6 +67,10 @@ impl Receiver {
             serial: Serial { nonce, number: 0 },
             links,
             congestion: Congestion::new(ledger, options.policy, backlog),
+            fair_share: FairShare::for_equal_demands(
+                ledger.limits.quota,
+                ledger.config.shard_count - 1,
+            ),
             next_height: ledger.get_height(),
             backlog,
             unlogged_count: 0,
@@ -144,7 +150,9 @@ impl Receiver {
             link.drop_backlog();
         } else if !pair.is_halted && delivery.resume_count == pair.resume_count {
             let arrived_count = link.accept_receipts(delivery, self.next_height);
-            self.congestion.offered_count += link.accept_demand(delivery, ledger.get_height());
+            let offered_count = link.accept_demand(delivery, ledger.get_height());
+            link.offered.add_offers(offered_count);
+            self.congestion.offered_count += offered_count;
             self.congestion.arrived_count += arrived_count;
             self.backlog += arrived_count;
             self.unlogged_count += arrived_count;
@@ -235,6 +243,7 @@ impl Receiver {
         let live_links = self.links.iter().filter(|link| is_demand_live(link, ledger));
         let losing_bids = live_links.map(|link| link.demand.losing_bids);
         self.congestion.seal_block(ledger, self.backlog, elapsed_blocks, losing_bids);
+        self.update_fair_share(elapsed_blocks);
         self.remaining_quota = self.limits.quota;
         self.next_height += 1;
         if was_congested || self.congestion.base_fee.is_some() {
@@ -248,6 +257,16 @@ impl Receiver {
                 .extend(ledger.get_peers().filter(|&peer| has_surplus(&self.links[peer as usize])));
         }
         Seal { base_fee: self.congestion.base_fee.unwrap_or(0) }
+    }
+
+    fn update_fair_share(&mut self, elapsed_blocks: u64) {
+        if self.congestion.has_excess_demand() {
+            self.links.iter_mut().for_each(|link| link.offered.seal_block(elapsed_blocks));
+            let demands = self.links.iter().map(|link| &link.offered);
+            self.fair_share = FairShare::compute(self.limits.quota, demands);
+        } else {
+            self.links.iter_mut().for_each(|link| link.offered = SourceDemand::default());
+        }
     }
 
     /// Divides what is left of the block's allowance max-min fairly over the requests.
@@ -333,6 +352,8 @@ impl Receiver {
         self.serial.number += 1;
         for peer in self.replying.drain(..) {
             let (link, pair) = (&self.links[peer as usize], &ledger.incoming[peer as usize]);
+            // Its window protects a source within its share, so a fee would only price it out.
+            let is_charged = !self.has_window || link.offered.exceeds(self.fair_share);
             let feedback = Feedback {
                 serial: self.serial,
                 confirmed: link.confirmed,
@@ -344,7 +365,7 @@ impl Receiver {
                 window: pair.window,
                 account_count: ledger.accounts.get_index_end(),
                 backlog: ledger.progress.open_block.backlog,
-                base_fee: self.congestion.base_fee,
+                base_fee: self.congestion.base_fee.filter(|_| is_charged),
             };
             output.messages.push((peer, ledger.create_message(Body::Feedback(feedback))));
         }
