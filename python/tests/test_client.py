@@ -1,6 +1,8 @@
 """The client against real clusters."""
 
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -148,3 +150,30 @@ def test_outage_gives_unknown_and_is_settled_afterwards(cluster: LocalCluster) -
         result = client.cancel_transfer(0, transfer.id)
         assert client.send_transfer(transfer).is_paid == result.is_paid
         assert get_balance(client, 0) == INITIAL_BALANCE - 7 * result.is_paid
+
+
+def test_a_token_is_limited_to_its_accounts(cluster: LocalCluster, client: Client) -> None:
+    secret = client.create_token("employer", "transfer", accounts=[1])
+    assert Token("employer", "transfer", (1,)) in client.list_tokens()
+    endpoints = tomllib.loads(cluster.config_path.read_text())["endpoints"]
+    with Client(endpoints, secret) as employer:
+        assert employer.send_transfer(Transfer(1, 2, 5), wait="credited").status == "credited"
+        with pytest.raises(ApiError, match="2 is not one of them"):
+            employer.send_transfer(Transfer(2, 1, 5))
+        client.revoke_token("employer")
+        with pytest.raises(ApiError, match="revoked"):
+            employer.get_account(1)
+
+
+def test_the_certificate_of_a_removed_node_is_refused(data_directory: Path) -> None:
+    with run_cluster(data_directory, "--shards 1 --accounts 2 --tls") as cluster:
+        config = tomllib.loads(cluster.config_path.read_text())
+        ca_file = data_directory / config["ca_file"]
+        connect = partial(Client, config["endpoints"][:1], config["token"], ca_file=ca_file)
+        with connect(removed_nodes=[1]) as client:
+            assert client.get_account(0) is not None
+        with (
+            connect(removed_nodes=[0], timeout=0.1) as client,
+            pytest.raises(UnavailableError, match="removed node 0"),
+        ):
+            client.get_account(0)

@@ -1,45 +1,81 @@
-//! Bearer tokens and scopes.
+//! Bearer tokens. A handler reaches the shards only through its [`Access`], so each shard checks
+//! the token itself.
+
+use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
-use bursa_client::get_token_digest;
-use bursa_protocol::{ClusterMap, Scope, TokenInfo};
+use bursa_budget::ConnectionMemory;
+use bursa_client::{Client, get_token_digest};
+use bursa_protocol::{Caller, ClusterMap, Scope, TokenInfo};
 
+use crate::budget::get_memory;
 use crate::{Gateway, Problem};
 
-/// Extracts the scope of the request's token, and refuses one below `REQUIRED`. Handlers list it
-/// first, so that nothing is parsed for an unauthorized caller.
-pub(crate) struct Access<const REQUIRED: u8>(pub Scope);
+/// Refuses a token that lacks the scope `Scope::ALL[REQUIRED]`. Handlers list it first, so that
+/// nothing is parsed for an unauthorized caller. `ADMITS_MINT` also lets a `mint` token pass, which
+/// the shard then limits to the issuer's transfers.
+pub(crate) struct Access<const REQUIRED: usize, const ADMITS_MINT: bool = false> {
+    /// Sends every request on behalf of the token.
+    pub client: Client,
+    pub memory: Arc<ConnectionMemory>,
+    map: Arc<ClusterMap>,
+    digest: [u8; 32],
+}
 
-pub(crate) type ReadAccess = Access<{ Scope::Read as u8 }>;
-pub(crate) type TransferAccess = Access<{ Scope::Transfer as u8 }>;
-pub(crate) type AdminAccess = Access<{ Scope::Admin as u8 }>;
+pub(crate) type ReadAccess = Access<{ Scope::Read as usize }>;
+pub(crate) type TransferAccess = Access<{ Scope::Transfer as usize }>;
+pub(crate) type AdminAccess = Access<{ Scope::Admin as usize }>;
+pub(crate) type MintAccess = Access<{ Scope::Mint as usize }>;
+pub(crate) type LookupAccess = Access<{ Scope::Read as usize }, true>;
+pub(crate) type CancelAccess = Access<{ Scope::Transfer as usize }, true>;
+pub(crate) type AnyAccess = Access<{ Scope::ALL.len() }>;
 
-impl<const REQUIRED: u8> FromRequestParts<Gateway> for Access<REQUIRED> {
+/// For a route that this node answers by itself, so that no shard checks the token.
+pub(crate) struct NodeAccess(pub TokenInfo);
+
+impl<const REQUIRED: usize, const ADMITS_MINT: bool> FromRequestParts<Gateway>
+    for Access<REQUIRED, ADMITS_MINT>
+{
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Problem> {
-        let scope = find_token(&gateway.client.get_map(), &parts.headers)?.scope;
-        require_scope(scope, [Scope::Read, Scope::Transfer, Scope::Admin][usize::from(REQUIRED)])?;
-        Ok(Self(scope))
+        let (map, memory) = (gateway.node_client.get_map(), get_memory(&parts.extensions));
+        let token = authenticate(&map, &parts.headers)?;
+        memory.set_client(&token.digest);
+        if let Some(&required) = Scope::ALL.get(REQUIRED)
+            && !(ADMITS_MINT && token.scope == Scope::Mint)
+        {
+            token.require_scope(required)?;
+        }
+        let (digest, connection_id) = (token.digest, memory.get_id());
+        let caller = Caller { token_digest: digest, map_version: map.version, connection_id };
+        Ok(Self { client: gateway.node_client.with_caller(caller), memory, map, digest })
+    }
+}
+
+impl<const REQUIRED: usize> Access<REQUIRED> {
+    pub fn get_token(&self) -> &TokenInfo {
+        self.map.find_token(&self.digest).expect("the token was found in this map")
+    }
+}
+
+impl FromRequestParts<Gateway> for NodeAccess {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Problem> {
+        let token = AnyAccess::from_request_parts(parts, gateway).await?.get_token().clone();
+        gateway.token_lease.check_token(&token)?;
+        Ok(Self(token))
     }
 }
 
 /// Returns the token that the `Authorization` header presents.
-pub fn authenticate(map: &ClusterMap, headers: &HeaderMap) -> Result<TokenInfo, Problem> {
-    find_token(map, headers).cloned()
-}
-
-pub(crate) fn require_scope(scope: Scope, required: Scope) -> Result<(), Problem> {
-    if scope >= required {
-        return Ok(());
-    }
-    let detail = format!("the token has scope {scope:?}, but the request needs {required:?}");
-    Err(Problem::new(StatusCode::FORBIDDEN, detail.to_lowercase()))
-}
-
-fn find_token<'a>(map: &'a ClusterMap, headers: &HeaderMap) -> Result<&'a TokenInfo, Problem> {
+pub fn authenticate<'a>(
+    map: &'a ClusterMap,
+    headers: &HeaderMap,
+) -> Result<&'a TokenInfo, Problem> {
     let create_problem =
         |detail| Problem::for_field(StatusCode::UNAUTHORIZED, "Authorization", detail);
     let (_, token) = headers
@@ -47,8 +83,6 @@ fn find_token<'a>(map: &'a ClusterMap, headers: &HeaderMap) -> Result<&'a TokenI
         .and_then(|value| value.to_str().ok()?.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"))
         .ok_or_else(|| create_problem("expected the header value `Bearer TOKEN`"))?;
-    // Timing can reveal a prefix of a digest at most, which does not help to find a token.
-    let digest = get_token_digest(token.trim_start());
-    let info = map.tokens.iter().find(|info| info.digest == digest);
+    let info = map.find_token(&get_token_digest(token.trim_start()));
     info.ok_or_else(|| create_problem("the token is unknown or revoked"))
 }

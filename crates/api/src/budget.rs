@@ -1,50 +1,141 @@
-//! Limits on what the requests in progress hold in memory.
+//! Charges request and response bodies to their connection, for as long as they are in memory.
 
 use std::sync::Arc;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{Extensions, Method};
+use axum::response::{IntoResponse, Response};
+use bursa_budget::{ConnectionMemory, Encoders, MemoryClass, Reservation};
+use bytes::Bytes;
+use http_body::Body as _;
+use serde::Serialize;
 
 use crate::Problem;
 
-const BODY_BYTES_MAX: usize = 128 << 20;
-const PAGE_RECORD_COUNT_MAX: usize = 1 << 20;
-const EXPORT_COUNT_MAX: usize = 32;
+/// A smaller response counts as one of the connection's fixed buffers.
+const CHARGED_RESPONSE_BYTES_MIN: usize = 16 << 10;
 
-/// A reservation ends when its permit is dropped.
-pub(crate) struct Budget {
-    body_bytes: Arc<Semaphore>,
-    page_records: Semaphore,
-    exports: Arc<Semaphore>,
+/// The most that one record of a page takes: decoded, and as up to two JSON objects.
+const RECORD_BYTES: usize = 512;
+
+/// A longer page reserves its memory only once it is known to have more records than this. Readers
+/// that are caught up, or whose shard has no leader, then hold little.
+const SHORT_PAGE_LENGTH: u32 = 1024;
+
+/// The records of a page, with the memory that they and their encoding may take.
+pub(crate) struct ReservedPage<T> {
+    content: T,
+    reservation: Reservation,
 }
 
-impl Default for Budget {
-    fn default() -> Self {
-        Self {
-            body_bytes: Arc::new(Semaphore::new(BODY_BYTES_MAX)),
-            page_records: Semaphore::new(PAGE_RECORD_COUNT_MAX),
-            exports: Arc::new(Semaphore::new(EXPORT_COUNT_MAX)),
+/// Marks a response whose body holds its own reservation.
+#[derive(Clone)]
+struct Charged;
+
+struct ChargedBytes<T> {
+    bytes: T,
+    _reservation: Reservation,
+}
+
+impl<T: AsRef<[u8]>> AsRef<[u8]> for ChargedBytes<T> {
+    fn as_ref(&self) -> &[u8] {
+        self.bytes.as_ref()
+    }
+}
+
+pub(crate) fn get_memory(extensions: &Extensions) -> Arc<ConnectionMemory> {
+    Arc::clone(extensions.get().expect("serve_request adds the connection's memory"))
+}
+
+pub(crate) async fn reserve_memory(
+    memory: &Arc<ConnectionMemory>,
+    class: MemoryClass,
+    bytes: usize,
+) -> Result<Reservation, Problem> {
+    memory.reserve(class, bytes).await.ok_or_else(create_shortage_problem)
+}
+
+fn create_shortage_problem() -> Problem {
+    Problem::unavailable("the node has no memory free for a request of this size")
+}
+
+/// Calls `read` with a limit of at most `limit`. `count_records` measures its result.
+pub(crate) async fn read_page<T, Read: Future<Output = Result<T, Problem>>>(
+    memory: &Arc<ConnectionMemory>,
+    limit: u32,
+    read: impl Fn(u32) -> Read,
+    count_records: impl Fn(&T) -> usize,
+) -> Result<ReservedPage<T>, Problem> {
+    let mut length = limit.min(SHORT_PAGE_LENGTH);
+    loop {
+        let mut reservation =
+            reserve_memory(memory, MemoryClass::Page, length as usize * RECORD_BYTES).await?;
+        let content = read(length).await?;
+        let record_count = count_records(&content);
+        if length == limit || record_count < length as usize {
+            reservation.resize(record_count * RECORD_BYTES);
+            return Ok(ReservedPage { content, reservation });
         }
+        length = limit;
     }
 }
 
-impl Budget {
-    /// Refuses instead of waiting, so that overload is shed before any parsing.
-    pub fn reserve_body(&self, length: u32) -> Result<OwnedSemaphorePermit, Problem> {
-        Arc::clone(&self.body_bytes).try_acquire_many_owned(length).map_err(|_| {
-            Problem::unavailable(format!(
-                "request bodies in progress exceed {BODY_BYTES_MAX} bytes"
-            ))
-        })
+impl<T: Send + 'static> ReservedPage<T> {
+    pub fn get_content(&self) -> &T {
+        &self.content
     }
 
-    /// Waits, since a page takes milliseconds and a reader may ask for one of every shard at once.
-    pub async fn reserve_page(&self, record_count: u32) -> SemaphorePermit<'_> {
-        self.page_records.acquire_many(record_count).await.expect("the semaphore is never closed")
+    /// Returns bytes that hold their reservation until they are sent.
+    pub async fn encode_bytes(
+        self,
+        encoders: &Encoders,
+        encode: impl FnOnce(T, &mut Vec<u8>) + Send + 'static,
+    ) -> Bytes {
+        let Self { content, mut reservation } = self;
+        let capacity = reservation.get_bytes();
+        let job = move || {
+            let mut bytes = Vec::with_capacity(capacity);
+            encode(content, &mut bytes);
+            bytes.shrink_to_fit();
+            reservation.resize(bytes.capacity());
+            Bytes::from_owner(ChargedBytes { bytes, _reservation: reservation })
+        };
+        // A tiny page must not wait for the encoders.
+        if capacity <= 128 * RECORD_BYTES { job() } else { encoders.run_job(job).await }
     }
 
-    pub fn reserve_export(&self) -> Result<OwnedSemaphorePermit, Problem> {
-        Arc::clone(&self.exports).try_acquire_owned().map_err(|_| {
-            Problem::unavailable(format!("{EXPORT_COUNT_MAX} exports are in progress"))
-        })
+    pub async fn encode_json<View: Serialize>(
+        self,
+        encoders: &Encoders,
+        create_view: impl FnOnce(T) -> View + Send + 'static,
+    ) -> Response {
+        let encode = |content, output: &mut Vec<u8>| {
+            serde_json::to_writer(output, &create_view(content))
+                .expect("writing to a Vec cannot fail");
+        };
+        let body = self.encode_bytes(encoders, encode).await;
+        ([(CONTENT_TYPE, "application/json")], axum::Extension(Charged), body).into_response()
     }
+}
+
+/// Charges a complete body until it is sent. Only the answer to a `GET` can be refused instead,
+/// since any other has changed something, and had its memory reserved with the request.
+pub(crate) async fn charge_response(
+    response: Response,
+    method: Method,
+    memory: &Arc<ConnectionMemory>,
+) -> Response {
+    let length = response.body().size_hint().exact().unwrap_or(0) as usize;
+    if length < CHARGED_RESPONSE_BYTES_MIN || response.extensions().get::<Charged>().is_some() {
+        return response;
+    }
+    let reservation = match method {
+        Method::GET => memory.try_reserve(MemoryClass::Request, length),
+        _ => Some(memory.force_reserve(length)),
+    };
+    let Some(_reservation) = reservation else { return create_shortage_problem().into_response() };
+    let (parts, body) = response.into_parts();
+    let bytes = axum::body::to_bytes(body, length).await.expect("the body is in memory");
+    Response::from_parts(parts, Body::from(Bytes::from_owner(ChargedBytes { bytes, _reservation })))
 }

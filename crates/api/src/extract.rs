@@ -1,6 +1,7 @@
 //! Extractors whose rejections are problem documents that name the field.
 
 use std::fmt::Display;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -9,71 +10,102 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
+use bursa_budget::{ConnectionMemory, MemoryClass, Reservation};
 use futures::StreamExt;
 use http_body::Body as _;
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
-use tokio::sync::OwnedSemaphorePermit;
 
+use crate::Problem;
+use crate::budget::{get_memory, reserve_memory};
 use crate::json::Object;
-use crate::{Gateway, Problem};
 
 /// Leaves 256 bytes for each transfer of a full batch.
 const BODY_BYTES_MAX: usize = 4 << 20;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A JSON object body, whatever its `Content-Type`. The permit is its share of
-/// the node's memory budget; a handler holds it until it has the response.
-pub(crate) struct Json<T>(pub T, pub OwnedSemaphorePermit);
+/// A body's buffer grows to this many times the bytes that have arrived.
+const GROWTH_FACTOR: usize = 4;
+
+/// The memory of one JSON value: parsed, forwarded, and as its share of the response.
+const VALUE_BYTES: usize = 128;
+
+/// No valid body has more values, and parsing stops at the first excess.
+const VALUE_COUNT_MAX: usize = 8 * bursa_protocol::BATCH_LENGTH_MAX;
+
+/// A longer body is parsed on another thread, since it would delay this one's other connections.
+const INLINE_PARSE_BYTES_MAX: usize = 256 << 10;
+
+/// A JSON object body, whatever its `Content-Type`. A handler holds the reservation until it has
+/// the response.
+pub(crate) struct Json<T>(pub T, pub Reservation);
 
 pub(crate) struct Query<T>(pub T);
 
 pub(crate) struct Path<T>(pub T);
 
-impl<T: DeserializeOwned> FromRequest<Gateway> for Json<T> {
+impl<T: DeserializeOwned + Send + 'static, S: Sync> FromRequest<S> for Json<T> {
     type Rejection = Problem;
 
-    async fn from_request(request: Request, gateway: &Gateway) -> Result<Self, Problem> {
-        let (body, permit) = read_body(request.into_body(), gateway).await?;
-        Ok(Self(parse_body(&body)?, permit))
+    async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
+        let memory = get_memory(request.extensions());
+        let (body, mut reservation) = read_body(request.into_body(), &memory).await?;
+        let value_count = 1 + memchr::memchr_iter(b',', &body).count().min(VALUE_COUNT_MAX);
+        reservation
+            .merge(reserve_memory(&memory, MemoryClass::Request, value_count * VALUE_BYTES).await?);
+        let is_small = body.len() <= INLINE_PARSE_BYTES_MAX;
+        let parse = move || Ok(Self(parse_body(&body)?, reservation));
+        if is_small {
+            return parse();
+        }
+        tokio::task::spawn_blocking(parse).await.map_err(Problem::unavailable)?
     }
 }
 
 pub(crate) async fn read_body(
     body: Body,
-    gateway: &Gateway,
-) -> Result<(Vec<u8>, OwnedSemaphorePermit), Problem> {
-    tokio::time::timeout(BODY_TIMEOUT, read_chunks(body, gateway)).await.map_err(|_| {
+    memory: &Arc<ConnectionMemory>,
+) -> Result<(Vec<u8>, Reservation), Problem> {
+    let result = tokio::time::timeout(BODY_TIMEOUT, read_chunks(body, memory)).await;
+    memory.upload.stop_waiting();
+    result.map_err(|_| {
         let detail = format!("not received within {BODY_TIMEOUT:?}");
         Problem::for_field(StatusCode::REQUEST_TIMEOUT, "body", detail)
     })?
 }
 
+/// Reserves memory as the bytes arrive, since a declared length costs its sender nothing.
 async fn read_chunks(
     body: Body,
-    gateway: &Gateway,
-) -> Result<(Vec<u8>, OwnedSemaphorePermit), Problem> {
-    let reserve_bytes = |total_length: u64, added_length: usize| {
-        if total_length > BODY_BYTES_MAX as u64 {
-            let detail = format!("longer than the limit of {BODY_BYTES_MAX} bytes");
-            return Err(Problem::for_field(StatusCode::PAYLOAD_TOO_LARGE, "body", detail));
+    memory: &Arc<ConnectionMemory>,
+) -> Result<(Vec<u8>, Reservation), Problem> {
+    let check_length = |length: u64| {
+        let detail = format_args!("longer than the limit of {BODY_BYTES_MAX} bytes");
+        match length <= BODY_BYTES_MAX as u64 {
+            true => Ok(length as usize),
+            false => Err(Problem::for_field(StatusCode::PAYLOAD_TOO_LARGE, "body", detail)),
         }
-        gateway.budget.reserve_body(added_length as u32)
     };
-    let declared_length = body.size_hint().lower();
-    let mut permit = reserve_bytes(declared_length, declared_length as usize)?;
-    let mut bytes = Vec::with_capacity(permit.num_permits());
+    let length_max = body.size_hint().exact().map_or(Ok(BODY_BYTES_MAX), check_length)?;
+    let (mut bytes, mut reservation) = (Vec::new(), memory.force_reserve(0));
     let mut chunks = body.into_data_stream();
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.map_err(|error| Problem::invalid("body", error))?;
-        let length = bytes.len() + chunk.len();
-        if length > permit.num_permits() {
-            permit.merge(reserve_bytes(length as u64, length - permit.num_permits())?);
+        let length = check_length((bytes.len() + chunk.len()) as u64)?;
+        memory.upload.record_progress(chunk.len());
+        if length > bytes.capacity() {
+            let capacity = length_max.min(GROWTH_FACTOR * length);
+            memory.upload.stop_waiting();
+            reservation.merge(
+                reserve_memory(memory, MemoryClass::Request, capacity - bytes.capacity()).await?,
+            );
+            bytes.reserve_exact(capacity - bytes.len());
         }
         bytes.extend_from_slice(&chunk);
+        memory.upload.start_waiting();
     }
-    Ok((bytes, permit))
+    Ok((bytes, reservation))
 }
 
 /// No request type is recursive or skips unknown values, so parsing stops at the first level of

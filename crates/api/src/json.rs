@@ -79,6 +79,8 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for ObjectVisitor<T> {
 }
 
 /// An array that is refused as soon as it exceeds [`BATCH_LENGTH_MAX`].
+#[derive(Serialize)]
+#[serde(transparent)]
 pub(crate) struct Batch<T>(pub Vec<T>);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Batch<T> {

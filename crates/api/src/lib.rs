@@ -7,6 +7,7 @@ mod cache;
 mod dashboard;
 mod extract;
 mod json;
+mod lease;
 mod monitor;
 mod openapi;
 mod problem;
@@ -23,13 +24,14 @@ use axum::handler::Handler;
 use axum::http::{Method, StatusCode};
 use axum::middleware::from_fn_with_state;
 use axum::response::Response;
+use bursa_budget::{ConnectionMemory, Encoders};
 use bursa_client::Client;
 use bursa_protocol::NodeId;
 use futures::FutureExt;
 use tower_service::Service;
 
 pub use crate::auth::authenticate;
-use crate::budget::Budget;
+pub use crate::lease::TokenLease;
 use crate::monitor::Monitor;
 pub use crate::problem::Problem;
 use crate::undeclared::{Declarations, refuse_undeclared_input};
@@ -39,15 +41,19 @@ pub struct ApiState {
     pub client: Client,
     /// The node that serves the API.
     pub node: NodeId,
+    pub encoders: Encoders,
+    pub token_lease: Arc<TokenLease>,
 }
 
 /// The state that all handlers share.
 type Gateway = Arc<GatewayState>;
 
 struct GatewayState {
-    client: Client,
+    /// No shard checks its requests. Handlers use the client of their `Access` instead.
+    node_client: Client,
     monitor: Monitor,
-    budget: Budget,
+    encoders: Encoders,
+    token_lease: Arc<TokenLease>,
     openapi_json: bytes::Bytes,
 }
 
@@ -63,8 +69,9 @@ impl Api {
         let document = openapi::complete_document(document);
         let gateway = Arc::new(GatewayState {
             monitor: Monitor::new(&state.client, state.node),
-            client: state.client,
-            budget: Budget::default(),
+            node_client: state.client,
+            encoders: state.encoders,
+            token_lease: state.token_lease,
             openapi_json: document.to_string().into(),
         });
         let layer_state = (Arc::clone(&gateway), Arc::new(Declarations::new(&document)));
@@ -88,15 +95,19 @@ impl Api {
     /// single transfer (journal/http-gateway.md). A layer on the router would not apply to them.
     pub fn serve_request(
         &self,
-        request: Request,
+        mut request: Request,
+        memory: Arc<ConnectionMemory>,
     ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
-        if request.method() == Method::POST && request.uri().path() == routes::TRANSFERS_PATH {
+        request.extensions_mut().insert(Arc::clone(&memory));
+        let method = request.method().clone();
+        let response = if method == Method::POST && request.uri().path() == routes::TRANSFERS_PATH {
             Handler::call(routes::submit_transfers, request, Arc::clone(&self.gateway))
-                .map(Ok)
+                .map(Ok::<_, Infallible>)
                 .left_future()
         } else {
             // A router is always ready.
             self.router.clone().call(request).right_future()
-        }
+        };
+        async move { Ok(budget::charge_response(response.await?, method, &memory).await) }
     }
 }

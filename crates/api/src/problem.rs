@@ -79,6 +79,13 @@ impl From<ClientError> for Problem {
     fn from(error: ClientError) -> Self {
         let status = match &error {
             ClientError::Request(RequestError::Invalid(_)) => StatusCode::BAD_REQUEST,
+            ClientError::Request(RequestError::Unauthorized) => StatusCode::UNAUTHORIZED,
+            ClientError::Request(
+                RequestError::Forbidden { .. } | RequestError::AccountForbidden(_),
+            ) => StatusCode::FORBIDDEN,
+            ClientError::Request(RequestError::UnknownAccount(_)) => {
+                return Self::not_found("id", error);
+            }
             ClientError::Config(_) | ClientError::Protocol(_) => {
                 tracing::error!(%error, "HTTP request failed");
                 StatusCode::INTERNAL_SERVER_ERROR
@@ -86,6 +93,12 @@ impl From<ClientError> for Problem {
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self::new(status, error)
+    }
+}
+
+impl From<RequestError> for Problem {
+    fn from(error: RequestError) -> Self {
+        ClientError::Request(error).into()
     }
 }
 

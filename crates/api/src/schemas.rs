@@ -54,7 +54,7 @@ define_schemas! {
         ],
     }),
     WaitStage => create_enum(&["saved", "credited"]),
-    TokenScope => create_enum(&["read", "transfer", "admin"]),
+    TokenScope => create_enum(&bursa_protocol::Scope::ALL.map(bursa_protocol::Scope::get_name)),
     TransferStatus => create_enum(&["saved", "credited", "rejected", "retry_later", "unknown"]),
 }
 

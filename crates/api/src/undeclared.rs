@@ -15,6 +15,7 @@ use http_body::Body as _;
 use serde::Deserialize;
 use serde_json::Value;
 
+use crate::budget::get_memory;
 use crate::extract::{parse_body, parse_query, read_body};
 use crate::{Gateway, Problem, authenticate};
 
@@ -92,7 +93,7 @@ pub(crate) async fn refuse_undeclared_input(
     let query_result = declaration.check_query(request.uri().query().unwrap_or_default());
     let has_undeclared_body = !declaration.has_body && !request.body().is_end_stream();
     if declaration.needs_token && (query_result.is_err() || has_undeclared_body) {
-        authenticate(&gateway.client.get_map(), request.headers())?;
+        authenticate(&gateway.node_client.get_map(), request.headers())?;
     }
     query_result?;
     if has_undeclared_body {
@@ -100,8 +101,9 @@ pub(crate) async fn refuse_undeclared_input(
             return Err(Problem::invalid("body", "this route takes none"));
         }
         // Many HTTP clients send `{}` with every POST.
-        let (body, _permit) =
-            read_body(std::mem::replace(request.body_mut(), Body::empty()), &gateway).await?;
+        let memory = get_memory(request.extensions());
+        let (body, _reservation) =
+            read_body(std::mem::replace(request.body_mut(), Body::empty()), &memory).await?;
         if !body.is_empty() {
             parse_body::<NoFields>(&body)?;
         }

@@ -57,10 +57,13 @@ impl Exit {
     }
 
     fn from_client_error(error: &ClientError) -> Self {
-        use RequestError::{Forbidden, Invalid, Unauthorized};
+        use RequestError::{AccountForbidden, Forbidden, Invalid, Unauthorized, UnknownAccount};
         match error {
             ClientError::Config(_)
-            | ClientError::Request(Invalid(_) | Unauthorized | Forbidden { .. }) => Self::BadInput,
+            | ClientError::Request(
+                Invalid(_) | Unauthorized | Forbidden { .. } | AccountForbidden(_),
+            ) => Self::BadInput,
+            ClientError::Request(UnknownAccount(_)) => Self::Failed,
             ClientError::Request(_) => Self::RetryLater,
             ClientError::ClusterUnreachable(_)
             | ClientError::NodeUnreachable { .. }

@@ -254,10 +254,17 @@ fn congestion_fees_are_collected() {
 
 #[test]
 fn every_route_enforces_its_documented_scope() {
-    const SCOPES: [&str; 3] = ["read", "transfer", "admin"];
+    // Each scope with those that it includes.
+    const SCOPES: [(&str, &[&str]); 5] = [
+        ("read", &["read", "metrics"]),
+        ("transfer", &["transfer", "read", "metrics"]),
+        ("admin", &["admin", "mint", "transfer", "read", "metrics"]),
+        ("mint", &["mint"]),
+        ("metrics", &["metrics"]),
+    ];
     let cluster = TestCluster::start(INIT_FLAGS);
     let admin = Api::new(&cluster, 0);
-    let create_caller = |scope| {
+    let create_caller = |(scope, _)| {
         let token = json!({"name": format!("test-{scope}"), "scope": scope});
         admin.with_token(admin.fetch_json("POST /v1/tokens", token)["token"].as_str().unwrap())
     };
@@ -266,8 +273,7 @@ fn every_route_enforces_its_documented_scope() {
     for (path, operations) in admin.get_json("/openapi.json")["paths"].as_object().unwrap() {
         for (method, operation) in operations.as_object().unwrap() {
             let route = format!("{} {}", method.to_uppercase(), path.replace(['{', '}'], ""));
-            let scope = &operation["security"][0]["token"][0];
-            let Some(required) = SCOPES.iter().position(|name| scope == name) else {
+            let Some(alternatives) = operation["security"].as_array() else {
                 public_paths.push(path.clone());
                 continue;
             };
@@ -277,9 +283,12 @@ fn every_route_enforces_its_documented_scope() {
                 401,
                 Some("Authorization"),
             );
-            for (level, caller) in callers.iter().enumerate() {
+            for ((name, included), caller) in SCOPES.iter().zip(&callers) {
+                let is_allowed = alternatives.iter().any(|alternative| {
+                    alternative["token"][0].as_str().is_none_or(|scope| included.contains(&scope))
+                });
                 let status = caller.send_request(&route, &Value::Null).status();
-                assert_eq!(status == 403, level < required, "{route} as {}", SCOPES[level]);
+                assert_eq!(status != 403, is_allowed, "{route} as {name}");
             }
         }
     }
@@ -477,22 +486,15 @@ fn node_without_a_majority_is_healthy_but_not_ready() {
 }
 
 #[test]
-fn bodies_beyond_the_budget_are_refused_until_it_is_released() {
+fn uploads_that_send_no_body_refuse_no_other_request() {
     let cluster = TestCluster::start(INIT_FLAGS);
     let api = Api::new(&cluster, 0);
-    // The node sends `100 Continue` only after it has reserved the declared length.
+    // The node sends `100 Continue` once it waits for the body.
     let start_upload = |_| {
         let (stream, status_line) = api.send_head(BODY_BYTES_MAX);
         assert_eq!(status_line, "HTTP/1.1 100 Continue");
         stream
     };
-    let uploads: Vec<_> = (0..32).map(start_upload).collect();
-    let empty_batch = json!({"transfers": []});
-    api.assert_problem("POST /v1/transfers", empty_batch.clone(), 503, None);
-    assert_eq!(api.get_json("/v1/accounts/0")["balance"], "1000");
-
-    drop(uploads);
-    wait_until("the budget is released", || {
-        api.send_request("POST /v1/transfers", &empty_batch).status() == 200
-    });
+    let _uploads: Vec<_> = (0..128).map(start_upload).collect();
+    assert_eq!(api.submit_transfers(&[]), [] as [Value; 0]);
 }

@@ -9,7 +9,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 use std::time::Duration;
 
-use bursa_client::{Client, ClientConfig, ClientError, create_transfer_id};
+use bursa_client::{Client, ClientConfig, ClientError, Revocation, create_transfer_id};
 use bursa_protocol::wire::{self, RequestFrame, ResponseFrame};
 use bursa_protocol::{
     HistoryQuery, LedgerOperation, Operation, Request, RequestError, Response, Scope, Transfer,
@@ -227,7 +227,7 @@ fn tokens_are_checked_at_the_upgrade_and_on_every_request() {
     let expected = RequestError::Forbidden { required: Scope::Transfer };
     assert_eq!(error, Err(ClientError::Request(expected)));
 
-    cluster.block_on(cluster.client.revoke_token("reader")).unwrap();
+    assert_eq!(cluster.block_on(cluster.client.revoke_token("reader")), Ok(Revocation::Complete));
     let error = cluster.block_on(reader.get_node_status(0)).unwrap_err();
     assert_eq!(error, ClientError::Request(RequestError::Unauthorized));
     assert_unchanged(&mut cluster);

@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{
-    LedgerOperation, NodeId, Operation, Request, RequestError, Response, ShardId, UnknownReason,
+    Caller, LedgerOperation, NodeId, Operation, Request, RequestError, Response, ShardId,
+    UnknownReason,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-use crate::ClientError;
 use crate::backoff::Backoff;
 use crate::pool::create_closed_error;
 use crate::router::{Router, STALL_INTERVAL};
 use crate::window::WindowPermit;
+use crate::{Client, ClientError};
 
 /// This many changes of leader are followed with no delay. More suggest a loop of stale hints.
 const IMMEDIATE_REDIRECTS_MAX: u32 = 2;
@@ -22,6 +23,7 @@ const RETRY_DELAY_MAX: Duration = Duration::from_millis(250);
 
 pub struct Attempts<'a> {
     router: &'a Arc<Router>,
+    caller: Option<Caller>,
     shard: ShardId,
     leader: watch::Receiver<Option<NodeId>>,
     deadline: Instant,
@@ -46,11 +48,8 @@ pub enum AttemptEnd {
 }
 
 impl<'a> Attempts<'a> {
-    pub fn new(
-        router: &'a Arc<Router>,
-        shard: ShardId,
-        deadline: Instant,
-    ) -> Result<Self, ClientError> {
+    pub fn new(client: &'a Client, shard: ShardId, deadline: Instant) -> Result<Self, ClientError> {
+        let router = &client.router;
         let shard_count = router.get_shard_count();
         if shard >= shard_count {
             return Err(ClientError::from_invalid_argument(format!(
@@ -59,6 +58,7 @@ impl<'a> Attempts<'a> {
         }
         Ok(Self {
             router,
+            caller: client.caller,
             shard,
             leader: router.subscribe_to_leader(shard),
             deadline,
@@ -89,11 +89,14 @@ impl<'a> Attempts<'a> {
         }
         let node = self.wait_for_leader().await?;
 
-        let (router, shard) = (self.router, self.shard);
+        let (router, shard, caller) = (self.router, self.shard, self.caller);
         let mut is_sent = false;
         let mut permit = self.permit.take();
         let exchange = async {
-            let request = Request::Shard { shard, operation };
+            let request = match caller {
+                Some(caller) => Request::Forwarded { shard, caller, operation },
+                None => Request::Shard { shard, operation },
+            };
             let mut responses = router.pool.send_request(node, request).await?;
             is_sent = true;
             loop {

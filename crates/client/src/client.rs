@@ -3,8 +3,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, BATCH_LENGTH_MAX, ClusterMap, LedgerOperation, NodeId, Operation, Request, Response,
-    ShardId,
+    AccountId, BATCH_LENGTH_MAX, Caller, ClusterMap, LedgerOperation, NodeId, Operation, Request,
+    Response, ShardId,
 };
 use tokio::time::Instant;
 
@@ -23,6 +23,7 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 pub struct Client {
     pub(crate) router: Arc<Router>,
     timeout: Duration,
+    pub(crate) caller: Option<Caller>,
 }
 
 impl Client {
@@ -33,12 +34,26 @@ impl Client {
     }
 
     pub fn with_connector(map: Arc<ClusterMap>, connector: Arc<dyn Connector>) -> Self {
-        Self { router: Arc::new(Router::new(map, connector)), timeout: DEFAULT_TIMEOUT }
+        Self {
+            router: Arc::new(Router::new(map, connector)),
+            timeout: DEFAULT_TIMEOUT,
+            caller: None,
+        }
     }
 
     /// Returns a clone whose calls give up after `timeout`, resends included.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { router: Arc::clone(&self.router), timeout: timeout.min(TIMEOUT_MAX) }
+        Self { timeout: timeout.min(TIMEOUT_MAX), ..self.clone() }
+    }
+
+    /// Returns a clone whose requests each shard checks against the token of `caller`. For the
+    /// gateway of a node, whose own connections need no token.
+    pub fn with_caller(&self, caller: Caller) -> Self {
+        Self { caller: Some(caller), ..self.clone() }
+    }
+
+    pub(crate) fn without_caller(&self) -> Self {
+        Self { caller: None, ..self.clone() }
     }
 
     pub fn get_timeout(&self) -> Duration {
@@ -74,7 +89,7 @@ impl Client {
         shard: ShardId,
         operation: Operation,
     ) -> Result<Response, ClientError> {
-        let mut attempts = Attempts::new(&self.router, shard, self.get_deadline())?;
+        let mut attempts = Attempts::new(self, shard, self.get_deadline())?;
         loop {
             let mut last_response = None;
             let on_response = |response: Response| {

@@ -1,6 +1,7 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 
+use bursa_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::ClientError;
@@ -15,6 +16,9 @@ pub struct ClientConfig {
     /// The cluster's CA certificate in PEM format. Required for `https` endpoints.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca_file: Option<PathBuf>,
+    /// The client refuses the certificates of these nodes, even before it has a cluster map.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed_nodes: Vec<NodeId>,
 }
 
 impl ClientConfig {
@@ -45,6 +49,7 @@ impl fmt::Debug for ClientConfig {
             .debug_struct("ClientConfig")
             .field("endpoints", &self.endpoints)
             .field("ca_file", &self.ca_file)
+            .field("removed_nodes", &self.removed_nodes)
             .finish_non_exhaustive()
     }
 }

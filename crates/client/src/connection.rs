@@ -9,6 +9,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::codec::LengthDelimitedCodec;
 
@@ -113,10 +114,36 @@ async fn read_responses(reader: impl AsyncRead + Unpin, responses: &mpsc::Sender
         .little_endian()
         .max_frame_length(RESPONSE_FRAME_BYTES_MAX)
         .new_read(reader);
-    while let Some(Ok(payload)) = payloads.next().await
-        && let Ok(frame) = wire::decode_value(&payload)
-        && responses.send(frame).await.is_ok()
-    {}
+    let mut fragments = Vec::new();
+    let mut decoders = JoinSet::new();
+    loop {
+        let frame = tokio::select! {
+            Some(decoded) = decoders.join_next() => match decoded {
+                Ok(frame) => frame,
+                Err(_) => return,
+            },
+            payload = payloads.next() => {
+                let Some(Ok(payload)) = payload else { return };
+                match wire::decode_fragment(&payload) {
+                    None => wire::decode_value(&payload),
+                    Some(_) if fragments.len() > RESPONSE_FRAME_BYTES_MAX => return,
+                    Some((fragment, is_last)) => {
+                        fragments.extend_from_slice(fragment);
+                        // Decoding a large response here would delay the small ones behind it.
+                        if is_last {
+                            let payload = std::mem::take(&mut fragments);
+                            decoders.spawn_blocking(move || wire::decode_value(&payload));
+                        }
+                        continue;
+                    }
+                }
+            }
+        };
+        let Ok(frame) = frame else { return };
+        if responses.send(frame).await.is_err() {
+            return;
+        }
+    }
 }
 
 #[cfg(test)]

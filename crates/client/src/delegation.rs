@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{
-    ClusterMap, DIRECT_NODE_COUNT_MAX, Grid, LedgerOperation, NodeId, Query, Request, Response,
+    ClusterMap, DIRECT_NODE_COUNT_MAX, Grid, LedgerOperation, NodeId, Operation, Query, Request,
+    Response,
 };
 use foldhash::HashMap;
 use futures::FutureExt;
@@ -29,6 +30,9 @@ impl Client {
             Query::NodeStatus { node } => self.request_node(node, Request::GetNodeStatus).await,
             Query::Audit { shard, epoch } => {
                 self.execute_ledger(shard, LedgerOperation::Audit { epoch }).await
+            }
+            Query::CommitTokens { shard, map_version } => {
+                self.execute(shard, Operation::CommitTokens { map_version }).await
             }
         }
     }
@@ -61,7 +65,9 @@ impl<'a> Delegation<'a> {
     pub async fn run_query(&self, query: Query) -> Result<Response, ClientError> {
         let node = match query {
             Query::NodeStatus { node } => node,
-            Query::Audit { shard, .. } => self.map.get_replica_nodes(shard)[0],
+            Query::Audit { shard, .. } | Query::CommitTokens { shard, .. } => {
+                self.map.get_replica_nodes(shard)[0]
+            }
         };
         let mut direct = pin!(self.client.run_query(query));
         let Some(&delegate) = self.delegates.get(&self.grid.get_row(node)) else {

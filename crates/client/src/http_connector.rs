@@ -18,6 +18,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
+use crate::identity::verify_identity;
 use crate::pool::{CONNECT_TIMEOUT, get_refusal};
 use crate::{ClientConfig, ClientError, Connection, Connector};
 
@@ -37,6 +38,7 @@ pub struct HttpConnector {
 struct Dialer {
     token: Arc<str>,
     tls: Option<TlsConnector>,
+    removed_nodes: Arc<[NodeId]>,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -71,7 +73,7 @@ impl Connector for HttpConnector {
         let address = self.overrides.get(node as usize).cloned().flatten();
         let address = address.unwrap_or_else(|| Address::from_node(info));
         let dialer = self.dialer.clone();
-        Box::pin(async move { dialer.open_connection(&address).await })
+        Box::pin(async move { Ok(dialer.open_connection(&address, Some(node)).await?.0) })
     }
 }
 
@@ -85,7 +87,11 @@ impl Dialer {
                 .map_err(|error| format!("cannot load ca_file {}: {error}", path.display()))
         };
         let tls = config.ca_file.as_deref().map(create_tls).transpose()?;
-        Ok(Self { token: config.token.as_str().into(), tls })
+        Ok(Self {
+            token: config.token.as_str().into(),
+            tls,
+            removed_nodes: config.removed_nodes.as_slice().into(),
+        })
     }
 
     /// Tries `endpoints` in random order, so that clients spread over the nodes.
@@ -117,22 +123,42 @@ impl Dialer {
     }
 
     async fn fetch_map(&self, address: &Address) -> io::Result<Arc<ClusterMap>> {
-        let mut connection = self.open_connection(address).await?;
+        let (mut connection, certificate) = self.open_connection(address, None).await?;
         let frame = RequestFrame { tag: 0, request: Request::GetClusterMap };
         connection.requests.send(frame).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
         match connection.responses.recv().await.ok_or(io::ErrorKind::UnexpectedEof)?.response {
-            Response::ClusterMap(map) => Ok(map),
+            Response::ClusterMap(map) => {
+                let removed_nodes =
+                    (0..map.nodes.len() as NodeId).filter(|&node| !map.is_member(node));
+                certificate.map_or(Ok(()), |it| refuse_removed_node(&it, removed_nodes))?;
+                Ok(map)
+            }
             Response::Failed(error) => Err(io::Error::other(error)),
             _ => Err(io::Error::other("the response is not a cluster map")),
         }
     }
 
-    async fn open_connection(&self, address: &Address) -> io::Result<Connection> {
+    /// Sends the token only to a certificate of `node`, or without one, of no removed node. Also
+    /// returns that certificate.
+    async fn open_connection(
+        &self,
+        address: &Address,
+        node: Option<NodeId>,
+    ) -> io::Result<(Connection, Option<CertificateDer<'static>>)> {
         let stream = TcpStream::connect((address.host.as_str(), address.port)).await?;
         stream.set_nodelay(true)?;
-        let Some(tls) = &self.tls else { return self.upgrade_stream(stream, address).await };
+        let Some(tls) = &self.tls else {
+            return Ok((self.upgrade_stream(stream, address).await?, None));
+        };
         let server_name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;
-        self.upgrade_stream(tls.connect(server_name, stream).await?, address).await
+        let stream = tls.connect(server_name, stream).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
+        let certificate = certificate.ok_or(io::ErrorKind::InvalidData)?;
+        refuse_removed_node(&certificate, self.removed_nodes.iter().copied())?;
+        if let Some(node) = node.filter(|&node| verify_identity(&certificate, node).is_err()) {
+            return Err(io::Error::other(format!("the certificate is not that of node {node}")));
+        }
+        Ok((self.upgrade_stream(stream, address).await?, Some(certificate)))
     }
 
     async fn upgrade_stream(
@@ -154,6 +180,18 @@ impl Dialer {
                 "the upgrade to {UPGRADE_PROTOCOL} was refused with HTTP status {code}"
             ))),
         }
+    }
+}
+
+fn refuse_removed_node(
+    certificate: &CertificateDer,
+    mut removed_nodes: impl Iterator<Item = NodeId>,
+) -> io::Result<()> {
+    match removed_nodes.find(|&node| verify_identity(certificate, node).is_ok()) {
+        Some(node) => {
+            Err(io::Error::other(format!("the certificate is that of removed node {node}")))
+        }
+        None => Ok(()),
     }
 }
 

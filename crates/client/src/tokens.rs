@@ -1,7 +1,12 @@
 //! Bearer tokens. The cluster stores only their digests.
 
-use bursa_protocol::{Scope, TokenInfo};
+use bursa_protocol::{
+    AccountId, CLUSTER_MAP_SHARD, ClusterMap, Query, Request, RequestError, Response, Scope,
+    ShardId, TokenInfo,
+};
+use futures::future::join_all;
 
+use crate::delegation::Delegation;
 use crate::{Client, ClientError};
 
 const TOKEN_NAME_BYTES_MAX: usize = 64;
@@ -17,9 +22,47 @@ pub fn get_token_digest(token: &str) -> [u8; 32] {
     digest.as_ref().try_into().expect("a SHA-256 digest has 32 bytes")
 }
 
+/// The outcome of [`Client::revoke_token`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Revocation {
+    NotFound,
+    /// Every shard has committed it, and refuses the token.
+    Complete,
+    /// These shards did not confirm it in time. Each commits it by itself once it has a leader.
+    Pending(Vec<ShardId>),
+}
+
 impl Client {
     /// Creates a token and returns its text, which cannot be read again. Fails if `name` is taken.
     pub async fn create_token(&self, name: &str, scope: Scope) -> Result<String, ClientError> {
+        self.add_token(name, scope, None).await
+    }
+
+    /// Like [`Self::create_token`], for a token that may debit, read or mint to only `accounts`.
+    pub async fn create_account_token(
+        &self,
+        name: &str,
+        scope: Scope,
+        mut accounts: Vec<AccountId>,
+    ) -> Result<String, ClientError> {
+        accounts.sort_unstable();
+        accounts.dedup();
+        // An id that does not exist yet would later belong to somebody else.
+        let found = self.get_accounts(accounts.clone()).await?;
+        if let Some(index) = found.iter().position(Option::is_none) {
+            let message = format!("account {} does not exist", accounts[index]);
+            return Err(ClientError::from_invalid_argument(message));
+        }
+        self.add_token(name, scope, Some(accounts)).await
+    }
+
+    async fn add_token(
+        &self,
+        name: &str,
+        scope: Scope,
+        accounts: Option<Vec<AccountId>>,
+    ) -> Result<String, ClientError> {
         let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
         if !(1..=TOKEN_NAME_BYTES_MAX).contains(&name.len()) || !name.bytes().all(is_allowed) {
             return Err(ClientError::from_invalid_argument(format!(
@@ -28,8 +71,10 @@ impl Client {
             )));
         }
         let token = generate_token();
-        let info = TokenInfo { name: name.into(), scope, digest: get_token_digest(&token) };
+        let info =
+            TokenInfo { accounts, ..TokenInfo::new(name.into(), scope, get_token_digest(&token)) };
         self.update_map(|map| {
+            map.tokens.retain(|existing| !existing.is_revoked || existing.name != name);
             match map.tokens.iter().find(|existing| existing.name == name) {
                 None => map.tokens.push(info.clone()),
                 Some(existing) if *existing == info => {}
@@ -41,15 +86,45 @@ impl Client {
         Ok(token)
     }
 
-    /// Revokes the token named `name`, and returns whether it existed.
-    pub async fn revoke_token(&self, name: &str) -> Result<bool, ClientError> {
-        let mut existed = false;
-        self.update_map(|map| {
-            existed |= map.tokens.iter().any(|token| token.name == name);
-            map.tokens.retain(|token| token.name != name);
+    /// Revokes the token named `name`, and waits until every shard has committed that. Repeat it
+    /// after `Pending` or an error.
+    pub async fn revoke_token(&self, name: &str) -> Result<Revocation, ClientError> {
+        let mut is_found = false;
+        let map = self.update_map(|map| {
+            for token in map.tokens.iter_mut().filter(|token| token.name == name) {
+                (is_found, token.is_revoked) = (true, true);
+            }
             Ok(())
-        })
-        .await?;
-        Ok(existed)
+        });
+        let map_version = map.await?.version;
+        if !is_found {
+            return Ok(Revocation::NotFound);
+        }
+        // This node stays connected even if the token was the client's own.
+        let delegate = *self.router.subscribe_to_leader(CLUSTER_MAP_SHARD).borrow();
+        let client = &self.without_caller();
+        let delegation = &Delegation::new(client);
+        let confirm_shard = |shard| async move {
+            let query = Query::CommitTokens { shard, map_version };
+            let result = match (delegation.run_query(query).await, delegate) {
+                (Err(ClientError::Request(RequestError::Unauthorized)), Some(node)) => {
+                    client.request_node(node, Request::Delegate(query)).await
+                }
+                (result, _) => result,
+            };
+            (result != Ok(Response::TokensCommitted)).then_some(shard)
+        };
+        let results = join_all((0..self.get_shard_count()).map(confirm_shard)).await;
+        let pending_shards = Vec::from_iter(results.into_iter().flatten());
+        if !pending_shards.is_empty() {
+            return Ok(Revocation::Pending(pending_shards));
+        }
+        let forget_token = |map: &mut ClusterMap| {
+            map.tokens.retain(|token| !token.is_revoked || token.name != name);
+            Ok(())
+        };
+        // The entry only lets a pending revocation be repeated, so a failure leaves no harm.
+        let _ = client.update_map(forget_token).await;
+        Ok(Revocation::Complete)
     }
 }

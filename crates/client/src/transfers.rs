@@ -77,7 +77,7 @@ impl Client {
         deadline: Instant,
         mut on_updates: impl FnMut(TransferUpdates),
     ) -> Result<(), ClientError> {
-        let mut attempts = Attempts::new(&self.router, shard, deadline)?;
+        let mut attempts = Attempts::new(self, shard, deadline)?;
         while batch.open_count > 0 {
             let operation = batch.start_attempt();
             let on_response = |response| {

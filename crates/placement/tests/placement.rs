@@ -24,7 +24,7 @@ fn create_map(shard_count: u32, node_count: usize, zone_count: usize) -> Cluster
         currency_decimals: 2,
         placement: create_placement(shard_count, &nodes),
         nodes,
-        tokens: vec![TokenInfo { name: "admin".into(), scope: Scope::Admin, digest: [0; 32] }],
+        tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
     }
 }
 

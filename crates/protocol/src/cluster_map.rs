@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LedgerConfig, NodeId, ShardId};
+use crate::bounded::{decode_batch, decode_list};
+use crate::{LedgerConfig, NodeId, SHARD_COUNT_MAX, ShardId, TokenInfo};
 
 /// The shard whose log orders changes to the [`ClusterMap`].
 pub const CLUSTER_MAP_SHARD: ShardId = 0;
@@ -18,10 +19,13 @@ pub struct ClusterMap {
     pub ledger: LedgerConfig,
     pub currency_decimals: u8,
     /// Indexed by [`NodeId`].
+    #[serde(deserialize_with = "decode_list::<_, _, NODE_COUNT_MAX>")]
     pub nodes: Vec<NodeInfo>,
     /// For each shard, the nodes that should hold its replicas, preferred leader first. The
     /// shard's leader moves the Raft membership toward this list.
+    #[serde(deserialize_with = "decode_list::<_, _, { SHARD_COUNT_MAX as usize }>")]
     pub placement: Vec<Vec<NodeId>>,
+    #[serde(deserialize_with = "decode_batch")]
     pub tokens: Vec<TokenInfo>,
 }
 
@@ -42,23 +46,6 @@ pub enum NodeState {
     Draining,
     /// No longer a member. Peers refuse its connections.
     Removed,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TokenInfo {
-    pub name: String,
-    pub scope: Scope,
-    /// SHA-256 of the token's text.
-    pub digest: [u8; 32],
-}
-
-/// What a token may do. Each scope includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Scope {
-    Read,
-    Transfer,
-    Admin,
 }
 
 impl ClusterMap {
@@ -108,9 +95,6 @@ impl ClusterMap {
                 ));
             }
         }
-        if !self.tokens.iter().any(|token| token.scope == Scope::Admin) {
-            return Err("at least one admin token must remain".into());
-        }
-        Ok(())
+        self.validate_tokens()
     }
 }

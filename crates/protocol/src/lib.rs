@@ -1,7 +1,9 @@
 //! Records, requests and the cluster map that all Bursa crates share. Contains no I/O.
 
+mod access;
 mod account;
 mod account_name;
+mod bounded;
 mod cluster_map;
 pub mod columns;
 mod config;
@@ -16,6 +18,7 @@ mod shard_status;
 mod transfer;
 pub mod wire;
 
+pub use access::*;
 pub use account::*;
 pub use account_name::*;
 pub use cluster_map::*;

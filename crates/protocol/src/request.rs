@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::bounded::decode_batch;
 use crate::*;
 
 /// The most transfers, accounts or external ids in one request.
@@ -16,6 +17,8 @@ pub const PAGE_LENGTH_MAX: u32 = 65_536;
 pub enum Request {
     /// For the leader of `shard`. Every answer is linearizable.
     Shard { shard: ShardId, operation: Operation },
+    /// Like `Shard`, but the leader checks the caller's token. Only nodes may send it.
+    Forwarded { shard: ShardId, caller: Caller, operation: Operation },
     /// Answered with `NodeStatus`.
     GetNodeStatus,
     /// Answered with `ClusterMap`, from the node's cache.
@@ -33,6 +36,8 @@ pub enum Query {
     NodeStatus { node: NodeId },
     /// Stands for `LedgerOperation::Audit`.
     Audit { shard: ShardId, epoch: u64 },
+    /// Stands for `Operation::CommitTokens`.
+    CommitTokens { shard: ShardId, map_version: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,24 +51,42 @@ pub enum Operation {
     /// For `CLUSTER_MAP_SHARD`. Commits the map if its version is the next one, and answers with
     /// `ClusterMap`; otherwise fails with `VersionConflict`.
     UpdateClusterMap(Arc<ClusterMap>),
+    /// Answered with `TokensCommitted` once the shard's log has a map of at least `map_version`,
+    /// and no request of a token that it revokes is open.
+    CommitTokens {
+        map_version: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LedgerOperation {
     /// Every payer must belong to the shard. Answered with one or more `Transfers`.
-    Transfer { transfers: Vec<Transfer>, wait: Wait },
+    Transfer {
+        #[serde(deserialize_with = "decode_batch")]
+        transfers: Vec<Transfer>,
+        wait: Wait,
+    },
     /// Answered with `Cancelled`.
     Cancel { from: AccountId, id: TransferId },
     /// Answered with `AccountsCreated`, in request order.
-    CreateAccounts { external_ids: Vec<String> },
+    CreateAccounts {
+        #[serde(deserialize_with = "decode_batch")]
+        external_ids: Vec<String>,
+    },
     /// Answered with one element in `Accounts`.
     SetFrozen { account: AccountId, frozen: bool },
     /// Resumes both halted directions between the shard and `peer`. Answered with `PairResumed`.
     ResumePair { peer: ShardId },
     /// Answered with `Accounts`, in request order.
-    GetAccounts { accounts: Vec<AccountId> },
+    GetAccounts {
+        #[serde(deserialize_with = "decode_batch")]
+        accounts: Vec<AccountId>,
+    },
     /// Answered with `Accounts`, in request order.
-    FindAccounts { external_ids: Vec<String> },
+    FindAccounts {
+        #[serde(deserialize_with = "decode_batch")]
+        external_ids: Vec<String>,
+    },
     /// Reads the shard's accounts by `id / shard_count`. Answered with `Balances`.
     GetBalances { first_index: u64, limit: u32 },
     /// Answered with `Quote`.
@@ -79,7 +102,11 @@ pub enum HistoryQuery {
     /// Answered with `TransferStatus`.
     GetTransfer { from: AccountId, id: TransferId },
     /// Answered with `TransferStatuses`, in request order.
-    GetTransfers { from: AccountId, ids: Vec<TransferId> },
+    GetTransfers {
+        from: AccountId,
+        #[serde(deserialize_with = "decode_batch")]
+        ids: Vec<TransferId>,
+    },
     /// Answered with `Events`. No events means caught up.
     GetEvents { first_index: u64, limit: u32 },
     /// Starts at genesis without a `cursor`. Answered with `Statement`.
@@ -111,6 +138,7 @@ pub enum Response {
     NodeStatus(Box<NodeStatus>),
     ClusterMap(Arc<ClusterMap>),
     ShardRecovered(RecoveryReport),
+    TokensCommitted,
     /// Ends the request. Transfers without a result so far have an unknown outcome.
     Failed(RequestError),
 }
@@ -140,8 +168,13 @@ pub enum RequestError {
     VersionConflict,
     #[error("the token is unknown or revoked")]
     Unauthorized,
-    #[error("the token lacks the {required:?} scope")]
+    #[error("the token lacks the {required} scope")]
     Forbidden { required: Scope },
+    /// Names the account, unless the request is not about particular ones.
+    #[error("the token is limited to certain accounts{}", .0.map_or(String::new(), |id| format!(", and {id} is not one of them")))]
+    AccountForbidden(Option<AccountId>),
+    #[error("account {0} does not exist")]
+    UnknownAccount(AccountId),
     /// The request changed nothing, and a resend would fail again.
     #[error("{0}")]
     Invalid(String),
@@ -158,32 +191,12 @@ impl Response {
 }
 
 impl Request {
-    pub fn get_required_scope(&self) -> Scope {
-        use LedgerOperation::*;
-        let get_scope = |is_admin| if is_admin { Scope::Admin } else { Scope::Transfer };
+    pub const fn get_shard_operation(&self) -> Option<(ShardId, &Operation)> {
         match self {
-            Self::GetNodeStatus | Self::GetClusterMap | Self::Delegate(_) => Scope::Read,
-            Self::RecoverShard { .. } => Scope::Admin,
-            Self::Shard { operation, .. } => match operation {
-                Operation::UpdateClusterMap(_) => Scope::Admin,
-                Operation::History(_) | Operation::GetShardStatus | Operation::GetClusterMap => {
-                    Scope::Read
-                }
-                Operation::Ledger(operation) => match operation {
-                    Transfer { transfers, .. } => get_scope(transfers.iter().any(|transfer| {
-                        is_system_account(transfer.from) || is_system_account(transfer.to)
-                    })),
-                    Cancel { from, .. } => get_scope(is_system_account(*from)),
-                    CreateAccounts { .. } => Scope::Transfer,
-                    SetFrozen { .. } | ResumePair { .. } => Scope::Admin,
-                    GetAccounts { .. }
-                    | FindAccounts { .. }
-                    | GetBalances { .. }
-                    | GetQuote { .. }
-                    | GetBlocks { .. }
-                    | Audit { .. } => Scope::Read,
-                },
-            },
+            Self::Shard { shard, operation } | Self::Forwarded { shard, operation, .. } => {
+                Some((*shard, operation))
+            }
+            _ => None,
         }
     }
 }

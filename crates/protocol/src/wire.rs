@@ -2,6 +2,7 @@
 //!
 //! A frame is a little-endian `u32` payload length followed by a postcard payload. A client
 //! opens the stream with an HTTP upgrade to [`UPGRADE_PROTOCOL`], which names the format version.
+//! The payload of a large response is split into fragments, between which other frames may pass.
 
 use postcard::ser_flavors::Flavor;
 use serde::de::DeserializeOwned;
@@ -14,6 +15,9 @@ pub const UPGRADE_PROTOCOL: &str = "bursa/1";
 
 pub const REQUEST_FRAME_BYTES_MAX: usize = 4 << 20;
 pub const RESPONSE_FRAME_BYTES_MAX: usize = 256 << 20;
+
+/// Starts a frame that holds a fragment. No request may use it as its tag.
+const FRAGMENT_TAG: u64 = u64::MAX - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestFrame {
@@ -70,6 +74,18 @@ pub fn encode_frame(value: &impl Serialize, output: &mut Vec<u8>) {
     encode_value(value, output);
     let length = u32::try_from(output.len() - start - 4).expect("a frame is smaller than 4 GiB");
     output[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Appends a frame with the next `fragment` of a response's payload. A connection carries one
+/// fragmented response at a time.
+pub fn encode_fragment(fragment: &[u8], is_last: bool, output: &mut Vec<u8>) {
+    encode_frame(&(FRAGMENT_TAG, is_last, bytes::Bytes::copy_from_slice(fragment)), output);
+}
+
+/// Returns the arguments of [`encode_fragment`], or `None` if `payload` is a whole response.
+pub fn decode_fragment(mut payload: &[u8]) -> Option<(&[u8], bool)> {
+    take_value::<u64>(&mut payload).ok().filter(|&tag| tag == FRAGMENT_TAG)?;
+    take_value(&mut payload).ok().map(|(is_last, fragment)| (fragment, is_last))
 }
 
 /// Decodes one value from the start of `input` and advances `input` past it.

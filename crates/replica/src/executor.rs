@@ -15,12 +15,13 @@ mod reconciliation;
 mod recovery;
 mod rejoin;
 mod status;
+mod tokens;
 
 use std::mem;
 use std::time::Duration;
 
 use bursa_ledger::{PairMessage, RequestId, StreamPage, StreamRead};
-use bursa_protocol::{NodeId, Operation, RequestError, ShardId};
+use bursa_protocol::{Caller, NodeId, Operation, RequestError, ShardId};
 use bursa_storage::StorageError;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -106,6 +107,12 @@ pub enum ShardInput {
     },
     Request {
         id: RequestId,
+        operation: Operation,
+    },
+    /// A request that needs the permission of the caller's token.
+    CallerRequest {
+        id: RequestId,
+        caller: Caller,
         operation: Operation,
     },
     Recover {
@@ -225,6 +232,9 @@ impl ShardExecutor {
                 self.receive_pair_message(source, message, context)
             }
             ShardInput::Request { id, operation } => self.submit(id, operation, context),
+            ShardInput::CallerRequest { id, caller, operation } => {
+                self.submit_for_caller(id, caller, operation, context)
+            }
             ShardInput::Recover { id } => {
                 if let Err(message) = self.request_recovery(RecoveryCause::Operator(id), context) {
                     self.output.fail_request(id, RequestError::Invalid(message));
@@ -280,6 +290,7 @@ impl ShardExecutor {
         if self.state.is_active() {
             self.tick_raft(context);
             self.tick_leadership(context);
+            self.forget_finished_callers();
             self.tick_snapshot_receiver(context);
             self.send_undelivered_receipts(context);
         }
@@ -307,6 +318,7 @@ impl ShardExecutor {
             if self.is_preparing_to_lead() {
                 self.prepare_to_lead(context);
             }
+            self.poll_tokens(context);
             self.process_ready(context);
         }
         self.start_file_job(context);

@@ -62,6 +62,8 @@ pub enum JobClass {
     Wal,
     Background,
     Read,
+    /// A read of many records for this request. It must not delay the other reads.
+    Scan(RequestId),
 }
 
 /// Blocking work. Jobs may run in any order, and each result must be fed back to the node.

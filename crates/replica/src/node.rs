@@ -214,7 +214,9 @@ impl Node {
     }
 
     fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), RequestError> {
-        if let Request::Shard { shard, .. } | Request::RecoverShard { shard } = request
+        if let Request::Shard { shard, .. }
+        | Request::Forwarded { shard, .. }
+        | Request::RecoverShard { shard } = request
             && shard >= self.host.context.map.ledger.shard_count
         {
             let shard_count = self.host.context.map.ledger.shard_count;
@@ -223,12 +225,17 @@ impl Node {
             )));
         }
         match request {
-            Request::Shard { shard, .. } if !self.replicas.contains_key(&shard) => {
+            Request::Shard { shard, .. } | Request::Forwarded { shard, .. }
+                if !self.replicas.contains_key(&shard) =>
+            {
                 let leader = Some(self.host.context.router.get_leader(shard).node);
                 return Err(RequestError::NotLeader { leader });
             }
             Request::Shard { shard, operation } => {
                 self.dispatch(shard, ShardInput::Request { id, operation })
+            }
+            Request::Forwarded { shard, caller, operation } => {
+                self.dispatch(shard, ShardInput::CallerRequest { id, caller, operation })
             }
             Request::GetNodeStatus => {
                 let status = self.get_status(self.host.context.now);
@@ -316,6 +323,15 @@ impl Node {
             process: ProcessUsage::default(),
             replicas: self.replicas.values().map(ShardExecutor::get_status).collect(),
         }
+    }
+
+    /// Whether the node would learn of a revocation: through the log of a shard, or, if it has no
+    /// replica, from a peer.
+    pub fn is_in_contact(&self) -> bool {
+        let context = &self.host.context;
+        let is_reachable = |(node, _)| context.peers.get(node).is_reachable(context.get_time());
+        self.replicas.values().any(ShardExecutor::is_ready)
+            || self.replicas.is_empty() && context.map.get_members().any(is_reachable)
     }
 
     pub fn get_map(&self) -> &Arc<ClusterMap> {

@@ -9,11 +9,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
-use tokio_util::bytes::BytesMut;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 /// Queued frames are coalesced into one write until it reaches this size.
-const WRITE_BYTES_TARGET: usize = 256 << 10;
+pub const WRITE_BYTES_TARGET: usize = 256 << 10;
 
 /// A buffer that one large frame grew beyond this is freed.
 const RETAINED_BYTES_MAX: usize = 8 << 20;
@@ -32,13 +31,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// Returns the next value and its encoded size. The end of the stream is an error.
     pub async fn read_frame<T: DeserializeOwned>(&mut self) -> io::Result<(T, usize)> {
-        let payload = self.read_payload().await?;
+        let payload = self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
         Ok((decode_payload(&payload)?, payload.len()))
-    }
-
-    /// Returns the next frame without decoding it. The end of the stream is an error.
-    pub async fn read_payload(&mut self) -> io::Result<BytesMut> {
-        self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)?
     }
 }
 
@@ -70,12 +64,17 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         {
             wire::encode_frame(&frame, &mut self.buffer);
         }
-        for chunk in self.buffer.chunks(CHUNK_BYTES) {
-            timeout(WRITE_TIMEOUT, self.writer.write_all(chunk)).await??;
-        }
+        write_buffer(&mut self.writer, &self.buffer).await?;
         if self.buffer.capacity() > RETAINED_BYTES_MAX {
             self.buffer = Vec::new();
         }
-        timeout(WRITE_TIMEOUT, self.writer.flush()).await?
+        Ok(())
     }
+}
+
+pub async fn write_buffer(writer: &mut (impl AsyncWrite + Unpin), buffer: &[u8]) -> io::Result<()> {
+    for chunk in buffer.chunks(CHUNK_BYTES) {
+        timeout(WRITE_TIMEOUT, writer.write_all(chunk)).await??;
+    }
+    timeout(WRITE_TIMEOUT, writer.flush()).await?
 }

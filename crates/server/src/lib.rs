@@ -2,10 +2,13 @@
 //! creates clusters, and runs one on the local machine.
 
 mod clients;
+mod connection_table;
+mod descriptors;
 mod driver;
 mod frames;
 mod heap;
 mod local_cluster;
+mod logging;
 mod peer;
 mod ports;
 mod process;
@@ -22,5 +25,5 @@ pub use ports::find_free_base_port;
 pub use process::run_node;
 pub use setup::{
     Host, InitOptions, NodeProvisioner, Tuning, get_client_config_path, get_node_directory,
-    holds_cluster, init_cluster, write_tuning,
+    holds_cluster, init_cluster, record_removed_nodes, write_tuning,
 };

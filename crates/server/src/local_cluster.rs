@@ -198,6 +198,11 @@ impl LocalCluster {
         total
     }
 
+    /// Includes the node's earlier processes.
+    pub fn get_peak_rss_bytes(&self, node: NodeId) -> u64 {
+        self.nodes[node as usize].get_usage().peak_rss_bytes
+    }
+
     fn get_child(&mut self, node: NodeId) -> anyhow::Result<&mut Child> {
         let child = self.nodes.get_mut(node as usize).and_then(|local| local.child.as_mut());
         child.with_context(|| format!("node {node} is not running"))

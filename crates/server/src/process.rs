@@ -1,6 +1,6 @@
 //! Starts the threads of a node process, and shuts it down.
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::num::NonZero;
 use std::path::Path;
 use std::sync::Arc;
@@ -8,26 +8,32 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bursa_api::ApiState;
+use bursa_budget::{Encoders, MemoryBudget};
 use bursa_replica::{Node, NodeConfig, NodeOptions};
 use bursa_storage::StorageError;
 use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 
-use crate::clients::{HttpServer, Sessions, start_gateway};
+use crate::clients::{ClientLimits, HttpServer, Sessions, start_gateway};
+use crate::connection_table::ConnectionTable;
+use crate::descriptors::ConnectionLimits;
 use crate::driver::{Clock, Driver, Event, Inbox, JobPools};
 use crate::heap::{estimate_working_bytes, prefault_heap};
+use crate::logging::LogQueue;
 use crate::peer::{Links, Network, Partition, serve_peers};
-use crate::setup::{LogFormat, NodeDirectory, get_state_directory};
+use crate::setup::{NodeDirectory, get_state_directory};
 use crate::socket::bind_listener;
 use crate::supervisor::{self, SUPERVISED_VARIABLE};
 use crate::tls::Tls;
 use crate::usage::UsageMonitor;
 
-const LOG_FILTER_VARIABLE: &str = "BURSA_LOG";
+/// The memory for requests and responses, once for HTTP and once for the binary protocol.
+const CLIENT_BUDGET_BYTES: usize = 320 << 20;
+
+/// The exit code of a command that fails with an error.
+const FAILURE_EXIT_CODE: i32 = 2;
 
 /// A node rarely has large entries of more shards than this at once.
 const WORKER_COUNT_DEFAULT_MAX: u64 = 4;
@@ -38,14 +44,29 @@ const EXIT_DELAY: Duration = Duration::from_millis(50);
 /// Runs the node of `node_directory` until SIGTERM, SIGINT or a fatal disk error.
 ///
 /// It takes over the process: it installs the logger and a panic hook, and its threads and its
-/// lock last until the process exits, which the caller must do next.
+/// lock last until the process exits, which the caller must do next. Once the logger is installed,
+/// an error exits the process.
 pub fn run_node(node_directory: &Path, recover: bool) -> anyhow::Result<()> {
     let directory = NodeDirectory::load(node_directory)?;
     let tls = Tls::new(directory.settings.node, &directory.credentials)?;
     std::mem::forget(directory.acquire_lock()?);
-    install_logger(directory.settings.log_format)?;
-    install_panic_hook();
+    let log = LogQueue::install(directory.settings.log_format)?;
+    let Err(error) = serve_node(node_directory, directory, tls, recover) else {
+        log.flush_lines();
+        return Ok(());
+    };
+    // The caller's own report would block on a standard error that nobody reads.
+    log.push_line(format!("error: {error:#}\n").into_bytes());
+    log.flush_lines();
+    std::process::exit(FAILURE_EXIT_CODE)
+}
 
+fn serve_node(
+    node_directory: &Path,
+    directory: NodeDirectory,
+    tls: Tls,
+    recover: bool,
+) -> anyhow::Result<()> {
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let (tuning, info) = (&directory.settings.tuning, directory.get_node_info());
     let peer_threads = tuning.peer_threads.unwrap_or(1);
@@ -121,14 +142,26 @@ impl Process {
         let (map_sender, map) = watch::channel(Arc::clone(core.get_map()));
         let inbox = Arc::new(Inbox::new());
         let network = Arc::new(Network::new(node, self.tls, map.clone(), inbox.clone(), partition));
-        let sessions = Arc::new(Sessions::new(inbox.clone(), map.clone(), self.usage.clone()));
-        spawn_thread("usage", move || self.usage.run_scans())?;
+        let limits = ConnectionLimits::for_process(map.borrow().get_members().count());
+        let encoders = Encoders::start(clients.runtime.metrics().num_workers())?;
+        let budget = MemoryBudget::new(CLIENT_BUDGET_BYTES);
+        let usage = Arc::clone(&self.usage);
+        spawn_thread("usage", move || usage.run_scans())?;
 
         let jobs = JobPools::start(self.core_count, &inbox)?;
         let links = Links::new(network.clone(), peers.runtime.handle().clone());
         let (confirmation_sender, map_confirmation) = oneshot::channel();
         let driver =
             Driver::new(core, clock, inbox.clone(), jobs, links, map_sender, confirmation_sender);
+        let token_lease = Arc::clone(driver.get_token_lease());
+        let sessions = Arc::new(Sessions::new(
+            inbox.clone(),
+            map.clone(),
+            token_lease.clone(),
+            self.usage,
+            budget,
+            encoders.clone(),
+        ));
         let (failure_sender, failure) = oneshot::channel();
         spawn_thread("core", move || drop(failure_sender.send(driver.run())))?;
 
@@ -136,6 +169,7 @@ impl Process {
             node,
             client_address = %clients.listener.local_addr()?,
             peer_address = %peers.listener.local_addr()?,
+            client_connection_limit = limits.client_count,
             "node started"
         );
         let client_runtime = clients.runtime.handle().clone();
@@ -143,14 +177,24 @@ impl Process {
             peers.listener,
             network.clone(),
             sessions.clone(),
+            ConnectionTable::new(limits.peer_handshake_count),
             client_runtime,
         ));
         // A node that lost its state has only its first map, whose tokens may have been revoked.
         let _ = map_confirmation.blocking_recv();
         let _context = clients.runtime.enter();
-        let api = ApiState { client: start_gateway(node, network, sessions.clone(), map), node };
+        let api = ApiState {
+            client: start_gateway(node, network, sessions.clone(), map),
+            node,
+            encoders,
+            token_lease,
+        };
         sessions.set_gateway(&api.client);
-        let http = HttpServer::start(clients.listener, client_tls, api, sessions);
+        let limits = ClientLimits {
+            connections: ConnectionTable::new(limits.client_count),
+            http_budget: MemoryBudget::new(CLIENT_BUDGET_BYTES),
+        };
+        let http = HttpServer::start(clients.listener, client_tls, api, sessions, limits);
         Ok(RunningNode { inbox, http, failure })
     }
 
@@ -201,32 +245,4 @@ impl RunningNode {
 
 pub fn spawn_thread(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     std::thread::Builder::new().name(name.into()).spawn(work).map(drop)
-}
-
-fn install_logger(format: LogFormat) -> anyhow::Result<()> {
-    let filter = EnvFilter::builder()
-        .with_default_directive(LevelFilter::INFO.into())
-        .with_env_var(LOG_FILTER_VARIABLE)
-        .from_env()
-        .with_context(|| format!("{LOG_FILTER_VARIABLE} is invalid"))?;
-    let builder = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        // Reporting a failed write, as on a full disk, would panic.
-        .log_internal_errors(false);
-    match format {
-        LogFormat::Text => builder.try_init(),
-        LogFormat::Json => builder.json().flatten_event(true).try_init(),
-    }
-    .map_err(anyhow::Error::from_boxed)
-}
-
-/// A node that has lost a thread would hold on to its leaderships without serving them.
-fn install_panic_hook() {
-    let report_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |info| {
-        report_panic(info);
-        std::process::abort();
-    }));
 }

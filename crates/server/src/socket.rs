@@ -56,3 +56,10 @@ pub fn configure_stream(stream: &TcpStream, silence_timeout: Duration) -> io::Re
     socket.set_tcp_user_timeout(Some(silence_timeout))?;
     Ok(())
 }
+
+/// Also limits the unsent data in the kernel, which is megabytes for a client that stops reading.
+pub fn configure_client_stream(stream: &TcpStream, silence_timeout: Duration) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    SockRef::from(stream).set_tcp_notsent_lowat(128 << 10)?;
+    configure_stream(stream, silence_timeout)
+}

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use anyhow::Context;
+pub use bursa_client::identity::{get_server_name, verify_identity};
 use bursa_protocol::NodeId;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::setup::{Credentials, get_peer_name};
+use crate::setup::Credentials;
 
 /// Ciphertext that a connection buffers, and so the size of its largest write system call.
 pub const TLS_BUFFER_BYTES_MAX: usize = 1 << 20;
@@ -61,16 +62,6 @@ impl Tls {
         let peer_connector = Arc::new(connector_config).into();
         Ok(Self { client_acceptor, peer_acceptor, peer_connector })
     }
-}
-
-pub fn get_server_name(node: NodeId) -> ServerName<'static> {
-    get_peer_name(node).try_into().expect("a peer name is a valid DNS name")
-}
-
-/// Checks that `certificate` was issued to `node`. Does not check its signature.
-pub fn verify_identity(certificate: &CertificateDer, node: NodeId) -> Result<(), rustls::Error> {
-    let certificate = ParsedCertificate::try_from(certificate)?;
-    rustls::client::verify_server_name(&certificate, &get_server_name(node))
 }
 
 fn create_provider() -> CryptoProvider {

@@ -298,7 +298,9 @@ impl Cluster {
             Effect::Run(job) => {
                 let latency = match job.get_class() {
                     JobClass::Wal => &self.options.wal_latency,
-                    JobClass::Background | JobClass::Read => &self.options.job_latency,
+                    JobClass::Background | JobClass::Read | JobClass::Scan(_) => {
+                        &self.options.job_latency
+                    }
                 };
                 let mut time =
                     self.now + self.rng.random_range(latency.clone()) + self.draw_disk_delay(node);
@@ -405,6 +407,6 @@ fn create_map(options: &ClusterOptions) -> ClusterMap {
         currency_decimals: 2,
         placement: create_placement(options.ledger.shard_count, &nodes),
         nodes,
-        tokens: vec![TokenInfo { name: "admin".into(), scope: Scope::Admin, digest: [0; 32] }],
+        tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
     }
 }

@@ -32,6 +32,7 @@ from bursa._models import (
     Wait,
 )
 from bursa._resend import settle_transfers
+from bursa._tls import create_tls_context
 from bursa._transport import Request, Transport
 
 T = TypeVar("T")
@@ -78,16 +79,24 @@ class Client:
         token: str,
         *,
         ca_file: str | Path | None = None,
+        removed_nodes: Iterable[int] = (),
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
-        self._transport = Transport(endpoints, token, ca_file, timeout)
+        tls_context = create_tls_context(ca_file, removed_nodes)
+        self._transport = Transport(endpoints, token, tls_context, timeout)
 
     @classmethod
     def from_config(cls, path: str | Path, *, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> Self:
         """Create a client from the `client.toml` that `bursa init` wrote."""
         config = tomllib.loads(Path(path).read_text(encoding="utf-8"))
         ca_file = Path(path).parent / config["ca_file"] if "ca_file" in config else None
-        return cls(config["endpoints"], config["token"], ca_file=ca_file, timeout=timeout)
+        return cls(
+            config["endpoints"],
+            config["token"],
+            ca_file=ca_file,
+            removed_nodes=config.get("removed_nodes", ()),
+            timeout=timeout,
+        )
 
     def close(self) -> None:
         self._transport.close()
@@ -217,16 +226,25 @@ class Client:
         request = Request("GET", path, query={"cursor": cursor, "limit": limit})
         return self._transport.send(request, EventPage)
 
-    def create_token(self, name: str, scope: Scope) -> str:
-        """Return the secret. After `UnavailableError`, revoke `name` before another try."""
-        request = Request("POST", "/v1/tokens", Token(name, scope))
+    def create_token(
+        self, name: str, scope: Scope, *, accounts: Iterable[int] | None = None
+    ) -> str:
+        """Return the secret. After `UnavailableError`, revoke `name` before another try.
+
+        With `accounts`, the token may debit, read or mint to only those.
+        """
+        token = Token(name, scope, None if accounts is None else tuple(accounts))
+        request = Request("POST", "/v1/tokens", token)
         return self._transport.send(request, _Secret, is_idempotent=False).token
 
     def list_tokens(self) -> list[Token]:
         return self._transport.send(Request("GET", "/v1/tokens"), _Tokens).tokens
 
     def revoke_token(self, name: str) -> None:
-        """Revoke the token, or raise `ApiError` with status 404 if there is none."""
+        """Return once every shard refuses the token. Repeat it after `UnavailableError`.
+
+        Raise `ApiError` with status 404 if there is no such token.
+        """
         # httpx would resolve the names "." and ".." as relative paths.
         request = Request("DELETE", f"/v1/tokens/{quote(name, safe='').replace('.', '%2E')}")
         self._transport.send(request, NoneType, is_idempotent=False)

@@ -12,7 +12,7 @@ from msgspec import Struct, field
 
 Wait = Literal["saved", "credited"]
 Status = Literal["saved", "credited", "rejected", "retry_later", "unknown"]
-Scope = Literal["read", "transfer", "admin"]
+Scope = Literal["read", "transfer", "admin", "mint", "metrics"]
 # An id, or the name of a system account: "issuer" or "fees:SHARD".
 AccountReference = int | str
 
@@ -150,6 +150,8 @@ class Audit(Struct, frozen=True, gc=False):
     ok: bool
 
 
-class Token(Struct, frozen=True, gc=False):
+class Token(Struct, frozen=True, gc=False, omit_defaults=True):
     name: str
     scope: Scope
+    # The only accounts that the token may debit, read or mint to. None is all.
+    accounts: tuple[int, ...] | None = None

@@ -5,7 +5,6 @@ import ssl
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from pathlib import Path
 from typing import TypeVar
 
 import httpx
@@ -47,7 +46,7 @@ class Transport:
     """Uses one node until an attempt fails, and then the next."""
 
     def __init__(
-        self, endpoints: Sequence[str], token: str, ca_file: str | Path | None, timeout: float
+        self, endpoints: Sequence[str], token: str, tls_context: ssl.SSLContext, timeout: float
     ) -> None:
         if isinstance(endpoints, str) or not endpoints:
             raise ValueError(f"endpoints must be a non-empty list of URLs, not {endpoints!r}")
@@ -61,7 +60,7 @@ class Transport:
         self._timeout = timeout
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
-            verify=ssl.create_default_context(cafile=ca_file),
+            verify=tls_context,
             # A proxy from the environment would see the token of a plain HTTP request.
             trust_env=False,
         )

@@ -1,6 +1,6 @@
 //! Creating, reading and freezing accounts.
 
-use axum::extract::State;
+use bursa_client::Client;
 use bursa_protocol::{
     Account, AccountId, CreatedAccount, EXTERNAL_ID_BYTES_MAX, format_account, get_account_name,
 };
@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::transfers::validate_ordinary_account;
+use crate::Problem;
 use crate::account_input::AccountParameter;
 use crate::auth::{AdminAccess, ReadAccess, TransferAccess};
 use crate::extract::{Json, Path, Query};
 use crate::json::{Batch, Decimal};
 use crate::schemas::{AnyAccount, OrdinaryAccount};
-use crate::{Gateway, Problem};
 
 /// The caller's own key for an account: 1 to 128 bytes of UTF-8.
 #[derive(Deserialize, ToSchema)]
@@ -126,11 +126,12 @@ pub(super) fn require_account<T>(id: AccountId, found: Option<T>) -> Result<T, P
     request_body = AccountKey,
     responses((status = OK, description = "The new or existing account.", body = CreatedView)))]
 pub(super) async fn create_account(
-    _: TransferAccess,
-    State(gateway): State<Gateway>,
-    Json(key, _permit): Json<AccountKey>,
+    access: TransferAccess,
+    Json(key, _reservation): Json<AccountKey>,
 ) -> Result<axum::Json<CreatedView>, Problem> {
-    Ok(axum::Json(create_missing_accounts(&gateway, vec![key.external_id.0]).await?.remove(0)))
+    Ok(axum::Json(
+        create_missing_accounts(&access.client, vec![key.external_id.0]).await?.remove(0),
+    ))
 }
 
 /// Create many accounts
@@ -138,19 +139,18 @@ pub(super) async fn create_account(
     request_body = AccountKeys,
     responses((status = OK, description = "The new or existing accounts.", body = CreatedAccounts)))]
 pub(super) async fn create_accounts(
-    _: TransferAccess,
-    State(gateway): State<Gateway>,
-    Json(keys, _permit): Json<AccountKeys>,
+    access: TransferAccess,
+    Json(keys, _reservation): Json<AccountKeys>,
 ) -> Result<axum::Json<CreatedAccounts>, Problem> {
-    let accounts = create_missing_accounts(&gateway, keys.into_strings()).await?;
+    let accounts = create_missing_accounts(&access.client, keys.into_strings()).await?;
     Ok(axum::Json(CreatedAccounts { accounts }))
 }
 
 async fn create_missing_accounts(
-    gateway: &Gateway,
+    client: &Client,
     external_ids: Vec<String>,
 ) -> Result<Vec<CreatedView>, Problem> {
-    let accounts = gateway.client.create_accounts(external_ids.clone()).await?;
+    let accounts = client.create_accounts(external_ids.clone()).await?;
     let create_view =
         |(CreatedAccount { id, replayed }, external_id)| CreatedView { id, external_id, replayed };
     Ok(accounts.into_iter().zip(external_ids).map(create_view).collect())
@@ -161,11 +161,10 @@ async fn create_missing_accounts(
     params(AccountKey),
     responses((status = OK, description = "The account.", body = AccountView)))]
 pub(super) async fn find_account(
-    _: ReadAccess,
-    State(gateway): State<Gateway>,
+    access: ReadAccess,
     Query(key): Query<AccountKey>,
 ) -> Result<axum::Json<AccountView>, Problem> {
-    let account = gateway.client.find_accounts(vec![key.external_id.0]).await?.remove(0);
+    let account = access.client.find_accounts(vec![key.external_id.0]).await?.remove(0);
     let account = account.ok_or_else(|| Problem::not_found("external_id", "no account has it"))?;
     Ok(axum::Json(account.into()))
 }
@@ -175,11 +174,10 @@ pub(super) async fn find_account(
     request_body = AccountKeys,
     responses((status = OK, description = "The accounts that exist.", body = FoundAccounts)))]
 pub(super) async fn find_accounts(
-    _: ReadAccess,
-    State(gateway): State<Gateway>,
-    Json(keys, _permit): Json<AccountKeys>,
+    access: ReadAccess,
+    Json(keys, _reservation): Json<AccountKeys>,
 ) -> Result<axum::Json<FoundAccounts>, Problem> {
-    let accounts = gateway.client.find_accounts(keys.into_strings()).await?;
+    let accounts = access.client.find_accounts(keys.into_strings()).await?;
     let accounts = accounts.into_iter().map(|account| account.map(AccountView::from)).collect();
     Ok(axum::Json(FoundAccounts { accounts }))
 }
@@ -189,11 +187,10 @@ pub(super) async fn find_accounts(
     params(AccountPath),
     responses((status = OK, description = "The account.", body = AccountView)))]
 pub(super) async fn get_account(
-    _: ReadAccess,
-    State(gateway): State<Gateway>,
+    access: ReadAccess,
     Path(AccountPath { id: AccountParameter(id) }): Path<AccountPath>,
 ) -> Result<axum::Json<AccountView>, Problem> {
-    Ok(axum::Json(require_account(id, gateway.client.get_account(id).await?)?.into()))
+    Ok(axum::Json(require_account(id, access.client.get_account(id).await?)?.into()))
 }
 
 /// Block debits from an account
@@ -201,11 +198,10 @@ pub(super) async fn get_account(
     security(("token" = ["admin"])), params(OrdinaryAccountPath),
     responses((status = OK, description = "The frozen account.", body = AccountView)))]
 pub(super) async fn freeze_account(
-    _: AdminAccess,
-    State(gateway): State<Gateway>,
+    access: AdminAccess,
     Path(OrdinaryAccountPath { id }): Path<OrdinaryAccountPath>,
 ) -> Result<axum::Json<AccountView>, Problem> {
-    set_frozen(&gateway, id.0, true).await
+    set_frozen(&access.client, id.0, true).await
 }
 
 /// Allow debits from an account
@@ -213,18 +209,17 @@ pub(super) async fn freeze_account(
     security(("token" = ["admin"])), params(OrdinaryAccountPath),
     responses((status = OK, description = "The unfrozen account.", body = AccountView)))]
 pub(super) async fn unfreeze_account(
-    _: AdminAccess,
-    State(gateway): State<Gateway>,
+    access: AdminAccess,
     Path(OrdinaryAccountPath { id }): Path<OrdinaryAccountPath>,
 ) -> Result<axum::Json<AccountView>, Problem> {
-    set_frozen(&gateway, id.0, false).await
+    set_frozen(&access.client, id.0, false).await
 }
 
 async fn set_frozen(
-    gateway: &Gateway,
+    client: &Client,
     id: AccountId,
     frozen: bool,
 ) -> Result<axum::Json<AccountView>, Problem> {
-    let account = gateway.client.set_frozen(validate_ordinary_account("id", id)?, frozen).await?;
+    let account = client.set_frozen(validate_ordinary_account("id", id)?, frozen).await?;
     Ok(axum::Json(require_account(id, account)?.into()))
 }

@@ -2,16 +2,16 @@
 
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use bursa_protocol::{ISSUER_ACCOUNT, NodeId, NodeInfo, NodeState, format_account};
+use bursa_protocol::{ISSUER_ACCOUNT, NodeId, NodeInfo, NodeState, Scope, format_account};
 use serde::Serialize;
 use utoipa::ToSchema;
 use uuid::Uuid;
 
 use super::supply::AuditView;
-use crate::Gateway;
-use crate::auth::ReadAccess;
+use crate::auth::NodeAccess;
 use crate::json::Decimal;
 use crate::monitor::Overview;
+use crate::{Gateway, Problem};
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct Cluster {
@@ -43,13 +43,13 @@ struct Node {
 }
 
 /// Get the cluster's parameters, nodes and placement, as this node knows them
-#[utoipa::path(get, path = "/v1/cluster", tag = "cluster", security(("token" = ["read"])),
+#[utoipa::path(get, path = "/v1/cluster", tag = "cluster", security(("token" = [])),
     responses((status = OK, description = "The configuration.", body = Cluster)))]
 pub(super) async fn get_cluster(
-    _: ReadAccess,
+    _: NodeAccess,
     State(gateway): State<Gateway>,
 ) -> axum::Json<Cluster> {
-    let map = gateway.client.get_map();
+    let map = gateway.node_client.get_map();
     let create_node = |(index, info): (NodeId, &NodeInfo)| Node {
         index,
         host: info.host.clone(),
@@ -88,17 +88,21 @@ struct Status<'a> {
 /// Get the health and the load of every node and shard
 ///
 /// All callers share one poll of the nodes, so the answer may be a few seconds old.
-#[utoipa::path(get, path = "/v1/status", tag = "cluster", security(("token" = ["read"])),
+#[utoipa::path(get, path = "/v1/status", tag = "cluster", security(("token" = ["metrics"])),
     responses((status = OK, description = "The latest poll.", body = Status)))]
-pub(super) async fn get_status(_: ReadAccess, State(gateway): State<Gateway>) -> Response {
+pub(super) async fn get_status(
+    NodeAccess(token): NodeAccess,
+    State(gateway): State<Gateway>,
+) -> Result<Response, Problem> {
+    token.require_whole_cluster(Scope::Metrics)?;
     let audit = gateway.monitor.poll_audit();
     let overview = gateway.monitor.get_overview().await;
-    axum::Json(Status {
+    Ok(axum::Json(Status {
         node: gateway.monitor.node,
         age_ms: overview.get_age().as_millis() as u64,
         overview: &overview,
         audit: audit.map(|report| report.audit.into()),
         audit_age_ms: audit.map(|report| report.completed.elapsed().as_millis() as u64),
     })
-    .into_response()
+    .into_response())
 }

@@ -1,6 +1,7 @@
 //! A shard's history as a resumable feed.
 
 use axum::extract::State;
+use axum::response::Response;
 use bursa_client::Page;
 use bursa_protocol::{Event, RecordKind, get_account_name};
 use serde::Serialize;
@@ -11,6 +12,7 @@ use super::shards::ShardPath;
 use super::statements::PageQuery;
 use super::{validate_limit, validate_shard};
 use crate::auth::ReadAccess;
+use crate::budget::read_page;
 use crate::extract::{Path, Query};
 use crate::json::Decimal;
 use crate::{Gateway, Problem};
@@ -103,17 +105,22 @@ fn create_views(Event { stamp, record, .. }: Event) -> impl Iterator<Item = Even
     security(("token" = ["read"])), params(ShardPath, PageQuery),
     responses((status = OK, description = "One page of events.", body = EventPage)))]
 pub(super) async fn get_events(
-    _: ReadAccess,
+    access: ReadAccess,
     State(gateway): State<Gateway>,
     Path(ShardPath { index }): Path<ShardPath>,
     Query(query): Query<PageQuery>,
-) -> Result<axum::Json<EventPage>, Problem> {
-    let shard = validate_shard(&gateway, "index", index)?;
+) -> Result<Response, Problem> {
+    let shard = validate_shard(&access.client, "index", index)?;
     let limit = validate_limit(query.limit)?;
-    let _permit = gateway.budget.reserve_page(limit).await;
-    let page = gateway.client.get_event_page(shard, &query.cursor, limit).await;
-    let Page { content, next_cursor } =
-        page.map_err(|error| Problem::from_client_error("cursor", error))?;
-    let events = content.into_iter().flat_map(create_views).collect();
-    Ok(axum::Json(EventPage { events, next_cursor }))
+    let (client, cursor) = (&access.client, &query.cursor);
+    let read = |limit| async move {
+        let page = client.get_event_page(shard, cursor, limit).await;
+        page.map_err(|error| Problem::from_client_error("cursor", error))
+    };
+    let page = read_page(&access.memory, limit, read, |page| page.content.len()).await?;
+    let create_view = |Page { content, next_cursor }: Page<Vec<Event>>| EventPage {
+        events: content.into_iter().flat_map(create_views).collect(),
+        next_cursor,
+    };
+    Ok(page.encode_json(&gateway.encoders, create_view).await)
 }

@@ -10,6 +10,7 @@ mod supply;
 mod tokens;
 mod transfers;
 
+use bursa_client::Client;
 use bursa_protocol::{PAGE_LENGTH_MAX, ShardId};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -52,8 +53,8 @@ pub(crate) fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(service::get_openapi))
 }
 
-fn validate_shard(gateway: &Gateway, field: &str, shard: ShardId) -> Result<ShardId, Problem> {
-    match gateway.client.get_shard_count() {
+fn validate_shard(client: &Client, field: &str, shard: ShardId) -> Result<ShardId, Problem> {
+    match client.get_shard_count() {
         count if shard < count => Ok(shard),
         count => Err(Problem::not_found(field, format!("shard {shard} is not below {count}"))),
     }

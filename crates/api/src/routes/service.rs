@@ -3,8 +3,9 @@
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use bursa_protocol::Scope;
 
-use crate::auth::ReadAccess;
+use crate::auth::{AnyAccess, NodeAccess};
 use crate::{Gateway, Problem};
 
 const OPENMETRICS_MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -29,22 +30,20 @@ pub(super) async fn check_readiness(
 }
 
 /// Get this node's metrics for Prometheus
-#[utoipa::path(get, path = "/metrics", tag = "service", security(("token" = ["read"])),
+#[utoipa::path(get, path = "/metrics", tag = "service", security(("token" = ["metrics"])),
     responses((status = OK, description = "OpenMetrics text.",
         body = String, content_type = "application/openmetrics-text")))]
 pub(super) async fn get_metrics(
-    _: ReadAccess,
+    NodeAccess(token): NodeAccess,
     State(gateway): State<Gateway>,
 ) -> Result<impl IntoResponse, Problem> {
+    token.require_whole_cluster(Scope::Metrics)?;
     Ok(([(CONTENT_TYPE, OPENMETRICS_MEDIA_TYPE)], gateway.monitor.encode_metrics().await?))
 }
 
 /// Get this document
-#[utoipa::path(get, path = "/openapi.json", tag = "service", security(("token" = ["read"])),
+#[utoipa::path(get, path = "/openapi.json", tag = "service", security(("token" = [])),
     responses((status = OK, description = "The OpenAPI 3.1 document.", body = Object)))]
-pub(super) async fn get_openapi(
-    _: ReadAccess,
-    State(gateway): State<Gateway>,
-) -> impl IntoResponse {
+pub(super) async fn get_openapi(_: AnyAccess, State(gateway): State<Gateway>) -> impl IntoResponse {
     ([(CONTENT_TYPE, "application/json")], gateway.openapi_json.clone())
 }

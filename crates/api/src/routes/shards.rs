@@ -1,6 +1,5 @@
 //! Linearizable views of one shard.
 
-use axum::extract::State;
 use bursa_protocol::{
     BlockSummary, MemberStatus, NodeId, PairStatus, ShardId, ShardSummary, format_account,
     get_fee_account,
@@ -9,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::validate_shard;
+use crate::Problem;
 use crate::auth::ReadAccess;
 use crate::extract::{Path, Query};
 use crate::json::Decimal;
-use crate::{Gateway, Problem};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -122,11 +121,11 @@ impl From<PairStatus> for PairView {
     params(ShardPath),
     responses((status = OK, description = "The shard.", body = ShardView)))]
 pub(super) async fn get_shard(
-    _: ReadAccess,
-    State(gateway): State<Gateway>,
+    access: ReadAccess,
     Path(ShardPath { index }): Path<ShardPath>,
 ) -> Result<axum::Json<ShardView>, Problem> {
-    let status = gateway.client.get_shard_status(validate_shard(&gateway, "index", index)?).await?;
+    let status =
+        access.client.get_shard_status(validate_shard(&access.client, "index", index)?).await?;
     let create_replica =
         |MemberStatus { node, voter, caught_up }| ReplicaView { node, voter, caught_up };
     Ok(axum::Json(ShardView {
@@ -167,11 +166,11 @@ struct Queue {
     security(("token" = ["read"])), params(ShardPath),
     responses((status = OK, description = "The queues.", body = Queues)))]
 pub(super) async fn get_queues(
-    _: ReadAccess,
-    State(gateway): State<Gateway>,
+    access: ReadAccess,
     Path(ShardPath { index }): Path<ShardPath>,
 ) -> Result<axum::Json<Queues>, Problem> {
-    let status = gateway.client.get_shard_status(validate_shard(&gateway, "index", index)?).await?;
+    let status =
+        access.client.get_shard_status(validate_shard(&access.client, "index", index)?).await?;
     let create_queue = |PairStatus {
                             peer, backlog, next_expected, granted_window, halted, ..
                         }| {
@@ -213,12 +212,11 @@ struct Block {
     security(("token" = ["read"])), params(ShardPath, BlockQuery),
     responses((status = OK, description = "The retained blocks.", body = Blocks)))]
 pub(super) async fn get_blocks(
-    _: ReadAccess,
-    State(gateway): State<Gateway>,
+    access: ReadAccess,
     Path(ShardPath { index }): Path<ShardPath>,
     Query(BlockQuery { first_height }): Query<BlockQuery>,
 ) -> Result<axum::Json<Blocks>, Problem> {
-    let shard = validate_shard(&gateway, "index", index)?;
+    let shard = validate_shard(&access.client, "index", index)?;
     let create_block = |block: BlockSummary| Block {
         height: block.height,
         sealed_unix_ms: block.sealed_unix_ms,
@@ -227,6 +225,6 @@ pub(super) async fn get_blocks(
         base_fee: block.base_fee.into(),
         max_delay_blocks: block.max_delay_blocks,
     };
-    let blocks = gateway.client.get_blocks(shard, first_height).await?;
+    let blocks = access.client.get_blocks(shard, first_height).await?;
     Ok(axum::Json(Blocks { blocks: blocks.into_iter().map(create_block).collect() }))
 }

@@ -1,5 +1,7 @@
 //! Account statements, as JSON pages and as one CSV file.
 
+use std::io;
+
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
@@ -15,9 +17,12 @@ use super::accounts::{AccountPath, require_account};
 use super::validate_limit;
 use crate::account_input::AccountParameter;
 use crate::auth::ReadAccess;
+use crate::budget::read_page;
 use crate::extract::{Path, Query};
 use crate::json::Decimal;
 use crate::{Gateway, Problem};
+
+const EXPORT_PAGE_LENGTH: u32 = 16_384;
 
 /// The fields of [`LineView`], in order.
 const CSV_HEADER: &str = "kind,height,unix_ms,id,from,to,amount,fee,balance\n";
@@ -108,24 +113,27 @@ fn create_views(account: AccountId, page: &StatementPage) -> impl Iterator<Item 
     security(("token" = ["read"])), params(AccountPath, PageQuery),
     responses((status = OK, description = "One page of lines.", body = Statement)))]
 pub(super) async fn get_statement(
-    _: ReadAccess,
+    access: ReadAccess,
     State(gateway): State<Gateway>,
     Path(AccountPath { id: AccountParameter(id) }): Path<AccountPath>,
     Query(query): Query<PageQuery>,
-) -> Result<axum::Json<Statement>, Problem> {
+) -> Result<Response, Problem> {
     let limit = validate_limit(query.limit)?;
-    let _permit = gateway.budget.reserve_page(limit).await;
-    let page = gateway.client.get_statement_page(id, &query.cursor, limit).await;
-    let page = page.map_err(|error| Problem::from_client_error("cursor", error))?;
-    let Page { content: page, next_cursor } = require_account(id, page)?;
-    Ok(axum::Json(Statement {
+    let (client, cursor) = (&access.client, &query.cursor);
+    let read = |limit| async move {
+        let page = client.get_statement_page(id, cursor, limit).await;
+        require_account(id, page.map_err(|error| Problem::from_client_error("cursor", error))?)
+    };
+    let page = read_page(&access.memory, limit, read, |page| page.content.events.len()).await?;
+    let create_view = move |Page { content: page, next_cursor }: Page<StatementPage>| Statement {
         account: id,
         account_name: get_account_name(id),
         opening_balance: page.opening_balance.into(),
         closing_balance: page.next_cursor.balance.into(),
         lines: create_views(id, &page).map(NamedLine::from).collect(),
         next_cursor,
-    }))
+    };
+    Ok(page.encode_json(&gateway.encoders, create_view).await)
 }
 
 /// Export an account's whole statement as CSV
@@ -136,18 +144,29 @@ pub(super) async fn get_statement(
     responses((status = OK, description = "Every line.",
         body = String, content_type = "text/csv")))]
 pub(super) async fn export_statement(
-    _: ReadAccess,
+    access: ReadAccess,
     State(gateway): State<Gateway>,
     Path(AccountPath { id: AccountParameter(id) }): Path<AccountPath>,
 ) -> Result<Response, Problem> {
-    require_account(id, gateway.client.get_account(id).await?)?;
-    let permit = gateway.budget.reserve_export()?;
-    let pages = gateway.client.stream_statement(id, None).await?;
-    let rows = pages.map_ok(move |page| {
-        // The stream owns the permit until it is dropped.
-        let _ = &permit;
-        encode_rows(id, &page)
+    require_account(id, access.client.get_account(id).await?)?;
+    let end_index = access.client.get_shard_status(access.client.get_shard(id)).await?.event_count;
+    let state = Some((access, gateway, None));
+    let rows = stream::try_unfold(state, move |state| async move {
+        let Some((access, gateway, cursor)) = state else { return Ok(None) };
+        let client = &access.client;
+        let read = |limit| async move {
+            require_account(id, client.get_statement(id, cursor, limit).await?)
+        };
+        let page =
+            read_page(&access.memory, EXPORT_PAGE_LENGTH, read, |page| page.events.len()).await?;
+        let next_cursor = page.get_content().next_cursor;
+        let rows = page
+            .encode_bytes(&gateway.encoders, move |page, output| encode_rows(id, &page, output))
+            .await;
+        let has_next = next_cursor.event_index < end_index;
+        Ok(Some((rows, has_next.then_some((access, gateway, Some(next_cursor))))))
     });
+    let rows = rows.map_err(|problem: Problem| io::Error::other(format!("{problem:?}")));
     let header = stream::iter([Ok(CSV_HEADER.into())]);
     let headers = [
         (CONTENT_TYPE, "text/csv; charset=utf-8".to_owned()),
@@ -156,10 +175,10 @@ pub(super) async fn export_statement(
     Ok((headers, Body::from_stream(header.chain(rows))).into_response())
 }
 
-fn encode_rows(account: AccountId, page: &StatementPage) -> Vec<u8> {
-    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+fn encode_rows(account: AccountId, page: &StatementPage, output: &mut Vec<u8>) {
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(output);
     for line in create_views(account, page) {
         writer.serialize(line).expect("writing to a Vec cannot fail");
     }
-    writer.into_inner().expect("writing to a Vec cannot fail")
+    writer.flush().expect("writing to a Vec cannot fail");
 }

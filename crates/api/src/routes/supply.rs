@@ -1,7 +1,7 @@
 //! Minting, burning, fee collection and the audit. The first three are transfers from or to a
 //! system account, so they are idempotent by id like any other.
 
-use axum::extract::State;
+use bursa_client::Client;
 use bursa_protocol::{Audit, ISSUER_ACCOUNT, ShardId, Transfer, Wait, get_fee_account};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -9,12 +9,12 @@ use uuid::Uuid;
 
 use super::transfers::{ResultView, WaitQuery, validate_ordinary_account};
 use super::validate_shard;
+use crate::Problem;
 use crate::account_input::AccountField;
-use crate::auth::{AdminAccess, ReadAccess};
+use crate::auth::{AdminAccess, MintAccess, ReadAccess};
 use crate::extract::{Json, Query};
 use crate::json::{AmountInput, Decimal};
 use crate::schemas::{AnyAccount, MinorUnits, OrdinaryAccount};
-use crate::{Gateway, Problem};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -59,18 +59,21 @@ pub(super) struct FeeCollection {
 }
 
 /// Create money in an account
-#[utoipa::path(post, path = "/v1/mint", tag = "supply", security(("token" = ["admin"])),
+#[utoipa::path(post, path = "/v1/mint", tag = "supply", security(("token" = ["mint"])),
     params(WaitQuery), request_body = Mint,
     responses((status = OK, description = "The mint's result.", body = ResultView)))]
 pub(super) async fn mint_money(
-    _: AdminAccess,
-    State(gateway): State<Gateway>,
+    access: MintAccess,
     Query(WaitQuery { wait }): Query<WaitQuery>,
-    Json(Mint { id, to, amount, max_fee }, _permit): Json<Mint>,
+    Json(Mint { id, to, amount, max_fee }, _reservation): Json<Mint>,
 ) -> Result<axum::Json<ResultView>, Problem> {
     let (from, to) = (ISSUER_ACCOUNT, validate_ordinary_account("to", to.0)?);
-    submit_transfer(&gateway, Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 }, wait)
-        .await
+    submit_transfer(
+        &access.client,
+        Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 },
+        wait,
+    )
+    .await
 }
 
 /// Destroy money of an account
@@ -78,14 +81,17 @@ pub(super) async fn mint_money(
     params(WaitQuery), request_body = Burn,
     responses((status = OK, description = "The burn's result.", body = ResultView)))]
 pub(super) async fn burn_money(
-    _: AdminAccess,
-    State(gateway): State<Gateway>,
+    access: AdminAccess,
     Query(WaitQuery { wait }): Query<WaitQuery>,
-    Json(Burn { id, from, amount, max_fee }, _permit): Json<Burn>,
+    Json(Burn { id, from, amount, max_fee }, _reservation): Json<Burn>,
 ) -> Result<axum::Json<ResultView>, Problem> {
     let (from, to) = (from.0, ISSUER_ACCOUNT);
-    submit_transfer(&gateway, Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 }, wait)
-        .await
+    submit_transfer(
+        &access.client,
+        Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 },
+        wait,
+    )
+    .await
 }
 
 /// Move congestion fees that a shard has collected to an account
@@ -93,23 +99,26 @@ pub(super) async fn burn_money(
     params(WaitQuery), request_body = FeeCollection,
     responses((status = OK, description = "The collection's result.", body = ResultView)))]
 pub(super) async fn collect_fees(
-    _: AdminAccess,
-    State(gateway): State<Gateway>,
+    access: AdminAccess,
     Query(WaitQuery { wait }): Query<WaitQuery>,
-    Json(FeeCollection { id, shard, to, amount, max_fee }, _permit): Json<FeeCollection>,
+    Json(FeeCollection { id, shard, to, amount, max_fee }, _reservation): Json<FeeCollection>,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    let from = get_fee_account(validate_shard(&gateway, "shard", shard)?);
+    let from = get_fee_account(validate_shard(&access.client, "shard", shard)?);
     let to = validate_ordinary_account("to", to.0)?;
-    submit_transfer(&gateway, Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 }, wait)
-        .await
+    submit_transfer(
+        &access.client,
+        Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 },
+        wait,
+    )
+    .await
 }
 
 async fn submit_transfer(
-    gateway: &Gateway,
+    client: &Client,
     transfer: Transfer,
     wait: Wait,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    let results = gateway.client.transfer(vec![transfer], wait).await?;
+    let results = client.transfer(vec![transfer], wait).await?;
     Ok(axum::Json(ResultView::new(transfer.id, results[0])))
 }
 
@@ -142,9 +151,6 @@ impl From<Audit> for AuditView {
 /// Sum all money at one consistent cut
 #[utoipa::path(get, path = "/v1/audit", tag = "supply", security(("token" = ["read"])),
     responses((status = OK, description = "The totals.", body = AuditView)))]
-pub(super) async fn run_audit(
-    _: ReadAccess,
-    State(gateway): State<Gateway>,
-) -> Result<axum::Json<AuditView>, Problem> {
-    Ok(axum::Json(gateway.client.audit().await?.into()))
+pub(super) async fn run_audit(access: ReadAccess) -> Result<axum::Json<AuditView>, Problem> {
+    Ok(axum::Json(access.client.audit().await?.into()))
 }

@@ -1,24 +1,28 @@
 //! Listing, creating and revoking tokens.
 
-use axum::extract::State;
 use axum::http::StatusCode;
-use bursa_protocol::Scope;
+use bursa_client::Revocation;
+use bursa_protocol::{AccountId, Scope};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::Problem;
 use crate::auth::AdminAccess;
 use crate::extract::{Json, Path};
+use crate::json::Batch;
 use crate::schemas::TokenScope;
-use crate::{Gateway, Problem};
 
 #[derive(Deserialize, Serialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Token {
     #[schema(pattern = "^[A-Za-z0-9._-]{1,64}$")]
     name: String,
-    /// Each scope includes those before it.
     #[schema(value_type = TokenScope)]
     scope: Scope,
+    /// The only accounts that the token may debit, read or mint to. Absent for all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<u64>>, nullable = false, min_items = 1, max_items = 16384)]
+    accounts: Option<Batch<AccountId>>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -44,12 +48,13 @@ pub(super) struct TokenPath {
 /// List the tokens' names and scopes
 #[utoipa::path(get, path = "/v1/tokens", tag = "tokens", security(("token" = ["admin"])),
     responses((status = OK, description = "The tokens.", body = Tokens)))]
-pub(super) async fn list_tokens(
-    _: AdminAccess,
-    State(gateway): State<Gateway>,
-) -> Result<axum::Json<Tokens>, Problem> {
-    let map = gateway.client.fetch_map().await?;
-    let tokens = map.tokens.iter().map(|info| Token { name: info.name.clone(), scope: info.scope });
+pub(super) async fn list_tokens(access: AdminAccess) -> Result<axum::Json<Tokens>, Problem> {
+    let map = access.client.fetch_map().await?;
+    let tokens = map.get_valid_tokens().map(|info| Token {
+        name: info.name.clone(),
+        scope: info.scope,
+        accounts: info.accounts.clone().map(Batch),
+    });
     Ok(axum::Json(Tokens { tokens: tokens.collect() }))
 }
 
@@ -58,33 +63,39 @@ pub(super) async fn list_tokens(
     request_body = Token,
     responses((status = OK, description = "The token with its secret.", body = CreatedToken)))]
 pub(super) async fn create_token(
-    _: AdminAccess,
-    State(gateway): State<Gateway>,
-    Json(Token { name, scope }, _permit): Json<Token>,
+    access: AdminAccess,
+    Json(Token { name, scope, accounts }, _reservation): Json<Token>,
 ) -> Result<axum::Json<CreatedToken>, Problem> {
-    let token = gateway
-        .client
-        .create_token(&name, scope)
-        .await
-        .map_err(|error| Problem::from_client_error("name", error))?;
+    let token = match accounts {
+        None => access.client.create_token(&name, scope).await,
+        Some(Batch(accounts)) => access.client.create_account_token(&name, scope, accounts).await,
+    };
+    let token = token.map_err(|error| Problem::from_client_error("name", error))?;
     Ok(axum::Json(CreatedToken { name, scope, token }))
 }
 
 /// Revoke a token, unless it is the last one with the admin scope
+///
+/// A 503 names the shards that have not confirmed the revocation yet. Repeat the request.
 #[utoipa::path(delete, path = "/v1/tokens/{name}", tag = "tokens", security(("token" = ["admin"])),
-    params(TokenPath), responses((status = NO_CONTENT, description = "The token is revoked.")))]
+    params(TokenPath), responses((status = NO_CONTENT, description = "Every shard refuses the token.")))]
 pub(super) async fn revoke_token(
-    _: AdminAccess,
-    State(gateway): State<Gateway>,
+    access: AdminAccess,
     Path(TokenPath { name }): Path<TokenPath>,
 ) -> Result<StatusCode, Problem> {
-    match gateway
+    match access
         .client
         .revoke_token(&name)
         .await
         .map_err(|error| Problem::from_client_error("name", error))?
     {
-        true => Ok(StatusCode::NO_CONTENT),
-        false => Err(Problem::not_found("name", format!("no token is named {name:?}"))),
+        Revocation::Complete => Ok(StatusCode::NO_CONTENT),
+        Revocation::Pending(shards) => Err(Problem::unavailable(format!(
+            "{} shards have not confirmed the revocation yet: {shards:?}",
+            shards.len()
+        ))),
+        Revocation::NotFound => {
+            Err(Problem::not_found("name", format!("no token is named {name:?}")))
+        }
     }
 }

@@ -1,23 +1,22 @@
 //! Submitting, looking up, cancelling and tracing transfers.
 
-use axum::extract::State;
 use axum::http::header::{CONTENT_TYPE, HeaderValue};
 use axum::response::{IntoResponse, Response};
-use bursa_client::TraceStage;
+use bursa_client::{ClientError, TraceStage};
 use bursa_protocol::{
-    AccountId, Scope, ShardId, Transfer, TransferResult, Wait, format_account, get_account_name,
-    is_system_account,
+    AccountId, RequestError, ShardId, Transfer, TransferResult, Wait, format_account,
+    get_account_name,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
 
+use crate::Problem;
 use crate::account_input::{AccountField, AccountParameter};
-use crate::auth::{Access, ReadAccess, TransferAccess, require_scope};
+use crate::auth::{CancelAccess, LookupAccess, ReadAccess, TransferAccess};
 use crate::extract::{Json, Path, Query};
 use crate::json::{AmountInput, Batch, Decimal, Object};
 use crate::schemas::{AnyAccount, MinorUnits, OrdinaryAccount, TransferStatus, WaitStage};
-use crate::{Gateway, Problem};
 
 pub(crate) const TRANSFERS_PATH: &str = "/v1/transfers";
 
@@ -126,14 +125,19 @@ impl ResultView {
     params(WaitQuery), request_body = TransferBatch,
     responses((status = OK, description = "One result per transfer.", body = TransferResults)))]
 pub(crate) async fn submit_transfers(
-    _: TransferAccess,
-    State(gateway): State<Gateway>,
+    access: TransferAccess,
     Query(WaitQuery { wait }): Query<WaitQuery>,
-    Json(batch, _permit): Json<TransferBatch>,
+    Json(batch, _reservation): Json<TransferBatch>,
 ) -> Result<Response, Problem> {
     let transfers = validate_transfers(batch)?;
+    // Each shard checks this too, but only for its part of the batch.
+    access.get_token().authorize_transfers(&transfers)?;
     let ids: Vec<Uuid> = transfers.iter().map(|transfer| transfer.id).collect();
-    let results = gateway.client.transfer(transfers, wait).await?;
+    let results = access.client.transfer(transfers, wait).await.map_err(|error| match error {
+        // A 4xx would promise that the batch changed nothing on the other shards either.
+        ClientError::Request(RequestError::Unauthorized) => Problem::unavailable(error),
+        error => error.into(),
+    })?;
 
     let mut body = Vec::with_capacity((ids.len() + 1) * RESULT_BYTES_ESTIMATE);
     let results = ids.into_iter().zip(results).map(|(id, result)| ResultView::new(id, result));
@@ -153,7 +157,6 @@ fn validate_transfers(batch: TransferBatch) -> Result<Vec<Transfer>, Problem> {
         .collect()
 }
 
-/// The gateway client has every scope, so this check is all that protects the system accounts.
 pub(super) fn validate_ordinary_account(
     field: impl std::fmt::Display,
     account: AccountId,
@@ -185,14 +188,13 @@ impl TransferPath {
 ///
 /// A 404 is not final: an attempt in progress may still be saved.
 #[utoipa::path(get, path = "/v1/accounts/{id}/transfers/{uuid}", tag = "transfers",
-    security(("token" = ["read"])), params(TransferPath),
+    security(("token" = ["read"]), ("token" = ["mint"])), params(TransferPath),
     responses((status = OK, description = "The current result.", body = ResultView)))]
 pub(super) async fn get_transfer(
-    _: ReadAccess,
-    State(gateway): State<Gateway>,
+    access: LookupAccess,
     Path(path): Path<TransferPath>,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    let status = gateway.client.get_transfer(path.id.0, path.uuid).await?;
+    let status = access.client.get_transfer(path.id.0, path.uuid).await?;
     let status = status.ok_or_else(|| path.create_not_found())?;
     Ok(axum::Json(ResultView::new(path.uuid, status.result)))
 }
@@ -201,17 +203,13 @@ pub(super) async fn get_transfer(
 ///
 /// Returns the transfer's result if it has one, and otherwise rejects its id permanently.
 #[utoipa::path(post, path = "/v1/accounts/{id}/transfers/{uuid}/cancel", tag = "transfers",
-    security(("token" = ["transfer"])), params(TransferPath),
+    security(("token" = ["transfer"]), ("token" = ["mint"])), params(TransferPath),
     responses((status = OK, description = "The outcome of the id.", body = ResultView)))]
 pub(super) async fn cancel_transfer(
-    Access(scope): TransferAccess,
-    State(gateway): State<Gateway>,
+    access: CancelAccess,
     Path(TransferPath { id: AccountParameter(id), uuid }): Path<TransferPath>,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    if is_system_account(id) {
-        require_scope(scope, Scope::Admin)?;
-    }
-    Ok(axum::Json(ResultView::new(uuid, gateway.client.cancel(id, uuid).await?)))
+    Ok(axum::Json(ResultView::new(uuid, access.client.cancel(id, uuid).await?)))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -247,11 +245,10 @@ pub(super) struct TraceView {
     security(("token" = ["read"])), params(TransferPath),
     responses((status = OK, description = "The transfer and its stage.", body = TraceView)))]
 pub(super) async fn trace_transfer(
-    _: ReadAccess,
-    State(gateway): State<Gateway>,
+    access: ReadAccess,
     Path(path): Path<TransferPath>,
 ) -> Result<axum::Json<TraceView>, Problem> {
-    let trace = gateway.client.trace(path.id.0, path.uuid).await?;
+    let trace = access.client.trace(path.id.0, path.uuid).await?;
     let trace = trace.ok_or_else(|| path.create_not_found())?;
     let (receipts_ahead, blocks_left_max) = match trace.stage {
         TraceStage::InOutbox { receipts_ahead, blocks_left_max }
@@ -301,16 +298,15 @@ pub(super) struct QuoteView {
 }
 
 /// Get the current fee and the expected delay
-#[utoipa::path(get, path = "/v1/quote", tag = "transfers", security(("token" = ["read"])),
+#[utoipa::path(get, path = "/v1/quote", tag = "transfers", security(("token" = ["read"]), ("token" = ["mint"])),
     params(QuoteQuery),
     responses((status = OK, description = "The quote.", body = QuoteView)))]
 pub(super) async fn get_quote(
-    _: ReadAccess,
-    State(gateway): State<Gateway>,
+    access: LookupAccess,
     Query(QuoteQuery { from, to }): Query<QuoteQuery>,
 ) -> Result<axum::Json<QuoteView>, Problem> {
-    let quote = gateway.client.get_quote(from.0, to.0).await?;
-    let block_interval_ms = u64::from(gateway.client.get_map().ledger.block_interval_ms);
+    let quote = access.client.get_quote(from.0, to.0).await?;
+    let block_interval_ms = u64::from(access.client.get_map().ledger.block_interval_ms);
     Ok(axum::Json(QuoteView {
         fee: quote.fee.into(),
         expected_delay_blocks: quote.expected_delay_blocks,

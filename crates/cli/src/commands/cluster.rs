@@ -67,7 +67,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         Action::DrainNode { node, no_wait, .. } => {
             membership::drain_node(context, node, !no_wait).await
         }
-        Action::RemoveNode { node } => membership::remove_node(context, node).await,
+        Action::RemoveNode { node } => {
+            membership::remove_node(context, &arguments.client.config, node).await
+        }
         Action::RecoverShard(arguments) => recovery::recover_shards(context, arguments).await,
         Action::ResumePair(arguments) => recovery::resume_pairs(context, arguments).await,
     };

@@ -1,14 +1,13 @@
-use bursa_protocol::Scope;
+use bursa_client::Revocation;
+use bursa_protocol::{Scope, TokenInfo};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use serde_json::json;
+use futures::future::try_join_all;
+use serde_json::{Value, json};
 
+use crate::account_argument::AccountArgument;
 use crate::context::ClientOptions;
 use crate::exit::{Exit, NotFound};
 use crate::table::format_table;
-
-/// Indexed by `Scope`.
-const SCOPES: [(&str, Scope); 3] =
-    [("read", Scope::Read), ("transfer", Scope::Transfer), ("admin", Scope::Admin)];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -23,51 +22,83 @@ enum Action {
     /// Create a token and print it. It cannot be shown again
     Create {
         name: String,
-        /// What the token may do. Each scope includes those before it
+        /// What the token may do. `admin` includes every scope, `transfer` includes `read`, and `read`
+        /// includes `metrics`
         #[arg(long, default_value = "read", value_parser = create_scope_parser())]
         scope: Scope,
+        /// Limit the token to these accounts: it may debit, read or mint to no others
+        #[arg(long = "account", value_name = "ACCOUNT", num_args = 1..)]
+        accounts: Vec<AccountArgument>,
     },
     /// List the names and scopes of all tokens
     List,
-    /// Revoke a token
+    /// Revoke a token, and wait until every shard has committed that. Safe to repeat
     Revoke { name: String },
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let context = arguments.client.connect().await?;
     match arguments.action {
-        Action::Create { name, scope } => {
-            let token = context.client.create_token(&name, scope).await?;
+        Action::Create { name, scope, accounts } => {
+            let client = &context.client;
+            let ids =
+                try_join_all(accounts.iter().map(|account| account.resolve_id(client))).await?;
+            let token = match ids.is_empty() {
+                true => client.create_token(&name, scope).await?,
+                false => client.create_account_token(&name, scope, ids).await?,
+            };
             context
                 .print_result(&json!({"name": name, "scope": scope, "token": token}), || token)?;
         }
         Action::List => {
             let map = context.client.fetch_map().await?;
-            let tokens = map.tokens.iter();
-            let items =
-                tokens.clone().map(|token| json!({"name": token.name, "scope": token.scope}));
-            let rows =
-                tokens.map(|token| [token.name.clone(), SCOPES[token.scope as usize].0.into()]);
-            let json = json!({"tokens": Vec::from_iter(items)});
-            context.print_result(&json, || format_table(["name", "scope"], rows))?;
+            let tokens = map.get_valid_tokens();
+            let json = json!({"tokens": Vec::from_iter(tokens.clone().map(describe_token))});
+            let create_row = |token: &TokenInfo| {
+                let accounts = token.accounts.as_deref().map_or("all".into(), join_numbers);
+                [token.name.clone(), token.scope.to_string(), accounts]
+            };
+            context.print_result(&json, || {
+                format_table(["name", "scope", "accounts"], tokens.map(create_row))
+            })?;
         }
         Action::Revoke { name } => {
-            if !context.client.revoke_token(&name).await? {
-                return Err(NotFound(format!("token {name:?}")).into());
-            }
-            let json = json!({"name": name, "revoked": true});
-            context.print_result(&json, || format!("revoked token {name:?}"))?;
+            let pending_shards = match context.client.revoke_token(&name).await? {
+                Revocation::NotFound => return Err(NotFound(format!("token {name:?}")).into()),
+                Revocation::Complete => Vec::new(),
+                Revocation::Pending(shards) => shards,
+            };
+            let is_complete = pending_shards.is_empty();
+            let json =
+                json!({"name": name, "revoked": is_complete, "pending_shards": pending_shards});
+            context.print_result(&json, || match is_complete {
+                true => format!("revoked token {name:?}"),
+                false => format!(
+                    "these shards have not confirmed the revocation of token {name:?}: {}\n\
+                     Each commits it once it has a leader. Repeat the command to check.",
+                    join_numbers(&pending_shards)
+                ),
+            })?;
+            return Ok(if is_complete { Exit::Done } else { Exit::Unknown });
         }
     }
     Ok(Exit::Done)
 }
 
+fn describe_token(token: &TokenInfo) -> Value {
+    let mut json = json!({"name": token.name, "scope": token.scope});
+    if let Some(accounts) = &token.accounts {
+        json["accounts"] = json!(accounts);
+    }
+    json
+}
+
+fn join_numbers<T: ToString>(numbers: &[T]) -> String {
+    Vec::from_iter(numbers.iter().map(T::to_string)).join(", ")
+}
+
 fn create_scope_parser() -> impl TypedValueParser<Value = Scope> {
-    PossibleValuesParser::new(SCOPES.map(|(name, _)| name)).try_map(|text| {
-        SCOPES
-            .iter()
-            .find(|(name, _)| *name == text)
-            .map(|&(_, scope)| scope)
-            .ok_or("unknown scope")
+    PossibleValuesParser::new(Scope::ALL.map(Scope::get_name)).try_map(|text| {
+        Scope::ALL.into_iter().find(|scope| scope.get_name() == text).ok_or("unknown scope")
     })
 }

@@ -183,7 +183,7 @@ fn create_map() -> ClusterMap {
         currency_decimals: 2,
         nodes: vec![node; MEMBER_COUNT],
         placement: vec![vec![0, 1, 2]; SHARD_COUNT as usize],
-        tokens: vec![TokenInfo { name: "admin".into(), scope: Scope::Admin, digest: [0; 32] }],
+        tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
     }
 }
 

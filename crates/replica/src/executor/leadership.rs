@@ -17,6 +17,7 @@ use bursa_storage::StorageError;
 
 use super::ShardExecutor;
 use super::reads::Read;
+use super::tokens::TokenState;
 use crate::context::NodeContext;
 use crate::controller::Controller;
 use crate::message::{LeaderHint, Report};
@@ -36,7 +37,8 @@ pub struct Leadership {
     pub since: Duration,
     state: LeaderState,
     /// Ledger requests that are not finished, with their times of arrival.
-    open_requests: BTreeMap<RequestId, Duration>,
+    pub open_requests: BTreeMap<RequestId, Duration>,
+    pub tokens: TokenState,
     waiting_reads: Vec<(RequestId, Read)>,
     /// The index of a proposed cluster map, and who asked for it.
     map_proposal: Option<(u64, Option<RequestId>)>,
@@ -119,6 +121,7 @@ impl ShardExecutor {
             since: context.get_time(),
             state: LeaderState::Preparing { operations: Vec::new(), messages: Vec::new() },
             open_requests: BTreeMap::new(),
+            tokens: TokenState::default(),
             waiting_reads: Vec::new(),
             map_proposal: None,
             controller: (self.shard == CLUSTER_MAP_SHARD).then(|| Controller::new(&context.map)),
@@ -148,6 +151,7 @@ impl ShardExecutor {
         };
         let requests = (ended.open_requests.into_keys())
             .chain(held_requests)
+            .chain(ended.tokens.into_held_requests())
             .chain(ended.waiting_reads.into_iter().map(|(id, _)| id))
             .chain(ended.map_proposal.and_then(|(_, id)| id));
         for id in requests {
@@ -206,6 +210,11 @@ impl ShardExecutor {
                 let message =
                     format!("the cluster map is on shard {CLUSTER_MAP_SHARD}, not {}", self.shard);
                 return self.output.fail_request(id, RequestError::Invalid(message));
+            }
+            Operation::CommitTokens { map_version } => {
+                let result =
+                    leadership.tokens.add_confirmation(id, map_version, context.get_time());
+                return result.unwrap_or_else(|error| self.output.fail_request(id, error));
             }
             Operation::UpdateClusterMap(map) => Read::MapUpdate(map),
             Operation::GetClusterMap => Read::ClusterMap,

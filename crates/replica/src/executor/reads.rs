@@ -66,8 +66,12 @@ impl ShardExecutor {
             return Ok(());
         }
         let permit = context.limits.read_jobs.try_acquire().ok_or(RequestError::Overloaded)?;
+        let class = match &query {
+            HistoryQuery::GetTransfer { .. } => JobClass::Read,
+            _ => JobClass::Scan(request),
+        };
         let read = plan_read(&mut machine.history, shard, &config, query);
-        self.output.run_job(JobClass::Read, move || {
+        self.output.run_job(class, move || {
             let _permit = permit;
             ShardOutcome::HistoryRead { request, result: read() }
         });

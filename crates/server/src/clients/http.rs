@@ -4,31 +4,35 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::{Extension, Router};
 use bursa_api::{Api, ApiState, Problem};
+use bursa_budget::MemoryBudget;
 use bursa_client::Client;
 use bursa_protocol::wire::{UPGRADE_PATH, UPGRADE_PROTOCOL};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, watch};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
+use super::socket::ClientSocket;
 use super::{Principal, Sessions};
-use crate::socket::{READ_BUFFER_BYTES, accept_connection, configure_stream};
-use crate::tls::TLS_BUFFER_BYTES_MAX;
+use crate::connection_table::{Connection, ConnectionTable};
+use crate::socket::{accept_connection, configure_client_stream};
 
-/// Further HTTP connections wait in the listen backlog, and further upgrades are refused.
-const HTTP_CONNECTION_COUNT_MAX: usize = 8192;
-const BINARY_CONNECTION_COUNT_MAX: usize = 8192;
+/// The buffers of one connection, which no budget covers. The first holds one TLS record, and the
+/// last limits the size of a request's head.
+const TLS_READ_BUFFER_BYTES: usize = 17 << 10;
+const TLS_WRITE_BUFFER_BYTES: usize = 64 << 10;
+const HTTP_BUFFER_BYTES: usize = 32 << 10;
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -49,7 +53,13 @@ pub struct HttpServer {
 struct UpgradeState {
     gateway: Client,
     sessions: Arc<Sessions>,
-    connections: Arc<Semaphore>,
+}
+
+/// The limits of the client port.
+pub struct ClientLimits {
+    pub connections: Arc<ConnectionTable>,
+    /// Apart from that of the binary protocol, since an HTTP request waits for binary ones.
+    pub http_budget: Arc<MemoryBudget>,
 }
 
 impl HttpServer {
@@ -59,13 +69,16 @@ impl HttpServer {
         tls: Option<TlsAcceptor>,
         api: ApiState,
         sessions: Arc<Sessions>,
+        limits: ClientLimits,
     ) -> Self {
-        let connections = Arc::new(Semaphore::new(BINARY_CONNECTION_COUNT_MAX));
-        let state = UpgradeState { gateway: api.client.clone(), sessions, connections };
+        let budgets = [&limits.http_budget, sessions.get_budget()].map(Arc::clone);
+        let connections = Arc::clone(&limits.connections);
+        tokio::spawn(async move { connections.evict_stalled_connections(&budgets).await });
+        let state = UpgradeState { gateway: api.client.clone(), sessions };
         let upgrade = get(upgrade_connection).with_state(state);
         let api = Api::new(api, Router::new().route(UPGRADE_PATH, upgrade));
         let (shutdown, mut receiver) = watch::channel(());
-        let accept_loop = accept_connections(listener, tls, api, receiver.clone());
+        let accept_loop = accept_connections(listener, tls, api, limits, receiver.clone());
         tokio::spawn(async move {
             tokio::select! {
                 () = accept_loop => {}
@@ -87,44 +100,63 @@ async fn accept_connections(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
     api: Api,
+    limits: ClientLimits,
     shutdown: watch::Receiver<()>,
 ) {
-    let connections = Arc::new(Semaphore::new(HTTP_CONNECTION_COUNT_MAX));
-    while let Ok(permit) = Arc::clone(&connections).acquire_owned().await {
-        let (socket, address) = accept_connection(&listener).await;
-        let connection = serve_socket(socket, tls.clone(), api.clone(), shutdown.clone());
+    loop {
+        let (stream, address) = accept_connection(&listener).await;
+        if let Err(error) = configure_client_stream(&stream, SILENCE_TIMEOUT) {
+            tracing::debug!(%address, %error, "cannot configure a client connection");
+            continue;
+        }
+        let slot = limits.connections.admit_connection(limits.http_budget.add_connection()).await;
+        let connection = Arc::clone(&slot.connection);
+        let socket = ClientSocket::new(stream, slot);
+        let (tls, api, shutdown) = (tls.clone(), api.clone(), shutdown.clone());
         tokio::spawn(async move {
-            if let Err(error) = connection.await {
-                tracing::debug!(%address, %error, "client connection failed");
+            let serve = serve_socket(socket, &connection, tls, api, shutdown);
+            match connection.run_until_evicted(serve).await {
+                None => tracing::debug!(%address, "client connection evicted"),
+                Some(Err(error)) => tracing::debug!(%address, %error, "client connection failed"),
+                Some(Ok(())) => {}
             }
-            drop(permit);
         });
     }
 }
 
 async fn serve_socket(
-    socket: TcpStream,
+    socket: ClientSocket,
+    connection: &Arc<Connection>,
     tls: Option<TlsAcceptor>,
     api: Api,
     shutdown: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
-    configure_stream(&socket, SILENCE_TIMEOUT)?;
-    let Some(tls) = tls else { return serve_http(socket, api, shutdown).await };
-    let socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
+    let Some(tls) = tls else { return serve_http(socket, connection, api, shutdown).await };
+    let socket = BufReader::with_capacity(TLS_READ_BUFFER_BYTES, socket);
     let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
-    stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
-    serve_http(stream, api, shutdown).await
+    stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES));
+    serve_http(stream, connection, api, shutdown).await
 }
 
 async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    connection: &Arc<Connection>,
     api: Api,
     mut shutdown: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
-    let service = service_fn(move |request| api.serve_request(request.map(Body::new)));
+    let service = service_fn(move |request: Request<_>| {
+        let mut request = request.map(Body::new);
+        if request.uri().path() == UPGRADE_PATH {
+            request.extensions_mut().insert(Arc::clone(connection));
+        }
+        api.serve_request(request, connection.get_memory())
+    });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_HEAD_TIMEOUT)
+        .max_buf_size(HTTP_BUFFER_BYTES)
+        // Otherwise hyper may copy a body, and release its reservation before it is sent.
+        .writev(true)
         .serve_connection(TokioIo::new(stream), service)
         .with_upgrades();
     let mut connection = pin!(connection);
@@ -138,24 +170,25 @@ async fn serve_http(
 
 async fn upgrade_connection(
     State(state): State<UpgradeState>,
+    Extension(connection): Extension<Arc<Connection>>,
     request: Request,
 ) -> Result<Response, Problem> {
-    let token = bursa_api::authenticate(&state.gateway.get_map(), request.headers())?;
+    let digest = bursa_api::authenticate(&state.gateway.get_map(), request.headers())?.digest;
     let upgrade_headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE_PROTOCOL)];
     if request.headers().get(header::UPGRADE).is_none_or(|value| value != UPGRADE_PROTOCOL) {
         let detail = format!("expected the header `Upgrade: {UPGRADE_PROTOCOL}`");
         let problem = Problem::new(StatusCode::UPGRADE_REQUIRED, detail);
         return Ok((upgrade_headers, problem).into_response());
     }
-    let permit = state.connections.try_acquire_owned().map_err(|_| {
-        let detail = format!("the node has {BINARY_CONNECTION_COUNT_MAX} binary connections");
-        Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail)
-    })?;
-    tokio::spawn(async move {
+    let memory = state.sessions.get_budget().add_connection();
+    memory.set_client(&digest);
+    connection.set_memory(Arc::clone(&memory));
+    let serve = async move {
         if let Ok(stream) = hyper::upgrade::on(request).await {
-            state.sessions.serve_stream(Principal::Token(token.digest), TokioIo::new(stream)).await;
+            let principal = Principal::Token(digest);
+            state.sessions.serve_stream(principal, memory, TokioIo::new(stream)).await;
         }
-        drop(permit);
-    });
+    };
+    tokio::spawn(async move { connection.run_until_evicted(serve).await });
     Ok((StatusCode::SWITCHING_PROTOCOLS, upgrade_headers).into_response())
 }

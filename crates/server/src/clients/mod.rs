@@ -2,8 +2,11 @@
 
 mod gateway;
 mod http;
+mod reply_writer;
+mod request_reader;
 mod session;
+mod socket;
 
 pub use gateway::start_gateway;
-pub use http::HttpServer;
+pub use http::{ClientLimits, HttpServer};
 pub use session::{Principal, Sessions};

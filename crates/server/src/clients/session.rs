@@ -3,28 +3,37 @@
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
+use bursa_api::TokenLease;
+use bursa_budget::{ConnectionMemory, Encoders, MemoryBudget, MemoryClass};
 use bursa_client::{Client, ClientError, Connection};
 use bursa_protocol::wire::{REQUEST_FRAME_BYTES_MAX, RequestFrame, ResponseFrame, take_value};
 use bursa_protocol::{
-    ClusterMap, NodeId, ProcessUsage, Query, Request, RequestError, Response, ShardId,
+    BATCH_LENGTH_MAX, Caller, ClusterMap, NodeId, ProcessUsage, Query, Request, RequestError,
+    Response, Scope, ShardId,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Semaphore, mpsc, watch};
 
-use crate::driver::{Inbox, QueuedRequest, Reply, RequestCost, Responder};
-use crate::frames::{FrameReader, FrameWriter, decode_payload};
+use super::reply_writer::write_replies;
+use super::request_reader::RequestReader;
+use crate::driver::{
+    Flow, Inbox, QueuedRequest, REQUEST_BYTES, Reply, RequestCost, RequestPermit, Responder,
+};
+use crate::frames::decode_payload;
 use crate::peer::is_removed;
 use crate::usage::UsageMonitor;
 
-/// Memory for one connection's open requests and unsent replies. At the limit it is not read.
-const CONNECTION_BYTES_MAX: usize = 128 << 20;
+/// The open requests and unsent replies of one connection. At the limit it is not read.
+const OPEN_REQUESTS_MAX: usize = 1 << 16;
 
-/// Memory for the open reads of all connections. At the limit, a read gets `Overloaded`.
-const READ_BYTES_MAX: usize = 512 << 20;
+/// The response to a read of up to this size is reserved like a request, so it never waits.
+const SMALL_PAGE_BYTES_MAX: usize = 4 << 10;
 
-/// What an unsent refusal takes of `CONNECTION_BYTES_MAX`.
-const REFUSAL_BYTES: u32 = 1024;
+const RESERVATION_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+const OVERLOADED: Response = Response::Failed(RequestError::Overloaded);
 
 const LOCAL_QUEUE_LENGTH_MAX: usize = 1024;
 
@@ -33,7 +42,7 @@ const LOCAL_QUEUE_LENGTH_MAX: usize = 1024;
 pub enum Principal {
     /// The digest of a bearer token.
     Token([u8; 32]),
-    /// A gateway, which has checked its own client's token.
+    /// A gateway. It names the caller of each request that is not the node's own.
     Node(NodeId),
 }
 
@@ -41,8 +50,10 @@ pub enum Principal {
 pub struct Sessions {
     inbox: Arc<Inbox>,
     map: watch::Receiver<Arc<ClusterMap>>,
+    token_lease: Arc<TokenLease>,
     usage: Arc<UsageMonitor>,
-    read_budget: Arc<Semaphore>,
+    budget: Arc<MemoryBudget>,
+    encoders: Encoders,
     next_connection_id: AtomicU64,
     /// Runs delegated queries. Set later, since it connects to its own node through `Sessions`.
     gateway: OnceLock<Client>,
@@ -53,7 +64,8 @@ struct Session {
     sessions: Arc<Sessions>,
     connection_id: u64,
     principal: Principal,
-    budget: Arc<Semaphore>,
+    memory: Arc<ConnectionMemory>,
+    request_slots: Arc<Semaphore>,
     replies: mpsc::UnboundedSender<Reply>,
 }
 
@@ -61,17 +73,25 @@ impl Sessions {
     pub fn new(
         inbox: Arc<Inbox>,
         map: watch::Receiver<Arc<ClusterMap>>,
+        token_lease: Arc<TokenLease>,
         usage: Arc<UsageMonitor>,
+        budget: Arc<MemoryBudget>,
+        encoders: Encoders,
     ) -> Self {
-        let read_budget = Arc::new(Semaphore::new(READ_BYTES_MAX));
         Self {
             inbox,
             map,
+            token_lease,
             usage,
-            read_budget,
+            budget,
+            encoders,
             next_connection_id: AtomicU64::new(0),
             gateway: OnceLock::new(),
         }
+    }
+
+    pub fn get_budget(&self) -> &Arc<MemoryBudget> {
+        &self.budget
     }
 
     pub fn set_gateway(&self, gateway: &Client) {
@@ -82,18 +102,14 @@ impl Sessions {
     pub async fn serve_stream(
         self: Arc<Self>,
         principal: Principal,
+        memory: Arc<ConnectionMemory>,
         stream: impl AsyncRead + AsyncWrite,
     ) {
         let (reader, writer) = tokio::io::split(stream);
-        let (session, mut replies) = self.open_session(principal);
-        let write_replies = async {
-            let mut writer = FrameWriter::new(writer);
-            while let Some(reply) = replies.recv().await {
-                let take_next = || Some(self.finish_reply(replies.try_recv().ok()?));
-                writer.write_frames(self.finish_reply(reply), take_next).await?;
-            }
-            Ok(())
-        };
+        let (session, replies) = self.open_session(principal, memory);
+        let write_replies = write_replies(writer, replies, &self.encoders, |frame| {
+            self.complete_frame(principal, frame)
+        });
         if let Err(error) = tokio::try_join!(session.read_requests(reader), write_replies) {
             tracing::debug!(%error, "binary connection ended");
         }
@@ -103,16 +119,19 @@ impl Sessions {
     pub fn connect_locally(self: Arc<Self>, principal: Principal) -> Connection {
         let (requests, mut request_receiver) = mpsc::channel(LOCAL_QUEUE_LENGTH_MAX);
         let (response_sender, responses) = mpsc::channel(LOCAL_QUEUE_LENGTH_MAX);
-        let (session, mut replies) = self.open_session(principal);
+        let (session, mut replies) = self.open_session(principal, self.budget.add_connection());
         tokio::spawn(async move {
             while let Some(frame) = request_receiver.recv().await {
                 session.submit_request(frame).await;
             }
         });
         tokio::spawn(async move {
-            while let Some(reply) = replies.recv().await
-                && response_sender.send(self.finish_reply(reply)).await.is_ok()
-            {}
+            while let Some(mut reply) = replies.recv().await {
+                self.complete_frame(principal, &mut reply.frame);
+                if response_sender.send(reply.frame).await.is_err() {
+                    return;
+                }
+            }
         });
         Connection { requests, responses }
     }
@@ -120,17 +139,28 @@ impl Sessions {
     fn open_session(
         self: &Arc<Self>,
         principal: Principal,
+        memory: Arc<ConnectionMemory>,
     ) -> (Session, mpsc::UnboundedReceiver<Reply>) {
         let (replies, receiver) = mpsc::unbounded_channel();
-        let budget = Arc::new(Semaphore::new(CONNECTION_BYTES_MAX));
-        let connection_id = self.next_connection_id.fetch_add(1, Ordering::Relaxed);
-        (
-            Session { sessions: Arc::clone(self), connection_id, principal, budget, replies },
-            receiver,
-        )
+        let session = Session {
+            sessions: Arc::clone(self),
+            connection_id: self.next_connection_id.fetch_add(1, Ordering::Relaxed),
+            principal,
+            memory,
+            request_slots: Arc::new(Semaphore::new(OPEN_REQUESTS_MAX)),
+            replies,
+        };
+        (session, receiver)
     }
 
-    /// The permits of `responder` bound the number of these tasks.
+    fn dispatch_request(&self, request: QueuedRequest) {
+        match request.request {
+            Request::Delegate(query) => self.spawn_query(query, request.responder),
+            _ => self.inbox.push_request(request),
+        }
+    }
+
+    /// The permit of `responder` bounds the number of these tasks.
     fn spawn_query(&self, query: Query, responder: Responder) {
         let Some(gateway) = self.gateway.get().cloned() else {
             let error = RequestError::Unavailable("the node is starting".into());
@@ -145,22 +175,27 @@ impl Sessions {
         });
     }
 
-    /// Adds what the core cannot know, and releases the request's permits.
-    fn finish_reply(&self, mut reply: Reply) -> ResponseFrame {
+    /// Adds what the core cannot know, and removes what `principal` may not see.
+    fn complete_frame(&self, principal: Principal, frame: &mut ResponseFrame) {
+        if let (Response::ClusterMap(map), Principal::Token(digest)) =
+            (&mut frame.response, principal)
+            && !map.tokens.iter().any(|token| token.digest == digest && token.scope == Scope::Admin)
+        {
+            Arc::make_mut(map).tokens.clear();
+        }
         // The status of a delegated query already has the usage of its own node.
-        if let Response::NodeStatus(status) = &mut reply.frame.response
+        if let Response::NodeStatus(status) = &mut frame.response
             && status.process == ProcessUsage::default()
         {
             status.process = self.usage.get_usage();
         }
-        reply.frame
     }
 }
 
 impl Session {
     /// After a malformed frame it returns `Ok`, so that the open requests are still answered.
     async fn read_requests(self, reader: impl AsyncRead + Unpin) -> io::Result<()> {
-        let mut reader = FrameReader::new(reader, REQUEST_FRAME_BYTES_MAX);
+        let mut reader = RequestReader::new(reader, Arc::clone(&self.memory));
         let error = loop {
             match self.read_request(&mut reader).await {
                 Ok(()) => {}
@@ -172,81 +207,156 @@ impl Session {
             "a frame must hold one request of at most {REQUEST_FRAME_BYTES_MAX} bytes: {error}"
         );
         // The frame's tag is unknown.
-        let responder = Responder::new(u64::MAX, self.replies.clone());
-        responder.send_last(Response::Failed(RequestError::Invalid(message)));
+        self.refuse_request(u64::MAX, RequestError::Invalid(message)).await;
         Ok(())
     }
 
     /// Refuses excess transfers before decoding them, so that a refusal costs only the read.
     async fn read_request(
         &self,
-        reader: &mut FrameReader<impl AsyncRead + Unpin>,
+        reader: &mut RequestReader<impl AsyncRead + Unpin>,
     ) -> io::Result<()> {
         let payload = reader.read_payload().await?;
-        if let Some((tag, shard)) = peek_transfer_header(&payload)
-            && !self.sessions.inbox.has_transfer_capacity(self.connection_id, shard)
+        let header = ShardHeader::peek(&payload.bytes);
+        if let Some(ShardHeader { tag, shard, caller, is_transfer: true }) = header
+            && !self.sessions.inbox.has_transfer_capacity(self.get_flow(shard, caller.as_ref()))
         {
-            let responder = self.create_responder(tag, REFUSAL_BYTES).await;
-            responder.send_last(Response::Failed(RequestError::Overloaded));
-        } else {
-            self.submit_request(decode_payload(&payload)?).await;
+            self.refuse_request(tag, RequestError::Overloaded).await;
+            return Ok(());
+        }
+        match (decode_payload(&payload.bytes), header) {
+            (Ok(frame), _) => self.submit_request(frame).await,
+            (Err(_), Some(ShardHeader { tag, .. })) => {
+                let message = format!(
+                    "the operation is malformed, or has a list of more than {BATCH_LENGTH_MAX} items"
+                );
+                self.refuse_request(tag, RequestError::Invalid(message)).await;
+            }
+            (Err(error), None) => return Err(error),
         }
         Ok(())
     }
 
     async fn submit_request(&self, RequestFrame { tag, request }: RequestFrame) {
+        let request = match self.authorize_request(request) {
+            Ok(request) => request,
+            Err(error) => return self.refuse_request(tag, error).await,
+        };
+        let memory = self.get_request_memory();
+        let mut responder = self.create_responder(tag, &memory).await;
+        match &request {
+            Request::Shard { shard, .. } => responder.flow = self.get_flow(*shard, None),
+            Request::Forwarded { shard, caller, .. } => {
+                responder.flow = self.get_flow(*shard, Some(caller));
+                memory.set_client(&caller.token_digest);
+            }
+            _ => {}
+        }
         let cost = RequestCost::estimate(&request);
-        let mut responder = self.create_responder(tag, cost.bytes).await;
-        let admission = self.authorize_request(&request).and_then(|()| {
-            if !cost.is_write {
-                let budget = Arc::clone(&self.sessions.read_budget);
-                let permit = budget.try_acquire_many_owned(cost.bytes);
-                responder.permits[1] = Some(permit.map_err(|_| RequestError::Overloaded)?);
-            }
-            Ok(())
+        let is_large = cost.page_bytes > SMALL_PAGE_BYTES_MAX;
+        let request_bytes = cost.request_bytes + if is_large { 0 } else { cost.page_bytes };
+        match memory.try_reserve(MemoryClass::Request, request_bytes) {
+            Some(reservation) => responder.permit.reservation.merge(reservation),
+            None => return responder.send_last(OVERLOADED),
+        }
+        let mut request = QueuedRequest { request, cost, responder };
+        if !is_large {
+            return self.sessions.dispatch_request(request);
+        }
+        // The connection's other requests do not wait with this one.
+        let sessions = Arc::clone(&self.sessions);
+        tokio::spawn(async move {
+            let reservation = tokio::select! {
+                reservation = memory.reserve(MemoryClass::Page, cost.page_bytes) => reservation,
+                () = request.responder.replies.closed() => None,
+            };
+            let Some(reservation) = reservation else {
+                return request.responder.send_last(OVERLOADED);
+            };
+            request.responder.permit.reservation.merge(reservation);
+            sessions.dispatch_request(request);
         });
-        match (admission, request) {
-            (Ok(()), Request::Delegate(query)) => self.sessions.spawn_query(query, responder),
-            (Ok(()), request) => self
-                .sessions
-                .inbox
-                .push_request(self.connection_id, QueuedRequest { request, cost, responder }),
-            (Err(error), _) => responder.send_last(Response::Failed(error)),
-        }
     }
 
-    /// Uses the current map, so that a revocation also applies to open connections.
-    fn authorize_request(&self, request: &Request) -> Result<(), RequestError> {
+    /// A gateway carries the requests of many clients, so each is accounted for by itself.
+    fn get_request_memory(&self) -> Arc<ConnectionMemory> {
         match self.principal {
-            Principal::Node(node) if is_removed(&self.sessions.map.borrow(), node) => {
-                Err(RequestError::Unauthorized)
-            }
-            Principal::Node(_) => Ok(()),
-            Principal::Token(digest) => {
-                let required = request.get_required_scope();
-                let map = self.sessions.map.borrow();
-                match map.tokens.iter().find(|token| token.digest == digest) {
-                    Some(token) if token.scope >= required => Ok(()),
-                    Some(_) => Err(RequestError::Forbidden { required }),
-                    None => Err(RequestError::Unauthorized),
-                }
-            }
+            Principal::Token(_) => Arc::clone(&self.memory),
+            Principal::Node(_) => self.sessions.budget.add_connection(),
         }
     }
 
-    /// Waits until the connection's memory budget has `bytes` free.
-    async fn create_responder(&self, tag: u64, bytes: u32) -> Responder {
-        let permit = Arc::clone(&self.budget).acquire_many_owned(bytes).await.ok();
-        Responder { permits: [permit, None], ..Responder::new(tag, self.replies.clone()) }
+    fn get_flow(&self, shard: ShardId, caller: Option<&Caller>) -> Flow {
+        let origin_id = caller.map_or(0, |caller| caller.connection_id);
+        Flow { connection_id: self.connection_id, origin_id, shard }
+    }
+
+    /// Checks `request` against the node's current map, and names its caller for the shard.
+    fn authorize_request(&self, request: Request) -> Result<Request, RequestError> {
+        let map = self.sessions.map.borrow();
+        let token_digest = match self.principal {
+            Principal::Node(node) if is_removed(&map, node) => {
+                return Err(RequestError::Unauthorized);
+            }
+            Principal::Node(_) => return Ok(request),
+            Principal::Token(digest) => digest,
+        };
+        // It only hastens what each shard does anyway, and lets a client revoke its own token.
+        if let Request::Delegate(Query::CommitTokens { map_version, .. }) = request {
+            let error =
+                || RequestError::Unavailable(format!("the node lacks map version {map_version}"));
+            return (map_version <= map.version).then_some(request).ok_or_else(error);
+        }
+        let token = map.find_token(&token_digest).ok_or(RequestError::Unauthorized)?;
+        token.authorize_request(&request)?;
+        match request {
+            Request::Shard { shard, operation } => {
+                let caller = Caller { token_digest, map_version: map.version, connection_id: 0 };
+                Ok(Request::Forwarded { shard, caller, operation })
+            }
+            // A client needs the addresses to reach any other node.
+            Request::GetClusterMap => Ok(request),
+            _ => self.sessions.token_lease.check_token(token).map(|()| request),
+        }
+    }
+
+    async fn refuse_request(&self, tag: u64, error: RequestError) {
+        let responder = self.create_responder(tag, &self.get_request_memory()).await;
+        responder.send_last(Response::Failed(error));
+    }
+
+    /// Even a refusal takes memory, so this waits for it, and the connection is not read meanwhile.
+    async fn create_responder(&self, tag: u64, memory: &Arc<ConnectionMemory>) -> Responder {
+        let _slot = Arc::clone(&self.request_slots).acquire_owned().await.ok();
+        let reservation = loop {
+            match memory.reserve(MemoryClass::Request, REQUEST_BYTES).await {
+                Some(reservation) => break reservation,
+                None => tokio::time::sleep(RESERVATION_RETRY_DELAY).await,
+            }
+        };
+        let (permit, replies) = (RequestPermit { reservation, _slot }, self.replies.clone());
+        Responder { tag, flow: self.get_flow(0, None), replies, permit, transfer_permit: None }
     }
 }
 
-/// Returns the tag and the shard if `payload` starts like a `RequestFrame` of transfers.
-fn peek_transfer_header(mut payload: &[u8]) -> Option<(u64, ShardId)> {
-    // `Request::Shard`, `Operation::Ledger` and `LedgerOperation::Transfer` are each variant 0.
-    match take_value(&mut payload).ok()? {
-        (tag, 0_u32, shard, 0_u32, 0_u32) => Some((tag, shard)),
-        _ => None,
+/// The start of a `RequestFrame` for a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct ShardHeader {
+    tag: u64,
+    shard: ShardId,
+    caller: Option<Caller>,
+    is_transfer: bool,
+}
+
+impl ShardHeader {
+    fn peek(mut payload: &[u8]) -> Option<Self> {
+        // `Request::Shard` is variant 0 and `Request::Forwarded` is variant 1.
+        let (tag, variant @ (0_u32 | 1), shard) = take_value(&mut payload).ok()? else {
+            return None;
+        };
+        let caller = (variant == 1).then(|| take_value(&mut payload)).transpose().ok()?;
+        // `Operation::Ledger` and `LedgerOperation::Transfer` are each variant 0.
+        Some(Self { tag, shard, caller, is_transfer: payload.starts_with(&[0, 0]) })
     }
 }
 
@@ -258,10 +368,16 @@ mod tests {
     use super::*;
 
     fn peek_operation(operation: Operation) -> Option<(u64, ShardId)> {
-        let request = Request::Shard { shard: 300, operation };
-        let mut payload = Vec::new();
-        encode_value(&RequestFrame { tag: 1 << 40, request }, &mut payload);
-        peek_transfer_header(&payload)
+        let caller = Caller { token_digest: [1; 32], map_version: 2, connection_id: 3 };
+        let forwarded = Request::Forwarded { shard: 300, caller, operation: operation.clone() };
+        let [header, forwarded] =
+            [Request::Shard { shard: 300, operation }, forwarded].map(|request| {
+                let mut payload = Vec::new();
+                encode_value(&RequestFrame { tag: 1 << 40, request }, &mut payload);
+                ShardHeader::peek(&payload).unwrap()
+            });
+        assert_eq!(forwarded, ShardHeader { caller: Some(caller), ..header });
+        header.is_transfer.then_some((header.tag, header.shard))
     }
 
     #[test]
@@ -272,6 +388,6 @@ mod tests {
         assert_eq!(peek_operation(Operation::Ledger(probe)), None);
         let query = HistoryQuery::GetEvents { first_index: 0, limit: 0 };
         assert_eq!(peek_operation(Operation::History(query)), None);
-        assert_eq!(peek_transfer_header(&[]), None);
+        assert_eq!(ShardHeader::peek(&[]), None);
     }
 }

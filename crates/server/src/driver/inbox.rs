@@ -9,14 +9,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bursa_protocol::{LedgerOperation, Operation, Request, RequestError, Response, ShardId};
+use bursa_budget::FairQueue;
+use bursa_protocol::{LedgerOperation, Operation, RequestError, Response};
 use bursa_replica::Input;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use self::budget::TransferBudget;
 pub use self::budget::TransferPermit;
-use self::budget::{Flow, TransferBudget};
-use super::QueuedRequest;
+use super::{Flow, QueuedRequest};
 
 /// The limits on requests are in the units of `RequestCost::work`.
 const QUEUED_WRITE_WORK_MAX: u32 = 1 << 21;
@@ -24,8 +25,11 @@ const QUEUED_READ_WORK_MAX: u32 = 1 << 19;
 const BATCH_WRITE_WORK_MAX: u32 = 1 << 16;
 const BATCH_READ_WORK_MAX: u32 = 1 << 12;
 
-/// While writes arrive, reads are paced to one unit of work per this time, which is about a fifth
-/// of the thread.
+/// A read of more work has another queue, so that its pause does not delay the light ones.
+const LIGHT_READ_WORK_MAX: u32 = 1 << 8;
+
+/// While writes arrive, each queue of reads is paced to one unit of work per this time, which is
+/// about a fifth of the thread.
 const READ_PACE: Duration = Duration::from_micros(1);
 const READ_PACING_DURATION: Duration = Duration::from_millis(100);
 
@@ -57,18 +61,19 @@ pub struct Batch {
 
 struct Queues {
     events: Vec<Event>,
-    writes: RequestQueue,
-    reads: RequestQueue,
-    next_read: Instant,
+    writes: VecDeque<QueuedRequest>,
+    write_work: u32,
+    /// The light reads, then the heavy ones.
+    reads: [ReadQueue; 2],
     pace_reads_until: Instant,
     /// Set while the thread waits and has not been notified.
     waiting_until: Option<Instant>,
 }
 
-#[derive(Default)]
-struct RequestQueue {
-    requests: VecDeque<QueuedRequest>,
+struct ReadQueue {
+    requests: FairQueue<Flow, QueuedRequest>,
     work: u32,
+    next_read: Instant,
 }
 
 impl Inbox {
@@ -76,9 +81,13 @@ impl Inbox {
         let now = Instant::now();
         let queues = Queues {
             events: Vec::new(),
-            writes: RequestQueue::default(),
-            reads: RequestQueue::default(),
-            next_read: now,
+            writes: VecDeque::new(),
+            write_work: 0,
+            reads: [(); 2].map(|()| ReadQueue {
+                requests: FairQueue::default(),
+                work: 0,
+                next_read: now,
+            }),
             pace_reads_until: now,
             waiting_until: None,
         };
@@ -92,32 +101,25 @@ impl Inbox {
     }
 
     /// If false, `push_request` would refuse transfers, so they need not be decoded.
-    pub fn has_transfer_capacity(&self, connection_id: u64, shard: ShardId) -> bool {
-        self.transfer_budget.has_capacity(Flow { connection_id, shard })
+    pub fn has_transfer_capacity(&self, flow: Flow) -> bool {
+        self.transfer_budget.has_capacity(flow)
     }
 
     /// Answers with `Overloaded` if the request's queue or the transfer budget is full.
-    pub fn push_request(&self, connection_id: u64, request: QueuedRequest) {
-        if let Request::Shard { shard, operation: Operation::Ledger(operation) } = &request.request
+    pub fn push_request(&self, mut request: QueuedRequest) {
+        if let Some((_, Operation::Ledger(operation))) = request.request.get_shard_operation()
             && let LedgerOperation::Transfer { transfers, .. } = operation
         {
-            let flow = Flow { connection_id, shard: *shard };
-            match self.transfer_budget.try_acquire(flow, transfers.len() as u32) {
+            match self.transfer_budget.try_acquire(request.responder.flow, transfers.len() as u32) {
                 None => return request.responder.send_last(OVERLOADED),
-                permit => request.responder.transfer_permit.set(permit),
+                permit => request.responder.transfer_permit = permit,
             }
         }
         let mut queues = self.queues.lock();
-        let (queue, work_max) = match request.cost.is_write {
-            true => (&mut queues.writes, QUEUED_WRITE_WORK_MAX),
-            false => (&mut queues.reads, QUEUED_READ_WORK_MAX),
-        };
-        if queue.work >= work_max {
+        if let Some(refused) = queues.push_request(request) {
             drop(queues);
-            return request.responder.send_last(OVERLOADED);
+            return refused.responder.send_last(OVERLOADED);
         }
-        queue.work += request.cost.work;
-        queue.requests.push_back(request);
         self.wake_thread(queues, |wake_time| wake_time > Instant::now() + WAKE_DELAY_MAX);
     }
 
@@ -131,9 +133,9 @@ impl Inbox {
     /// Waits for input or until `deadline`, and moves the input into the empty `batch`.
     pub fn take_batch(&self, deadline: Instant, batch: &mut Batch) {
         let mut queues = self.queues.lock();
-        if queues.events.is_empty() && queues.writes.requests.is_empty() {
-            let has_reads = !queues.reads.requests.is_empty();
-            let wake_time = if has_reads { deadline.min(queues.next_read) } else { deadline };
+        if queues.events.is_empty() && queues.writes.is_empty() {
+            let waiting_reads = queues.reads.iter().filter(|queue| !queue.requests.is_empty());
+            let wake_time = waiting_reads.map(|queue| queue.next_read).fold(deadline, Instant::min);
             if wake_time > Instant::now() {
                 queues.waiting_until = Some(wake_time);
                 self.wake.wait_until(&mut queues, wake_time);
@@ -145,42 +147,78 @@ impl Inbox {
 }
 
 impl Queues {
+    /// Returns the request if its queue is full.
+    fn push_request(&mut self, request: QueuedRequest) -> Option<QueuedRequest> {
+        let work = request.cost.work;
+        let reads = &mut self.reads[usize::from(work > LIGHT_READ_WORK_MAX)];
+        if request.cost.is_write && self.write_work < QUEUED_WRITE_WORK_MAX {
+            self.write_work += work;
+            self.writes.push_back(request);
+        } else if !request.cost.is_write && reads.work < QUEUED_READ_WORK_MAX {
+            reads.work += work;
+            reads.requests.push_item(request.responder.flow, work.into(), request);
+        } else {
+            return Some(request);
+        }
+        None
+    }
+
     fn fill_batch(&mut self, batch: &mut Batch, now: Instant) {
         std::mem::swap(&mut self.events, &mut batch.events);
-        if self.writes.take_requests(BATCH_WRITE_WORK_MAX, &mut batch.requests) > 0 {
+        let work = batch.take_requests(BATCH_WRITE_WORK_MAX, || self.writes.pop_front());
+        self.write_work -= work;
+        if work > 0 {
             self.pace_reads_until = now + READ_PACING_DURATION;
         }
-        if now >= self.next_read {
-            let work = self.reads.take_requests(BATCH_READ_WORK_MAX, &mut batch.requests);
+        for queue in self.reads.iter_mut().filter(|queue| now >= queue.next_read) {
+            let work = batch.take_requests(BATCH_READ_WORK_MAX, || queue.requests.pop_item());
+            queue.work -= work;
             if now < self.pace_reads_until {
-                self.next_read = now + READ_PACE * work;
+                queue.next_read = now + READ_PACE * work;
             }
         }
     }
 }
 
-impl RequestQueue {
+impl Batch {
     /// Takes requests until their work reaches `work_max`, and returns that work.
-    fn take_requests(&mut self, work_max: u32, output: &mut Vec<QueuedRequest>) -> u32 {
+    fn take_requests(
+        &mut self,
+        work_max: u32,
+        mut pop: impl FnMut() -> Option<QueuedRequest>,
+    ) -> u32 {
         let mut work = 0;
         while work < work_max
-            && let Some(request) = self.requests.pop_front()
+            && let Some(request) = pop()
         {
             work += request.cost.work;
-            output.push(request);
+            self.requests.push(request);
         }
-        self.work -= work;
         work
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use bursa_protocol::{TransferUpdates, Wait};
+    use bursa_budget::MemoryBudget;
+    use bursa_protocol::{Request, TransferUpdates, Wait};
     use tokio::sync::mpsc;
 
     use super::*;
-    use crate::driver::{Reply, RequestCost, Responder};
+    use crate::driver::{Reply, RequestCost, RequestPermit, Responder};
+
+    fn create_request(
+        request: Request,
+        is_write: bool,
+        work: u32,
+        replies: mpsc::UnboundedSender<Reply>,
+    ) -> QueuedRequest {
+        let reservation = MemoryBudget::new(0).add_connection().force_reserve(0);
+        let (flow, permit) = (Flow::default(), RequestPermit { reservation, _slot: None });
+        let responder = Responder { tag: 0, flow, replies, permit, transfer_permit: None };
+        let cost = RequestCost { is_write, work, request_bytes: 0, page_bytes: 0 };
+        QueuedRequest { request, cost, responder }
+    }
 
     fn push_requests(
         inbox: &Inbox,
@@ -190,12 +228,12 @@ mod tests {
     ) -> mpsc::UnboundedReceiver<Reply> {
         let (replies, receiver) = mpsc::unbounded_channel();
         for _ in 0..count {
-            let responder = Responder::new(0, replies.clone());
-            let cost = RequestCost { is_write, work, bytes: 0 };
-            inbox.push_request(
-                0,
-                QueuedRequest { request: Request::GetNodeStatus, cost, responder },
-            );
+            inbox.push_request(create_request(
+                Request::GetNodeStatus,
+                is_write,
+                work,
+                replies.clone(),
+            ));
         }
         receiver
     }
@@ -227,17 +265,15 @@ mod tests {
         while receiver.is_empty() {
             let transfers = LedgerOperation::Transfer { transfers: Vec::new(), wait: Wait::Saved };
             let request = Request::Shard { shard: 3, operation: Operation::Ledger(transfers) };
-            let cost = RequestCost { is_write: true, work: 1, bytes: 0 };
-            let responder = Responder::new(0, replies.clone());
-            inbox.push_request(7, QueuedRequest { request, cost, responder });
+            inbox.push_request(create_request(request, true, 1, replies.clone()));
         }
         assert_eq!(receiver.try_recv().unwrap().frame.response, OVERLOADED);
 
         let mut batch = Batch::default();
         inbox.take_batch(Instant::now(), &mut batch);
-        assert!(!inbox.has_transfer_capacity(7, 3));
+        assert!(!inbox.has_transfer_capacity(Flow::default()));
         batch.requests[0].responder.send_update(Response::Transfers(TransferUpdates::default()));
-        assert!(inbox.has_transfer_capacity(7, 3));
+        assert!(inbox.has_transfer_capacity(Flow::default()));
     }
 
     #[test]
@@ -249,6 +285,9 @@ mod tests {
         push_requests(&inbox, true, BATCH_WRITE_WORK_MAX, 2);
         assert_eq!(count_batch(&inbox, now), (0, 1, 1));
         assert_eq!(count_batch(&inbox, now), (0, 1, 0));
+        // A light read does not wait for the pause of the heavy ones.
+        push_requests(&inbox, false, LIGHT_READ_WORK_MAX, 1);
+        assert_eq!(count_batch(&inbox, now), (0, 0, 1));
         assert_eq!(count_batch(&inbox, now + READ_PACE * BATCH_READ_WORK_MAX), (0, 0, 1));
     }
 }

@@ -6,15 +6,17 @@ use std::sync::Arc;
 use bursa_replica::{Input, Job, JobClass};
 use crossbeam_channel::Sender;
 
-use super::{Event, Inbox};
+use super::scans::ScanPool;
+use super::{Event, Flow, Inbox};
 use crate::process::spawn_thread;
 
 /// Each class has its own threads, so that no job delays one of another class. The core bounds
-/// the WAL and background queues, and the memory budget for reads bounds the third.
+/// the WAL and background queues, and the memory budget for reads bounds the others.
 pub struct JobPools {
     wal: Sender<Job>,
     background: Sender<Job>,
     read: Sender<Job>,
+    scans: Arc<ScanPool>,
 }
 
 impl JobPools {
@@ -23,14 +25,16 @@ impl JobPools {
             wal: start_pool("wal", 1, inbox)?,
             background: start_pool("background", (core_count / 8).clamp(3, 4), inbox)?,
             read: start_pool("read", (core_count / 4).clamp(1, 8), inbox)?,
+            scans: ScanPool::start((core_count / 4).clamp(2, 8), inbox)?,
         })
     }
 
-    pub fn submit_job(&self, job: Job) {
+    pub fn submit_job(&self, job: Job, get_flow: impl FnOnce(u64) -> Flow) {
         let pool = match job.get_class() {
             JobClass::Wal => &self.wal,
             JobClass::Background => &self.background,
             JobClass::Read => &self.read,
+            JobClass::Scan(request) => return self.scans.submit_scan(get_flow(request), job),
         };
         pool.send(job).expect("job threads outlive their pool");
     }

@@ -3,10 +3,12 @@
 mod inbox;
 mod jobs;
 mod request;
+mod scans;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use bursa_api::TokenLease;
 use bursa_protocol::{ClusterMap, Response, Time};
 use bursa_replica::{Effect, Input, Node};
 use bursa_storage::StorageError;
@@ -16,7 +18,9 @@ use tokio::sync::{oneshot, watch};
 use self::inbox::Batch;
 pub use self::inbox::{Event, Inbox};
 pub use self::jobs::JobPools;
-pub use self::request::{QueuedRequest, Reply, RequestCost, Responder};
+pub use self::request::{
+    Flow, QueuedRequest, REQUEST_BYTES, Reply, RequestCost, RequestPermit, Responder, measure_page,
+};
 use crate::peer::Links;
 
 const LOAD_REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,6 +38,7 @@ pub struct Driver {
     responders: HashMap<u64, Responder>,
     next_request_id: u64,
     handover: Option<Handover>,
+    token_lease: Arc<TokenLease>,
     /// Dropped once the core has confirmed its map.
     map_confirmation: Option<oneshot::Sender<()>>,
 }
@@ -65,8 +70,13 @@ impl Driver {
             responders,
             next_request_id: 0,
             handover: None,
+            token_lease: Arc::default(),
             map_confirmation: Some(map_confirmation),
         }
+    }
+
+    pub fn get_token_lease(&self) -> &Arc<TokenLease> {
+        &self.token_lease
     }
 
     /// Returns only after a fatal disk error.
@@ -85,6 +95,9 @@ impl Driver {
             }
             effects.drain(..).for_each(|effect| self.execute_effect(effect));
             self.poll_handover(now);
+            if self.node.is_in_contact() {
+                self.token_lease.renew_lease();
+            }
 
             self.map_confirmation.take_if(|_| self.node.is_map_confirmed());
             let deadline = self.clock.origin + self.node.get_deadline();
@@ -129,7 +142,7 @@ impl Driver {
         match effect {
             Effect::Send { peer, lane, packet } => self.links.send_packet(peer, lane, packet),
             Effect::Respond { id, response } => self.send_response(id, response),
-            Effect::Run(job) => self.jobs.submit_job(job),
+            Effect::Run(job) => self.jobs.submit_job(job, |id| self.responders[&id].flow),
             Effect::MapChanged(map) => {
                 tracing::debug!(version = map.version, "cluster map changed");
                 self.map.send_replace(map);
@@ -142,7 +155,7 @@ impl Driver {
         if response.is_last() {
             self.responders.remove(&id).expect(REASON).send_last(response);
         } else {
-            self.responders.get(&id).expect(REASON).send_update(response);
+            self.responders.get_mut(&id).expect(REASON).send_update(response);
         }
     }
 }

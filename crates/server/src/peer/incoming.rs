@@ -7,35 +7,35 @@ use bursa_protocol::NodeId;
 use bursa_replica::{Input, Lane, PACKET_BYTES_MAX};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::handshake::IncomingStream;
 use super::{Network, Purpose, is_removed};
 use crate::clients::{Principal, Sessions};
+use crate::connection_table::{ConnectionSlot, ConnectionTable};
 use crate::driver::Event;
 use crate::frames::FrameReader;
 use crate::socket::accept_connection;
 
-/// Connections that have not authenticated yet. Further ones wait in the listen backlog.
-const HANDSHAKE_COUNT_MAX: usize = 1024;
-
 /// The memory of a queued packet beyond its encoded size.
 const PACKET_OVERHEAD_BYTES: usize = 256;
 
+/// `handshakes` limits the connections that have not authenticated yet.
 /// Gateway connections are served on `client_runtime`, so that they cannot delay packets.
 pub async fn serve_peers(
     listener: TcpListener,
     network: Arc<Network>,
     sessions: Arc<Sessions>,
+    handshakes: Arc<ConnectionTable>,
     client_runtime: Handle,
 ) {
-    let handshakes = Arc::new(Semaphore::new(HANDSHAKE_COUNT_MAX));
     let acceptor = Arc::new(Acceptor { network, sessions, client_runtime });
-    while let Ok(permit) = Arc::clone(&handshakes).acquire_owned().await {
+    loop {
         let (socket, address) = accept_connection(&listener).await;
+        let slot =
+            handshakes.admit_connection(acceptor.sessions.get_budget().add_connection()).await;
         let acceptor = Arc::clone(&acceptor);
         tokio::spawn(async move {
-            match acceptor.serve_connection(socket, permit).await {
+            match acceptor.serve_connection(socket, slot).await {
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     tracing::warn!(%address, %error, "invalid data on the peer port");
                 }
@@ -56,16 +56,19 @@ impl Acceptor {
     async fn serve_connection(
         &self,
         socket: TcpStream,
-        handshake_permit: OwnedSemaphorePermit,
+        handshake_slot: ConnectionSlot,
     ) -> io::Result<()> {
-        let (peer, purpose, stream) = self.network.accept_peer(socket).await?;
-        drop(handshake_permit);
+        let handshake =
+            handshake_slot.connection.run_until_evicted(self.network.accept_peer(socket));
+        let (peer, purpose, stream) = handshake.await.ok_or(io::ErrorKind::ConnectionAborted)??;
+        let memory = handshake_slot.connection.get_memory();
+        drop(handshake_slot);
         self.network.get_arrival_signal(peer).notify_waiters();
         match purpose {
             Purpose::Packets(lane) => self.receive_packets(peer, lane, stream).await,
             Purpose::Gateway => {
                 let session =
-                    Arc::clone(&self.sessions).serve_stream(Principal::Node(peer), stream);
+                    Arc::clone(&self.sessions).serve_stream(Principal::Node(peer), memory, stream);
                 self.client_runtime.spawn(session);
                 Ok(())
             }

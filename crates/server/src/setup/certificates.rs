@@ -1,6 +1,7 @@
 //! The cluster's certificate authority.
 
 use anyhow::Context;
+use bursa_client::identity::get_peer_name;
 use bursa_protocol::NodeId;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -20,11 +21,6 @@ pub struct Credentials {
     pub ca_certificate_pem: String,
     pub certificate_pem: String,
     pub key_pem: String,
-}
-
-/// Returns the DNS name in a node's certificate that proves its id. It is never resolved.
-pub fn get_peer_name(node: NodeId) -> String {
-    format!("node-{node}.bursa.invalid")
 }
 
 impl Authority {

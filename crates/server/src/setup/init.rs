@@ -75,7 +75,7 @@ fn create_map(options: &InitOptions, token: &str) -> anyhow::Result<ClusterMap> 
         currency_decimals,
         placement: bursa_placement::create_placement(ledger.shard_count, &nodes),
         nodes,
-        tokens: vec![TokenInfo { name: "admin".into(), scope: Scope::Admin, digest }],
+        tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, digest)],
     })
 }
 
@@ -119,6 +119,7 @@ fn write_cluster(
         endpoints: map.nodes.iter().map(|info| format_endpoint(info, client_tls)).collect(),
         token,
         ca_file: client_tls.then(|| CA_CERTIFICATE_FILE.into()),
+        removed_nodes: Vec::new(),
     };
     create_file(&get_client_config_path(directory), &toml::to_string(&config)?, SECRET_MODE)?;
     sync_directory(directory)

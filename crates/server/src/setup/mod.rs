@@ -15,11 +15,11 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use bursa_protocol::NodeId;
 
-pub use certificates::{Credentials, get_peer_name};
+pub use certificates::Credentials;
 pub use host::Host;
 pub use init::{InitOptions, holds_cluster, init_cluster};
 pub use node_directory::{NodeDirectory, get_state_directory};
-pub use provisioner::NodeProvisioner;
+pub use provisioner::{NodeProvisioner, record_removed_nodes};
 pub use settings::{LogFormat, Tuning, write_tuning};
 
 /// The version of `node.toml` and `cluster.json`.

@@ -70,3 +70,11 @@ impl NodeProvisioner {
         Ok(path)
     }
 }
+
+/// Lists the removed nodes of `map` in the client configuration at `config_path`.
+pub fn record_removed_nodes(config_path: &Path, map: &ClusterMap) -> anyhow::Result<()> {
+    let mut config: ClientConfig = toml::from_str(&read_text(config_path)?)?;
+    config.removed_nodes =
+        (0..map.nodes.len() as NodeId).filter(|&node| !map.is_member(node)).collect();
+    replace_file(config_path, &toml::to_string(&config)?, SECRET_MODE)
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use bursa_placement::evacuate_node;
 use bursa_protocol::{ClusterMap, MemberStatus, NodeId, NodeState, ShardId};
-use bursa_server::{Host, NodeProvisioner};
+use bursa_server::{Host, NodeProvisioner, record_removed_nodes};
 use serde_json::json;
 
 use super::{Refusal, fetch_overview};
@@ -75,7 +75,11 @@ pub async fn cancel_drain(context: &Context, node: NodeId) -> anyhow::Result<()>
     print_state(context, node, "active")
 }
 
-pub async fn remove_node(context: &Context, node: NodeId) -> anyhow::Result<()> {
+pub async fn remove_node(
+    context: &Context,
+    config_path: &Path,
+    node: NodeId,
+) -> anyhow::Result<()> {
     let overview = fetch_overview(context).await?;
     if overview.map.nodes.get(node as usize).is_none_or(|info| info.state != NodeState::Removed) {
         check_member(&overview.map, node)?;
@@ -87,6 +91,9 @@ pub async fn remove_node(context: &Context, node: NodeId) -> anyhow::Result<()> 
             Ok(())
         };
         context.client.update_map(change).await?;
+    }
+    if let Err(error) = record_removed_nodes(config_path, &context.client.get_map()) {
+        eprintln!("warning: add {node} to removed_nodes in {}: {error:#}", config_path.display());
     }
     print_state(context, node, "removed")
 }

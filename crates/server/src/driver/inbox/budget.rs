@@ -10,6 +10,8 @@ use bursa_protocol::ShardId;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
+use crate::driver::Flow;
+
 const NODE_TRANSFERS_MAX: u32 = 1 << 20;
 
 /// The most that a shard can reach. One connection gets half of it, which is two full entries.
@@ -17,13 +19,6 @@ const SHARD_TRANSFERS_MAX: u32 = NODE_TRANSFERS_MAX / 2;
 
 #[derive(Default)]
 pub struct TransferBudget(Mutex<PendingCounts>);
-
-/// The transfers of one connection to one shard.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Flow {
-    pub connection_id: u64,
-    pub shard: ShardId,
-}
 
 /// Returns its transfers to the budget when dropped.
 pub struct TransferPermit {
@@ -97,7 +92,7 @@ mod tests {
     fn heavy_flows_leave_capacity_for_other_connections_and_shards() {
         let budget = Arc::<TransferBudget>::default();
         let flows = [(0, 0), (1, 0), (2, 0), (0, 1), (0, 2), (0, 3)]
-            .map(|(connection_id, shard)| Flow { connection_id, shard });
+            .map(|(connection_id, shard)| Flow { connection_id, origin_id: 0, shard });
         let permits = flows.map(|flow| acquire_all(&budget, flow));
         assert_eq!(permits.each_ref().map(Vec::len), [256, 128, 64, 256, 160, 80]);
         assert!(!budget.has_capacity(flows[0]));

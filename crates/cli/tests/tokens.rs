@@ -1,0 +1,234 @@
+//! Revocation, scopes and certificates on real node processes.
+
+mod support;
+
+use bursa_client::{Client, ClientConfig, ClientError, Revocation, create_transfer_id};
+use bursa_protocol::{ISSUER_ACCOUNT, NodeId, RequestError, Scope, Transfer, TransferResult, Wait};
+use serde_json::{Value, json};
+use support::{TIMEOUT, TestCluster, TestDirectory, wait_until};
+
+const INIT_FLAGS: &str = "--shards 4 --accounts 16 --initial-balance 1000 --block-interval-ms 100";
+const SUPPLY: u64 = 16_000;
+
+/// Returns the status, or 0 if the node does not answer.
+fn call_node(cluster: &TestCluster, node: NodeId, token: &str, route: &str, body: Value) -> u16 {
+    let (method, path) = route.split_once(' ').unwrap();
+    let endpoint = &cluster.nodes.get_client_config().endpoints[node as usize];
+    let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+    let agent: ureq::Agent = agent.timeout_global(Some(TIMEOUT)).build().into();
+    let request = ureq::http::Request::builder().method(method).uri(format!("{endpoint}{path}"));
+    let request = request.header("Authorization", format!("Bearer {token}"));
+    let body = if body.is_null() { String::new() } else { body.to_string() };
+    agent.run(request.body(body).unwrap()).map_or(0, |response| response.status().as_u16())
+}
+
+/// Returns once every node knows the token, and writes a client configuration `NAME.toml` for it.
+fn create_token(cluster: &TestCluster, name: &str, flags: &str) -> String {
+    let output = cluster.run_command(&format!("token create {name} {flags}")).assert_code(0);
+    let token = output.stdout.trim();
+    for node in 0..cluster.nodes.get_node_count() as NodeId {
+        wait_until("the node knows the token", || {
+            call_node(cluster, node, token, "GET /v1/cluster", Value::Null) == 200
+        });
+    }
+    cluster.directory.write_file(
+        &format!("{name}.toml"),
+        toml::to_string(&create_config(cluster, token)).unwrap(),
+    );
+    token.into()
+}
+
+fn create_config(cluster: &TestCluster, token: &str) -> ClientConfig {
+    ClientConfig { token: token.into(), ..cluster.nodes.get_client_config().clone() }
+}
+
+fn connect_client(cluster: &TestCluster, token: &str) -> Client {
+    cluster.block_on(Client::connect(&create_config(cluster, token))).unwrap().with_timeout(TIMEOUT)
+}
+
+fn create_transfer(from: u64, to: u64) -> Transfer {
+    Transfer { id: create_transfer_id(), from, to, amount: 1, max_fee: 0 }
+}
+
+fn create_mint(to: u64) -> Value {
+    json!({"id": create_transfer_id(), "to": to, "amount": 1})
+}
+
+fn create_batch(payers: &[u64]) -> Value {
+    let create = |from| json!({"id": create_transfer_id(), "from": from, "to": 9, "amount": 1});
+    json!({"transfers": Vec::from_iter(payers.iter().map(create))})
+}
+
+#[test]
+fn a_node_that_missed_a_revocation_accepts_no_write() {
+    let mut cluster = TestCluster::start(INIT_FLAGS);
+    for (round, name) in ["first", "second", "third"].into_iter().enumerate() {
+        let token = create_token(&cluster, name, "--scope admin");
+        let node = round as NodeId;
+        // A clean stop comes after the node has written its copy of the tokens.
+        cluster.nodes.stop_node(node).unwrap();
+        cluster.run_command(&format!("token revoke {name} --timeout 60")).assert_code(0);
+        cluster.nodes.start_node(node).unwrap();
+        let mut status = 0;
+        while status != 401 {
+            status = call_node(&cluster, node, &token, "POST /v1/mint", create_mint(1));
+            let successor = json!({"name": "successor", "scope": "admin"});
+            assert_ne!(call_node(&cluster, node, &token, "POST /v1/tokens", successor), 200);
+            cluster.nodes.check_nodes().unwrap();
+        }
+        cluster.wait_until_ready();
+    }
+    assert_eq!(cluster.run_json("token list", 0)["tokens"].as_array().unwrap().len(), 1);
+    cluster.assert_audit(SUPPLY);
+}
+
+#[test]
+fn a_node_that_is_cut_off_saves_nothing_and_stops_serving_reads() {
+    let mut cluster = TestCluster::start(INIT_FLAGS);
+    let token = create_token(&cluster, "shop", "--scope transfer");
+    cluster.nodes.partition_node(2).unwrap();
+    wait_until("the revocation is complete", || cluster.run_command("token revoke shop").code == 0);
+    std::thread::scope(|scope| {
+        let call = |route, body| call_node(&cluster, 2, &token, route, body);
+        scope.spawn(move || assert_eq!(call("GET /v1/accounts/2", Value::Null), 503));
+        scope.spawn(move || call("POST /v1/transfers", create_batch(&[0, 1, 2, 3])));
+        wait_until("the lease ends", || call("GET /v1/cluster", Value::Null) == 503);
+        assert_eq!(call("GET /metrics", Value::Null), 503);
+    });
+    let admin_token = &cluster.nodes.get_client_config().token;
+    assert_eq!(call_node(&cluster, 2, admin_token, "GET /metrics", Value::Null), 200);
+    cluster.nodes.heal_node(2).unwrap();
+    wait_until("the node learns it", || {
+        call_node(&cluster, 2, &token, "GET /v1/cluster", Value::Null) == 401
+    });
+    assert_eq!([0, 1, 2, 3].map(|account| cluster.get_balance(account)), [1000; 4]);
+}
+
+#[test]
+fn a_revocation_names_the_shards_that_are_down_and_reaches_them_later() {
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, INIT_FLAGS));
+    let token = create_token(&cluster, "shop", "--scope transfer");
+    let map = cluster.client.get_map();
+    let is_spare = |node: &&NodeId| !map.placement[0].contains(node);
+    let get_spare_nodes =
+        |nodes: &Vec<NodeId>| Vec::from_iter(nodes.iter().filter(is_spare).take(2).copied());
+    let down_nodes =
+        map.placement.iter().map(get_spare_nodes).find(|nodes| nodes.len() == 2).unwrap();
+    let is_down =
+        |&shard: &u64| down_nodes.iter().all(|node| map.placement[shard as usize].contains(node));
+    let down_shards = Vec::from_iter((0..4).filter(is_down));
+
+    let shop = connect_client(&cluster, &token);
+    let payee = down_shards[0];
+    down_nodes.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
+    let results = cluster.block_on(shop.transfer(vec![create_transfer(0, payee)], Wait::Saved));
+    assert!(matches!(results.as_deref(), Ok([TransferResult::Saved { .. }])), "{results:?}");
+    wait_until("only the shards that are down are pending", || {
+        let output = cluster.run_command("token revoke shop --timeout 2 --json").assert_code(4);
+        serde_json::from_str(&output.stdout)
+            .is_ok_and(|json: Value| json["pending_shards"] == json!(down_shards))
+    });
+
+    down_nodes.iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
+    cluster.wait_until_ready();
+    wait_until("the saved transfer is credited", || cluster.get_balance(payee) == 1001);
+    let refusal = Err(ClientError::Request(RequestError::Unauthorized));
+    wait_until("the shard refuses the token", || {
+        cluster.block_on(shop.get_account(payee)) == refusal
+    });
+    cluster.run_command("token revoke shop --timeout 60").assert_code(0);
+    cluster.run_command("token revoke shop").assert_code(1);
+}
+
+#[test]
+fn an_admin_can_revoke_its_own_token() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let admin = connect_client(&cluster, &create_token(&cluster, "binary", "--scope admin"));
+    assert_eq!(cluster.block_on(admin.revoke_token("binary")), Ok(Revocation::Complete));
+    let token = create_token(&cluster, "http", "--scope admin");
+    assert_eq!(call_node(&cluster, 1, &token, "DELETE /v1/tokens/http", Value::Null), 204);
+}
+
+#[test]
+fn both_protocols_enforce_scopes_and_accounts() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let employer = create_token(&cluster, "employer", "--scope transfer --account 1 --account 6");
+    let minter = create_token(&cluster, "minter", "--scope mint --account 1");
+    let monitor = create_token(&cluster, "monitor", "--scope metrics");
+    let reader = create_token(&cluster, "reader", "--scope read");
+    let cancel =
+        |account| format!("POST /v1/accounts/{account}/transfers/{}/cancel", create_transfer_id());
+    let cases = [
+        (&employer, "POST /v1/transfers", create_batch(&[1, 6]), 200),
+        (&employer, "POST /v1/transfers", create_batch(&[1, 2]), 403),
+        (&employer, &cancel(1), Value::Null, 200),
+        (&employer, &cancel(2), Value::Null, 403),
+        (&employer, "GET /v1/accounts/6/statement.csv", Value::Null, 200),
+        (&employer, "GET /v1/accounts/2", Value::Null, 403),
+        (&employer, "GET /v1/accounts/2/statement", Value::Null, 403),
+        (&employer, "GET /v1/shards/1/events", Value::Null, 403),
+        (&employer, "GET /v1/audit", Value::Null, 403),
+        (&employer, "GET /v1/status", Value::Null, 403),
+        (&employer, "POST /v1/mint", create_mint(1), 403),
+        (&minter, "POST /v1/mint?wait=credited", create_mint(1), 200),
+        (&minter, "POST /v1/mint", create_mint(2), 403),
+        (&minter, "POST /v1/transfers", create_batch(&[1]), 403),
+        (&minter, "GET /v1/accounts/1", Value::Null, 403),
+        (&monitor, "GET /metrics", Value::Null, 200),
+        (&monitor, "GET /v1/accounts/1/statement", Value::Null, 403),
+        (&reader, "GET /v1/tokens", Value::Null, 403),
+    ];
+    for (token, route, body, expected) in cases {
+        assert_eq!(call_node(&cluster, 0, token, route, body), expected, "{route}");
+    }
+    for (name, command, expected) in [
+        ("employer", "transfer --from 1 --to 2 --amount 0.01", 0),
+        ("employer", "transfer --from 2 --to 1 --amount 0.01", 2),
+        ("employer", "balance 2", 2),
+        ("minter", "mint --to 1 --amount 0.01", 0),
+        ("minter", "mint --to 2 --amount 0.01", 2),
+        ("minter", "burn --from 1 --amount 0.01", 2),
+        ("monitor", "balance 1", 2),
+        ("reader", "token list", 2),
+    ] {
+        cluster.run_command(&format!("{command} --config {name}.toml")).assert_code(expected);
+    }
+    let reader = connect_client(&cluster, &reader);
+    assert_eq!(cluster.block_on(reader.fetch_map()).unwrap().tokens, []);
+    let mint =
+        cluster.block_on(reader.transfer(vec![create_transfer(ISSUER_ACCOUNT, 1)], Wait::Saved));
+    assert_eq!(mint, Err(RequestError::Forbidden { required: Scope::Mint }.into()));
+
+    // A batch with a forbidden payer moves nothing.
+    let employer = connect_client(&cluster, &employer);
+    let batch = vec![create_transfer(1, 9), create_transfer(5, 9)];
+    assert_eq!(
+        cluster.block_on(employer.transfer(batch, Wait::Saved)),
+        Err(RequestError::AccountForbidden(Some(5)).into())
+    );
+    assert_eq!([1, 2, 5, 6].map(|account| cluster.get_balance(account)), [1000, 1001, 1000, 999]);
+    cluster.assert_audit(SUPPLY + 2);
+    cluster.run_command("token create a --scope admin --account 1").assert_code(2);
+    cluster
+        .run_command("token create a --account 99")
+        .assert_code(2)
+        .assert_contains("99 does not exist");
+}
+
+#[test]
+fn a_client_refuses_the_certificate_of_a_removed_node() {
+    let mut cluster =
+        TestCluster::launch(TestDirectory::init_cluster(4, &format!("{INIT_FLAGS} --tls")));
+    cluster.nodes.kill_node(3).unwrap();
+    wait_until("the node is removed", || cluster.run_command("cluster remove-node 3").code == 0);
+    // It never learns of its removal, since its peers refuse it.
+    cluster.nodes.start_node(3).unwrap();
+    let mut config =
+        ClientConfig::load(cluster.directory.get_data_directory().join("client.toml")).unwrap();
+    config.endpoints.drain(..3);
+    wait_until("the client reaches the node and refuses it", || {
+        let error =
+            cluster.block_on(Client::connect(&config)).err().expect("the node was accepted");
+        error.to_string().contains("removed node 3")
+    });
+}

@@ -1,0 +1,106 @@
+//! A client's socket, which reports its activity and cannot monopolize its thread.
+
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::connection_table::ConnectionSlot;
+
+/// The thread's other connections get a turn after this many bytes.
+const TURN_BYTES: usize = 128 << 10;
+
+/// Fields drop in order, so the slot is free only once the descriptor is.
+pub struct ClientSocket {
+    stream: TcpStream,
+    slot: ConnectionSlot,
+    turn_bytes: usize,
+}
+
+impl ClientSocket {
+    pub fn new(stream: TcpStream, slot: ConnectionSlot) -> Self {
+        Self { stream, slot, turn_bytes: 0 }
+    }
+
+    fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
+        if self.turn_bytes < TURN_BYTES {
+            return Poll::Ready(());
+        }
+        self.turn_bytes = 0;
+        // Unlike a plain wake-up, this lets the runtime poll the other sockets first.
+        pin!(tokio::task::yield_now()).poll(context)
+    }
+
+    fn record_bytes(&mut self, length: usize) {
+        self.turn_bytes += length;
+        self.slot.record_activity();
+    }
+}
+
+impl AsyncRead for ClientSocket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        ready!(self.poll_turn(context));
+        let start = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        self.record_bytes(buffer.filled().len() - start);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for ClientSocket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        ready!(self.poll_turn(context));
+        let memory = self.slot.connection.get_memory();
+        // On a fast link, one call would otherwise write a whole page.
+        let mut total_bytes = 0;
+        let count = slices.iter().take_while(|slice| {
+            total_bytes += slice.len();
+            total_bytes <= TURN_BYTES
+        });
+        let result = match (count.count(), slices) {
+            (0, [first, ..]) => {
+                Pin::new(&mut self.stream).poll_write(context, &first[..TURN_BYTES])
+            }
+            (count, _) => Pin::new(&mut self.stream).poll_write_vectored(context, &slices[..count]),
+        };
+        let Poll::Ready(length) = result? else {
+            memory.download.start_waiting();
+            return Poll::Pending;
+        };
+        memory.download.record_progress(length);
+        self.record_bytes(length);
+        Poll::Ready(Ok(length))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    /// Writers flush once they have nothing left to send.
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.slot.connection.get_memory().download.stop_waiting();
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
