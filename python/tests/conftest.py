@@ -1,11 +1,16 @@
+import os
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import pytest
 from local_cluster import LocalCluster, run_cluster
+from playwright.sync_api import Page, expect, sync_playwright
 
 from bursa import Client
+
+expect.set_options(timeout=30_000)
 
 
 @pytest.fixture
@@ -27,3 +32,16 @@ def cluster(data_directory: Path) -> Iterator[LocalCluster]:
 def client(cluster: LocalCluster) -> Iterator[Client]:
     with Client.from_config(cluster.config_path) as client:
         yield client
+
+
+@pytest.fixture
+def page() -> Iterator[Page]:
+    executable = os.environ.get("CHROMIUM") or shutil.which("chromium")
+    assert executable, "install Chromium, or set CHROMIUM to its path"
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=executable).new_page()
+        errors: list[str] = []
+        page.on("pageerror", lambda error: errors.append(error.message))
+        yield page
+        page.unroute_all(behavior="ignoreErrors")
+        assert errors == []

@@ -1,8 +1,6 @@
 """The dashboard in headless Chromium."""
 
-import os
 import re
-import shutil
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -13,27 +11,12 @@ from typing import Any
 import httpx
 import pytest
 from local_cluster import LocalCluster, run_cluster, wait_until
-from playwright.sync_api import Locator, Page, Route, expect, sync_playwright
+from playwright.sync_api import Locator, Page, Route, expect
 
 from bursa import Client, Transfer, create_transfer_id
 
-expect.set_options(timeout=30_000)
-
 GREEN = "rgb(61, 219, 176)"
 SMALL_QUOTA_OPTIONS = "--shards 4 --accounts 100 --initial-balance 1000000000 --receipt-quota 64"
-
-
-@pytest.fixture
-def page() -> Iterator[Page]:
-    executable = os.environ.get("CHROMIUM") or shutil.which("chromium")
-    assert executable, "install Chromium, or set CHROMIUM to its path"
-    with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=executable).new_page()
-        errors: list[str] = []
-        page.on("pageerror", lambda error: errors.append(error.message))
-        yield page
-        page.unroute_all(behavior="ignoreErrors")
-        assert errors == []
 
 
 def open_dashboard(page: Page, cluster: LocalCluster) -> None:
@@ -59,6 +42,10 @@ def get_shard_cells(page: Page, shard: int) -> Locator:
 def assert_page_fits_320_pixels(page: Page) -> None:
     page.set_viewport_size({"width": 320, "height": 640})
     assert page.evaluate("document.documentElement.scrollWidth") <= 320
+    overflowing_count = page.locator(".panel").evaluate_all(
+        "(panels) => panels.filter((panel) => panel.scrollWidth > panel.clientWidth).length"
+    )
+    assert overflowing_count == 0
 
 
 def wait_for_polls(page: Page, count: int) -> list[dict[str, Any]]:

@@ -49,7 +49,7 @@ const SHARD_CONDITIONS = [
     label: "Pair halted",
     severity: "critical",
     isPresent: (shard) => shard.halted_pair_count > 0,
-    advice: "Transfers between the pair's shards are refused until bursa cluster resume-pair.",
+    advice: "Transfers between the pair's shards are refused until the rewound one has reconciled.",
   },
   {
     name: "congested",
@@ -93,7 +93,7 @@ export function getNodeAddress(cluster, index) {
 
 /** An audit needs every shard, so without them the latest one says nothing about the present. */
 export function isAuditCurrent({ audit, audit_age_ms: ageMs, shards }) {
-  return audit != null && ageMs <= AUDIT_AGE_MS_MAX && shards.every((shard) => shard.leader != null);
+  return audit != null && ageMs <= AUDIT_AGE_MS_MAX && shards.every((shard) => shard.leader != null && shard.recovery_phase === "open");
 }
 
 /** Returns `{severity, text}` items, most severe first. Those with a `label` are on the badge too. */

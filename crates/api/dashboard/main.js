@@ -6,7 +6,9 @@ import { formatInteger } from "./format.js";
 import { enableSearch } from "./search.js";
 import { createSample, renderCharts, renderDashboard, renderStale } from "./view.js";
 
-const POLL_INTERVAL_MS = 1000;
+const POLL_INTERVAL_MS = 800;
+/** At a fixed interval, every poll would see the same moment of a block. */
+const POLL_JITTER_MS = 500;
 const AGE_INTERVAL_MS = 250;
 const HISTORY_MS = 180_000;
 /** A live node answers within the poll interval plus the 3 s that it waits for a silent peer. */
@@ -58,7 +60,7 @@ storeFragmentToken();
 setInterval(renderAge, AGE_INTERVAL_MS);
 
 for (;;) {
-  const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+  const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS + Math.random() * POLL_JITTER_MS));
   try {
     if (!document.hidden) await refreshDashboard();
   } catch (error) {

@@ -81,7 +81,7 @@ function renderFigures(status) {
   const latency = getClientLatency(status);
   setContent("credited", formatInteger(status.credited_per_second));
   setContent("latency", formatDuration(latency?.p99));
-  setContent("latency-note", latency ? `until ${latency.stage}; median ${formatDuration(latency.p50)}` : "no transfers");
+  setContent("latency-note", latency ? `until ${latency.stage}; median ${formatDuration(latency.p50)}` : "no transfer completed");
   setContent("refused", formatInteger(status.refused_per_second));
 
   // Ages are in blocks, which a shard without a leader does not produce.
@@ -114,7 +114,7 @@ function renderAudit(cluster, status) {
     ["Account balances", audit.balances],
     ["In flight between shards", audit.in_flight],
     ["Collected fees", audit.fees],
-    ["Lost in recovery, net", -BigInt(audit.recovery_adjustment)],
+    ["Less what recoveries created", -BigInt(audit.recovery_adjustment)],
     ["Supply", audit.supply],
   ];
   setContent("money", ...rows.map(([name, amount]) => createRow(name, formatMoney(amount, cluster.currency_decimals))));

@@ -42,7 +42,7 @@ impl Client {
         let first_index = position.event_index - u64::from(overlap);
         let length = if limit == PAGE_LENGTH_MAX { limit } else { limit.saturating_add(overlap) };
         let mut events = self.get_events(shard, first_index, length).await?;
-        self.verify_position(shard, position, events.first().filter(|_| overlap > 0))?;
+        self.verify_position(shard, position, events.first().filter(|_| overlap > 0)).await?;
         let next_index = first_index + events.len() as u64;
         let next_cursor =
             encode_cursor(shard.into(), &[next_index, self.get_anchor(events.last())]);
@@ -87,7 +87,7 @@ impl Client {
         })?;
         let shard = self.get_shard(account);
         let previous = self.get_previous_event(shard, position.event_index).await?;
-        self.verify_position(shard, position, previous.as_ref())?;
+        self.verify_position(shard, position, previous.as_ref()).await?;
         Ok(Some(StatementCursor { event_index: position.event_index, balance }))
     }
 
@@ -101,23 +101,38 @@ impl Client {
     }
 
     /// `previous` is the event that the history has just before `position`.
-    fn verify_position(
+    async fn verify_position(
         &self,
         shard: ShardId,
         position: Position,
         previous: Option<&Event>,
     ) -> Result<(), ClientError> {
-        let fault = if position.event_index > 0 && previous.is_none() {
-            "is past the end of"
-        } else if position.anchor.is_some_and(|anchor| anchor != self.get_anchor(previous)) {
-            "does not match"
-        } else {
-            return Ok(());
+        let fault = match (position.anchor, previous) {
+            (_, None) if position.event_index > 0 => "is past the end of",
+            (Some(anchor), _) if anchor != self.get_anchor(previous) => "does not match",
+            (None, Some(event)) if !self.precedes_every_recovery(shard, event).await? => {
+                "is of version 0.1.0 and follows a recovery in"
+            }
+            _ => return Ok(()),
         };
         Err(ClientError::from_invalid_argument(format!(
             "the cursor {fault} the history of shard {shard}: it is of another cluster, or a \
              recovery or restore removed events before it. Read again from an earlier cursor"
         )))
+    }
+
+    /// A shard remembers where its latest recovery began, but not where earlier ones did.
+    async fn precedes_every_recovery(
+        &self,
+        shard: ShardId,
+        event: &Event,
+    ) -> Result<bool, ClientError> {
+        let recovery = self.get_shard_status(shard).await?.summary.recovery;
+        Ok(match (recovery.recovery_count, recovery.last_intact_entry) {
+            (0, _) => true,
+            (1, Some(intact)) => event.stamp.height < intact.height || event.stamp == intact,
+            _ => false,
+        })
     }
 
     /// An event's time and id distinguish it from those of other clusters. Before the first

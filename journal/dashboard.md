@@ -1,0 +1,31 @@
+# What the dashboard measures
+
+## Problem
+
+The page was green or wrong in the situations that it exists for. Each fault came from showing a value that was at hand
+in place of the one that the reader assumes.
+
+| Shown | Observed | Cause | Now |
+|---|---|---|---|
+| Congested if the base fee is above 0 | "ok" with 83% refused | The base fee stays 0 when nobody bids | The sources report which destinations they treat as congested |
+| The base fee | 0.19 while senders paid 8.98 | Winners pay the highest losing bid of their source | The highest such price over the sources |
+| The backlog at the poll | 0 in five readings | It drains just after a seal, and a poll every 1,000 ms meets a 500 ms block at one phase | The peak over the sealed blocks of the last 5 s |
+| The count of the most advanced replica | 630,870 transfers/s without load | A restarted replica replays its log | Only the counts of leaders that serve |
+| Credit latency | 5 ms against a save p99 of 940 ms | With `wait=saved` it covers only local transfers | The slower of the two stages |
+| One state per shard | "degraded" hid "congested" | The first match won | Every condition that holds |
+
+## Options not taken
+
+- **A quote per shard.** A quote is a linearizable read from one source, and each source has its own price: 4,032 reads
+  per poll at 64 shards. The leaders' status already reaches the poll, and lists only congested destinations.
+- **The peak since the last poll, exactly.** The node would need state per poller, or the request a height per shard. A
+  fixed window that is longer than the poll interval needs neither, and shows a peak for at most 5 s too long.
+- **Not refreshing selected text.** It would leave an old value on a live page. The page patches its nodes and restores
+  the selection instead.
+- **Passing the token in the links to other nodes.** Behind a tunnel, another program may own such an address.
+
+## Found in the screenshots
+
+With the peak backlog at 1,367, "In flight" still read 316, while the load generator counted 3,600 to 4,400: it has the
+same fixed phase. The poll interval is now random from 800 to 1,300 ms. At 320 px the page passed the test of its own
+width while a figure overflowed its panel, so the test now checks each panel too.
