@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bursa_protocol::{Record, RecordKind, Stamp, Transfer, TransferId};
+use bursa_protocol::{Record, RecordKind, Stamp, TransferId};
 use bursa_storage::{History, HistoryCache, HistoryOptions, MemoryDisk, StorageError};
 
 const EVENT_COUNT: u64 = 50;
@@ -33,27 +33,26 @@ pub fn create_history() -> (MemoryDisk, Vec<u8>) {
 /// Runs every operation. Queries may report damage, but nothing else may fail.
 pub fn check_operations(history: &mut History) {
     let records: Vec<Record> = (0..EVENT_COUNT).map(create_record).collect();
-    let get_transfer = |&Record { id, from, to, amount, .. }: &Record| Transfer {
-        id,
-        from,
-        to,
-        amount,
-        max_fee: 0,
-    };
-    let transfers: Vec<Transfer> = records.iter().map(get_transfer).collect();
     let ids: Vec<TransferId> = records.iter().map(|record| record.id).collect();
     let view = history.get_view();
     let errors = [
         view.get_events(0, 1000).err(),
         view.get_account_events(1, 3, 1000).err(),
         view.find_event(records[22].from, records[22].id).err(),
+        history.plan_lookup(1, ids.clone()).run().err(),
+        run_id_index_jobs(history).err(),
         history.plan_lookup(1, ids).run().err(),
-        history.find_settled(&transfers, &mut Vec::new()).err(),
-        history.prepare_id_index().err(),
     ];
     errors.iter().flatten().for_each(|error| assert!(error.is_damage(), "{error}"));
     history.append(Stamp::default(), &records.iter().copied().collect());
     write_segments(history);
+}
+
+fn run_id_index_jobs(history: &mut History) -> Result<(), StorageError> {
+    while let Some(job) = history.take_id_index_job(u64::MAX) {
+        history.complete_id_index_job(job.run())?;
+    }
+    Ok(())
 }
 
 fn write_segments(history: &mut History) {

@@ -38,15 +38,15 @@ impl IdIndex for Records {
     fn find_settled(
         &mut self,
         transfers: &[Transfer],
+        _first_event: u64,
         found: &mut Vec<(usize, Record)>,
-    ) -> std::io::Result<()> {
+    ) {
         for (index, transfer) in transfers.iter().enumerate() {
             let record = self.0.iter().find(|record| {
                 record.kind.settles_id() && (record.from, record.id) == (transfer.from, transfer.id)
             });
             found.extend(record.map(|record| (index, *record)));
         }
-        Ok(())
     }
 }
 
@@ -69,7 +69,7 @@ impl Shard {
     /// Builds and applies an entry, which must be valid. Returns it and the messages that follow.
     pub fn commit_entry(&mut self) -> (Vec<u8>, Vec<PairMessage>) {
         self.now.monotonic += Duration::from_millis(60);
-        let entry = self.leader.build_entry(&self.ledger, &mut self.records, self.now).unwrap();
+        let entry = self.leader.build_entry(&self.ledger, &mut self.records, self.now);
         let mut records = Vec::new();
         self.ledger.apply(&entry, &mut |_, applied| records.extend(applied.iter())).unwrap();
         self.records.0.append(&mut records);

@@ -23,13 +23,7 @@ const ENTRY_INTERVAL: Duration = Duration::from_millis(5);
 struct EmptyIndex;
 
 impl IdIndex for EmptyIndex {
-    fn find_settled(
-        &mut self,
-        _: &[Transfer],
-        _: &mut Vec<(usize, Record)>,
-    ) -> std::io::Result<()> {
-        Ok(())
-    }
+    fn find_settled(&mut self, _: &[Transfer], _first_event: u64, _: &mut Vec<(usize, Record)>) {}
 }
 
 #[derive(Default)]
@@ -113,7 +107,7 @@ fn run_entry(
         now,
         &mut output,
     );
-    let entry = leader.build_entry(ledger, &mut EmptyIndex, now).expect("the index cannot fail");
+    let entry = leader.build_entry(ledger, &mut EmptyIndex, now);
     let built = Instant::now();
     ledger
         .apply(&entry, &mut |_, records| totals.record_count += records.get_length())

@@ -20,7 +20,10 @@ mod policy;
 mod receipt;
 mod stream;
 
-pub use leader::{IdIndex, Leader, LeaderOptions, Output, RequestId};
+pub use leader::{
+    IdIndex, Leader, LeaderOptions, Output, PrefetchedId, PrefetchedIds, RequestId,
+    get_transfer_ids,
+};
 pub use ledger::{InvariantViolation, Ledger};
 pub use limits::Limits;
 pub use message::PairMessage;

@@ -1,7 +1,6 @@
 //! One shard, with its Raft group reduced to "an entry commits, or is lost with its leader".
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 
 use bursa_ledger::{
     IdIndex, InvariantViolation, Leader, LeaderOptions, Ledger, Output, PairMessage, RequestId,
@@ -138,7 +137,7 @@ impl Shard {
 
     fn build_entry(&mut self) {
         let Applied { ledger, records, .. } = &self.committed;
-        let entry = self.leader.build_entry(ledger, &mut Records(records), self.now).unwrap();
+        let entry = self.leader.build_entry(ledger, &mut Records(records), self.now);
         let mut next = self.committed.clone();
         next.violation =
             next.ledger.apply(&entry, &mut |_, applied| next.records.extend(applied.iter())).err();
@@ -181,13 +180,13 @@ impl IdIndex for Records<'_> {
     fn find_settled(
         &mut self,
         transfers: &[Transfer],
+        _first_event: u64,
         found: &mut Vec<(usize, Record)>,
-    ) -> io::Result<()> {
+    ) {
         // Ids are unique across payers in every scenario.
         found.extend(transfers.iter().enumerate().filter_map(|(index, transfer)| {
             let is_match = |record: &&Record| record.id == transfer.id && record.kind.settles_id();
             Some((index, *self.0.iter().find(is_match)?))
         }));
-        Ok(())
     }
 }

@@ -7,6 +7,7 @@ mod consensus;
 mod divergence;
 mod election;
 mod files;
+mod ids;
 mod leadership;
 mod membership;
 mod readiness;
@@ -31,6 +32,7 @@ use self::comparison::Nominations;
 use self::divergence::{EventRead, LeaderCheck};
 use self::election::Election;
 use self::files::{FileOutcome, Files};
+use self::ids::{IdIndexScheduler, IdOutcome};
 use self::leadership::Leadership;
 use self::readiness::Readiness;
 use self::reads::HistoryAnswer;
@@ -57,9 +59,10 @@ const STANDBY_DELAY: Duration = Duration::from_millis(300);
 
 pub struct ShardExecutor {
     shard: ShardId,
-    /// These three outlast a replica that another one replaces.
+    /// These four outlast a replica that another one replaces.
     pub output: ReplicaOutput,
     file_scheduler: FileScheduler,
+    id_index_scheduler: IdIndexScheduler,
     rng: SmallRng,
 
     raft: RaftGroup,
@@ -137,6 +140,7 @@ pub enum ShardInput {
 /// The result of one of the executor's jobs.
 pub enum ShardOutcome {
     File(FileOutcome),
+    Ids(IdOutcome),
     SegmentRead(SegmentRead),
     EventRead(EventRead),
     HistoryRead { request: RequestId, result: Result<HistoryAnswer, StorageError> },
@@ -148,9 +152,11 @@ impl ShardOutcome {
     pub fn get_request(&self) -> Option<RequestId> {
         match self {
             Self::HistoryRead { request, .. } => Some(*request),
-            Self::File(_) | Self::SegmentRead(_) | Self::EventRead(_) | Self::StreamRead { .. } => {
-                None
-            }
+            Self::File(_)
+            | Self::Ids(_)
+            | Self::SegmentRead(_)
+            | Self::EventRead(_)
+            | Self::StreamRead { .. } => None,
         }
     }
 }
@@ -193,6 +199,7 @@ impl ShardExecutor {
             shard,
             output,
             file_scheduler: FileScheduler::default(),
+            id_index_scheduler: IdIndexScheduler::default(),
             election: Election::new(raft.get_term()),
             raft,
             is_loaded: machine.is_some(),
@@ -220,7 +227,12 @@ impl ShardExecutor {
     fn replace_replica(&mut self, stored: StoredReplica, context: &NodeContext) {
         let (output, seed) = (mem::take(&mut self.output), self.rng.random());
         let executor = Self::with_output(self.shard, stored, output, seed, context);
-        *self = Self { file_scheduler: self.file_scheduler, is_loaded: false, ..executor };
+        *self = Self {
+            file_scheduler: self.file_scheduler,
+            id_index_scheduler: self.id_index_scheduler,
+            is_loaded: false,
+            ..executor
+        };
     }
 
     pub fn handle(&mut self, input: ShardInput, context: &NodeContext) {
@@ -272,6 +284,7 @@ impl ShardExecutor {
 
     fn complete_job(&mut self, outcome: ShardOutcome, context: &NodeContext) {
         match outcome {
+            ShardOutcome::Ids(outcome) => self.complete_id_job(outcome, context),
             ShardOutcome::File(outcome) => self.complete_file_job(outcome, context),
             ShardOutcome::SegmentRead(read) => self.complete_segment_read(read, context),
             ShardOutcome::EventRead(read) => self.complete_event_read(read, context),
@@ -322,6 +335,7 @@ impl ShardExecutor {
             self.process_ready(context);
         }
         self.start_file_job(context);
+        self.poll_ids(context);
     }
 
     /// Returns when a poll next has work without further input.

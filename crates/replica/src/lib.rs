@@ -10,6 +10,7 @@ mod controller;
 mod executor;
 mod file_scheduler;
 mod host;
+mod id_prefetch;
 mod io;
 mod message;
 mod node;

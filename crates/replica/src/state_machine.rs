@@ -1,6 +1,5 @@
 //! The replicated state of one shard: its ledger, its history and, on one shard, the cluster map.
 
-use std::io;
 use std::sync::Arc;
 
 use bursa_ledger::{IdIndex, Ledger};
@@ -94,22 +93,16 @@ impl StateCopy {
     }
 }
 
-/// Lets the ledger look ids up in the history, and keeps the cause of a failure for repair.
-pub struct HistoryIdIndex<'a> {
-    pub history: &'a mut History,
-    pub error: Option<StorageError>,
-}
+/// Lets the ledger look ids up in the part of the history that is in memory.
+pub struct RecentIds<'a>(pub &'a mut History);
 
-impl IdIndex for HistoryIdIndex<'_> {
+impl IdIndex for RecentIds<'_> {
     fn find_settled(
         &mut self,
         transfers: &[Transfer],
+        first_event: u64,
         found: &mut Vec<(usize, Record)>,
-    ) -> io::Result<()> {
-        self.history.find_settled(transfers, found).map_err(|error| {
-            let message = error.to_string();
-            self.error = Some(error);
-            io::Error::other(message)
-        })
+    ) {
+        self.0.find_settled(transfers, first_event, found);
     }
 }

@@ -18,9 +18,10 @@ pub use file::{
     read_file, remove_file_if_present, remove_temporary_files, write_file, write_file_with_identity,
 };
 pub use history::{
-    Archive, CopyReport, History, HistoryCache, HistoryOptions, HistoryView, IdLookup,
-    ManifestUpdate, RepairReport, Segment, SegmentInfo, SegmentManifest, SegmentWriter,
-    get_segment_name, parse_object_name, parse_segment_name, read_segment_copy, split_segment_name,
+    Archive, CopyReport, History, HistoryCache, HistoryOptions, HistoryView, IdIndexJob,
+    IdIndexOutcome, IdLookup, IdMatches, IdSearcher, ManifestUpdate, RepairReport, Segment,
+    SegmentInfo, SegmentManifest, SegmentWriter, get_segment_name, parse_id_index_name,
+    parse_object_name, parse_segment_name, read_segment_copy, split_segment_name,
 };
 pub use object_store::{
     MemoryObjectStore, ObjectDigest, ObjectStore, StoreFault, copy_object, get_object, put_object,

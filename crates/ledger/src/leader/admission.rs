@@ -1,7 +1,6 @@
 //! Admission of cross-shard transfers: who gets a pair's window, and at what fee.
 
 use std::cmp::Reverse;
-use std::io;
 
 use bursa_protocol::*;
 use hashbrown::HashMap;
@@ -144,12 +143,7 @@ impl<'a> Gate<'a> {
     }
 
     /// Decides the waiting attempts that can be decided in this entry.
-    pub fn serve(
-        &mut self,
-        decisions: &mut Decisions,
-        is_seal: bool,
-        is_disk_full: bool,
-    ) -> io::Result<()> {
+    pub fn serve(&mut self, decisions: &mut Decisions, is_seal: bool, is_disk_full: bool) {
         if is_disk_full || self.link.is_halted {
             let reason = if is_disk_full {
                 RetryReason::DiskFull
@@ -162,13 +156,15 @@ impl<'a> Gate<'a> {
                 gate.refuse(decisions, waiting, reason);
             });
         }
-        self.verify_payees(decisions)?;
+        self.verify_payees(decisions);
         // A congested pair waits for the seal, so that early attempts cannot preempt higher bids.
         let base_fee = self.link.get_base_fee(self.height);
         if is_seal || (base_fee.is_none() && self.link.get_remaining_window() > 0) {
-            self.allocate_window(decisions, base_fee)?;
+            self.allocate_window(decisions, base_fee);
         }
-        if is_seal { self.expire_waiting(decisions, base_fee.is_some()) } else { Ok(()) }
+        if is_seal {
+            self.expire_waiting(decisions, base_fee.is_some());
+        }
     }
 
     /// Calls `decide` for each attempt whose id was not settled while it waited.
@@ -177,9 +173,9 @@ impl<'a> Gate<'a> {
         decisions: &mut Decisions,
         attempts: &[WaitingAttempt],
         mut decide: impl FnMut(&mut Self, &mut Decisions, &WaitingAttempt),
-    ) -> io::Result<()> {
+    ) {
         if attempts.is_empty() {
-            return Ok(());
+            return;
         }
         let transfers: Vec<_> = attempts.iter().map(|waiting| waiting.attempt.transfer).collect();
         decisions.deduplicate(
@@ -190,7 +186,7 @@ impl<'a> Gate<'a> {
     }
 
     /// Rejects a payee only on an account count that was read after the attempt arrived.
-    fn verify_payees(&mut self, decisions: &mut Decisions) -> io::Result<()> {
+    fn verify_payees(&mut self, decisions: &mut Decisions) {
         let confirmed_number = self.link.confirmed_number;
         let unverified = &mut self.link.unverified;
         let count = unverified.partition_point(|waiting| waiting.probe_number <= confirmed_number);
@@ -206,11 +202,7 @@ impl<'a> Gate<'a> {
 
     /// Gives the window to the highest bids. If the destination is congested, they pay the highest
     /// losing bid, and at least `base_fee`.
-    fn allocate_window(
-        &mut self,
-        decisions: &mut Decisions,
-        base_fee: Option<Amount>,
-    ) -> io::Result<()> {
+    fn allocate_window(&mut self, decisions: &mut Decisions, base_fee: Option<Amount>) {
         let mut queue = std::mem::take(&mut self.link.waiting);
         let (length, window) = (queue.len() as u64, self.link.get_remaining_window());
         if base_fee.is_some() || length > window {
@@ -233,7 +225,7 @@ impl<'a> Gate<'a> {
                     Ok(_) => decisions.refuse(&waiting.attempt, RetryReason::FeeTooLow, fee),
                     Err(reason) => decisions.reject(&waiting.attempt, reason),
                 }
-            })?;
+            });
         }
         if let Some(highest) = losers.first() {
             self.link.clearing_fee = highest.bid;
@@ -241,10 +233,9 @@ impl<'a> Gate<'a> {
             self.link.losing_bids = LosingBids { count: losers.len() as u64, median };
         }
         self.link.waiting = losers.to_vec();
-        Ok(())
     }
 
-    fn expire_waiting(&mut self, decisions: &mut Decisions, is_congested: bool) -> io::Result<()> {
+    fn expire_waiting(&mut self, decisions: &mut Decisions, is_congested: bool) {
         let (height, timeout) = (self.height, self.ledger.limits.wait_timeout_blocks);
         let window_timeout = if is_congested { AUCTION_COUNT_MAX - 1 } else { timeout };
         let is_expired = |timeout| {
@@ -257,7 +248,7 @@ impl<'a> Gate<'a> {
     }
 
     /// Refuses the half of the waiting attempts with the lowest priority.
-    pub fn shed_half(&mut self, decisions: &mut Decisions) -> io::Result<()> {
+    pub fn shed_half(&mut self, decisions: &mut Decisions) {
         sort_by_priority(&mut self.link.waiting, false);
         let Outlink { waiting, unverified, .. } = self.link;
         let mut shed = waiting.split_off(waiting.len() / 2);
@@ -265,11 +256,7 @@ impl<'a> Gate<'a> {
         self.refuse_losers(decisions, &shed)
     }
 
-    fn refuse_losers(
-        &mut self,
-        decisions: &mut Decisions,
-        losers: &[WaitingAttempt],
-    ) -> io::Result<()> {
+    fn refuse_losers(&mut self, decisions: &mut Decisions, losers: &[WaitingAttempt]) {
         let current_fee = self.link.get_current_fee(self.height);
         let is_silent =
             self.link.get_silence_blocks(self.height) > self.ledger.limits.round_trip_blocks;

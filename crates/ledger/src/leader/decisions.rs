@@ -1,12 +1,11 @@
 //! The transfers of the entry that is being built, and the state that they leave.
 
 use std::hash::BuildHasher;
-use std::io;
 
 use bursa_protocol::*;
 use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
 
-use super::IdIndex;
+use super::ids::{IdIndex, PrefetchedId, PrefetchedIds};
 use super::requests::{OpenRequests, Slot};
 use crate::accounts::PRELOAD_LENGTH;
 use crate::ledger::Ledger;
@@ -53,20 +52,33 @@ impl<'a> Decisions<'a> {
         }
     }
 
-    /// Answers each transfer whose id is settled with its first result, and calls `decide` with
-    /// the index of each other one. Every result passes through here, also after a wait, so
-    /// nothing can land after a duplicate or a cancel.
-    #[inline]
+    /// Like [`Self::deduplicate_prefetched`], for attempts that have passed it and then waited.
     pub fn deduplicate(
         &mut self,
         transfers: &[Transfer],
         get_slot: impl Fn(usize) -> Slot,
+        decide: impl FnMut(&mut Self, usize),
+    ) {
+        let first_event = self.requests.get_first_event((0..transfers.len()).map(&get_slot));
+        let prefetched = PrefetchedIds { first_event, found: Vec::new() };
+        self.deduplicate_prefetched(transfers, &prefetched, get_slot, decide);
+    }
+
+    /// Answers each transfer whose id is settled with its first result, and calls `decide` with
+    /// the index of each other one. Every result passes through here, also after a wait, so
+    /// nothing can land after a duplicate or a cancel.
+    #[inline]
+    pub fn deduplicate_prefetched(
+        &mut self,
+        transfers: &[Transfer],
+        prefetched: &PrefetchedIds,
+        get_slot: impl Fn(usize) -> Slot,
         mut decide: impl FnMut(&mut Self, usize),
-    ) -> io::Result<()> {
-        let mut found = Vec::new();
-        if !is_planted(PlantedBug::DuplicateIdAccepted) {
-            self.ids.find_settled(transfers, &mut found)?;
-        }
+    ) {
+        let found = match is_planted(PlantedBug::DuplicateIdAccepted) {
+            true => Vec::new(),
+            false => self.find_applied(transfers, prefetched),
+        };
         let mut found = found.iter().peekable();
         for (index, transfer) in transfers.iter().enumerate() {
             if index % PRELOAD_LENGTH == 0 {
@@ -76,14 +88,36 @@ impl<'a> Decisions<'a> {
                     .preload_balances(upcoming.flat_map(|transfer| [transfer.from, transfer.to]));
             }
             let applied = found.next_if(|(found_index, _)| *found_index == index);
-            match applied.map(|(_, record)| record).or_else(|| self.find_decided(transfer)) {
-                Some(&first) => {
-                    self.replay(&Attempt { transfer: *transfer, slot: get_slot(index) }, &first)
+            let get_attempt = || Attempt { transfer: *transfer, slot: get_slot(index) };
+            match applied {
+                Some((_, PrefetchedId::Settled(first))) => self.replay(&get_attempt(), first),
+                Some((_, PrefetchedId::Unreadable)) => {
+                    let result = TransferResult::Unknown { reason: UnknownReason::Timeout };
+                    self.report_unsaved(&get_attempt(), result);
                 }
-                None => decide(self, index),
+                None => match self.find_decided(transfer) {
+                    Some(&first) => self.replay(&get_attempt(), &first),
+                    None => decide(self, index),
+                },
             }
         }
-        Ok(())
+    }
+
+    /// Returns what the whole history holds for each transfer that is not new, in index order.
+    fn find_applied(
+        &mut self,
+        transfers: &[Transfer],
+        prefetched: &PrefetchedIds,
+    ) -> Vec<(usize, PrefetchedId)> {
+        let (mut found, mut recent) = (prefetched.found.clone(), Vec::new());
+        self.ids.find_settled(transfers, prefetched.first_event, &mut recent);
+        found.extend(
+            recent.into_iter().map(|(index, record)| (index, PrefetchedId::Settled(record))),
+        );
+        // The sort is stable, so the older record wins.
+        found.sort_by_key(|(index, _)| *index);
+        found.dedup_by_key(|(index, _)| *index);
+        found
     }
 
     #[inline]
@@ -105,20 +139,22 @@ impl<'a> Decisions<'a> {
         self.requests.report_result(attempt.slot, result, self.get_shard(first.to));
     }
 
-    /// Returns the record that settles `(from, id)` and whether it already existed.
-    pub fn cancel(&mut self, from: AccountId, id: TransferId) -> io::Result<(Record, bool)> {
+    /// Returns the record that settles `(from, id)` and whether it already existed, or `None` if
+    /// that is unreadable.
+    pub fn cancel(
+        &mut self,
+        from: AccountId,
+        id: TransferId,
+        prefetched: &PrefetchedIds,
+    ) -> Option<(Record, bool)> {
         let transfer = Transfer { id, from, to: 0, amount: 0, max_fee: 0 };
-        let mut found = Vec::new();
-        self.ids.find_settled(&[transfer], &mut found)?;
-        if let Some(&first) =
-            found.first().map(|(_, record)| record).or(self.find_decided(&transfer))
-        {
-            return Ok((first, true));
-        }
-        Ok((
-            self.push_record(&transfer, RecordKind::Rejected(RejectReason::Cancelled), 0, 0),
-            false,
-        ))
+        let first = match self.find_applied(&[transfer], prefetched).pop() {
+            Some((_, PrefetchedId::Settled(first))) => Some(first),
+            Some((_, PrefetchedId::Unreadable)) => return None,
+            None => self.find_decided(&transfer).copied(),
+        };
+        let kind = RecordKind::Rejected(RejectReason::Cancelled);
+        Some((first.unwrap_or_else(|| self.push_record(&transfer, kind, 0, 0)), first.is_some()))
     }
 
     #[inline]

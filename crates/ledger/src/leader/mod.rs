@@ -6,6 +6,7 @@ mod congestion;
 mod decisions;
 mod entry_limit;
 mod fair_share;
+mod ids;
 mod inlink;
 mod load;
 mod operations;
@@ -19,7 +20,6 @@ mod shard_set;
 mod source_demand;
 
 use std::collections::VecDeque;
-use std::io;
 use std::time::Duration;
 
 use bursa_protocol::*;
@@ -27,6 +27,7 @@ use bursa_protocol::*;
 use self::comparison::Location;
 use self::decisions::{Attempt, Decisions};
 use self::entry_limit::EntryLimit;
+pub use self::ids::{IdIndex, PrefetchedId, PrefetchedIds, get_transfer_ids};
 use self::operations::{Planner, Query};
 use self::receiver::{ENTRY_ENQUEUES_MAX, Receiver};
 use self::reconciler::Reconciler;
@@ -111,23 +112,12 @@ pub struct Output {
     pub stream_reads: Vec<StreamRead>,
 }
 
-/// The settled transfer ids of every applied record.
-pub trait IdIndex {
-    /// Pushes the index and the first record of each transfer whose `(from, id)` is settled, in
-    /// index order.
-    fn find_settled(
-        &mut self,
-        transfers: &[Transfer],
-        found: &mut Vec<(usize, Record)>,
-    ) -> io::Result<()>;
-}
-
 /// The requests for the next entry. Transfers have their own limit, so reads cannot displace them.
 #[derive(Clone, Debug, Default)]
 struct Intake {
-    batches: VecDeque<(RequestId, Vec<Transfer>, Wait)>,
+    batches: VecDeque<(RequestId, Vec<Transfer>, Wait, PrefetchedIds)>,
     transfer_count: usize,
-    operations: Vec<(RequestId, LedgerOperation)>,
+    operations: Vec<(RequestId, LedgerOperation, PrefetchedIds)>,
     operation_weight: usize,
 }
 
@@ -183,7 +173,7 @@ impl Leader {
         }
     }
 
-    /// Queues `operation` for the next entry. An invalid or excess one is answered at once.
+    /// Like [`Self::submit_prefetched`], for an [`IdIndex`] that has the whole history.
     pub fn submit(
         &mut self,
         request: RequestId,
@@ -191,7 +181,18 @@ impl Leader {
         _now: Time,
         output: &mut Output,
     ) {
-        if let Err(error) = self.enqueue(request, operation) {
+        self.submit_prefetched(request, operation, PrefetchedIds::default(), output);
+    }
+
+    /// Queues `operation` for the next entry. An invalid or excess one is answered at once.
+    pub fn submit_prefetched(
+        &mut self,
+        request: RequestId,
+        operation: LedgerOperation,
+        prefetched: PrefetchedIds,
+        output: &mut Output,
+    ) {
+        if let Err(error) = self.enqueue(request, operation, prefetched) {
             output.responses.push((request, Response::Failed(error)));
         }
     }
@@ -200,6 +201,7 @@ impl Leader {
         &mut self,
         request: RequestId,
         operation: LedgerOperation,
+        prefetched: PrefetchedIds,
     ) -> Result<(), RequestError> {
         let weight = operations::validate(&operation, &self.config, self.shard)
             .map_err(RequestError::Invalid)?
@@ -214,7 +216,7 @@ impl Leader {
         match operation {
             LedgerOperation::Transfer { transfers, wait } => {
                 reserve(&mut self.intake.transfer_count, self.options.intake_transfers_max)?;
-                self.intake.batches.push_back((request, transfers, wait));
+                self.intake.batches.push_back((request, transfers, wait, prefetched));
             }
             LedgerOperation::CreateAccounts { .. } if self.is_disk_full => {
                 return Err(RequestError::DiskFull);
@@ -222,10 +224,18 @@ impl Leader {
             operation => {
                 let limit = OPERATION_WEIGHT_MAX.saturating_sub(self.queries.len());
                 reserve(&mut self.intake.operation_weight, limit)?;
-                self.intake.operations.push((request, operation));
+                self.intake.operations.push((request, operation, prefetched));
             }
         }
         Ok(())
+    }
+
+    /// Returns the first event that the [`IdIndex`] may still be asked to search.
+    pub fn get_first_pinned_event(&self) -> Option<u64> {
+        let batches = self.intake.batches.iter().map(|(.., prefetched)| prefetched);
+        let operations = self.intake.operations.iter().map(|(.., prefetched)| prefetched);
+        let queued = batches.chain(operations).map(|prefetched| prefetched.first_event);
+        queued.chain(self.requests.get_first_pinned_event()).min()
     }
 
     /// Takes a message from the shard `peer`. Any answer follows the next entry.
@@ -305,13 +315,8 @@ impl Leader {
     }
 
     /// Builds the next entry, which covers every message and read so far. No entry may be in
-    /// flight. After an error, drop the leader.
-    pub fn build_entry(
-        &mut self,
-        ledger: &Ledger,
-        ids: &mut dyn IdIndex,
-        now: Time,
-    ) -> io::Result<Vec<u8>> {
+    /// flight.
+    pub fn build_entry(&mut self, ledger: &Ledger, ids: &mut dyn IdIndex, now: Time) -> Vec<u8> {
         let mut header = Header {
             previous_digest: ledger.get_digest(),
             unix_ms: now.unix_ms,
@@ -338,23 +343,23 @@ impl Leader {
             self.refuse_intake(&error);
         }
         self.entry_limit.record_build(self.intake.transfer_count, now.monotonic);
-        let transfers = self.decide_requests(ledger, ids, &mut header)?;
+        let transfers = self.decide_requests(ledger, ids, &mut header);
         self.reconciler.plan_entry(ledger, now, &mut header);
         let updates = header.pair_updates.iter();
         let acknowledgements =
             updates.filter(|(_, update)| matches!(update, PairUpdate::Outgoing { .. }));
         self.acknowledged_peers.extend(acknowledgements.map(|&(peer, _)| peer));
-        Ok(encode_entry(&header, &transfers, &receipts))
+        encode_entry(&header, &transfers, &receipts)
     }
 
     /// A closed shard takes only the operator's `ResumePair`, which also starts its recovery.
     fn refuse_intake(&mut self, error: &RequestError) {
         let Intake { batches, operations, .. } = self.intake.take_prefix(usize::MAX);
         let mut refused: Vec<_> = batches.into_iter().map(|(request, ..)| request).collect();
-        for (request, operation) in operations {
+        for (request, operation, prefetched) in operations {
             if let LedgerOperation::ResumePair { .. } = operation {
                 self.reconciler.request_recovery();
-                self.intake.operations.push((request, operation));
+                self.intake.operations.push((request, operation, prefetched));
             } else {
                 refused.push(request);
             }
@@ -367,44 +372,55 @@ impl Leader {
         ledger: &Ledger,
         ids: &mut dyn IdIndex,
         header: &mut Header,
-    ) -> io::Result<Vec<Record>> {
+    ) -> Vec<Record> {
         let transfer_count =
             if self.options.seal_only { usize::MAX } else { self.entry_limit.get_transfer_count() };
         let intake = self.intake.take_prefix(transfer_count);
         let peer_deadline = ledger.get_height() + ledger.limits.wait_timeout_blocks + 1;
         let credit_deadline = peer_deadline + ledger.limits.delay_bound_blocks;
         let tickets: Vec<u64> = (intake.batches.iter())
-            .map(|(id, transfers, wait)| {
-                self.requests.open(*id, *wait, transfers.len(), credit_deadline)
+            .map(|(id, transfers, wait, prefetched)| {
+                self.requests.open(
+                    *id,
+                    *wait,
+                    transfers.len(),
+                    credit_deadline,
+                    prefetched.first_event,
+                )
             })
             .collect();
 
         let mut decisions = Decisions::new(ledger, ids, &mut self.requests, intake.transfer_count);
-        for (ticket, (_, transfers, _)) in tickets.into_iter().zip(&intake.batches) {
+        for (ticket, (_, transfers, _, prefetched)) in tickets.into_iter().zip(&intake.batches) {
             let get_slot = |index| Slot::new(ticket, index);
-            decisions.deduplicate(transfers, get_slot, |decisions, index| {
-                let attempt = Attempt { transfer: transfers[index], slot: get_slot(index) };
-                let destination = decisions.get_shard(attempt.transfer.to);
-                if self.is_disk_full {
-                    decisions.refuse(&attempt, RetryReason::DiskFull, 0);
-                } else if let Err(reason) = decisions.validate(&attempt.transfer) {
-                    decisions.reject(&attempt, reason);
-                } else if destination == self.shard {
-                    decisions.decide_local(&attempt);
-                } else {
-                    self.sender.offer(decisions, destination, &attempt);
-                }
-            })?;
+            decisions.deduplicate_prefetched(
+                transfers,
+                prefetched,
+                get_slot,
+                |decisions, index| {
+                    let attempt = Attempt { transfer: transfers[index], slot: get_slot(index) };
+                    let destination = decisions.get_shard(attempt.transfer.to);
+                    if self.is_disk_full {
+                        decisions.refuse(&attempt, RetryReason::DiskFull, 0);
+                    } else if let Err(reason) = decisions.validate(&attempt.transfer) {
+                        decisions.reject(&attempt, reason);
+                    } else if destination == self.shard {
+                        decisions.decide_local(&attempt);
+                    } else {
+                        self.sender.offer(decisions, destination, &attempt);
+                    }
+                },
+            );
         }
 
         let sender = &mut self.sender;
         let mut planner =
             Planner { decisions: &mut decisions, header, sender, created: Default::default() };
-        for (request, operation) in intake.operations {
-            self.queries.push((request, planner.plan(operation)?, peer_deadline));
+        for (request, operation, prefetched) in intake.operations {
+            self.queries.push((request, planner.plan(operation, &prefetched), peer_deadline));
         }
-        self.sender.finish_entry(&mut decisions, self.is_disk_full, header)?;
-        Ok(decisions.records)
+        self.sender.finish_entry(&mut decisions, self.is_disk_full, header);
+        decisions.records
     }
 
     /// Releases the replies and messages of the entry that was just applied to `ledger`.

@@ -1,11 +1,11 @@
 //! Every operation except transfers: validation, the writes that it needs, and its answer.
 
 use std::collections::BTreeSet;
-use std::io;
 
 use bursa_protocol::*;
 
 use super::decisions::Decisions;
+use super::ids::PrefetchedIds;
 use super::sender::Sender;
 use crate::entry::{AccountUpdate, Header};
 use crate::ledger::Ledger;
@@ -120,13 +120,17 @@ pub struct Planner<'a, 'b> {
 }
 
 impl Planner<'_, '_> {
-    pub fn plan(&mut self, operation: LedgerOperation) -> io::Result<Query> {
+    pub fn plan(&mut self, operation: LedgerOperation, prefetched: &PrefetchedIds) -> Query {
         let ledger = self.decisions.ledger;
-        Ok(match operation {
+        match operation {
             LedgerOperation::Transfer { .. } => unreachable!("transfers have their own intake"),
             LedgerOperation::Cancel { from, id } => {
-                let (record, replayed) = self.decisions.cancel(from, id)?;
-                Query::Cancel { record, replayed }
+                match self.decisions.cancel(from, id, prefetched) {
+                    Some((record, replayed)) => Query::Cancel { record, replayed },
+                    None => Query::Fail(RequestError::Unavailable(format!(
+                        "the history that may hold transfer {id} is unreadable"
+                    ))),
+                }
             }
             LedgerOperation::CreateAccounts { external_ids } => self.create_accounts(external_ids),
             LedgerOperation::SetFrozen { account, frozen } => self.set_frozen(account, frozen),
@@ -149,7 +153,7 @@ impl Planner<'_, '_> {
                 self.header.audit_epoch = self.header.audit_epoch.max(epoch.min(epoch_max));
                 Query::Audit { epoch }
             }
-        })
+        }
     }
 
     fn create_accounts(&mut self, external_ids: Vec<String>) -> Query {

@@ -48,6 +48,8 @@ struct OpenRequest {
     id: RequestId,
     wait: Wait,
     deadline_height: u64,
+    /// No undecided transfer's id is settled before this event.
+    first_event: u64,
     undecided_count: usize,
     uncredited_count: usize,
     updates: TransferUpdates,
@@ -83,13 +85,21 @@ impl OpenRequests {
     }
 
     /// Returns the ticket of the new request, which stops waiting for credits at `deadline_height`.
-    pub fn open(&mut self, id: RequestId, wait: Wait, length: usize, deadline_height: u64) -> u64 {
+    pub fn open(
+        &mut self,
+        id: RequestId,
+        wait: Wait,
+        length: usize,
+        deadline_height: u64,
+        first_event: u64,
+    ) -> u64 {
         assert!(length <= BATCH_LENGTH_MAX, "a request has {length} transfers");
         let ticket = self.first_ticket + self.requests.len() as u64;
         self.requests.push_back(Some(Box::new(OpenRequest {
             id,
             wait,
             deadline_height,
+            first_event,
             undecided_count: length,
             uncredited_count: 0,
             updates: TransferUpdates { results: Vec::with_capacity(length), ..Default::default() },
@@ -98,6 +108,20 @@ impl OpenRequests {
         })));
         self.updated_tickets.push(ticket);
         ticket
+    }
+
+    /// Returns the first event that may have settled the id of one of the undecided `slots`.
+    pub fn get_first_event(&self, slots: impl Iterator<Item = Slot>) -> u64 {
+        let get_request =
+            |slot: Slot| self.requests[(slot.get_ticket() - self.first_ticket) as usize].as_ref();
+        slots.filter_map(get_request).map(|request| request.first_event).min().unwrap_or(u64::MAX)
+    }
+
+    /// Returns the same for all undecided transfers.
+    pub fn get_first_pinned_event(&self) -> Option<u64> {
+        let undecided =
+            self.requests.iter().flatten().filter(|request| request.undecided_count > 0);
+        undecided.map(|request| request.first_event).min()
     }
 
     /// Returns the request, and includes it in the next flush.

@@ -1,7 +1,5 @@
 //! The source side of all of a shard's pairs.
 
-use std::io;
-
 use bursa_protocol::{Amount, Quote, ShardId};
 
 use super::admission::Gate;
@@ -163,7 +161,7 @@ impl Sender {
         decisions: &mut Decisions,
         is_disk_full: bool,
         header: &mut Header,
-    ) -> io::Result<()> {
+    ) {
         let (ledger, is_seal) = (decisions.ledger, header.seal.is_some());
         if is_seal {
             self.changed.extend(self.active.take());
@@ -176,15 +174,11 @@ impl Sender {
             }
             if link.get_waiting_count() > 0 {
                 self.waiting_count -= link.get_waiting_count();
-                Gate::new(link, peer, self.policy, ledger).serve(
-                    decisions,
-                    is_seal,
-                    is_disk_full,
-                )?;
+                Gate::new(link, peer, self.policy, ledger).serve(decisions, is_seal, is_disk_full);
                 self.waiting_count += link.get_waiting_count();
             }
         }
-        self.shed_waiting(decisions)?;
+        self.shed_waiting(decisions);
         for peer in self.changed.take() {
             if is_seal {
                 self.seal_link(ledger, peer);
@@ -192,21 +186,19 @@ impl Sender {
             self.record_updates(ledger, peer, header);
         }
         self.sending.extend(self.due.take());
-        Ok(())
     }
 
     /// Halves the longest queue until the total fits, so that a flood displaces only itself.
-    fn shed_waiting(&mut self, decisions: &mut Decisions) -> io::Result<()> {
+    fn shed_waiting(&mut self, decisions: &mut Decisions) {
         while self.waiting_count > self.waiting_count_max {
             let links = (0..).zip(&mut self.links);
             let (peer, link) = links
                 .max_by_key(|(_, link)| link.get_waiting_count())
                 .expect("a shard has at least one link");
             self.waiting_count -= link.get_waiting_count();
-            Gate::new(link, peer, self.policy, decisions.ledger).shed_half(decisions)?;
+            Gate::new(link, peer, self.policy, decisions.ledger).shed_half(decisions);
             self.waiting_count += link.get_waiting_count();
         }
-        Ok(())
     }
 
     fn seal_link(&mut self, ledger: &Ledger, peer: ShardId) {

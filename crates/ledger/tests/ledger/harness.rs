@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
-use std::io;
 use std::time::Duration;
 
 use bursa_ledger::*;
@@ -70,13 +69,13 @@ impl IdIndex for History {
     fn find_settled(
         &mut self,
         transfers: &[Transfer],
+        _first_event: u64,
         found: &mut Vec<(usize, Record)>,
-    ) -> io::Result<()> {
+    ) {
         let find = |(index, transfer): (usize, &Transfer)| {
             Some((index, *self.settled.get(&(transfer.from, transfer.id))?))
         };
         found.extend(transfers.iter().enumerate().filter_map(find));
-        Ok(())
     }
 }
 
@@ -198,7 +197,7 @@ impl Cluster {
                 }
                 if leader.has_work(now) {
                     let entry = leader.build_entry(&shard.ledger, &mut shard.history, now);
-                    shard.entry_in_flight = Some(entry.unwrap());
+                    shard.entry_in_flight = Some(entry);
                 }
             } else if self.tick.is_multiple_of(2 * TICKS_PER_BLOCK) {
                 output.messages = shard.ledger.get_undelivered_messages();

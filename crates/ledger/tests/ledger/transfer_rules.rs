@@ -161,7 +161,7 @@ fn build_first_entry(config: LedgerConfig) -> Vec<u8> {
     let transfers = (1..5).map(|id| create_transfer(id, 0, id, 9 * id)).collect();
     let operation = LedgerOperation::Transfer { transfers, wait: Wait::Saved };
     leader.submit(0, operation, now, &mut Output::default());
-    leader.build_entry(&ledger, &mut History::default(), now).unwrap()
+    leader.build_entry(&ledger, &mut History::default(), now)
 }
 
 #[test]

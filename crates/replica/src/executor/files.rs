@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bursa_protocol::ShardId;
-use bursa_storage::{Disk, SegmentInfo, StorageError, parse_segment_name, write_file};
+use bursa_storage::{
+    Disk, SegmentInfo, StorageError, parse_id_index_name, parse_segment_name, write_file,
+};
 use bytes::Bytes;
 use rand::seq::IndexedRandom;
 
@@ -100,6 +102,9 @@ impl ShardExecutor {
             return;
         }
         if self.state.is_removed() {
+            if self.id_index_scheduler.is_job_running {
+                return;
+            }
             let (disk, shard) = (context.store.disk.clone(), self.shard);
             self.run_file_job(move || FileOutcome::Deletion(delete_shard_files(&*disk, shard)));
         } else if self.files.recovery_request.is_some() {
@@ -264,8 +269,9 @@ impl ShardExecutor {
 /// Removes the snapshot first, so that a crash leaves only files that nothing refers to.
 fn delete_shard_files(disk: &dyn Disk, shard: ShardId) -> Result<(), StorageError> {
     let (snapshot, files) = (get_snapshot_name(shard), disk.list_files()?);
-    let segments = files.iter().filter(|file| parse_segment_name(file) == Some(shard));
-    for file in files.iter().filter(|file| **file == snapshot).chain(segments) {
+    let get_shard = |file: &str| parse_segment_name(file).or_else(|| parse_id_index_name(file));
+    let others = files.iter().filter(|file| get_shard(file) == Some(shard));
+    for file in files.iter().filter(|file| **file == snapshot).chain(others) {
         disk.remove_file(file)?;
     }
     Ok(())

@@ -13,17 +13,17 @@ use bursa_protocol::wire::encode_value;
 use bursa_protocol::{
     CLUSTER_MAP_SHARD, ClusterMap, LedgerOperation, Operation, RequestError, Response, ShardId,
 };
-use bursa_storage::StorageError;
 
 use super::ShardExecutor;
 use super::reads::Read;
 use super::tokens::TokenState;
 use crate::context::NodeContext;
 use crate::controller::Controller;
+use crate::id_prefetch::IdPrefetch;
 use crate::message::{LeaderHint, Report};
 use crate::output::{Action, ReplicaOutput, TransferSample};
 use crate::raft_types::{ReplicaId, get_node};
-use crate::state_machine::HistoryIdIndex;
+use crate::state_machine::RecentIds;
 
 const WAITING_READS_MAX: usize = 16_384;
 
@@ -39,6 +39,7 @@ pub struct Leadership {
     /// Ledger requests that are not finished, with their times of arrival.
     pub open_requests: BTreeMap<RequestId, Duration>,
     pub tokens: TokenState,
+    pub id_prefetch: IdPrefetch,
     waiting_reads: Vec<(RequestId, Read)>,
     /// The index of a proposed cluster map, and who asked for it.
     map_proposal: Option<(u64, Option<RequestId>)>,
@@ -86,16 +87,10 @@ impl ShardExecutor {
         self.is_leading() && self.get_leader().is_none() && self.raft.has_applied_current_term()
     }
 
-    /// Loads a part of the id index, and starts serving once all of it is loaded.
     pub(super) fn prepare_to_lead(&mut self, context: &NodeContext) {
         let (Some(leadership), Some(machine)) = (&mut self.leadership, &mut self.machine) else {
             return;
         };
-        match machine.history.prepare_id_index() {
-            Ok(true) => {}
-            Ok(false) => return,
-            Err(error) => return self.resign(&error, context),
-        }
         let options = context.options.leader;
         let leader = Box::new(Leader::new(&machine.ledger, options, leadership.term, context.now));
         let serving = LeaderState::Serving { leader, in_flight: None };
@@ -122,6 +117,7 @@ impl ShardExecutor {
             state: LeaderState::Preparing { operations: Vec::new(), messages: Vec::new() },
             open_requests: BTreeMap::new(),
             tokens: TokenState::default(),
+            id_prefetch: IdPrefetch::default(),
             waiting_reads: Vec::new(),
             map_proposal: None,
             controller: (self.shard == CLUSTER_MAP_SHARD).then(|| Controller::new(&context.map)),
@@ -158,7 +154,7 @@ impl ShardExecutor {
             self.output.fail_request(id, self.get_not_leader_error(context));
         }
         if let Some(machine) = &mut self.machine {
-            machine.history.release_id_index();
+            machine.history.release_id_tables();
         }
         self.drop_snapshot_sender();
     }
@@ -202,7 +198,20 @@ impl ShardExecutor {
         };
         let read = match operation {
             Operation::Ledger(operation) => {
-                return leadership.submit(id, operation, context, &mut self.output);
+                return match &mut leadership.state {
+                    LeaderState::Serving { .. } => {
+                        leadership.open_requests.insert(id, context.get_time());
+                        self.submit_to_leader(id, operation, context);
+                    }
+                    LeaderState::Preparing { operations, .. }
+                        if operations.len() < EARLY_OPERATIONS_MAX =>
+                    {
+                        operations.push((id, operation));
+                    }
+                    LeaderState::Preparing { .. } => {
+                        self.output.fail_request(id, RequestError::Overloaded)
+                    }
+                };
             }
             Operation::GetClusterMap | Operation::UpdateClusterMap(_)
                 if self.shard != CLUSTER_MAP_SHARD =>
@@ -343,25 +352,14 @@ impl ShardExecutor {
         else {
             unreachable!("only a serving leader has an entry due");
         };
-        let mut ids = HistoryIdIndex { history: &mut machine.history, error: None };
-        let Ok(data) = leader.build_entry(&machine.ledger, &mut ids, context.now) else {
-            let error = ids.error.expect("only the id index fails");
-            self.resign(&error, context);
-            return 0;
-        };
+        let data =
+            leader.build_entry(&machine.ledger, &mut RecentIds(&mut machine.history), context.now);
         let size_bytes = data.len();
         let index = self.raft.propose_ledger_entry(data).expect("the leader is not handing over");
         *in_flight = Some(EntryInFlight { index, reads: mem::take(waiting_reads) });
         self.output.count(|counters| counters.entries_proposed += 1);
         self.process_ready(context);
         size_bytes
-    }
-
-    /// Without its history a leader cannot detect duplicates.
-    fn resign(&mut self, error: &StorageError, context: &NodeContext) {
-        self.record_read_error(error, context);
-        self.raft.step_down();
-        self.update_leadership(context);
     }
 
     /// Releases what waited for the entry that was just applied.
@@ -436,29 +434,6 @@ impl ShardExecutor {
 }
 
 impl Leadership {
-    fn submit(
-        &mut self,
-        id: RequestId,
-        operation: LedgerOperation,
-        context: &NodeContext,
-        output: &mut ReplicaOutput,
-    ) {
-        match &mut self.state {
-            LeaderState::Serving { leader, .. } => {
-                let mut ledger_output = Output::default();
-                self.open_requests.insert(id, context.get_time());
-                leader.submit(id, operation, context.now, &mut ledger_output);
-                self.emit(ledger_output, context, output);
-            }
-            LeaderState::Preparing { operations, .. }
-                if operations.len() < EARLY_OPERATIONS_MAX =>
-            {
-                operations.push((id, operation));
-            }
-            LeaderState::Preparing { .. } => output.fail_request(id, RequestError::Overloaded),
-        }
-    }
-
     fn emit(&mut self, ledger_output: Output, context: &NodeContext, output: &mut ReplicaOutput) {
         for (id, response) in ledger_output.responses {
             let arrival = match response.is_last() {

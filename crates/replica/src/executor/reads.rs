@@ -146,7 +146,8 @@ fn plan_read(
     let view = history.get_view();
     match query {
         HistoryQuery::GetTransfer { from, id } => {
-            Box::new(move || view.find_event(from, id).map(HistoryAnswer::Transfer))
+            let lookup = history.plan_lookup(from, vec![id]);
+            Box::new(move || lookup.run().map(|events| HistoryAnswer::Transfer(events[0])))
         }
         HistoryQuery::GetTransfers { from, ids } => {
             let lookup = history.plan_lookup(from, ids);

@@ -43,6 +43,10 @@ impl Shard {
             if let Some(writer) = self.history.take_segment_writer() {
                 let segment = self.write_timer.measure(|| writer.write()).unwrap();
                 self.history.complete_segment(Some(segment));
+                self.history.trim_id_tables(None);
+                while let Some(job) = self.history.take_id_index_job(u64::MAX) {
+                    self.history.complete_id_index_job(job.run()).unwrap();
+                }
             }
         }
     }
@@ -50,7 +54,16 @@ impl Shard {
     fn count_settled(&mut self, records: &[Record], timer: &mut Timer) -> usize {
         let transfers: Vec<Transfer> = records.iter().map(get_transfer).collect();
         let mut found = Vec::new();
-        timer.measure(|| self.history.find_settled(&transfers, &mut found)).unwrap();
+        timer.measure(|| {
+            let ids = transfers.iter().map(|transfer| transfer.id);
+            let first_event = self.history.find_first_candidate(ids).unwrap_or_else(|| {
+                let ids: Vec<_> = records.iter().map(|record| (record.from, record.id)).collect();
+                let searcher = self.history.get_id_searcher();
+                assert!(searcher.find_ids(&ids).events.is_empty());
+                searcher.get_end_event()
+            });
+            self.history.find_settled(&transfers, first_event, &mut found)
+        });
         found.len()
     }
 
@@ -111,12 +124,11 @@ pub fn run_ids() {
         println!(
             "  find_settled: {:.0} ns per id at the end, using {} MiB; batches: {}",
             steady.get_total().as_nanos() as f64 / (steady.samples.len() * BATCH_LENGTH) as f64,
-            shard.cache.get_used_bytes() >> 20,
+            shard.cache.get_status().cache_used_bytes >> 20,
             growing.format_latency(),
         );
-        shard.history.release_id_index();
+        shard.history.release_id_tables();
         shard.evict_page_cache();
-        while !election.measure(|| shard.history.prepare_id_index()).unwrap() {}
         let records = shard.traffic.create_batch();
         assert_eq!(shard.count_settled(&records, &mut election), 0);
         println!(

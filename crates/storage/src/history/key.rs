@@ -15,6 +15,12 @@ pub const ACCOUNT_HASH_BITS: u32 = 26;
 /// The time of an id that is not version 7. No 48-bit timestamp equals it.
 const NO_TIME: u64 = u64::MAX;
 
+/// How far the time of an ordered id may be from the stamp of its event.
+pub const ORDERED_SKEW_MS_MAX: u64 = 10_000;
+
+/// The year 2248. Of random bytes that happen to have version 7, 31 in 32 have a later time.
+const FAR_FUTURE_MS: u64 = 1 << 43;
+
 /// The searchable form of a pair `(from, id)`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct IdKey {
@@ -28,9 +34,32 @@ impl IdKey {
         let (high, low) = id.as_u64_pair();
         Self {
             hash: mix(mix(mix(from) ^ high) ^ low) >> (u64::BITS - ID_HASH_BITS),
-            unix_ms: if id.get_version_num() == 7 { high >> 16 } else { NO_TIME },
+            unix_ms: get_time(id),
         }
     }
+
+    /// Whether the id belongs in the ordered index, if an event at `stamp_ms` settles it.
+    #[inline]
+    pub fn is_ordered(self, stamp_ms: u64) -> bool {
+        self.unix_ms.abs_diff(stamp_ms) <= ORDERED_SKEW_MS_MAX
+    }
+
+    /// Whether the id has a time that a clock could show.
+    #[inline]
+    pub fn has_plausible_time(self) -> bool {
+        self.unix_ms < FAR_FUTURE_MS
+    }
+
+    /// Drops an implausible time, which would widen a range over all the ids to come.
+    #[inline]
+    pub fn normalize_time(self) -> Self {
+        Self { unix_ms: if self.has_plausible_time() { self.unix_ms } else { NO_TIME }, ..self }
+    }
+}
+
+#[inline]
+fn get_time(id: TransferId) -> u64 {
+    if id.get_version_num() == 7 { id.as_u64_pair().0 >> 16 } else { NO_TIME }
 }
 
 /// An id to look up, with its index in the batch.
@@ -64,6 +93,26 @@ impl Default for IdRange {
 }
 
 impl IdRange {
+    pub fn from_ids(ids: impl Iterator<Item = TransferId>) -> Self {
+        let mut range = Self::default();
+        ids.for_each(|id| range.insert(IdKey { hash: 0, unix_ms: get_time(id) }));
+        range
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Returns the latest time, if any id has one.
+    pub fn get_last_ms(&self) -> Option<u64> {
+        (self.first_ms <= self.last_ms).then_some(self.last_ms)
+    }
+
+    /// Extends the range to what [`IdKey::normalize_time`] makes of its ids.
+    pub fn add_normalized_times(self) -> Self {
+        Self { has_untimed: self.has_untimed || self.last_ms >= FAR_FUTURE_MS, ..self }
+    }
+
     #[inline]
     pub fn insert(&mut self, key: IdKey) {
         let is_untimed = key.unix_ms == NO_TIME;
@@ -92,6 +141,14 @@ impl IdRange {
             count if count == probes.len() => probes.to_vec(),
             _ => probes.iter().copied().filter(|probe| self.contains(probe.key)).collect(),
         }
+    }
+
+    /// Like `select`, for probes that are sorted by time. Returns the timed and the untimed ones.
+    pub fn select_sorted<'a>(&self, probes: &'a [Probe]) -> [&'a [Probe]; 2] {
+        let count_before = |unix_ms| probes.partition_point(|probe| probe.key.unix_ms < unix_ms);
+        let timed = count_before(self.first_ms)..count_before(self.last_ms.saturating_add(1));
+        let untimed = if self.has_untimed { &probes[count_before(NO_TIME)..] } else { &[] };
+        [probes.get(timed).unwrap_or_default(), untimed]
     }
 
     pub fn overlaps(&self, other: Self) -> bool {

@@ -1,92 +1,251 @@
-//! The part of an id lookup that reads events, after the id index has said where to look.
+//! Looks ids up in the written segments. It reads the disk, so it belongs in a job.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
 use bursa_protocol::{AccountId, Event, TransferId};
 
-use super::HistoryView;
 use super::block::{EncodedBlock, SealedBlock};
-use super::key::Probe;
-use super::segment::{IndexKind, visit_blocks};
+use super::ids::{MergedView, WrittenTables};
+use super::key::{IdRange, Probe};
+use super::segment::{IndexKind, SegmentReader, visit_blocks};
 use super::selector::Selector;
-use crate::StorageError;
+use super::{HistoryCache, HistoryView};
+use crate::{Archive, StorageError};
 
-/// A planned lookup of one payer's ids, which can run on any thread.
-pub struct IdLookup {
+/// The written segments of a history at one moment, with their id indexes. Usable on any thread.
+#[derive(Clone)]
+pub struct IdSearcher {
     pub(super) view: HistoryView,
-    pub(super) from: AccountId,
-    pub(super) ids: Vec<TransferId>,
-    pub(super) candidates: Result<Candidates, StorageError>,
+    pub(super) ordered_range: IdRange,
+    pub(super) tables: WrittenTables,
+    pub(super) merged: MergedView,
+    pub(super) cache: Arc<HistoryCache>,
 }
 
-/// Where the ids of a batch may be.
+/// An id that is in neither list is not settled in the segments that were searched.
 #[derive(Default)]
-pub struct Candidates {
-    /// An id's index in the batch, and a block that may hold it.
-    pub in_memory: Vec<(usize, SealedBlock)>,
-    pub written: WrittenCandidates,
+pub struct IdMatches {
+    /// The index and the first event of each settled id, in index order.
+    pub events: Vec<(usize, Event)>,
+    /// Each error, with the indexes of the ids that it left undecided. There may be none.
+    pub failures: Vec<(StorageError, Vec<usize>)>,
 }
 
-/// The probes to look up on disk in each index.
-pub type WrittenCandidates = BTreeMap<SegmentIndex, Vec<Probe>>;
+/// A planned lookup of one payer's ids in a whole history.
+#[derive(Clone)]
+pub struct IdLookup {
+    pub(super) searcher: IdSearcher,
+    pub(super) ids: Vec<(AccountId, TransferId)>,
+    /// An id's index, and an unwritten block that may hold it.
+    pub(super) unwritten: Vec<(usize, SealedBlock)>,
+}
 
-/// One id index of one segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SegmentIndex {
-    pub segment: usize,
-    pub kind: IndexKind,
+/// A search in progress.
+pub struct Search<'a> {
+    pub view: &'a HistoryView,
+    pub page_read_count: usize,
+    ids: &'a [(AccountId, TransferId)],
+    /// The probes to look up in each index of each segment.
+    candidates: BTreeMap<(u64, IndexKind), Vec<Probe>>,
+    matches: IdMatches,
+}
+
+impl IdSearcher {
+    /// Returns the first event that is not searched.
+    pub fn get_end_event(&self) -> u64 {
+        self.view.layout.get_first_index(self.view.get_segment_count(), 0)
+    }
+
+    /// Returns how many ids one call should search, to take a few milliseconds.
+    pub fn get_batch_length(&self) -> usize {
+        let layout = self.view.layout;
+        match self.merged.is_disk_bound() {
+            true => layout.block_length,
+            false => layout.block_length.max(layout.segment_length / 8),
+        }
+    }
+
+    /// Returns a searcher that reads through to `archive`, and so can block for seconds.
+    pub fn with_archive(self, archive: Arc<Archive>) -> Self {
+        Self { view: self.view.with_archive(archive), ..self }
+    }
+
+    /// Looks up each pair `(from, id)`. Reads each page at most once, unless one is damaged.
+    pub fn find_ids(&self, ids: &[(AccountId, TransferId)]) -> IdMatches {
+        let view = &self.view;
+        let (candidates, matches) = Default::default();
+        let mut search = Search { view, page_read_count: 0, ids, candidates, matches };
+        let probes = Probe::create_batch(ids.iter().copied());
+        let ordered = self.ordered_range.select(&probes);
+        search.add_segments(0..view.get_segment_count(), IndexKind::OrderedIds, ordered);
+        self.merged.find_candidates(&probes, &mut search);
+
+        let mut in_memory = Vec::new();
+        for ((number, kind), mut probes) in std::mem::take(&mut search.candidates) {
+            if let Some((table, blocks)) = self.tables.get_table(number) {
+                let mut listed = Vec::new();
+                table.find(&probes, |probe, block| match blocks {
+                    Some(blocks) => in_memory.push((probe.index, blocks[block].clone())),
+                    None => listed.push(*probe),
+                });
+                probes = listed;
+            }
+            if !probes.is_empty()
+                && let Err(error) = search.search_segment(number, kind, &mut probes)
+            {
+                search.record_failure(error, &probes);
+            }
+        }
+        self.cache.record_lookups(ids.len(), search.page_read_count);
+
+        let IdMatches { mut events, mut failures } = search.matches;
+        events.extend(search_blocks(in_memory, |index| ids[index]));
+        keep_first_events(&mut events);
+        for (_, indexes) in &mut failures {
+            indexes.retain(|index| events.binary_search_by_key(index, |found| found.0).is_err());
+        }
+        IdMatches { events, failures }
+    }
 }
 
 impl IdLookup {
+    pub fn with_archive(self, archive: Arc<Archive>) -> Self {
+        Self { searcher: self.searcher.with_archive(archive), ..self }
+    }
+
     /// Returns the event that settled each id, as of the time of planning.
     pub fn run(self) -> Result<Vec<Option<Event>>, StorageError> {
-        let Self { view, from, ids, candidates } = self;
+        let Self { searcher, ids, unwritten } = self;
+        let IdMatches { events: written, failures } = searcher.find_ids(&ids);
         let mut events = vec![None; ids.len()];
-        for (index, event) in candidates?.find_events(&view, |index| (from, ids[index]))? {
+        for (index, event) in
+            search_blocks(unwritten, |index| ids[index]).into_iter().chain(written)
+        {
             events[index] = Some(event);
         }
-        Ok(events)
+        let is_undecided = |&index: &usize| events[index].is_none();
+        let failure = failures.into_iter().find(|(_, indexes)| indexes.iter().any(is_undecided));
+        failure.map_or(Ok(events), |(error, _)| Err(error))
     }
 }
 
-impl Candidates {
-    /// Returns the index in the batch and the first event of each settled id, in batch order.
-    /// Reads each page and each block at most once per index.
-    pub fn find_events(
-        mut self,
-        view: &HistoryView,
-        get_id: impl Fn(usize) -> (AccountId, TransferId),
-    ) -> Result<Vec<(usize, Event)>, StorageError> {
-        let get_selector = |index| {
-            let (from, id) = get_id(index);
-            Selector::Transfer { from, id }
-        };
-        let mut matches = Vec::new();
-        let mut search_block = |block: &EncodedBlock, index| {
-            let events = block.find_events(0, get_selector(index));
-            matches.extend(events.take(1).map(|event| (index, event)));
-        };
-        self.in_memory.sort_unstable_by_key(|(_, block)| block.first_index);
-        for group in
-            self.in_memory.chunk_by(|left, right| left.1.first_index == right.1.first_index)
-        {
-            let block = group[0].1.parse();
-            group.iter().for_each(|&(index, _)| search_block(&block, index));
-        }
-        for (SegmentIndex { segment, kind }, mut probes) in self.written {
-            probes.sort_unstable_by_key(|probe| probe.key.hash);
-            let reader = view.open_segment(&view.segments[segment])?;
-            let mut listed = reader.find_blocks(kind, &probes)?;
-            listed.sort_unstable();
-            let mut groups = listed.chunk_by(|left, right| left.0 == right.0);
-            let blocks: Vec<_> = groups.clone().map(|group| (&reader, group[0].0)).collect();
-            visit_blocks(&blocks, |block| {
-                let group = groups.next().expect("each block has a group");
-                group.iter().for_each(|&(_, index)| search_block(block, index));
-            })?;
-        }
-        matches.sort_unstable_by_key(|(index, event)| (*index, event.index));
-        matches.dedup_by_key(|(index, _)| *index);
-        Ok(matches)
+impl Search<'_> {
+    pub fn add_candidates(&mut self, segment: u64, kind: IndexKind, probes: &[Probe]) {
+        self.candidates.entry((segment, kind)).or_default().extend(probes);
     }
+
+    /// Makes each probe a candidate of each of the segments `numbers` whose range holds it.
+    pub fn add_segments(&mut self, numbers: Range<u64>, kind: IndexKind, mut probes: Vec<Probe>) {
+        if probes.is_empty() {
+            return;
+        }
+        probes.sort_unstable_by_key(|probe| probe.key.unix_ms);
+        self.add_sorted_probes(numbers, kind, &probes);
+    }
+
+    /// Halves `probes` after an error, so that it affects only those that cause it.
+    fn add_sorted_probes(&mut self, numbers: Range<u64>, kind: IndexKind, probes: &[Probe]) {
+        let has_probe =
+            |range: IdRange| range.select_sorted(probes).iter().any(|part| !part.is_empty());
+        match self.view.find_segments(numbers.clone(), kind, has_probe) {
+            Ok(segments) => {
+                for segment in segments {
+                    for part in segment.get_index(kind).id_range.select_sorted(probes) {
+                        self.add_candidates(segment.number, kind, part);
+                    }
+                }
+            }
+            // Only this error is cheap to repeat, and only different times can fare differently.
+            Err(error)
+                if error.is_archived()
+                    && probes[0].key.unix_ms != probes[probes.len() - 1].key.unix_ms =>
+            {
+                let (older, newer) = probes.split_at(probes.len() / 2);
+                self.add_sorted_probes(numbers.clone(), kind, older);
+                self.add_sorted_probes(numbers, kind, newer);
+            }
+            Err(error) => self.record_failure(error, probes),
+        }
+    }
+
+    pub fn record_failure(&mut self, error: StorageError, probes: &[Probe]) {
+        self.matches.failures.push((error, probes.iter().map(|probe| probe.index).collect()));
+    }
+
+    fn search_segment(
+        &mut self,
+        number: u64,
+        kind: IndexKind,
+        probes: &mut [Probe],
+    ) -> Result<(), StorageError> {
+        let segment = self.view.get_segment(number)?;
+        let reader = self.view.open_segment(&segment)?;
+        probes.sort_unstable_by_key(|probe| probe.key.hash);
+        self.search_intact_pages(&reader, kind, probes);
+        Ok(())
+    }
+
+    /// Halves `probes` after damage, so that it affects only those that need the damaged page.
+    fn search_intact_pages(&mut self, reader: &SegmentReader, kind: IndexKind, probes: &[Probe]) {
+        match self.search_pages(reader, kind, probes) {
+            Err(error) if error.is_damage() && probes.len() > 1 => {
+                let (lower, upper) = probes.split_at(probes.len() / 2);
+                self.search_intact_pages(reader, kind, lower);
+                self.search_intact_pages(reader, kind, upper);
+            }
+            Err(error) => self.record_failure(error, probes),
+            Ok(()) => {}
+        }
+    }
+
+    fn search_pages(
+        &mut self,
+        reader: &SegmentReader,
+        kind: IndexKind,
+        probes: &[Probe],
+    ) -> Result<(), StorageError> {
+        let mut listed = reader.find_blocks(kind, probes)?;
+        listed.sort_unstable();
+        let mut groups = listed.chunk_by(|left, right| left.0 == right.0);
+        let blocks: Vec<_> = groups.clone().map(|group| (reader, group[0].0)).collect();
+        let index_page_count = reader.info.get_index(kind).get_page_count();
+        self.page_read_count += probes.len().min(index_page_count) + blocks.len();
+        visit_blocks(&blocks, |block| {
+            let group = groups.next().expect("each block has a group");
+            let find = |&(_, index): &(usize, usize)| find_event(block, index, self.ids[index]);
+            self.matches.events.extend(group.iter().filter_map(find));
+        })
+    }
+}
+
+/// Returns the index and the first event of each id that one of its `candidates` holds, in order.
+pub fn search_blocks(
+    mut candidates: Vec<(usize, SealedBlock)>,
+    get_id: impl Fn(usize) -> (AccountId, TransferId),
+) -> Vec<(usize, Event)> {
+    let mut events = Vec::new();
+    candidates.sort_unstable_by_key(|(_, block)| block.first_index);
+    for group in candidates.chunk_by(|left, right| left.1.first_index == right.1.first_index) {
+        let block = group[0].1.parse();
+        events.extend(
+            group.iter().filter_map(|&(index, _)| find_event(&block, index, get_id(index))),
+        );
+    }
+    keep_first_events(&mut events);
+    events
+}
+
+fn find_event(
+    block: &EncodedBlock,
+    index: usize,
+    (from, id): (AccountId, TransferId),
+) -> Option<(usize, Event)> {
+    Some((index, block.find_events(0, Selector::Transfer { from, id }).next()?))
+}
+
+fn keep_first_events(events: &mut Vec<(usize, Event)>) {
+    events.sort_unstable_by_key(|(index, event)| (*index, event.index));
+    events.dedup_by_key(|(index, _)| *index);
 }

@@ -3,6 +3,7 @@
 mod archive;
 mod block;
 mod cache;
+mod deduplication;
 mod ids;
 mod key;
 mod layout;
@@ -16,13 +17,14 @@ mod view;
 
 use std::sync::Arc;
 
-use bursa_protocol::{AccountId, Record, RecordBatch, ShardId, Stamp, Transfer, TransferId};
+use bursa_protocol::{RecordBatch, ShardId, Stamp};
 
 pub use self::archive::{Archive, CopyReport, parse_object_name};
 pub use self::cache::HistoryCache;
-use self::ids::IdIndex;
+pub use self::ids::{IdIndexJob, IdIndexOutcome, parse_id_index_name};
+use self::ids::{IdTables, MergedIndex};
 use self::layout::Layout;
-pub use self::lookup::IdLookup;
+pub use self::lookup::{IdLookup, IdMatches, IdSearcher};
 pub use self::manifest::{ManifestUpdate, SegmentManifest};
 pub use self::segment::{
     RepairReport, Segment, SegmentInfo, SegmentWriter, get_segment_name, parse_segment_name,
@@ -31,8 +33,6 @@ pub use self::segment::{
 pub use self::view::HistoryView;
 use crate::{Disk, StorageError};
 
-const PREPARED_SEGMENTS_PER_CALL: usize = 4;
-
 /// Segment `k` holds exactly the events from `k * segment_length` up to the next segment, and its
 /// file is identical on every replica.
 pub struct History {
@@ -40,7 +40,9 @@ pub struct History {
     cache: Arc<HistoryCache>,
     is_writing: bool,
     local_bytes: usize,
-    id_index: Option<IdIndex>,
+    /// Only a leader has them.
+    id_tables: Option<IdTables>,
+    merged: MergedIndex,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -81,17 +83,18 @@ impl History {
         }
         Ok(Self {
             local_bytes: view.compute_local_bytes(),
+            merged: MergedIndex::new(&view, &cache),
             view,
             cache,
             is_writing: false,
-            id_index: None,
+            id_tables: None,
         })
     }
 
     /// Appends `records` in memory.
     pub fn append(&mut self, stamp: Stamp, records: &RecordBatch) {
-        if let Some(id_index) = &mut self.id_index {
-            id_index.add_records(&self.view, self.view.event_count, records);
+        if let Some(tables) = &mut self.id_tables {
+            tables.add_records(&self.view, self.view.event_count, records);
         }
         self.view.append(stamp, records);
     }
@@ -125,9 +128,10 @@ impl History {
         };
         if self.has_full_segment() {
             let blocks = self.view.unwritten.pop_front().expect("a segment is full");
-            if let Some(id_index) = &mut self.id_index {
-                id_index.complete_segment(&segment, blocks);
+            if let Some(tables) = &mut self.id_tables {
+                tables.complete_segment(&segment, blocks);
             }
+            self.merged.add_segment(&segment);
             self.local_bytes += self.view.describe_segment(segment.clone()).get_payload_bytes();
             self.view.segments.push(segment);
         }
@@ -153,51 +157,8 @@ impl History {
         self.local_bytes
     }
 
-    /// Pushes the index and the first record of each transfer whose `(from, id)` is settled, in
-    /// index order. The first call builds the in-memory id index.
-    pub fn find_settled(
-        &mut self,
-        transfers: &[Transfer],
-        found: &mut Vec<(usize, Record)>,
-    ) -> Result<(), StorageError> {
-        let get_id = |transfer: &Transfer| (transfer.from, transfer.id);
-        let (id_index, view) = self.get_id_index();
-        let candidates = id_index.find_candidates(view, transfers.iter().map(get_id))?;
-        let events = candidates.find_events(view, |index| get_id(&transfers[index]))?;
-        found.extend(events.into_iter().map(|(index, event)| (index, event.record)));
-        Ok(())
-    }
-
-    /// Consults the id index, like `find_settled`, but leaves reading the events to the result.
-    pub fn plan_lookup(&mut self, from: AccountId, ids: Vec<TransferId>) -> IdLookup {
-        let (id_index, view) = self.get_id_index();
-        let candidates = id_index.find_candidates(view, ids.iter().map(|&id| (from, id)));
-        IdLookup { view: view.clone(), from, ids, candidates }
-    }
-
-    /// Does a few milliseconds of the loading that `find_settled` would do at the first random id,
-    /// and returns whether it is finished. Lets a new leader spread out that work.
-    pub fn prepare_id_index(&mut self) -> Result<bool, StorageError> {
-        let (id_index, view) = self.get_id_index();
-        for _ in 0..PREPARED_SEGMENTS_PER_CALL {
-            if !id_index.load_next_index(view)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Frees the memory that `find_settled` uses.
-    pub fn release_id_index(&mut self) {
-        self.id_index = None;
-    }
-
     pub fn get_view(&self) -> HistoryView {
         self.view.clone()
-    }
-
-    fn get_id_index(&mut self) -> (&mut IdIndex, &HistoryView) {
-        (self.id_index.get_or_insert_with(|| IdIndex::new(&self.view, &self.cache)), &self.view)
     }
 
     fn has_full_segment(&self) -> bool {

@@ -43,7 +43,7 @@ proptest! {
         let mut old_view = model.history.get_view();
         for _ in 0..if segment_length > 1000 { 30 } else { 150 } {
             let count = model.random.random_range(0..segment_length + 5);
-            match model.random.random_range(0..22) {
+            match model.random.random_range(0..27) {
                 0..5 => model.append(count),
                 5..8 => model.write_segments().unwrap(),
                 8..14 => model.check_settled(count.min(80)).unwrap(),
@@ -54,15 +54,15 @@ proptest! {
                 }
                 18 => model.restore(&model.encode_snapshot()).unwrap(),
                 20 => model.check_lookup().unwrap(),
-                19 => while !model.history.prepare_id_index().unwrap() {},
-                _ => {
-                    model.history.release_id_index();
-                    assert_eq!(model.cache.get_used_bytes(), 0);
-                }
+                19 => model.check_late_use(count.min(700)).unwrap(),
+                21..26 => drop(model.run_index_jobs(count % 30).unwrap()),
+                _ => model.history.release_id_tables(),
             }
-            assert!(model.cache.get_used_bytes() <= cache_bytes);
+            assert!(model.cache.get_status().cache_used_bytes <= cache_bytes as u64);
             assert_eq!(model.history.get_event_count(), model.events.len() as u64);
         }
+        drop(model.history);
+        assert_eq!(model.cache.get_status().cache_used_bytes, 0);
     }
 
     #[test]
@@ -79,7 +79,6 @@ proptest! {
     }
 }
 
-/// One filter covers at most 512 segments.
 #[test]
 fn random_ids_are_found_in_thousands_of_segments() {
     let mut model = HistoryModel::new(0, 2, CACHE_BYTES);
@@ -87,6 +86,7 @@ fn random_ids_are_found_in_thousands_of_segments() {
     for _ in 0..60 {
         model.append(200);
         model.write_segments().unwrap();
+        model.run_index_jobs(usize::MAX).unwrap();
         model.check_settled(100).unwrap();
     }
 }
@@ -194,18 +194,19 @@ fn new_ids_are_checked_without_reading_segments() {
         for _ in 0..200 {
             model.append(100);
             model.write_segments().unwrap();
-            model.history.find_settled(&[], &mut Vec::new()).unwrap();
+            model.run_index_jobs(usize::MAX).unwrap();
+            model.check_settled(0).unwrap();
         }
         model.check_settled(2000).unwrap();
-        model.disk.wipe();
+        for file in model.history.get_view().get_segment_files() {
+            model.disk.remove_file(&file).unwrap();
+        }
 
         let get_new_transfer =
             |record: Record| Transfer { id: record.id, from: 1000, to: 0, amount: 1, max_fee: 0 };
         let transfers: Vec<Transfer> =
             model.events[19_500..].iter().map(|event| get_new_transfer(event.record)).collect();
-        let mut found = Vec::new();
-        model.history.find_settled(&transfers, &mut found).unwrap();
-        assert_eq!(found, []);
+        model.check_transfers(&transfers, |_| Ok(())).unwrap();
     }
 }
 

@@ -7,7 +7,9 @@ use bursa_protocol::{
     AccountId, Event, ISSUER_ACCOUNT, Record, RecordKind, ShardId, Stamp, Transfer, TransferId,
     get_fee_account, get_shard,
 };
-use bursa_storage::{History, HistoryCache, HistoryOptions, HistoryView, MemoryDisk, StorageError};
+use bursa_storage::{
+    History, HistoryCache, HistoryOptions, HistoryView, IdMatches, MemoryDisk, StorageError,
+};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -23,6 +25,7 @@ pub struct HistoryModel {
     /// The share of ids that are random or have a wrong time.
     pub unordered_ratio: f64,
     pub random: SmallRng,
+    first_pinned_event: Option<u64>,
     stamp: Stamp,
     sequences: HashMap<(RecordKind, ShardId), u64>,
 }
@@ -39,6 +42,7 @@ impl HistoryModel {
             history: history.unwrap(),
             events: Vec::new(),
             unordered_ratio: 0.2,
+            first_pinned_event: None,
             sequences: HashMap::new(),
             random: SmallRng::seed_from_u64(seed),
             stamp: Stamp { height: 0, unix_ms: 1_800_000_000_000 },
@@ -61,6 +65,7 @@ impl HistoryModel {
         while let Some(writer) = self.history.take_segment_writer() {
             let result = writer.write();
             self.history.complete_segment(result.as_ref().ok().cloned());
+            self.history.trim_id_tables(self.first_pinned_event);
             result?;
         }
         Ok(())
@@ -80,16 +85,73 @@ impl HistoryModel {
         Ok(())
     }
 
-    /// Checks `find_settled` with new ids, old ids, and old ids of another payer.
+    /// Runs up to `count` jobs of the id index, and returns how many there were.
+    pub fn run_index_jobs(&mut self, count: usize) -> Result<usize, StorageError> {
+        for run_count in 0..count {
+            let Some(job) = self.history.take_id_index_job(u64::MAX) else { return Ok(run_count) };
+            self.history.complete_id_index_job(job.run())?;
+        }
+        Ok(count)
+    }
+
+    /// Checks new ids, old ids, and old ids of another payer.
     pub fn check_settled(&mut self, count: usize) -> Result<(), StorageError> {
         let transfers: Vec<Transfer> = (0..count).map(|_| self.create_transfer()).collect();
-        let mut found = Vec::new();
-        self.history.find_settled(&transfers, &mut found)?;
-        let expected = transfers.iter().enumerate().filter_map(|(index, transfer)| {
-            Some((index, find_event(&self.events, transfer)?.record))
-        });
-        assert_eq!(found, expected.collect::<Vec<_>>());
-        Ok(())
+        self.check_transfers(&transfers, |_| Ok(()))
+    }
+
+    /// Checks ids of which some are settled, and reach the disk, between a prefetch and its use.
+    pub fn check_late_use(&mut self, append_count: usize) -> Result<(), StorageError> {
+        let transfers: Vec<Transfer> = (0..20).map(|_| self.create_transfer()).collect();
+        self.check_transfers(&transfers, |model| {
+            for &Transfer { id, from, .. } in &transfers[..10] {
+                model.append_record(from, id);
+                model.append(append_count / 3);
+                model.write_segments()?;
+                model.run_index_jobs(2)?;
+            }
+            Ok(())
+        })
+    }
+
+    pub fn append_record(&mut self, from: AccountId, id: TransferId) {
+        let record =
+            Record { kind: RecordKind::Local, id, from, to: 0, amount: 1, fee: 0, sequence: 0 };
+        self.events.push(Event { index: self.events.len() as u64, stamp: self.stamp, record });
+        self.history.append(self.stamp, &record.into());
+    }
+
+    /// Checks `transfers` as a leader does, with `wait` between the prefetch and its use. Every
+    /// id that no error concerns must have the right answer.
+    pub fn check_transfers(
+        &mut self,
+        transfers: &[Transfer],
+        wait: impl FnOnce(&mut Self) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        let ids: Vec<_> = transfers.iter().map(|transfer| (transfer.from, transfer.id)).collect();
+        let (first_event, matches) =
+            match self.history.find_first_candidate(ids.iter().map(|(_, id)| *id)) {
+                Some(first_event) => (first_event, IdMatches::default()),
+                None => {
+                    let searcher = self.history.get_id_searcher();
+                    (searcher.get_end_event(), searcher.find_ids(&ids))
+                }
+            };
+        self.first_pinned_event = Some(first_event);
+        wait(self)?;
+        let mut recent = Vec::new();
+        self.history.find_settled(transfers, first_event, &mut recent);
+        self.first_pinned_event = None;
+
+        let older = matches.events.into_iter().map(|(index, event)| (index, event.record));
+        let found: HashMap<usize, Record> = recent.into_iter().chain(older).collect();
+        for (index, transfer) in transfers.iter().enumerate() {
+            if !matches.failures.iter().any(|(_, indexes)| indexes.contains(&index)) {
+                let expected = find_event(&self.events, transfer).map(|event| event.record);
+                assert_eq!(found.get(&index).copied(), expected, "{transfer:?}");
+            }
+        }
+        matches.failures.into_iter().next().map_or(Ok(()), |(error, _)| Err(error))
     }
 
     /// Checks a lookup that runs after the history has moved on.
@@ -170,7 +232,7 @@ impl HistoryModel {
         *last
     }
 
-    fn create_id(&mut self) -> TransferId {
+    pub fn create_id(&mut self) -> TransferId {
         let mut unix_ms = self.stamp.unix_ms - self.random.random_range(0..100);
         if self.random.random_bool(self.unordered_ratio) {
             if self.random.random() {

@@ -5,6 +5,7 @@ mod file;
 mod format;
 mod history;
 mod history_model;
+mod id_index;
 mod restore;
 mod wal;
 mod wal_model;

@@ -8,8 +8,7 @@ use prefetch_index::prefetch_index;
 use crate::history::key::Probe;
 use crate::history::layout::BLOCK_BITS;
 
-pub const VALUE_COUNT: usize = 1 << BLOCK_BITS;
-pub const FINGERPRINT_BITS: u32 = u32::BITS - BLOCK_BITS;
+const VALUE_COUNT: usize = 1 << BLOCK_BITS;
 pub const BUCKET_BYTES: usize = size_of::<Bucket>();
 
 const BUCKET_LENGTH: usize = 15;
@@ -32,7 +31,7 @@ struct Bucket {
 pub struct Location {
     /// The first bucket to try, as a fraction of 2^32.
     pub position: u32,
-    /// In the high `FINGERPRINT_BITS` bits. The others are zero.
+    /// The low `BLOCK_BITS` bits are zero.
     pub fingerprint: u32,
 }
 
@@ -51,11 +50,6 @@ impl Buckets {
 
     pub fn get_count(&self) -> usize {
         self.0.len()
-    }
-
-    /// Returns the fingerprint and the value in each slot.
-    pub fn get_slots(&self) -> impl Iterator<Item = (u32, usize)> {
-        self.0.iter().flat_map(Bucket::get_slots)
     }
 
     #[inline]

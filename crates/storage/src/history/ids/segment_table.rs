@@ -17,9 +17,8 @@ impl SegmentTable {
         Self { buckets: Buckets::new(capacity.div_ceil(BUCKET_LOAD)) }
     }
 
-    /// Returns the size of a table for `capacity` ids.
-    pub fn compute_bytes(capacity: usize) -> usize {
-        capacity.div_ceil(BUCKET_LOAD) * BUCKET_BYTES
+    pub fn get_bytes(&self) -> usize {
+        self.buckets.get_count() * BUCKET_BYTES
     }
 
     /// The caller keeps the total number of hashes within the capacity.

@@ -205,22 +205,3 @@ impl FromIterator<IdRange> for IdRange {
         union
     }
 }
-
-/// The id index still addresses segments by position.
-impl SegmentManifest {
-    pub(super) fn len(&self) -> usize {
-        self.get_segment_count() as usize
-    }
-
-    pub(super) fn iter(&self) -> impl Iterator<Item = &SegmentInfo> {
-        self.resident.iter()
-    }
-}
-
-impl std::ops::Index<usize> for SegmentManifest {
-    type Output = SegmentInfo;
-
-    fn index(&self, number: usize) -> &SegmentInfo {
-        self.find_resident(number as u64).expect("nothing is archived yet")
-    }
-}

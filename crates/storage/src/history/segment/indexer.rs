@@ -7,9 +7,6 @@ use super::{IndexInfo, IndexKind};
 use crate::history::block::EncodedBlock;
 use crate::history::key::{IdKey, IdRange, get_changed_accounts, hash_account};
 
-/// How far the time of an ordered id may be from the stamp of its event.
-const ORDERED_SKEW_MS_MAX: u64 = 10_000;
-
 const RECENT_ENTRY_COUNT: usize = 1024;
 
 /// Collects the entries of a segment's three indexes.
@@ -64,7 +61,7 @@ impl<'a> Indexer<'a> {
         let ([ordered, unordered, _], [mut ordered_range, mut unordered_range, _]) =
             (&mut *self.entries, self.id_ranges);
         for &key in keys.finish() {
-            if key.unix_ms.abs_diff(stamp.unix_ms) <= ORDERED_SKEW_MS_MAX {
+            if key.is_ordered(stamp.unix_ms) {
                 ordered.push(IndexEntry::new(IndexKind::OrderedIds.truncate_hash(key.hash), block));
                 ordered_range.insert(key);
             } else {

@@ -1,0 +1,244 @@
+//! Holds a request back until jobs have searched the disk for its ids, so that the shard's thread
+//! never has to.
+//!
+//! A request waits as a whole, which keeps its transfers in order. Requests whose ids memory can
+//! decide do not come here, and overtake it.
+
+mod fair_queue;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_ledger::{PrefetchedId, PrefetchedIds, RequestId, get_transfer_ids};
+use bursa_protocol::{AccountId, LedgerOperation, TransferId};
+use bursa_storage::{IdMatches, IdSearcher, StorageError};
+
+use self::fair_queue::FairQueue;
+
+/// Per lane. Enough to keep a disk busy between completions, and few enough that a new request
+/// waits for little but its own reads.
+const JOBS_MAX: usize = 4;
+
+/// The most ids that wait for a job. More displace the requests that would be served last.
+const QUEUED_IDS_MAX: usize = 1 << 18;
+
+/// Ids that no job has answered by then are unreadable. This also bounds how long a request keeps
+/// segments in memory.
+const TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Lives for one term of leadership.
+#[derive(Default)]
+pub struct IdPrefetch {
+    /// Tells its jobs from those of an earlier term.
+    identity: Arc<()>,
+    /// By ticket, so the oldest is first.
+    requests: BTreeMap<u64, PendingRequest>,
+    next_ticket: u64,
+    /// Indexed by [`Lane`].
+    lanes: [LaneState; 2],
+    finished: Vec<FinishedRequest>,
+}
+
+/// Each has its own queue and jobs, so that a slow archive delays only the ids that need it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Disk,
+    Archive,
+}
+
+#[derive(Default)]
+struct LaneState {
+    /// Indexes of ids, by ticket.
+    queue: FairQueue,
+    job_count: usize,
+}
+
+struct PendingRequest {
+    id: RequestId,
+    operation: LedgerOperation,
+    ids: Vec<(AccountId, TransferId)>,
+    deadline: Duration,
+    /// Whether a job has answered, for each of `ids`.
+    is_answered: Vec<bool>,
+    unanswered_count: usize,
+    /// `first_event` is the lowest end of its jobs' searches.
+    prefetched: PrefetchedIds,
+}
+
+pub struct FinishedRequest {
+    pub id: RequestId,
+    pub operation: LedgerOperation,
+    /// Absent if the request was displaced.
+    pub prefetched: Option<PrefetchedIds>,
+}
+
+/// The ids of one job.
+pub struct PrefetchBatch {
+    identity: Arc<()>,
+    lane: Lane,
+    /// The ticket and the index in its request of each id.
+    slots: Vec<(u64, u32)>,
+    ids: Vec<(AccountId, TransferId)>,
+}
+
+pub struct PrefetchOutcome {
+    batch: PrefetchBatch,
+    matches: IdMatches,
+}
+
+impl IdPrefetch {
+    pub fn submit(&mut self, id: RequestId, operation: LedgerOperation, now: Duration) {
+        let ids: Vec<_> = get_transfer_ids(&operation).collect();
+        let ticket = self.next_ticket;
+        self.next_ticket += 1;
+        let (sender, indexes) = (ids[0].0, (0..ids.len() as u32).collect());
+        let request = PendingRequest {
+            id,
+            operation,
+            deadline: now + TIMEOUT,
+            is_answered: vec![false; ids.len()],
+            unanswered_count: ids.len(),
+            ids,
+            prefetched: PrefetchedIds { first_event: u64::MAX, found: Vec::new() },
+        };
+        self.requests.insert(ticket, request);
+        self.lanes[Lane::Disk as usize].queue.push(sender, ticket, indexes);
+        while self.lanes[Lane::Disk as usize].queue.get_length() > QUEUED_IDS_MAX
+            && let Some(ticket) = self.lanes[Lane::Disk as usize].queue.get_last_ticket()
+        {
+            let PendingRequest { id, operation, .. } = self.remove_request(ticket);
+            self.finished.push(FinishedRequest { id, operation, prefetched: None });
+        }
+    }
+
+    pub fn can_start_job(&self, lane: Lane) -> bool {
+        let LaneState { queue, job_count } = &self.lanes[lane as usize];
+        queue.get_length() > 0 && *job_count < JOBS_MAX
+    }
+
+    /// Returns the ids that a job must search with `searcher`.
+    pub fn start_job(&mut self, lane: Lane, searcher: &IdSearcher) -> PrefetchBatch {
+        let LaneState { queue, job_count } = &mut self.lanes[lane as usize];
+        *job_count += 1;
+        let (mut slots, mut ids) = (Vec::new(), Vec::new());
+        queue.pop(searcher.get_batch_length(), |ticket, indexes| {
+            let request = self.requests.get_mut(&ticket).expect("a queued request is pending");
+            let first_event = &mut request.prefetched.first_event;
+            *first_event = searcher.get_end_event().min(*first_event);
+            slots.extend(indexes.iter().map(|&index| (ticket, index)));
+            ids.extend(indexes.iter().map(|&index| request.ids[index as usize]));
+        });
+        PrefetchBatch { identity: self.identity.clone(), lane, slots, ids }
+    }
+
+    /// Returns the errors that the job met.
+    pub fn complete_job(&mut self, outcome: PrefetchOutcome) -> Vec<StorageError> {
+        let PrefetchOutcome { batch: PrefetchBatch { identity, lane, slots, .. }, matches } =
+            outcome;
+        if !Arc::ptr_eq(&identity, &self.identity) {
+            return Vec::new();
+        }
+        self.lanes[lane as usize].job_count -= 1;
+        let mut answers: BTreeMap<usize, Option<PrefetchedId>> = BTreeMap::new();
+        let mut errors = Vec::new();
+        for (error, positions) in matches.failures {
+            if error.is_archived() && lane == Lane::Disk {
+                answers.extend(positions.into_iter().map(|position| (position, None)));
+                continue;
+            }
+            for position in positions {
+                answers.entry(position).or_insert(Some(PrefetchedId::Unreadable));
+            }
+            errors.push(error);
+        }
+        let events = matches.events.into_iter();
+        answers.extend(
+            events.map(|(position, event)| (position, Some(PrefetchedId::Settled(event.record)))),
+        );
+
+        let (mut answers, mut position) = (answers.into_iter().peekable(), 0);
+        for slots in slots.chunk_by(|left, right| left.0 == right.0) {
+            let ticket = slots[0].0;
+            // The request may have timed out.
+            let mut request = self.requests.get_mut(&ticket);
+            let mut archived = Vec::new();
+            for &(_, index) in slots {
+                let answer = answers.next_if(|answer| answer.0 == position).map(|answer| answer.1);
+                position += 1;
+                match (&mut request, answer) {
+                    (None, _) => {}
+                    (Some(_), Some(None)) => archived.push(index),
+                    (Some(request), answer) => request.record_answer(index, answer.flatten()),
+                }
+            }
+            match request {
+                Some(request) if !archived.is_empty() => {
+                    self.lanes[Lane::Archive as usize].queue.push(
+                        request.ids[0].0,
+                        ticket,
+                        archived,
+                    );
+                }
+                Some(request) if request.unanswered_count == 0 => self.finish_request(ticket),
+                _ => {}
+            }
+        }
+        errors
+    }
+
+    /// Finishes the requests that have timed out. `event_count` is the history's.
+    pub fn expire_requests(&mut self, now: Duration, event_count: u64) {
+        while let Some(mut first) = self.requests.first_entry()
+            && first.get().deadline <= now
+        {
+            let (ticket, prefetched) = (*first.key(), &mut first.get_mut().prefetched);
+            prefetched.first_event = prefetched.first_event.min(event_count);
+            self.finish_request(ticket);
+        }
+    }
+
+    pub fn take_finished(&mut self) -> Vec<FinishedRequest> {
+        std::mem::take(&mut self.finished)
+    }
+
+    /// Returns the first event that the leader will have to search for a request that waits here.
+    pub fn get_first_pinned_event(&self) -> Option<u64> {
+        let finished = self.finished.iter().filter_map(|request| request.prefetched.as_ref());
+        let pending = self.requests.values().map(|request| &request.prefetched);
+        pending.chain(finished).map(|prefetched| prefetched.first_event).min()
+    }
+
+    fn finish_request(&mut self, ticket: u64) {
+        let PendingRequest { id, operation, is_answered, mut prefetched, .. } =
+            self.remove_request(ticket);
+        let unanswered =
+            is_answered.into_iter().enumerate().filter(|(_, is_answered)| !is_answered);
+        prefetched.found.extend(unanswered.map(|(index, _)| (index, PrefetchedId::Unreadable)));
+        prefetched.found.sort_unstable_by_key(|(index, _)| *index);
+        self.finished.push(FinishedRequest { id, operation, prefetched: Some(prefetched) });
+    }
+
+    fn remove_request(&mut self, ticket: u64) -> PendingRequest {
+        let request = self.requests.remove(&ticket).expect("the request is pending");
+        if request.unanswered_count > 0 {
+            self.lanes.iter_mut().for_each(|lane| lane.queue.remove(ticket));
+        }
+        request
+    }
+}
+
+impl PendingRequest {
+    /// No `answer` means that the id is not settled in the searched segments.
+    fn record_answer(&mut self, index: u32, answer: Option<PrefetchedId>) {
+        self.is_answered[index as usize] = true;
+        self.unanswered_count -= 1;
+        self.prefetched.found.extend(answer.map(|answer| (index as usize, answer)));
+    }
+}
+
+impl PrefetchBatch {
+    pub fn run(self, searcher: &IdSearcher) -> PrefetchOutcome {
+        PrefetchOutcome { matches: searcher.find_ids(&self.ids), batch: self }
+    }
+}

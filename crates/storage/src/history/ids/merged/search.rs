@@ -1,0 +1,91 @@
+//! Finds the segments that may hold unordered ids.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::IdClass;
+use super::run_set::Contents;
+use crate::history::ids::run::{Run, search_run};
+use crate::history::key::{IdRange, Probe};
+use crate::history::lookup::Search;
+use crate::history::segment::IndexKind;
+
+/// The ids that need a damaged page are searched segment by segment, in up to this many.
+const FALLBACK_SEGMENT_COUNT_MAX: u64 = 1024;
+
+/// With more segments in gaps, a lookup mostly reads their indexes, which a large batch shares.
+const GAP_SEGMENT_COUNT_MAX: u64 = 16;
+
+/// A merged index at one moment, in the order of [`IdClass::ALL`]. Cheap to clone.
+#[derive(Clone)]
+pub struct MergedView(pub(super) [Arc<Contents>; 2]);
+
+impl MergedView {
+    /// Whether the segments below `end` may have an unordered id of `range`.
+    pub fn may_contain(&self, range: IdRange, end: u64) -> bool {
+        let range = range.add_normalized_times();
+        self.0.iter().any(|set| {
+            set.gaps.iter().any(|gap| gap.segments.start < end)
+                || (set.runs.iter())
+                    .any(|run| run.info.segments.start < end && run.info.id_range.overlaps(range))
+        })
+    }
+
+    /// Returns the first segment of the newest gaps.
+    pub fn get_first_unindexed(&self) -> Option<u64> {
+        self.0.iter().filter_map(|set| set.gaps.iter().map(|gap| gap.segments.start).max()).min()
+    }
+
+    /// Whether each id costs a page read of its own.
+    pub fn is_disk_bound(&self) -> bool {
+        let gaps = self.0.iter().flat_map(|set| &set.gaps).filter(|gap| gap.damaged_run.is_none());
+        let gap_length: u64 = gaps.map(|gap| gap.segments.end - gap.segments.start).sum();
+        gap_length <= GAP_SEGMENT_COUNT_MAX
+            && self.0.iter().flat_map(|set| &set.runs).any(|run| run.filter.is_none())
+    }
+
+    pub fn find_candidates(&self, probes: &[Probe], search: &mut Search) {
+        for (class, set) in IdClass::ALL.into_iter().zip(&self.0) {
+            for run in &set.runs {
+                find_in_run(run, &run.info.segments, probes, search);
+            }
+            for gap in &set.gaps {
+                if let Some(run) = &gap.damaged_run {
+                    find_in_run(run, &gap.segments, probes, search);
+                    continue;
+                }
+                let mut probes = probes.to_vec();
+                probes.retain(|probe| class == IdClass::Main || probe.key.has_plausible_time());
+                search.add_segments(gap.segments.clone(), IndexKind::UnorderedIds, probes);
+            }
+        }
+    }
+}
+
+fn find_in_run(run: &Run, segments: &Range<u64>, probes: &[Probe], search: &mut Search) {
+    let range = run.info.id_range;
+    let is_in_range =
+        |probe: &&Probe| range.contains(probe.key) | range.contains(probe.key.normalize_time());
+    let mut probes: Vec<_> = probes.iter().filter(is_in_range).copied().collect();
+    if let Some(filter) = &run.filter {
+        probes = filter.select(&probes);
+    }
+    if probes.is_empty() {
+        return;
+    }
+    let result = search_run(&*search.view.disk, run, probes);
+    search.page_read_count += result.page_read_count;
+    for (probe, segment) in result.matches.into_iter().filter(|found| segments.contains(&found.1)) {
+        search.add_candidates(segment, IndexKind::UnorderedIds, &[probe]);
+    }
+    let mut fallback = Vec::new();
+    for (error, probes) in result.failures {
+        if segments.end - segments.start <= FALLBACK_SEGMENT_COUNT_MAX {
+            fallback.extend(probes);
+            search.record_failure(error, &[]);
+        } else {
+            search.record_failure(error, &probes);
+        }
+    }
+    search.add_segments(segments.clone(), IndexKind::UnorderedIds, fallback);
+}

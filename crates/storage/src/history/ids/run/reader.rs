@@ -1,0 +1,163 @@
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::page::Page;
+use super::{Run, RunFile, RunInfo};
+use crate::history::key::Probe;
+use crate::{BLOCK_BYTES, Disk, DiskFile, OpenMode, StorageError};
+
+/// The most reads that a search has in flight.
+const QUEUE_DEPTH: usize = 64;
+
+/// The most pages that a scan reads at once.
+const SCAN_PAGE_COUNT: u64 = 64;
+
+/// Reads a run in hash order.
+pub struct RunScanner {
+    reader: PageReader,
+    next_page: u64,
+    /// Read, but past the hashes that were asked for.
+    entries: Vec<u64>,
+    page_entries: Vec<u64>,
+}
+
+#[derive(Default)]
+pub struct RunSearch {
+    /// Each probe with each segment that has an id with its hash.
+    pub matches: Vec<(Probe, u64)>,
+    pub failures: Vec<(StorageError, Vec<Probe>)>,
+    pub page_read_count: usize,
+}
+
+/// Records any damage that it finds in the [`RunFile`].
+struct PageReader {
+    info: RunInfo,
+    file: Arc<RunFile>,
+    handle: Box<dyn DiskFile>,
+    salt: u32,
+    bytes: Vec<u8>,
+}
+
+/// Looks up `probes` with one read for each page that any of them selects.
+pub fn search_run(disk: &dyn Disk, run: &Run, mut probes: Vec<Probe>) -> RunSearch {
+    let mut search = RunSearch::default();
+    let mut reader = match PageReader::open(disk, run) {
+        Ok(reader) => reader,
+        Err(error) => return RunSearch { failures: vec![(error, probes)], ..search },
+    };
+    probes.sort_unstable_by_key(|probe| probe.key.hash);
+    let get_page = |probe: &Probe| run.info.shape.get_home_page(probe.key.hash);
+    let groups: Vec<_> = probes.chunk_by(|left, right| get_page(left) == get_page(right)).collect();
+    let mut upcoming = groups.iter().map(|group| get_page(&group[0]));
+    upcoming.by_ref().take(QUEUE_DEPTH).for_each(|page| reader.prefetch(page));
+    for group in &groups {
+        if let Err(error) = reader.search_pages(get_page(&group[0]), group, &mut search) {
+            search.failures.push((error, group.to_vec()));
+        }
+        upcoming.by_ref().take(1).for_each(|page| reader.prefetch(page));
+    }
+    search
+}
+
+impl PageReader {
+    fn open(disk: &dyn Disk, Run { info, file, .. }: &Run) -> Result<Self, StorageError> {
+        let handle =
+            disk.open_file(&file.name, OpenMode::Cached).map_err(|error| classify(file, error))?;
+        let salt = info.shape.compute_salt(file);
+        Ok(Self { info: info.clone(), file: file.clone(), handle, salt, bytes: Vec::new() })
+    }
+
+    fn prefetch(&self, page: u64) {
+        self.handle.prefetch(page * BLOCK_BYTES as u64, BLOCK_BYTES as u64);
+    }
+
+    /// Searches `page`, which is the home of all `probes`, and the pages that it overflows into.
+    fn search_pages(
+        &mut self,
+        mut number: u64,
+        probes: &[Probe],
+        search: &mut RunSearch,
+    ) -> Result<(), StorageError> {
+        let shape = self.info.shape;
+        loop {
+            search.page_read_count += 1;
+            self.read_pages(number, 1)?;
+            let page = self.decode_page(&self.bytes, number)?;
+            let mut is_complete = true;
+            for probe in probes {
+                let hash = probe.key.hash;
+                let mut entries =
+                    page.get_entries_from(shape.create_entry(hash, shape.first_segment));
+                let has_larger_hash = entries.any(|entry| {
+                    let (is_match, segment) =
+                        (shape.get_hash(entry) == hash, shape.get_segment(entry));
+                    if is_match && self.info.segments.contains(&segment) {
+                        search.matches.push((*probe, segment));
+                    }
+                    !is_match
+                });
+                is_complete &= has_larger_hash || !page.is_continued;
+            }
+            if is_complete {
+                return Ok(());
+            }
+            number += 1;
+        }
+    }
+
+    fn read_pages(&mut self, first: u64, count: u64) -> Result<(), StorageError> {
+        self.bytes.resize(count as usize * BLOCK_BYTES, 0);
+        let result = self.handle.read_at(first * BLOCK_BYTES as u64, &mut self.bytes);
+        result.map_err(|error| classify(&self.file, error))
+    }
+
+    fn decode_page<'a>(&self, bytes: &'a [u8], number: u64) -> Result<Page<'a>, StorageError> {
+        Page::decode(bytes, self.salt, number).ok_or_else(|| {
+            let detail = format!("page {number}: checksum mismatch");
+            classify(&self.file, io::Error::new(io::ErrorKind::InvalidData, detail))
+        })
+    }
+}
+
+impl RunScanner {
+    pub fn open(disk: &dyn Disk, run: &Run) -> Result<Self, StorageError> {
+        let reader = PageReader::open(disk, run)?;
+        Ok(Self { reader, next_page: 0, entries: Vec::new(), page_entries: Vec::new() })
+    }
+
+    /// Passes the hash and the segment of each further entry below `hash_end` to `visit`.
+    pub fn scan_until(
+        &mut self,
+        hash_end: u64,
+        mut visit: impl FnMut(u64, u64),
+    ) -> Result<(), StorageError> {
+        let RunInfo { shape, segments, page_count, .. } = self.reader.info.clone();
+        loop {
+            let count = self.entries.partition_point(|&entry| shape.get_hash(entry) < hash_end);
+            for entry in self.entries.drain(..count) {
+                if segments.contains(&shape.get_segment(entry)) {
+                    visit(shape.get_hash(entry), shape.get_segment(entry));
+                }
+            }
+            if !self.entries.is_empty() || self.next_page == page_count {
+                return Ok(());
+            }
+            let end = (shape.get_home_page(hash_end) + 1)
+                .clamp(self.next_page + 1, page_count.min(self.next_page + SCAN_PAGE_COUNT));
+            self.reader.read_pages(self.next_page, end - self.next_page)?;
+            for bytes in self.reader.bytes.chunks(BLOCK_BYTES) {
+                let page = self.reader.decode_page(bytes, self.next_page)?;
+                page.entries.unpack(0..page.length, &mut self.page_entries);
+                self.entries.extend_from_slice(&self.page_entries);
+                self.next_page += 1;
+            }
+        }
+    }
+}
+
+fn classify(file: &RunFile, error: io::Error) -> StorageError {
+    let error = StorageError::from_required_read(&file.name, error);
+    file.is_damaged.fetch_or(error.is_damage(), Relaxed);
+    error
+}
