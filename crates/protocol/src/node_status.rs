@@ -86,6 +86,8 @@ pub struct ReplicaStatus {
     pub event_count: u64,
     /// Absent while the replica has no usable state.
     pub summary: Option<ShardSummary>,
+    /// Present if the replica has state, and its shard has no leader or is rewound.
+    pub log_end: Option<LogEnd>,
     /// The replica ids of the voters. Empty while they are changing.
     pub voter_ids: Vec<u64>,
     /// On the leader only.
@@ -153,4 +155,21 @@ pub struct ShardStatus {
 pub struct RecoveryReport {
     pub last_entry: crate::Stamp,
     pub event_count: u64,
+}
+
+/// The end of a replica's log, which a recovery from it takes as committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEnd {
+    pub term: u64,
+    pub index: u64,
+    /// Its height is that of the last applied entry.
+    pub state: RecoveryReport,
+}
+
+impl ReplicaStatus {
+    /// The replica with the highest rank has lost least. That is the leader of a rewound shard, and
+    /// otherwise the one that Raft would elect.
+    pub fn get_recovery_rank(&self) -> Option<(bool, u64, u64)> {
+        self.log_end.map(|end| (self.role == Role::Leader, end.term, end.index))
+    }
 }

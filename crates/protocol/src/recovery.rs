@@ -7,7 +7,7 @@ use crate::{Amount, ShardId, Stamp, Time};
 /// 2025-01-01T00:00:00Z.
 const RECOVERY_CLOCK_ORIGIN_UNIX_MS: u64 = 1_735_689_600_000;
 
-/// The recovery clock stops after 34 years.
+/// About 34 years. A clock beyond it is taken to be wrong.
 pub const RECOVERY_CLOCK_MS_MAX: u64 = 1 << 40;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -65,11 +65,12 @@ pub struct RecoverySummary {
 }
 
 impl Time {
-    /// Returns the wall clock in milliseconds since 2025, at most [`RECOVERY_CLOCK_MS_MAX`].
+    /// Returns the wall clock in milliseconds since 2025, or zero if it is out of range.
     ///
     /// A recovery cannot know which epochs and account ids the lost state had used, and two
     /// recoveries from one copy know nothing of each other. Only the clock sets them apart.
     pub fn get_recovery_clock_ms(&self) -> u64 {
-        self.unix_ms.saturating_sub(RECOVERY_CLOCK_ORIGIN_UNIX_MS).min(RECOVERY_CLOCK_MS_MAX)
+        let elapsed_ms = self.unix_ms.saturating_sub(RECOVERY_CLOCK_ORIGIN_UNIX_MS);
+        if elapsed_ms < RECOVERY_CLOCK_MS_MAX { elapsed_ms } else { 0 }
     }
 }

@@ -163,11 +163,7 @@ impl Host {
         self.probe_paths(leader.node, has_timed_out);
         if has_timed_out {
             for &node in self.context.map.clone().get_replica_nodes(shard) {
-                let query = RoutedMessage::FindLeader {
-                    shard,
-                    term: leader.term,
-                    origin: self.context.node,
-                };
+                let query = RoutedMessage::FindLeader { shard, origin: self.context.node };
                 self.send_routed(node, query);
             }
         }

@@ -200,10 +200,9 @@ pub enum RoutedMessage {
         shard: ShardId,
         hint: LeaderHint,
     },
-    /// Asks for a hint with a term above `term`.
+    /// Answered with `Leader`.
     FindLeader {
         shard: ShardId,
-        term: u64,
         origin: NodeId,
     },
     Report(Report),

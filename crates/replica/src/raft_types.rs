@@ -1,7 +1,7 @@
 //! Bursa's encodings of Raft entries, messages and memberships. They replace protobuf on the wire
 //! and on disk, so the protobuf parser never reads outside input.
 
-use bursa_protocol::{NODE_COUNT_MAX, NodeId};
+use bursa_protocol::{NODE_COUNT_MAX, NodeId, RECOVERY_CLOCK_MS_MAX, Time};
 use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -28,14 +28,31 @@ pub const fn get_node(replica: ReplicaId) -> NodeId {
     (replica % NODE_COUNT_MAX as u64) as NodeId
 }
 
-/// `recover-shard` starts a new generation of terms. A log of an older generation may have
-/// diverged, so it is never merged with a newer one.
+/// The low bits of a term count elections. The rest are its recovery epoch.
+const ELECTION_BITS: u32 = 28;
+
+/// The recovery clock then fills half of the epochs.
+const EPOCH_CLOCK_STEP_MS: u64 = 32;
+const _: () = assert!(RECOVERY_CLOCK_MS_MAX / EPOCH_CLOCK_STEP_MS <= 1 << (63 - ELECTION_BITS));
+
+/// Each recovery starts a new epoch of terms. A log of an older epoch may have diverged, so it is
+/// never merged with a newer one.
 pub const fn get_generation(term: u64) -> u64 {
-    term >> 32
+    term >> ELECTION_BITS
 }
 
-pub const fn get_next_generation_start(term: u64) -> u64 {
-    (get_generation(term) + 1) << 32
+/// Returns the first term of an epoch after that of `known_term`.
+///
+/// Two recoveries may know nothing of each other. The clock makes their epochs differ, and lets the
+/// later one fence the earlier. If the clock is behind, a random step still makes them differ.
+pub fn draw_epoch_start(known_term: u64, now: Time, rng: &mut impl Rng) -> u64 {
+    let (known_epoch, clock_epoch) =
+        (get_generation(known_term), now.get_recovery_clock_ms() / EPOCH_CLOCK_STEP_MS);
+    let epoch = match clock_epoch > known_epoch {
+        true => clock_epoch,
+        false => known_epoch + rng.random_range(1..=1 << 20),
+    };
+    epoch << ELECTION_BITS
 }
 
 /// Ordered as Raft orders logs: by term, then by index.

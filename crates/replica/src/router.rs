@@ -26,7 +26,9 @@ pub struct Router {
 
 #[derive(Clone, Copy)]
 struct Route {
+    /// Its term is zero unless it is known to be recent.
     leader: LeaderHint,
+    highest_term: u64,
     /// When the oldest message that the shard has not answered was sent.
     unanswered_since: Option<Duration>,
 }
@@ -35,6 +37,7 @@ impl Router {
     pub fn new(node: NodeId, routing: Routing, map: &ClusterMap) -> Self {
         let routes = map.placement.iter().map(|nodes| Route {
             leader: LeaderHint { node: nodes[0], term: 0 },
+            highest_term: 0,
             unanswered_since: None,
         });
         let mut router =
@@ -53,7 +56,7 @@ impl Router {
             self.paths = Paths::new(self.node, node_count, is_relayed);
         }
         for (route, nodes) in self.routes.iter_mut().zip(&map.placement) {
-            if route.leader.term == 0 || !map.is_member(route.leader.node) {
+            if route.highest_term == 0 || !map.is_member(route.leader.node) {
                 route.leader.node = nodes[0];
             }
         }
@@ -63,9 +66,15 @@ impl Router {
         self.routes[shard as usize].leader
     }
 
+    /// Returns the highest term of `shard` that the node has ever heard of.
+    pub fn get_highest_term(&self, shard: ShardId) -> u64 {
+        self.routes[shard as usize].highest_term
+    }
+
     /// Returns whether the hint names a new leadership.
     pub fn learn_leader(&mut self, shard: ShardId, hint: LeaderHint) -> bool {
-        let leader = &mut self.routes[shard as usize].leader;
+        let Route { leader, highest_term, .. } = &mut self.routes[shard as usize];
+        *highest_term = hint.term.max(*highest_term);
         let is_new = hint.term > leader.term;
         if is_new {
             *leader = hint;
@@ -86,6 +95,10 @@ impl Router {
         let has_timed_out = route.unanswered_since.is_some_and(|since| now >= since + timeout);
         if has_timed_out || route.unanswered_since.is_none() {
             route.unanswered_since = expects_answer.then_some(now);
+        }
+        if has_timed_out {
+            // A rollback of the shard's disks lowers its term, so any hint may now be the right one.
+            route.leader.term = 0;
         }
         has_timed_out
     }

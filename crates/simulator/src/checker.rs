@@ -7,7 +7,9 @@
 mod delay;
 mod model;
 mod reads;
+mod recovery;
 mod replicas;
+mod timeline;
 mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +23,8 @@ use bursa_protocol::{
 
 use self::delay::BacklogTrace;
 pub use self::model::{Model, TransferKey};
+pub use self::recovery::Loss;
+use self::recovery::RecoveryChecker;
 use self::replicas::{ReplicaCursor, ShardTrace};
 use self::transfers::KeyHistory;
 use crate::counters::Counters;
@@ -34,6 +38,8 @@ pub struct Checker {
     external_ids: BTreeMap<String, AccountId>,
     /// By epoch and shard.
     audit_captures: BTreeMap<u64, BTreeMap<ShardId, AuditCapture>>,
+    /// The cuts of lower epochs may span a recovery.
+    first_audit_epoch: u64,
     /// By node and shard.
     cursors: Vec<Vec<ReplicaCursor>>,
     backlogs: BTreeMap<(NodeId, ShardId), BacklogTrace>,
@@ -43,6 +49,8 @@ pub struct Checker {
     damaged_files: BTreeSet<(NodeId, String)>,
     /// The highest id of any request so far, which orders responses against later requests.
     last_request: RequestId,
+    /// Judges in place of `model` while shards may lose committed entries.
+    recovery: Option<Box<RecoveryChecker>>,
 }
 
 struct OpenRequest {
@@ -64,12 +72,14 @@ impl Checker {
             keys: BTreeMap::new(),
             external_ids: BTreeMap::new(),
             audit_captures: BTreeMap::new(),
+            first_audit_epoch: 0,
             cursors: Vec::new(),
             backlogs: BTreeMap::new(),
             traces: (0..config.shard_count).map(|_| ShardTrace::default()).collect(),
             maps: BTreeMap::new(),
             damaged_files: BTreeSet::new(),
             last_request: 0,
+            recovery: None,
         }
     }
 
@@ -102,8 +112,22 @@ impl Checker {
         self.audit_captures.last_key_value().map_or(1, |(epoch, _)| epoch + 1)
     }
 
+    /// Continues from the histories that a recovery has left, and forgets what was told of others.
+    fn replace_model(&mut self, model: Model) {
+        self.model = model;
+        self.keys.values_mut().for_each(KeyHistory::forget_results);
+        let last_audit_epoch = self.get_unused_audit_epoch() - 1;
+        self.audit_captures = BTreeMap::from([(last_audit_epoch, BTreeMap::new())]);
+        self.first_audit_epoch = last_audit_epoch + 1;
+        self.traces.iter_mut().for_each(ShardTrace::forget_states);
+        (self.open_requests, self.cursors, self.backlogs) = Default::default();
+    }
+
     /// Ignores responses to requests that were not recorded.
     pub fn check_response(&mut self, id: RequestId, response: &Response) -> Verdict {
+        if self.is_expecting_loss() {
+            return self.check_response_in_recovery(id, response);
+        }
         let Some(mut request) = self.open_requests.remove(&id) else { return Ok(()) };
         self.counters.add("checks/responses", 1);
         match response {

@@ -2,6 +2,7 @@
 
 mod call;
 mod convergence;
+mod recovery;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -26,8 +27,6 @@ const NODE_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Harness {
     pub cluster: Cluster,
     pub checker: Checker,
-    /// Cleared by scenarios that leave the fault model on purpose.
-    pub is_checking: bool,
     client: Client<Call>,
     completed_calls: VecDeque<Call>,
     next_call: u64,
@@ -43,7 +42,6 @@ impl Harness {
         Self {
             cluster,
             checker,
-            is_checking: true,
             client,
             completed_calls: VecDeque::new(),
             next_call: 0,
@@ -61,9 +59,7 @@ impl Harness {
         let call =
             Call { id: self.next_call, shard, operation: operation.clone(), responses: Vec::new() };
         let request = self.client.send(&mut self.cluster, shard, operation.clone(), call);
-        if self.is_checking {
-            self.checker.record_request(request, shard, operation);
-        }
+        self.checker.record_request(request, shard, operation);
         self.next_call
     }
 
@@ -79,15 +75,10 @@ impl Harness {
                 return Ok(Some(call));
             }
             match self.cluster.step(limit.min(self.client.get_next_deadline())) {
-                Some(Step::Polled(node)) if self.is_checking => {
-                    self.checker.observe_node(&self.cluster, node)?
-                }
-                Some(Step::Polled(_)) => {}
+                Some(Step::Polled(node)) => self.checker.observe_node(&self.cluster, node)?,
                 Some(Step::Exited(node, error)) => violate!("crash", "node {node} exited: {error}"),
                 Some(Step::Response(id, response)) => {
-                    if self.is_checking {
-                        self.checker.check_response(id, &response)?;
-                    }
+                    self.checker.check_response(id, &response)?;
                     if let Some(mut call) = self.client.receive(&self.cluster, id, &response) {
                         call.responses.push(response);
                         return Ok(Some(call));
@@ -118,13 +109,9 @@ impl Harness {
         for status in self.get_node_statuses().into_iter().flatten() {
             for replica in &status.replicas {
                 let (node, shard) = (status.node, replica.shard);
-                if self.is_checking {
-                    self.checker.check_replica_status(node, replica)?;
-                }
-                // A replica also stops while `RecoverShard` rewrites it.
-                let is_broken = replica.role == Role::Stopped && self.node_request.is_none();
+                self.checker.check_replica_status(node, replica)?;
                 require!(
-                    !is_broken,
+                    replica.role != Role::Stopped,
                     "invariant",
                     "node {node} stopped its replica of shard {shard}"
                 );

@@ -15,7 +15,7 @@ mod workload;
 
 pub use bursa_ledger::Policy;
 pub use bursa_replica::Routing;
-pub use checker::{Checker, Model};
+pub use checker::{Checker, Loss, Model};
 pub use cluster::{
     Cluster, ClusterOptions, MountDisk, Network, PacketFaults, Step, Stop, create_node_info,
 };

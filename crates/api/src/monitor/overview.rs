@@ -394,6 +394,7 @@ mod tests {
 
     fn create_replica(role: Role, applied_index: u64, state_digest: u64) -> ReplicaStatus {
         ReplicaStatus {
+            log_end: None,
             shard: 0,
             role,
             leader: None,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Ledger;
 use super::apply::{Result, create_violation, ensure};
 use crate::account_set::{AccountSet, Gaps};
+use crate::entry::{AccountUpdate, decode_entry};
 use crate::pair::{Halt, Window};
 use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::receipt::{Position, Receipt, mix};
@@ -84,9 +85,6 @@ impl Ledger {
     /// Records that committed entries after this state may be lost. The shard stays closed until it
     /// has reconciled with every peer. Every replica must start from the result.
     pub fn mark_recovered(&mut self) {
-        if is_planted(PlantedBug::RecoveryWithoutReconciliation) {
-            return;
-        }
         let (previous, stamp) = (self.recovery.summary, self.get_stamp());
         let unfinished = match previous.phase {
             RecoveryPhase::Open => {
@@ -97,7 +95,24 @@ impl Ledger {
         };
         self.recovery.summary =
             RecoverySummary { recovery_count: previous.recovery_count + 1, ..unfinished };
-        self.close(RecoveryPhase::Copying);
+        if !is_planted(PlantedBug::RecoveryWithoutReconciliation) {
+            self.close(RecoveryPhase::Copying);
+        }
+    }
+
+    /// Advances the time and the event count of `report` past `entry`, without applying it. The
+    /// events of a reconciliation are left out.
+    pub fn predict_report(report: RecoveryReport, entry: &[u8]) -> RecoveryReport {
+        let Ok((header, records)) = decode_entry(entry) else { return report };
+        let updates = header.account_updates.iter();
+        let update_count =
+            updates.filter(|update| !matches!(update, AccountUpdate::Recovery(_))).count();
+        let credit_count: usize = header.credit_runs.iter().map(|run| run.length).sum();
+        let added_count = records.transfers.length + credit_count + update_count;
+        RecoveryReport {
+            last_entry: Stamp { unix_ms: header.unix_ms, ..report.last_entry },
+            event_count: report.event_count + added_count as u64,
+        }
     }
 
     pub fn get_recovery_phase(&self) -> RecoveryPhase {

@@ -7,6 +7,7 @@ mod admission;
 mod arrival;
 mod harness;
 mod random_faults;
+mod random_rewinds;
 mod receipts;
 mod rewinds;
 mod transfer_rules;

@@ -1,14 +1,17 @@
-//! `recover-shard`: restarts a shard that has lost its majority from this replica alone.
+//! Restarts a shard that has lost committed entries from this replica alone, in a new epoch.
 
 use std::sync::Arc;
 
-use bursa_ledger::RequestId;
-use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, RecoveryReport, Response};
+use bursa_ledger::{Ledger, RequestId};
+use bursa_protocol::{
+    CLUSTER_MAP_SHARD, ClusterMap, LogEnd, RecoveryPhase, RecoveryReport, Response,
+};
 
 use super::{FileOutcome, ShardExecutor, StoredReplica};
 use crate::context::NodeContext;
-use crate::raft_types::{LogPosition, Membership, get_next_generation_start};
+use crate::raft_types::{EntryKind, LogPosition, Membership, draw_epoch_start};
 use crate::snapshot::SnapshotHeader;
+use crate::state_machine::StateMachine;
 use crate::wal_record::{DurableState, Trust};
 
 #[derive(Clone, Copy)]
@@ -31,10 +34,11 @@ impl ShardExecutor {
                 context.node, self.shard
             ));
         }
-        if let Some(leader) = self.get_leader_node() {
+        if let Some(leader) = self.get_leader_node().filter(|_| !self.is_rewound()) {
             return Err(format!("shard {} needs no recovery: node {leader} leads it", self.shard));
         }
         self.state.stop();
+        self.update_leadership(context);
         self.snapshot_receiver = None;
         let entries: Vec<_> = self.raft.get_unapplied_entries().cloned().collect();
         for entry in &entries {
@@ -44,7 +48,7 @@ impl ShardExecutor {
         if let Some(machine) = self.machine.as_mut().filter(|_| self.shard == CLUSTER_MAP_SHARD) {
             // An unreachable node may hold a map that this replica never saw. The jump keeps
             // that map from sharing a version with, or replacing, the maps that follow.
-            let version = get_next_generation_start(map.version);
+            let version = draw_epoch_start(map.version, context.now, &mut self.rng);
             machine.map = Some(Arc::new(ClusterMap { version, ..ClusterMap::clone(&map) }));
         }
         if let Some(machine) = &mut self.machine {
@@ -54,11 +58,32 @@ impl ShardExecutor {
         Ok(())
     }
 
+    /// Whether a peer shard has shown this one to be rewound.
+    fn is_rewound(&self) -> bool {
+        let phase = self.machine.as_ref().map(|machine| machine.ledger.get_recovery_phase());
+        matches!(phase, Some(RecoveryPhase::Rewound { .. }))
+    }
+
+    /// Returns what a recovery from this replica would start from, if the shard may need one.
+    pub(super) fn get_log_end(&self) -> Option<LogEnd> {
+        let is_usable = !self.state.is_removed() && !self.state.is_stopped();
+        let is_needed = self.get_leader_node().is_none() || self.is_rewound();
+        let machine = self.machine.as_ref().filter(|_| is_usable && is_needed)?;
+        let entries =
+            self.raft.get_unapplied_entries().filter(|entry| entry.kind == EntryKind::Ledger);
+        let state = entries.fold(describe_state(machine), |state, entry| {
+            Ledger::predict_report(state, &entry.data)
+        });
+        let LogPosition { term, index } = self.raft.get_log().get_last();
+        Some(LogEnd { term, index, state })
+    }
+
     pub(super) fn start_recovery(&mut self, context: &NodeContext) {
         let last_index =
             self.raft.get_log().get_last().index.max(self.files.snapshot_position.index);
+        let known_term = self.raft.get_term().max(context.router.get_highest_term(self.shard));
         let last_entry = LogPosition {
-            term: get_next_generation_start(self.raft.get_term()),
+            term: draw_epoch_start(known_term, context.now, &mut self.rng),
             index: last_index + 1,
         };
         let header = self.prepare_snapshot(
@@ -71,10 +96,7 @@ impl ShardExecutor {
 
     pub(super) fn complete_recovery(&mut self, snapshot: SnapshotHeader, context: &NodeContext) {
         let machine = self.machine.take().expect("recovery started from a state");
-        let report = RecoveryReport {
-            last_entry: machine.ledger.get_stamp(),
-            event_count: machine.history.get_event_count(),
-        };
+        let report = describe_state(&machine);
         tracing::warn!(shard = self.shard, ?report, "recovered the shard from this replica alone");
         if let Some(RecoveryCause::Operator(request)) = self.files.recovery_request {
             self.output.respond(request, Response::ShardRecovered(report));
@@ -91,4 +113,9 @@ impl ShardExecutor {
         self.replace_replica(stored, context);
         self.start(context);
     }
+}
+
+fn describe_state(machine: &StateMachine) -> RecoveryReport {
+    let event_count = machine.history.get_event_count();
+    RecoveryReport { last_entry: machine.ledger.get_stamp(), event_count }
 }

@@ -25,6 +25,7 @@ impl ShardExecutor {
             state_digest: machine.map_or(0, |machine| machine.ledger.get_digest()),
             event_count: machine.map_or(0, |machine| machine.history.get_event_count()),
             summary: machine.map(|machine| machine.ledger.get_summary()),
+            log_end: self.get_log_end(),
             voter_ids: if membership.is_joint() { Vec::new() } else { membership.voters.clone() },
             members: self.get_member_statuses(),
             in_flight: in_flight.filter(|&(_, count)| count > 0).collect(),
@@ -37,6 +38,7 @@ impl ShardExecutor {
 
     fn get_role(&self) -> Role {
         match self.raft.get_role() {
+            _ if self.files.recovery_request.is_some() => Role::Recovering,
             _ if self.state.is_stopped() => Role::Stopped,
             _ if self.state.is_diverged() => Role::Diverged,
             _ if !self.state.is_active() || self.machine.is_none() => Role::Recovering,

@@ -109,9 +109,9 @@ impl Node {
             RoutedMessage::Leader { shard, hint } if is_valid(shard) => {
                 self.host.learn_leader(shard, hint)
             }
-            RoutedMessage::FindLeader { shard, term, origin } if is_valid(shard) => {
+            RoutedMessage::FindLeader { shard, origin } if is_valid(shard) => {
                 let hint = self.host.context.router.get_leader(shard);
-                if hint.term > term {
+                if hint.term > 0 {
                     self.host.send_routed(origin, RoutedMessage::Leader { shard, hint });
                 }
             }

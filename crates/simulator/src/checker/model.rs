@@ -21,6 +21,7 @@ pub struct Model {
     /// The index of the event that settled each key, on the payer's shard.
     settled: BTreeMap<TransferKey, usize>,
     pairs: BTreeMap<(ShardId, ShardId), Pair>,
+    shortfall: i128,
 }
 
 #[derive(Default)]
@@ -28,8 +29,12 @@ struct ShardModel {
     events: Vec<Event>,
     /// Each account's states, with the version at which each begins.
     accounts: BTreeMap<AccountId, Vec<(usize, AccountState)>>,
-    /// Ordinary accounts only.
-    account_count: u64,
+    /// The ordinary accounts, in order of creation.
+    ordinary_accounts: Vec<AccountId>,
+    /// Absent after a recovery, until an account has shown where the ids continue.
+    next_account: Option<AccountId>,
+    /// The blocks from this height on hold no replayed credit.
+    first_regular_height: u64,
     /// Receipts credited at the height of the last event.
     block_credit_count: u64,
     /// Incoming receipts that are saved and not credited yet.
@@ -58,9 +63,13 @@ impl Model {
             let state =
                 AccountState { balance: config.get_genesis_balance(account), frozen: false };
             shard.accounts.insert(account, vec![(0, state)]);
-            shard.account_count += u64::from(account < config.account_count);
+            shard.ordinary_accounts.extend((account < config.account_count).then_some(account));
         }
-        Self { config, shards, settled: BTreeMap::new(), pairs: BTreeMap::new() }
+        for (index, shard) in (0..).zip(&mut shards) {
+            let count = shard.ordinary_accounts.len() as u64;
+            shard.next_account = Some(count * u64::from(config.shard_count) + index);
+        }
+        Self { config, shards, settled: BTreeMap::new(), pairs: BTreeMap::new(), shortfall: 0 }
     }
 
     pub fn get_shard(&self, account: AccountId) -> ShardId {
@@ -80,8 +89,18 @@ impl Model {
         self.shards[shard as usize].accounts.keys().copied()
     }
 
-    pub fn get_account_count(&self, shard: ShardId) -> u64 {
-        self.shards[shard as usize].account_count
+    /// Returns the ordinary accounts of `shard`, in order of creation.
+    pub fn get_ordinary_accounts(&self, shard: ShardId) -> &[AccountId] {
+        &self.shards[shard as usize].ordinary_accounts
+    }
+
+    /// Returns what the recovery account has paid.
+    pub fn get_shortfall(&self) -> i128 {
+        self.shortfall
+    }
+
+    pub fn get_first_regular_height(&self, shard: ShardId) -> u64 {
+        self.shards[shard as usize].first_regular_height
     }
 
     /// Returns the state of `account` at `version` of its shard, if it existed.
@@ -131,14 +150,45 @@ impl Model {
             RecordKind::Credit => self.apply_credit(shard, &record)?,
             RecordKind::Rejected(reason) => self.check_rejection(&record, reason)?,
             RecordKind::AccountCreated => self.create_account(shard, record.to)?,
-            RecordKind::Frozen | RecordKind::Unfrozen => {
-                let frozen = record.kind == RecordKind::Frozen;
-                self.update_account(shard, record.from, |state| state.frozen = frozen)?;
+            RecordKind::Frozen | RecordKind::Unfrozen => self.set_frozen(shard, &record)?,
+            RecordKind::PairResumed | RecordKind::Shortfall | RecordKind::Recovered => {
+                violate!("recovery", "shard {shard} has {event:?}, but has lost nothing")
             }
-            RecordKind::PairResumed | RecordKind::Shortfall | RecordKind::Recovered => {}
         }
         self.shards[shard as usize].events.push(event);
         Ok(())
+    }
+
+    /// Applies a history that the recovery checker has judged, and that ends at `height`.
+    pub fn import_history(&mut self, shard: ShardId, events: &[Event], height: u64) -> Verdict {
+        for &event @ Event { record, .. } in events {
+            if record.kind.settles_id() {
+                self.settled.entry((record.from, record.id)).or_insert(event.index as usize);
+            }
+            let pair = (self.get_shard(record.from), self.get_shard(record.to));
+            match record.kind {
+                RecordKind::Debit => self.pairs.entry(pair).or_default().debits.push(record),
+                RecordKind::Credit => self.pairs.entry(pair).or_default().credited_count += 1,
+                RecordKind::Shortfall => self.shortfall += i128::from(record.amount),
+                RecordKind::AccountCreated => self.insert_account(shard, record.to),
+                RecordKind::Recovered => self.shards[shard as usize].next_account = None,
+                RecordKind::Frozen | RecordKind::Unfrozen => self.set_frozen(shard, &record)?,
+                RecordKind::Local | RecordKind::Rejected(_) | RecordKind::PairResumed => {}
+            }
+            for posting in record.get_postings(shard).into_iter().flatten() {
+                self.update_account(shard, posting.account, |state| {
+                    state.balance = posting.apply_to(state.balance);
+                })?;
+            }
+            self.shards[shard as usize].events.push(event);
+        }
+        self.shards[shard as usize].first_regular_height = height + 1;
+        Ok(())
+    }
+
+    fn set_frozen(&mut self, shard: ShardId, record: &Record) -> Verdict {
+        let frozen = record.kind == RecordKind::Frozen;
+        self.update_account(shard, record.from, |state| state.frozen = frozen)
     }
 
     fn check_block(&mut self, shard: ShardId, event: &Event) -> Verdict {
@@ -217,12 +267,21 @@ impl Model {
     }
 
     fn create_account(&mut self, shard: ShardId, account: AccountId) -> Verdict {
-        let state = &mut self.shards[shard as usize];
-        let expected = state.account_count * u64::from(self.config.shard_count) + u64::from(shard);
-        require!(account == expected, "accounts", "created account {account}, not {expected}");
-        state.account_count += 1;
-        state.accounts.insert(account, vec![(state.events.len() + 1, AccountState::default())]);
+        let ShardModel { ordinary_accounts, next_account, .. } = &self.shards[shard as usize];
+        let is_next = match *next_account {
+            Some(expected) => account == expected,
+            None => ordinary_accounts.iter().all(|&earlier| earlier < account),
+        };
+        require!(is_next, "accounts", "created account {account}, not {next_account:?}");
+        self.insert_account(shard, account);
         Ok(())
+    }
+
+    fn insert_account(&mut self, shard: ShardId, account: AccountId) {
+        let state = &mut self.shards[shard as usize];
+        state.ordinary_accounts.push(account);
+        state.next_account = Some(account + u64::from(self.config.shard_count));
+        state.accounts.insert(account, vec![(state.events.len() + 1, AccountState::default())]);
     }
 
     fn update_account(

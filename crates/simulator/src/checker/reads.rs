@@ -77,9 +77,8 @@ impl Checker {
                 &LedgerOperation::GetBalances { first_index, limit },
                 Response::Balances(balances),
             ) => {
-                let shard_count = u64::from(self.model.config.shard_count);
-                let ids = (first_index..first_index + u64::from(limit))
-                    .map(|index| index * shard_count + u64::from(shard));
+                let ids = self.model.get_ordinary_accounts(shard).iter().copied();
+                let ids = ids.skip(first_index as usize).take(limit as usize);
                 versions.any(|version| {
                     let expected =
                         ids.clone().map_while(|id| self.model.get_account_at(id, version));
@@ -109,11 +108,14 @@ impl Checker {
                     })
             }
             (LedgerOperation::GetBlocks { .. }, Response::Blocks(blocks)) => {
-                blocks.iter().try_for_each(|block| self.check_block_summary(shard, block))?;
+                let first_height = self.model.get_first_regular_height(shard);
+                let mut blocks = blocks.iter().filter(|block| block.height >= first_height);
+                blocks.try_for_each(|block| self.check_block_summary(shard, block))?;
                 true
             }
             (&LedgerOperation::Audit { epoch }, Response::Audit { current_epoch, capture }) => {
-                if let Some(capture) = capture {
+                if let Some(capture) = capture.as_ref().filter(|_| epoch >= self.first_audit_epoch)
+                {
                     self.check_audit_capture(epoch, shard, capture)?;
                 }
                 *current_epoch >= epoch
@@ -205,7 +207,7 @@ impl Checker {
         } else if captures.len() == self.model.config.shard_count as usize {
             let audit = Audit::from_captures(&captures.values().cloned().collect::<Vec<_>>());
             require!(
-                audit.is_ok() && audit.recovery_adjustment == 0,
+                audit.is_ok() && audit.recovery_adjustment == self.model.get_shortfall(),
                 "P3",
                 "epoch {epoch} has {audit:?}"
             );
@@ -267,10 +269,13 @@ impl Checker {
         events: &[Event],
         page: &StatementPage,
     ) -> bool {
+        use RecordKind::{Credit, Debit, Local, Shortfall};
         let is_fee_account = account == get_fee_account(self.model.get_shard(account));
         let is_line = |Event { record, .. }: &&Event| {
-            [record.get_debited_account(), record.get_credited_account()].contains(&Some(account))
-                || is_fee_account && record.fee > 0
+            let is_payer = matches!(record.kind, Local | Debit) && record.from == account;
+            let is_payee =
+                matches!(record.kind, Local | Credit | Shortfall) && record.to == account;
+            is_payer || is_payee || is_fee_account && record.fee > 0
         };
         let lines = events.iter().skip(cursor.event_index as usize).filter(is_line).take(limit);
         let closing_state =

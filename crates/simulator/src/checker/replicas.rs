@@ -28,6 +28,13 @@ pub struct ShardTrace {
     leaders_by_term: BTreeMap<u64, NodeId>,
 }
 
+impl ShardTrace {
+    pub fn forget_states(&mut self) {
+        self.states.clear();
+        self.leaders_by_term.clear();
+    }
+}
+
 impl Checker {
     /// Checks the replicas of `node` whose ledgers changed since the last call.
     pub fn observe_node(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
@@ -41,6 +48,9 @@ impl Checker {
         let map = process.get_map();
         let expected = self.maps.entry(map.version).or_insert_with(|| map.clone());
         require!(map == expected, "replica equality", "node {node} has {map:?}, not {expected:?}");
+        if self.is_expecting_loss() {
+            return self.observe_timelines(cluster, node);
+        }
         let mut status = None;
         for shard in 0..shard_count {
             let (ledger, cursor) =
@@ -86,6 +96,9 @@ impl Checker {
 
     pub fn check_replica_status(&mut self, node: NodeId, replica: &ReplicaStatus) -> Verdict {
         let &ReplicaStatus { shard, role, term, applied_index, .. } = replica;
+        if self.is_expecting_loss() {
+            return Ok(());
+        }
         let trace = &mut self.traces[shard as usize];
         if role == Role::Leader {
             let leader = *trace.leaders_by_term.entry(term).or_insert(node);
@@ -127,6 +140,25 @@ impl Checker {
         self.damaged_files.insert((node, file));
     }
 
+    /// Returns `None` if the events are in a file that was damaged on purpose.
+    pub(super) fn read_events(
+        &self,
+        node: NodeId,
+        shard: ShardId,
+        history: &HistoryView,
+        first_index: usize,
+    ) -> Verdict<Option<Vec<Event>>> {
+        match history.get_events(first_index as u64, usize::MAX >> 1) {
+            Ok(events) => Ok(Some(events)),
+            Err(bursa_storage::StorageError::Damaged { file, .. })
+                if self.damaged_files.contains(&(node, file.clone())) =>
+            {
+                Ok(None)
+            }
+            Err(error) => violate!("history", "node {node} cannot read shard {shard}: {error}"),
+        }
+    }
+
     fn check_events(
         &mut self,
         node: NodeId,
@@ -134,15 +166,7 @@ impl Checker {
         history: &HistoryView,
         first_index: usize,
     ) -> Verdict {
-        let events = match history.get_events(first_index as u64, usize::MAX >> 1) {
-            Ok(events) => events,
-            Err(bursa_storage::StorageError::Damaged { file, .. })
-                if self.damaged_files.contains(&(node, file.clone())) =>
-            {
-                return Ok(());
-            }
-            Err(error) => violate!("history", "node {node} cannot read shard {shard}: {error}"),
-        };
+        let events = self.read_events(node, shard, history, first_index)?.unwrap_or_default();
         for (index, event) in (first_index..).zip(events) {
             match self.model.get_events(shard).get(index) {
                 Some(&expected) => require!(

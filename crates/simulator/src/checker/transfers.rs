@@ -28,6 +28,14 @@ struct Attempt {
     is_refused: bool,
 }
 
+impl KeyHistory {
+    /// A recovery may have lost the id's record, and the accounts that its attempts name.
+    pub fn forget_results(&mut self) {
+        (self.has_original_result, self.credited_after) = (false, None);
+        self.attempts.iter_mut().for_each(|attempt| attempt.has_unknown_account = true);
+    }
+}
+
 impl Checker {
     pub(super) fn record_attempts(&mut self, request: RequestId, transfers: &[Transfer]) {
         for (index, &transfer) in transfers.iter().enumerate() {

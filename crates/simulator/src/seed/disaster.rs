@@ -1,38 +1,42 @@
-//! The optional last phase of a seed: two nodes lose their state at once, and an operator
-//! recovers the shards and resumes the pairs.
-//!
-//! Committed transfers may be lost here, so the model no longer applies. What must still hold is
-//! that service resumes, later transfers are credited, replicas agree, the audit balances and no
-//! healthy pair is halted.
+//! The optional last phase of a seed: shards lose committed entries, up to three times, while
+//! clients pay and create accounts, and an operator recovers them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use bursa_protocol::{
-    Audit, Event, LedgerOperation, NodeId, Operation, RecordKind, Request, Response, ShardId,
-};
+use bursa_protocol::{NodeId, ShardId};
+use bursa_storage::DiskImage;
 use rand::Rng;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{CONVERGENCE_TIMEOUT, SeedRun};
+use crate::checker::Loss;
 use crate::cluster::Stop;
 use crate::harness::{Call, Harness};
-use crate::violation::{Verdict, require, violate};
+use crate::violation::Verdict;
 
 /// Long enough for every shard that has a majority to elect a leader.
 const OPERATOR_DELAY: Duration = Duration::from_millis(2500);
 
+/// Every node's disk at one moment.
+struct ClusterImage {
+    map_version: u64,
+    disks: BTreeMap<NodeId, DiskImage>,
+}
+
 impl SeedRun {
     pub(super) fn run_disaster(&mut self) -> Verdict {
-        self.harness.is_checking = false;
-        self.harness.cluster.counters.add("faults/loss of two nodes", 1);
-        let returning_node = self.lose_two_nodes()?;
-        let recovered_shards = self.recover_leaderless_shards()?;
-        let event_counts: Vec<_> =
-            self.get_shards().map(|shard| count_events(&self.harness, shard)).collect();
-        if let Some(node) = returning_node {
-            self.harness.cluster.start_node(node);
+        self.load.start_creating_customers();
+        let image = self.take_cluster_image();
+        for round in 0..self.rng.random_range(1..=3) {
+            self.run_for_up_to(Duration::from_secs(2))?;
+            self.harness.cluster.counters.add("paths/repeated losses", u64::from(round > 0));
+            match self.rng.random_range(0..4) {
+                0 => self.restore_files(&image)?,
+                1 => self.roll_back_disks(&image)?,
+                _ => self.lose_two_nodes()?,
+            }
         }
 
         self.loss.is_allowed = false;
@@ -41,38 +45,110 @@ impl SeedRun {
             self.inject_fault()?;
         }
         self.perform_all_repairs();
-        // Only once the old replicas are gone can no further contradiction arrive.
+        if self.harness.checker.is_expecting_loss() {
+            self.harness.verify_recovery(CONVERGENCE_TIMEOUT)?;
+        }
+
+        // Every promise holds again, for the transfers that survived and for new ones.
+        self.load.skip_audit_epochs(self.harness.checker.get_unused_audit_epoch());
+        self.run_with_load(Duration::from_millis(500))?;
+        let mut operations = self.load.create_replays(&self.harness);
+        operations.extend(self.load.create_probes());
+        self.harness.execute_all(operations, self.get_progress_timeout(), Call::is_settled)?;
+        self.harness.verify_convergence(CONVERGENCE_TIMEOUT)
+    }
+
+    pub(super) fn has_had_disaster(&self) -> bool {
+        self.load.is_creating_customers()
+    }
+
+    fn run_for_up_to(&mut self, limit: Duration) -> Verdict {
+        let duration = self.rng.random_range(Duration::ZERO..limit);
+        self.run_with_load(duration)
+    }
+
+    fn take_cluster_image(&self) -> ClusterImage {
+        let cluster = &self.harness.cluster;
+        let disks = cluster.get_node_ids().map(|node| (node, cluster.get_disk(node).get_image()));
+        ClusterImage { map_version: cluster.get_map().version, disks: disks.collect() }
+    }
+
+    /// Returns the nodes of one shard, in random order.
+    fn draw_replica_nodes(&mut self) -> Vec<NodeId> {
+        let placement = &self.harness.cluster.get_map().placement;
+        let mut nodes = placement.choose(&mut self.rng).expect("there is a shard").clone();
+        nodes.shuffle(&mut self.rng);
+        nodes
+    }
+
+    /// Expects `loss` of each shard that has at least `replica_count` replicas on `nodes`.
+    fn expect_loss_on(&mut self, nodes: &[NodeId], replica_count: usize, loss: Loss) -> Verdict {
+        let is_affected = |&shard: &ShardId| {
+            let replicas = self.harness.get_replicas(shard);
+            replicas.iter().filter(|(node, _)| nodes.contains(node)).count() >= replica_count
+        };
+        let shards: Vec<_> = self.get_shards().filter(is_affected).collect();
+        self.harness.expect_loss(shards, loss)
+    }
+
+    /// Copies old files onto the nodes of one shard, or onto every node.
+    fn restore_files(&mut self, image: &ClusterImage) -> Verdict {
+        let nodes = match self.rng.random_ratio(1, 3) {
+            true => image.disks.keys().copied().collect(),
+            false => self.draw_replica_nodes(),
+        };
+        self.expect_loss_on(&nodes, 1, Loss::Noticed)?;
+        let cluster = &mut self.harness.cluster;
+        cluster.counters.add("faults/old files on a majority", 1);
+        nodes.iter().for_each(|&node| cluster.stop_node(node, Stop::Kill));
+        for node in nodes {
+            cluster.get_disk(node).copy_image(image.disks[&node].clone());
+            cluster.start_node(node);
+        }
+        self.run_for_up_to(2 * OPERATOR_DELAY)
+    }
+
+    /// Rolls the nodes of one shard back beneath the file system, and lets it serve for a while
+    /// before any other shard can contradict it.
+    fn roll_back_disks(&mut self, image: &ClusterImage) -> Verdict {
+        // No record of a later map could be told from one of the maps that follow.
+        if self.harness.cluster.get_map().version != image.map_version {
+            return Ok(());
+        }
+        let nodes = self.draw_replica_nodes();
+        self.expect_loss_on(&nodes, 1, Loss::Unnoticed)?;
+        let cluster = &mut self.harness.cluster;
+        cluster.counters.add("faults/block-level rollback of a shard", 1);
+        nodes.iter().for_each(|&node| cluster.stop_node(node, Stop::Kill));
+        for node in nodes {
+            cluster.get_disk(node).restore_image(image.disks[&node].clone());
+            cluster.start_node(node);
+        }
+        cluster.network.drops_pair_messages = true;
+        self.run_for_up_to(2 * OPERATOR_DELAY)?;
+        self.harness.cluster.network.drops_pair_messages = false;
+        self.recover_stopped_shards()
+    }
+
+    /// Leaves a shard with one replica, which lags. One of the other two nodes may be only presumed
+    /// lost, and return with its disk after the recovery.
+    fn lose_two_nodes(&mut self) -> Verdict {
+        // A shard with a single replica could be left with none.
+        self.recover_stopped_shards()?;
         self.harness.wait_until_resolved(
             "liveness",
             CONVERGENCE_TIMEOUT,
             Harness::find_unsettled_shard,
         )?;
-        self.run_with_load(Duration::from_millis(500))?;
-        self.resume_pairs(&recovered_shards)?;
-
-        let timeout = self.get_progress_timeout();
-        self.harness.execute_all(self.load.create_probes(), timeout, Call::is_settled)?;
-        self.harness.wait_until_resolved("liveness", CONVERGENCE_TIMEOUT, |harness| {
-            harness.find_unsettled_shard().or_else(|| find_unequal_replicas(harness))
-        })?;
-        self.verify_later_credits(&event_counts)?;
-        self.verify_audit()
-    }
-
-    /// Returns a node that is only presumed lost, and that returns with its disk.
-    fn lose_two_nodes(&mut self) -> Verdict<Option<NodeId>> {
-        let map = self.harness.cluster.get_map().clone();
-        let mut nodes =
-            map.placement.iter().choose(&mut self.rng).expect("there is a shard").clone();
-        nodes.shuffle(&mut self.rng);
+        let nodes = self.draw_replica_nodes();
         let (survivor, lost_nodes) = (nodes[0], &nodes[1..]);
-        self.run_with_load(Duration::from_millis(300))?;
         self.harness.cluster.set_isolated(survivor, true);
-        let lag = self.rng.random_range(Duration::ZERO..Duration::from_secs(2));
-        self.run_with_load(lag)?;
+        self.run_for_up_to(Duration::from_secs(2))?;
 
+        self.expect_loss_on(lost_nodes, 2, Loss::Noticed)?;
         let returning_node = self.rng.random_ratio(1, 3).then_some(lost_nodes[0]);
         let cluster = &mut self.harness.cluster;
+        cluster.counters.add("faults/loss of two nodes", 1);
         cluster.set_isolated(survivor, false);
         for &node in lost_nodes {
             cluster.stop_node(node, Stop::PowerLoss);
@@ -81,119 +157,30 @@ impl SeedRun {
                 cluster.start_node(node);
             }
         }
-        Ok(returning_node)
+        self.recover_stopped_shards()?;
+        returning_node.into_iter().for_each(|node| self.harness.cluster.start_node(node));
+        Ok(())
     }
 
-    fn recover_leaderless_shards(&mut self) -> Verdict<BTreeSet<ShardId>> {
-        let mut shards: BTreeSet<_> = self.get_shards().collect();
+    fn recover_stopped_shards(&mut self) -> Verdict {
+        if !self.harness.checker.is_expecting_loss() {
+            return Ok(());
+        }
+        let mut shards: Vec<_> = self.get_shards().collect();
         // A single sample could catch a healthy shard in the middle of a handover.
         for _ in 0..2 {
             self.run_with_load(OPERATOR_DELAY)?;
-            shards.retain(|&shard| self.harness.cluster.find_leader(shard).is_none());
+            shards.retain(|&shard| self.harness.needs_recovery(shard));
         }
-        for &shard in &shards {
-            let replicas = self.harness.get_replicas(shard).into_iter();
-            let Some((survivor, _)) = replicas.max_by_key(|(_, replica)| replica.applied_index)
-            else {
-                violate!("recovery", "no replica of shard {shard} is left");
-            };
-            let response = self.harness.request_node(survivor, Request::RecoverShard { shard })?;
-            let is_recovered = matches!(response, Response::ShardRecovered(_));
-            require!(is_recovered, "recovery", "node {survivor} answered {response:?}");
-        }
-        Ok(shards)
-    }
-
-    fn resume_pairs(&mut self, recovered_shards: &BTreeSet<ShardId>) -> Verdict {
-        let mut operations = Vec::new();
-        for shard in self.get_shards() {
-            let cluster = &mut self.harness.cluster;
-            let leader = cluster.find_leader(shard).and_then(|node| cluster.get_node(node));
-            let pairs =
-                leader.and_then(|leader| leader.get_ledger(shard)).map(|ledger| ledger.get_pairs());
-            for pair in pairs.into_iter().flatten() {
-                let is_affected =
-                    [shard, pair.peer].iter().any(|end| recovered_shards.contains(end));
-                require!(is_affected || !pair.halted, "healthy pair", "shard {shard} has {pair:?}");
-                cluster.counters.add("paths/halted pairs", u64::from(pair.halted));
-                if is_affected {
-                    operations.push((
-                        shard,
-                        Operation::Ledger(LedgerOperation::ResumePair { peer: pair.peer }),
-                    ));
-                }
+        for shard in shards {
+            if self.harness.needs_recovery(shard) {
+                self.harness.recover_shard(shard)?;
             }
         }
-        let timeout = self.get_progress_timeout();
-        self.harness.execute_all(operations, timeout, Call::is_answered).map(drop)
-    }
-
-    /// What was saved after the recovery is under P1 again. `event_counts` is indexed by shard.
-    fn verify_later_credits(&self, event_counts: &[usize]) -> Verdict {
-        let mut uncredited = BTreeMap::new();
-        let histories: Vec<_> = self
-            .get_shards()
-            .map(|shard| get_histories(&self.harness, shard).next().unwrap_or_default())
-            .collect();
-        for (events, &count) in histories.iter().zip(event_counts) {
-            let records = events.iter().skip(count).map(|event| event.record);
-            uncredited.extend(
-                records
-                    .filter(|record| record.kind == RecordKind::Debit)
-                    .map(|record| ((record.from, record.id), record)),
-            );
-        }
-        for Event { record, .. } in histories.iter().flatten() {
-            if record.kind == RecordKind::Credit {
-                uncredited.remove(&(record.from, record.id));
-            }
-        }
-        require!(uncredited.is_empty(), "P1", "after the recovery, {uncredited:?} were lost");
         Ok(())
     }
 
     fn get_shards(&self) -> Range<ShardId> {
         0..self.harness.cluster.get_map().ledger.shard_count
     }
-
-    fn verify_audit(&mut self) -> Verdict {
-        let audit = Operation::Ledger(LedgerOperation::Audit {
-            epoch: self.load.get_unused_audit_epoch() + 1,
-        });
-        let get_capture = |call: &Call| match &call.responses[..] {
-            [Response::Audit { capture, .. }] => capture.clone(),
-            _ => None,
-        };
-        let operations = self.get_shards().map(|shard| (shard, audit.clone())).collect();
-        let calls = self
-            .harness
-            .execute_all(operations, CONVERGENCE_TIMEOUT, |call| get_capture(call).is_some())?;
-        let audit = Audit::from_captures(&calls.iter().filter_map(get_capture).collect::<Vec<_>>());
-        require!(audit.is_ok(), "P3", "after the recovery, the audit is {audit:?}");
-        Ok(())
-    }
-}
-
-/// Describes a shard whose replicas have unequal histories, or receipts in flight.
-fn find_unequal_replicas(harness: &Harness) -> Option<String> {
-    (0..harness.cluster.get_map().ledger.shard_count).find_map(|shard| {
-        let replicas = harness.get_replicas(shard);
-        let histories = get_histories(harness, shard);
-        let is_drained = replicas.iter().all(|(_, replica)| {
-            replica.summary.is_some_and(|summary| summary.outbox_receipts == 0)
-        });
-        let is_equal = is_drained && histories.is_sorted_by(|first, second| first == second);
-        (!is_equal).then(|| format!("the replicas of shard {shard} are {replicas:?}"))
-    })
-}
-
-/// Returns the history of each replica of `shard`, unless a flipped bit has made it unreadable.
-fn get_histories(harness: &Harness, shard: ShardId) -> impl Iterator<Item = Vec<Event>> {
-    let nodes = harness.cluster.get_node_ids().filter_map(|node| harness.cluster.get_node(node));
-    nodes.filter_map(move |node| node.get_history(shard)?.get_events(0, usize::MAX >> 1).ok())
-}
-
-fn count_events(harness: &Harness, shard: ShardId) -> usize {
-    let counts = harness.get_replicas(shard).into_iter().map(|(_, replica)| replica.event_count);
-    counts.max().unwrap_or(0) as usize
 }

@@ -27,6 +27,8 @@ pub struct Load {
     next_audit_epoch: u64,
     scheduled: EventQueue<(ShardId, Operation)>,
     transfers: Vec<Transfer>,
+    /// Present once most account creations are of new customers: the ids that they were given.
+    new_accounts: Option<Vec<AccountId>>,
     rng: StdRng,
 }
 
@@ -44,6 +46,7 @@ impl Load {
             next_audit_epoch: 1,
             scheduled: EventQueue::default(),
             transfers: Vec::new(),
+            new_accounts: None,
             rng,
         }
     }
@@ -52,8 +55,18 @@ impl Load {
         self.next_operation.min(self.scheduled.get_next_time().unwrap_or(Duration::MAX))
     }
 
-    pub fn get_unused_audit_epoch(&self) -> u64 {
-        self.next_audit_epoch
+    /// Makes the next audit use `epoch` or a later one.
+    pub fn skip_audit_epochs(&mut self, epoch: u64) {
+        self.next_audit_epoch = self.next_audit_epoch.max(epoch);
+    }
+
+    /// From now on, new customers keep arriving, and pay and are paid.
+    pub fn start_creating_customers(&mut self) {
+        self.new_accounts = Some(Vec::new());
+    }
+
+    pub fn is_creating_customers(&self) -> bool {
+        self.new_accounts.is_some()
     }
 
     pub fn send_due_operations(&mut self, harness: &mut Harness) {
@@ -75,6 +88,11 @@ impl Load {
 
     /// Resends most of what failed, and follows statements to their next page.
     pub fn complete_call(&mut self, call: Call, now: Duration) {
+        if let (Some(accounts), [Response::AccountsCreated(created)]) =
+            (&mut self.new_accounts, &call.responses[..])
+        {
+            accounts.push(created[0].id);
+        }
         let time = now + self.rng.random_range(Duration::ZERO..Duration::from_millis(300));
         let is_open = |result| {
             matches!(
@@ -143,10 +161,11 @@ impl Load {
     fn schedule_operation(&mut self, now: Duration) {
         let shard = self.rng.random_range(0..self.config.shard_count);
         let operation = match self.rng.random_range(0..100) {
+            0..15 if self.new_accounts.is_some() => self.draw_account_creation(u32::MAX),
             0..55 => self.draw_batch(shard),
             55..65 => self.draw_resend(),
             65..68 => self.draw_cancel(shard, now),
-            68..71 => self.draw_account_creation(),
+            68..71 => self.draw_account_creation(3 * self.config.shard_count),
             71..74 => {
                 let (account, frozen) = (self.draw_payer(shard), self.rng.random_ratio(1, 3));
                 (shard, Operation::Ledger(LedgerOperation::SetFrozen { account, frozen }))
@@ -252,9 +271,8 @@ impl Load {
         )
     }
 
-    fn draw_account_creation(&mut self) -> (ShardId, Operation) {
-        let external_id =
-            format!("customer-{}", self.rng.random_range(0..3 * self.config.shard_count));
+    fn draw_account_creation(&mut self, customer_count: u32) -> (ShardId, Operation) {
+        let external_id = format!("customer-{}", self.rng.random_range(0..customer_count));
         let shard = get_external_id_shard(&external_id, self.config.shard_count);
         let external_ids = vec![external_id; self.rng.random_range(1..3)];
         let operation = match self.rng.random_ratio(2, 3) {
@@ -337,6 +355,13 @@ impl Load {
 
     /// Sometimes returns an account that is created during the run, or never.
     fn draw_account(&mut self, shard: ShardId, first_index: u64) -> AccountId {
+        if let Some(accounts) = &self.new_accounts
+            && self.rng.random_ratio(1, 4)
+            && let Some(&id) =
+                accounts.iter().rfind(|&&id| get_shard(id, self.config.shard_count) == shard)
+        {
+            return id;
+        }
         let shard_count = u64::from(self.config.shard_count);
         let extra_count = if self.rng.random_ratio(1, 6) { 4 } else { 0 };
         let index = self

@@ -66,7 +66,7 @@ impl SeedRun {
     /// No crash may cost a replica its vote. A move may, so this holds until the map changes.
     pub(super) fn check_intact_replicas(&self) -> Verdict {
         let cluster = &self.harness.cluster;
-        if !self.harness.is_checking || cluster.get_map().version > 1 {
+        if self.has_had_disaster() || cluster.get_map().version > 1 {
             return Ok(());
         }
         let nodes =

@@ -6,6 +6,7 @@ mod failover;
 mod membership;
 mod planted_bugs;
 mod recovery;
+mod rewinds;
 mod routing;
 mod scenario;
 mod seeds;

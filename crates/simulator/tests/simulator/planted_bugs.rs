@@ -63,6 +63,21 @@ fn a_fee_above_the_bid() {
 }
 
 #[test]
+fn a_recovered_shard_that_serves_without_reconciling() {
+    assert_detected(Some(PlantedBug::RecoveryWithoutReconciliation), None, &["P1"]);
+}
+
+#[test]
+fn a_resume_that_reports_unpaid_receipts_as_credited() {
+    assert_detected(Some(PlantedBug::ResumeWithoutComparison), None, &["P1"]);
+}
+
+#[test]
+fn an_account_id_that_a_recovery_issues_again() {
+    assert_detected(Some(PlantedBug::AccountIdReissued), None, &["accounts"]);
+}
+
+#[test]
 fn an_ignored_window() {
     assert_detected(Some(PlantedBug::WindowIgnored), None, &["P4"]);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    HistoryQuery, NodeId, Operation, Request, Response, Role, Transfer, TransferResult, Wait,
+    HistoryQuery, NodeId, Operation, Response, Role, Transfer, TransferResult, Wait,
 };
 use bursa_simulator::Stop;
 use bursa_storage::{Disk, DiskImage, MemoryDisk, parse_segment_name, read_file};
@@ -194,49 +194,6 @@ fn a_damaged_segment_is_repaired_from_a_peer() {
     assert!(matches!(response, Response::Events(events) if events.len() == 200));
     scenario.wait_until(|_| read_file(&disk, &segment).is_ok_and(|repaired| repaired == original));
     scenario.assert_convergence();
-}
-
-/// Erases both `lost` replicas of shard 0, and rebuilds the shard from `survivor`.
-fn recover_from_survivor(scenario: &mut Scenario, survivor: NodeId, lost: [NodeId; 2]) {
-    for node in lost {
-        scenario.cluster.stop_node(node, Stop::Kill);
-        scenario.cluster.get_disk(node).wipe();
-        scenario.cluster.start_node(node);
-    }
-    scenario.cluster.set_isolated(survivor, false);
-    scenario.advance(Duration::from_secs(10));
-    assert_eq!(scenario.cluster.find_leader(0), None);
-    let response = scenario.request_node(survivor, Request::RecoverShard { shard: 0 }).unwrap();
-    assert!(matches!(response, Response::ShardRecovered(_)), "{response:?}");
-}
-
-#[test]
-fn recover_shard_rebuilds_from_a_complete_survivor() {
-    let mut scenario = Scenario::new(2, 6);
-    let transfers = scenario.pay(0, 1, 100);
-    let [leader, follower, other_follower] = scenario.get_replica_nodes(0);
-    scenario.is_checking = false;
-    recover_from_survivor(&mut scenario, leader, [follower, other_follower]);
-    scenario.assert_replayed(&transfers);
-    scenario.pay(0, 1, 10);
-    scenario.pay(1, 0, 10);
-}
-
-#[test]
-fn a_recovered_shard_restores_the_debits_that_its_peers_have_credited() {
-    let mut scenario = Scenario::new(3, 9);
-    scenario.pay(0, 1, 10);
-    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
-    scenario.advance(Duration::from_secs(1));
-    scenario.cluster.set_isolated(survivor, true);
-    let transfers = scenario.pay(0, 1, 5);
-    scenario.is_checking = false;
-    recover_from_survivor(&mut scenario, survivor, [leader, follower]);
-    scenario.assert_replayed(&transfers);
-    assert_eq!(scenario.get_balance(0), INITIAL_BALANCE - 15);
-    assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 15);
-    scenario.pay(0, 1, 5);
-    scenario.pay(2, 0, 5);
 }
 
 #[test]

@@ -1,0 +1,88 @@
+//! Seeded runs in which any shard is rewound to any earlier state, also during a reconciliation.
+
+use std::collections::BTreeSet;
+
+use bursa_protocol::*;
+use rand::prelude::*;
+
+use crate::harness::*;
+
+#[test]
+fn no_receipt_that_either_end_holds_is_lost_or_repeated() {
+    (0..400).for_each(run_seed);
+}
+
+fn run_seed(seed: u64) {
+    println!("seed {seed}");
+    let mut random = StdRng::seed_from_u64(seed);
+    let shard_count = random.random_range(2..5);
+    let config = LedgerConfig { initial_balance: 200, ..create_config(shard_count, 20) };
+    let mut cluster = Cluster::with_options(config, Default::default());
+    cluster.network.random = StdRng::from_rng(&mut random);
+    cluster.network.loss_rate = random.random_range(0.0..0.2);
+    cluster.network.duplicate_rate = random.random_range(0.0..0.2);
+    cluster.network.delay_ticks_max = random.random_range(1..TICKS_PER_BLOCK);
+    cluster.run_blocks(2);
+    let mut backups = vec![cluster.shards.clone()];
+    for _ in 0..60 * TICKS_PER_BLOCK {
+        let shard = random.random_range(0..shard_count);
+        match random.random_range(0..300) {
+            0..10 => backups.push(cluster.shards.clone()),
+            10..13 => cluster.start_leader(shard),
+            13..15 => {
+                let mut backup = backups.choose(&mut random).unwrap()[shard as usize].clone();
+                if random.random() {
+                    backup.ledger.mark_recovered();
+                }
+                cluster.shards[shard as usize] = backup;
+                cluster.start_leader(shard);
+            }
+            15..30 => resume_rewound_shards(&mut cluster),
+            _ => drop(
+                cluster
+                    .submit_transfers(&[draw_transfer(&mut random, shard, &config)], Wait::Saved),
+            ),
+        }
+        cluster.run_tick();
+    }
+
+    let held = get_receipts(&cluster);
+    cluster.network.loss_rate = 0.0;
+    for _ in 0..15 {
+        resume_rewound_shards(&mut cluster);
+        cluster.run_blocks(4);
+    }
+    cluster.assert_reconciled();
+    assert!(held.is_subset(&get_receipts(&cluster)));
+    let records = cluster.shards.iter().flat_map(|shard| &shard.history.records);
+    let shortfalls = records.filter(|record| record.kind == RecordKind::Shortfall);
+    let shortfall: i128 = shortfalls.map(|record| i128::from(record.amount)).sum();
+    let audit = cluster.run_audit(1);
+    assert_eq!((audit.is_ok(), audit.in_flight, audit.recovery_adjustment), (true, 0, shortfall));
+}
+
+/// An id always has the same fields, and few ids make resends common.
+fn draw_transfer(random: &mut StdRng, shard: ShardId, config: &LedgerConfig) -> Transfer {
+    let (id, shard_count) = (random.random_range(0..300), u64::from(config.shard_count));
+    create_transfer(
+        id,
+        u64::from(shard) + shard_count * (id % 2),
+        id % (2 * shard_count + 1),
+        1 + id % 60,
+    )
+}
+
+fn resume_rewound_shards(cluster: &mut Cluster) {
+    for shard in 0..cluster.config.shard_count {
+        if let RecoveryPhase::Rewound { witness } = cluster.get_ledger(shard).get_recovery_phase() {
+            cluster.submit(shard, LedgerOperation::ResumePair { peer: witness });
+        }
+    }
+}
+
+fn get_receipts(cluster: &Cluster) -> BTreeSet<(AccountId, TransferId)> {
+    let records = cluster.shards.iter().flat_map(|shard| &shard.history.records);
+    let halves =
+        records.filter(|record| matches!(record.kind, RecordKind::Debit | RecordKind::Credit));
+    halves.map(|record| (record.from, record.id)).collect()
+}

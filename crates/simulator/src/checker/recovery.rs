@@ -1,0 +1,329 @@
+//! Judges a run from the moment that shards may lose committed entries until they have recovered.
+//!
+//! There is no one history per shard then, so each replica is judged by itself and against
+//! everything that any replica has ever applied. What may be lost is only what no shard that lost
+//! nothing holds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bursa_ledger::{Ledger, RequestId};
+use bursa_protocol::{
+    AccountId, Event, LedgerOperation, NodeId, Operation, RecordKind, RecoveryPhase, Response,
+    Role, ShardId, Transfer, TransferResult,
+};
+use bursa_storage::HistoryView;
+
+use super::Checker;
+use super::model::Model;
+use super::timeline::{Payment, Timeline, get_payment};
+use crate::cluster::Cluster;
+use crate::violation::{Verdict, require, violate};
+
+/// How a shard comes to lose committed entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Loss {
+    /// It serves nobody from the old state.
+    Noticed,
+    /// It runs on until a peer contradicts it, and can issue an account id again meanwhile.
+    Unnoticed,
+}
+
+pub struct RecoveryChecker {
+    losses: BTreeMap<ShardId, Loss>,
+    /// By shard, the events that must survive: all of a shard that loses nothing, and otherwise
+    /// those of its latest recovery.
+    durable_events: BTreeMap<ShardId, Vec<Event>>,
+    /// By shard, the `recovery_count` of the replicas that continue `durable_events`.
+    recovery_counts: BTreeMap<ShardId, u32>,
+    /// What any replica has ever applied.
+    debited: BTreeSet<Payment>,
+    credited: BTreeSet<Payment>,
+    external_ids: BTreeMap<AccountId, String>,
+    replicas: BTreeMap<(NodeId, ShardId), ReplicaTrace>,
+}
+
+struct ReplicaTrace {
+    digest: u64,
+    recovery_count: u32,
+    timeline: Timeline,
+    /// What the replica must hold by the time that it is open.
+    owed_payments: Vec<Payment>,
+}
+
+impl Checker {
+    /// Accepts that `shard` may lose what it has committed so far, and until its next recovery.
+    pub fn expect_loss(&mut self, cluster: &Cluster, shard: ShardId, loss: Loss) -> Verdict {
+        if self.recovery.is_none() {
+            self.recovery = Some(Box::new(RecoveryChecker::new(&self.model)));
+            cluster.get_node_ids().try_for_each(|node| self.observe_node(cluster, node))?;
+        }
+        let recovery = self.recovery.as_mut().expect("it was just created");
+        recovery.durable_events.remove(&shard);
+        let known = recovery.losses.entry(shard).or_insert(loss);
+        *known = loss.max(*known);
+        Ok(())
+    }
+
+    pub fn is_expecting_loss(&self) -> bool {
+        self.recovery.is_some()
+    }
+
+    pub(super) fn observe_timelines(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
+        let Some(process) = cluster.get_node(node) else { return Ok(()) };
+        for shard in 0..self.model.config.shard_count {
+            let recovery = self.recovery.as_mut().expect("a loss is expected");
+            let trace = recovery.replicas.get(&(node, shard));
+            let is_changed =
+                |ledger: &&Ledger| trace.is_none_or(|trace| trace.digest != ledger.get_digest());
+            let Some(ledger) = process.get_ledger(shard).filter(is_changed) else { continue };
+            let previous = recovery.replicas.remove(&(node, shard));
+            let history = process.get_history(shard).expect("it has a ledger");
+            let Some((mut trace, events)) =
+                self.continue_trace(node, shard, &history, ledger, previous)?
+            else {
+                continue;
+            };
+            for Event { record, .. } in &events {
+                if let RecordKind::Local | RecordKind::Debit = record.kind {
+                    self.check_origin(record)?;
+                }
+            }
+            self.counters.add("checks/events in a recovery", events.len() as u64);
+            let recovery = self.recovery.as_mut().expect("a loss is expected");
+            let recovery_count = ledger.get_summary().recovery.recovery_count;
+            // Other replicas learn of a recovery from the one that it started on, and much later.
+            if std::mem::replace(&mut trace.recovery_count, recovery_count) < recovery_count
+                && is_sole_voter(cluster, node, shard)
+            {
+                recovery.record_recovery(&self.model, shard, &mut trace);
+            }
+            recovery.check_replica(shard, ledger, &mut trace, events)?;
+            recovery.replicas.insert((node, shard), trace);
+        }
+        Ok(())
+    }
+
+    /// Returns the trace that `history` extends, which may be a new one, and the events to add.
+    fn continue_trace(
+        &self,
+        node: NodeId,
+        shard: ShardId,
+        history: &HistoryView,
+        ledger: &Ledger,
+        previous: Option<ReplicaTrace>,
+    ) -> Verdict<Option<(ReplicaTrace, Vec<Event>)>> {
+        if let Some(trace) = previous
+            && let Some(last) =
+                trace.timeline.events.last().filter(|last| last.index < history.get_event_count())
+            && let Some(mut events) = self.read_events(node, shard, history, last.index as usize)?
+            && events.remove(0) == *last
+        {
+            return Ok(Some((trace, events)));
+        }
+        let trace = ReplicaTrace {
+            digest: 0,
+            recovery_count: ledger.get_summary().recovery.recovery_count,
+            timeline: Timeline::new(&self.model.config, shard),
+            owed_payments: Vec::new(),
+        };
+        Ok(self.read_events(node, shard, history, 0)?.map(|events| (trace, events)))
+    }
+
+    /// Checks that nothing is reported as saved or credited that no replica has applied.
+    pub(super) fn check_response_in_recovery(
+        &mut self,
+        id: RequestId,
+        response: &Response,
+    ) -> Verdict {
+        let (Some(request), Some(recovery)) = (self.open_requests.get(&id), &self.recovery) else {
+            return Ok(());
+        };
+        if let Response::Transfers(updates) = response
+            && let Operation::Ledger(LedgerOperation::Transfer { transfers, .. }) =
+                &request.operation
+        {
+            let results = updates.results.iter().filter_map(|&(index, result)| match result {
+                TransferResult::Saved { .. } => Some((index, "saved", &recovery.debited)),
+                TransferResult::Credited { .. } => Some((index, "credited", &recovery.credited)),
+                _ => None,
+            });
+            let credits =
+                updates.credited.iter().map(|&index| (index, "credited", &recovery.credited));
+            for (index, status, payments) in results.chain(credits) {
+                let transfer @ Transfer { id, from, to, amount, .. } = transfers[index as usize];
+                let is_true = payments.contains(&(from, id, to, amount));
+                require!(is_true, "P1", "{transfer:?} was reported as {status}, but never was");
+            }
+        }
+        if response.is_last() {
+            self.open_requests.remove(&id);
+        }
+        Ok(())
+    }
+
+    /// Checks the histories of `leaders`, which are indexed by shard and have nothing in flight,
+    /// and makes them the model. Every promise is in force again from then on.
+    pub fn finish_recovery(&mut self, cluster: &Cluster, leaders: &[NodeId]) -> Verdict {
+        let recovery = self.recovery.take().expect("a loss is expected");
+        let mut model = Model::new(self.model.config);
+        let mut half_counts: BTreeMap<Payment, u32> = BTreeMap::new();
+        self.external_ids.clear();
+        for (shard, &node) in (0..).zip(leaders) {
+            let Some(ReplicaTrace { timeline, .. }) = recovery.replicas.get(&(node, shard)) else {
+                violate!("history", "the leader of shard {shard}, node {node}, cannot read it");
+            };
+            let durable = recovery.durable_events.get(&shard).map_or(&[][..], Vec::as_slice);
+            let lost = durable
+                .iter()
+                .find(|event| timeline.events.get(event.index as usize) != Some(event));
+            require!(lost.is_none(), "P1", "shard {shard} has lost {lost:?}");
+            timeline.halves.iter().for_each(|&half| *half_counts.entry(half).or_default() += 1);
+
+            let ledger = cluster.get_node(node).and_then(|node| node.get_ledger(shard));
+            let ledger = ledger.expect("a leader has a ledger");
+            model.import_history(shard, &timeline.events, ledger.get_height())?;
+            let accounts = timeline.balances.keys().filter_map(|&id| ledger.get_account(id));
+            self.external_ids
+                .extend(accounts.filter_map(|account| Some((account.external_id?, account.id))));
+        }
+        let unmatched = half_counts.iter().find(|&(_, &count)| count != 2);
+        require!(unmatched.is_none(), "P1", "only one end has {unmatched:?}");
+        self.counters.add("paths/shortfalls", u64::from(model.get_shortfall() > 0));
+        self.replace_model(model);
+        Ok(())
+    }
+}
+
+impl RecoveryChecker {
+    fn new(model: &Model) -> Self {
+        let shards = 0..model.config.shard_count;
+        let mut checker = Self {
+            losses: BTreeMap::new(),
+            durable_events: shards
+                .clone()
+                .map(|shard| (shard, model.get_events(shard).to_vec()))
+                .collect(),
+            recovery_counts: BTreeMap::new(),
+            debited: BTreeSet::new(),
+            credited: BTreeSet::new(),
+            external_ids: BTreeMap::new(),
+            replicas: BTreeMap::new(),
+        };
+        shards
+            .flat_map(|shard| model.get_events(shard))
+            .for_each(|event| checker.record_payment(event));
+        checker
+    }
+
+    fn record_payment(&mut self, Event { record, .. }: &Event) {
+        if let RecordKind::Local | RecordKind::Debit = record.kind {
+            self.debited.insert(get_payment(record));
+        }
+        if let RecordKind::Local | RecordKind::Credit = record.kind {
+            self.credited.insert(get_payment(record));
+        }
+    }
+
+    fn check_replica(
+        &mut self,
+        shard: ShardId,
+        ledger: &Ledger,
+        trace: &mut ReplicaTrace,
+        events: Vec<Event>,
+    ) -> Verdict {
+        let first_index = trace.timeline.events.len();
+        for event in events {
+            let (record, payment) = (event.record, get_payment(&event.record));
+            let is_funded = record.kind != RecordKind::Credit || self.debited.contains(&payment);
+            require!(is_funded, "P1", "no replica has debited {record:?}");
+            trace.timeline.append_event(event, self.credited.contains(&payment))?;
+            self.record_payment(&event);
+            if record.kind == RecordKind::AccountCreated {
+                self.check_account_owner(shard, ledger, record.to)?;
+            }
+        }
+        for (&id, &expected) in &trace.timeline.balances {
+            let balance = ledger.get_account(id).map(|account| account.balance);
+            require!(
+                balance == Some(expected),
+                "P3",
+                "account {id} has {balance:?}, not {expected}"
+            );
+        }
+        trace.digest = ledger.get_digest();
+        self.check_phase(shard, ledger, trace)?;
+        if self.recovery_counts.get(&shard).is_some_and(|&count| count != trace.recovery_count) {
+            return Ok(());
+        }
+        self.extend_durable_events(shard, &trace.timeline.events, first_index)
+    }
+
+    fn check_account_owner(&mut self, shard: ShardId, ledger: &Ledger, id: AccountId) -> Verdict {
+        if self.losses.get(&shard) != Some(&Loss::Unnoticed)
+            && let Some(owner) = ledger.get_account(id).and_then(|account| account.external_id)
+        {
+            let first = self.external_ids.entry(id).or_insert_with(|| owner.clone());
+            require!(*first == owner, "accounts", "id {id} was issued to {first} and to {owner}");
+        }
+        Ok(())
+    }
+
+    /// A recovered replica owes its half of everything that the intact shards hold.
+    fn record_recovery(&mut self, model: &Model, shard: ShardId, trace: &mut ReplicaTrace) {
+        let is_intact_peer = |other: ShardId| other != shard && !self.losses.contains_key(&other);
+        let histories = self.durable_events.iter().filter(|&(&other, _)| is_intact_peer(other));
+        let records = histories.flat_map(|(_, events)| events).map(|event| &event.record);
+        let halves = records.filter(|record| {
+            matches!(record.kind, RecordKind::Debit | RecordKind::Credit)
+                && [record.from, record.to].iter().any(|&id| model.get_shard(id) == shard)
+        });
+        trace.owed_payments = halves.map(get_payment).collect();
+        self.durable_events.entry(shard).or_insert_with(|| trace.timeline.events.clone());
+        self.recovery_counts.insert(shard, trace.recovery_count);
+    }
+
+    fn check_phase(&self, shard: ShardId, ledger: &Ledger, trace: &mut ReplicaTrace) -> Verdict {
+        let summary = ledger.get_summary().recovery;
+        let is_intact = |shard| !self.losses.contains_key(&shard);
+        let is_stopped = matches!(summary.phase, RecoveryPhase::Rewound { .. });
+        require!(!(is_stopped && is_intact(shard)), "healthy pair", "shard {shard} is {summary:?}");
+        for pair in ledger.get_pairs().iter().filter(|pair| pair.halted) {
+            let is_healthy = is_intact(shard) && is_intact(pair.peer);
+            require!(!is_healthy, "healthy pair", "shard {shard} has {pair:?}");
+        }
+        if summary.phase == RecoveryPhase::Open {
+            let lost =
+                trace.owed_payments.drain(..).find(|owed| !trace.timeline.halves.contains(owed));
+            require!(lost.is_none(), "P1", "shard {shard} is open without {lost:?}");
+        }
+        Ok(())
+    }
+
+    /// `events` is a replica's history, which is new from `first_index`.
+    fn extend_durable_events(
+        &mut self,
+        shard: ShardId,
+        events: &[Event],
+        first_index: usize,
+    ) -> Verdict {
+        let Some(durable) = self.durable_events.get_mut(&shard) else { return Ok(()) };
+        let mut pairs = events
+            .iter()
+            .zip(durable.iter())
+            .skip(first_index.min(durable.len()).saturating_sub(1));
+        match pairs.find(|(event, expected)| event != expected) {
+            None => durable.extend_from_slice(events.get(durable.len()..).unwrap_or_default()),
+            // A replica of another recovery has yet to be replaced.
+            Some(_) if self.losses.contains_key(&shard) => {}
+            Some(pair) => violate!("replica equality", "shard {shard} has both of {pair:?}"),
+        }
+        Ok(())
+    }
+}
+
+fn is_sole_voter(cluster: &Cluster, node: NodeId, shard: ShardId) -> bool {
+    let replicas = cluster.get_node_status(node).into_iter().flat_map(|status| status.replicas);
+    replicas
+        .filter(|replica| replica.shard == shard)
+        .any(|replica| replica.role == Role::Leader && replica.voter_ids.len() == 1)
+}

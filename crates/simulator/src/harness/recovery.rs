@@ -1,0 +1,110 @@
+//! The operator's part in a recovery.
+
+use std::time::Duration;
+
+use bursa_protocol::{NodeId, RecoveryPhase, ReplicaStatus, Request, Response, Role, ShardId};
+
+use super::Harness;
+use crate::checker::Loss;
+use crate::cluster::Stop;
+use crate::violation::{Verdict, require, violate};
+
+/// Long enough for every shard that has a majority to elect a leader.
+const OPERATOR_DELAY: Duration = Duration::from_secs(5);
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Harness {
+    /// Call this before a fault that may cost `shards` committed entries, and
+    /// [`Self::verify_recovery`] after the last one.
+    pub fn expect_loss(
+        &mut self,
+        shards: impl IntoIterator<Item = ShardId>,
+        loss: Loss,
+    ) -> Verdict {
+        shards
+            .into_iter()
+            .try_for_each(|shard| self.checker.expect_loss(&self.cluster, shard, loss))
+    }
+
+    /// Whether `shard` has no leader, or has stopped on a rewind.
+    pub fn needs_recovery(&self, shard: ShardId) -> bool {
+        let leader = self.cluster.find_leader(shard).and_then(|node| self.cluster.get_node(node));
+        let phase = leader.and_then(|node| Some(node.get_ledger(shard)?.get_recovery_phase()));
+        matches!(phase, None | Some(RecoveryPhase::Rewound { .. }))
+    }
+
+    /// Recovers `shard` from its best running replica, as `recover-shard` does. Returns that node.
+    pub fn recover_shard(&mut self, shard: ShardId) -> Verdict<NodeId> {
+        let replicas = self.get_replicas(shard).into_iter();
+        let Some((node, _)) = replicas
+            .filter_map(|(node, replica)| Some((node, replica.get_recovery_rank()?)))
+            .max_by_key(|&(_, rank)| rank)
+        else {
+            violate!("recovery", "no replica of shard {shard} is left");
+        };
+        self.recover_shard_from(shard, node)?;
+        Ok(node)
+    }
+
+    /// Also checks that the replica had described its log correctly.
+    pub fn recover_shard_from(&mut self, shard: ShardId, node: NodeId) -> Verdict {
+        let replica = self.get_replicas(shard).into_iter().find(|&(other, _)| other == node);
+        let log_end = replica.and_then(|(_, replica)| replica.log_end);
+        let response = self.request_node(node, Request::RecoverShard { shard })?;
+        let is_expected = matches!((&response, log_end), (Response::ShardRecovered(report), Some(end))
+            if report.event_count >= end.state.event_count);
+        require!(is_expected, "recovery", "node {node} had {log_end:?}, and answered {response:?}");
+        self.cluster.counters.add("paths/recoveries", 1);
+        Ok(())
+    }
+
+    /// Recovers every shard that needs it until all is settled, checks what has survived, and puts
+    /// every promise back in force. No client may send transfers meanwhile.
+    pub fn verify_recovery(&mut self, timeout: Duration) -> Verdict {
+        let (start, shards) = (self.get_time(), 0..self.checker.model.config.shard_count);
+        let mut serving_times = vec![start; shards.len()];
+        let mut settled_since = None;
+        // An idle pair shows a rewind only when a probe has made the round trip.
+        while settled_since.is_none_or(|since| self.get_time() < since + OPERATOR_DELAY / 2) {
+            for (shard, serving_time) in shards.clone().zip(&mut serving_times) {
+                if !self.needs_recovery(shard) {
+                    *serving_time = self.get_time();
+                } else if self.get_time() >= *serving_time + OPERATOR_DELAY {
+                    self.recover_shard(shard)?;
+                    *serving_time = self.get_time();
+                }
+            }
+            self.run_for(SAMPLE_INTERVAL)?;
+            let obstacle = self.find_unsettled_shard().or_else(|| self.find_unreconciled_replica());
+            settled_since = obstacle.is_none().then(|| settled_since.unwrap_or(self.get_time()));
+            let is_late = obstacle.is_some() && self.get_time() >= start + timeout;
+            require!(!is_late, "liveness", "after {timeout:?}, {}", obstacle.unwrap_or_default());
+        }
+        // The recovered map may predate some nodes. They hold nothing that the cluster knows of.
+        for node in self.cluster.get_node_ids().skip(self.cluster.get_map().nodes.len()) {
+            self.cluster.stop_node(node, Stop::Kill);
+        }
+        let leaders = shards.map(|shard| self.cluster.find_leader(shard).expect("it is settled"));
+        self.checker.finish_recovery(&self.cluster, &Vec::from_iter(leaders))
+    }
+
+    /// Describes a replica that is closed, has receipts in flight, or is not one of its shard's.
+    fn find_unreconciled_replica(&self) -> Option<String> {
+        let map = self.cluster.get_map();
+        (0..map.ledger.shard_count).find_map(|shard| {
+            let is_reconciled = |(node, replica): &(NodeId, ReplicaStatus)| {
+                map.get_replica_nodes(shard).contains(node)
+                    && matches!(replica.role, Role::Leader | Role::Follower)
+                    && replica.summary.is_some_and(|summary| {
+                        summary.recovery.phase == RecoveryPhase::Open
+                            && (summary.halted_pair_count, summary.outbox_receipts) == (0, 0)
+                    })
+            };
+            let mut replicas = self.get_replicas(shard).into_iter();
+            let (node, replica) =
+                replicas.find(|found| map.is_member(found.0) && !is_reconciled(found))?;
+            Some(format!("node {node} has {replica:?}"))
+        })
+    }
+}

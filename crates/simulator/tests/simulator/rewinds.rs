@@ -1,0 +1,213 @@
+//! Shards that lose committed entries. With three nodes per shard, account `k` is on shard `k`.
+
+use std::time::Duration;
+
+use bursa_protocol::{
+    AccountId, LedgerOperation, NodeId, Operation, RecoveryPhase, Response, Role, ShardId,
+    TransferResult, get_external_id_shard,
+};
+use bursa_simulator::{Loss, Stop};
+use bursa_storage::{DiskImage, MemoryDisk};
+
+use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT};
+
+/// Erases both `lost` replicas of `shard`, and rebuilds the shard from `survivor`.
+fn recover_from_survivor(
+    scenario: &mut Scenario,
+    shard: ShardId,
+    survivor: NodeId,
+    lost: [NodeId; 2],
+) {
+    scenario.expect_loss([shard], Loss::Noticed).unwrap();
+    for node in lost {
+        scenario.cluster.stop_node(node, Stop::Kill);
+        scenario.cluster.get_disk(node).wipe();
+        scenario.cluster.start_node(node);
+    }
+    scenario.cluster.set_isolated(survivor, false);
+    scenario.advance(Duration::from_secs(10));
+    assert_eq!(scenario.cluster.find_leader(shard), None);
+    assert_eq!(scenario.recover_shard(shard).unwrap(), survivor);
+}
+
+fn take_images(scenario: &mut Scenario, nodes: &[NodeId]) -> Vec<(NodeId, DiskImage)> {
+    scenario.advance(Duration::from_secs(1));
+    nodes.iter().map(|&node| (node, scenario.cluster.get_disk(node).get_image())).collect()
+}
+
+fn restore_images(
+    scenario: &mut Scenario,
+    images: &[(NodeId, DiskImage)],
+    restore: fn(&MemoryDisk, DiskImage),
+) {
+    images.iter().for_each(|&(node, _)| scenario.cluster.stop_node(node, Stop::Kill));
+    for (node, image) in images {
+        restore(scenario.cluster.get_disk(*node), image.clone());
+        scenario.cluster.start_node(*node);
+    }
+}
+
+fn create_account(scenario: &mut Scenario, shard: ShardId, prefix: &str) -> AccountId {
+    let shard_count = scenario.cluster.get_map().ledger.shard_count;
+    let keys = (0..).map(|index: u32| format!("{prefix}-{index}"));
+    let external_ids = keys.filter(|key| get_external_id_shard(key, shard_count) == shard).take(1);
+    let operation = LedgerOperation::CreateAccounts { external_ids: external_ids.collect() };
+    match scenario.execute(shard, Operation::Ledger(operation)) {
+        Response::AccountsCreated(accounts) => accounts[0].id,
+        response => panic!("expected an account, but got {response:?}"),
+    }
+}
+
+fn get_phase(scenario: &mut Scenario, shard: ShardId) -> RecoveryPhase {
+    match scenario.execute(shard, Operation::GetShardStatus) {
+        Response::ShardStatus(status) => status.summary.recovery.phase,
+        response => panic!("expected a status, but got {response:?}"),
+    }
+}
+
+#[track_caller]
+fn assert_recovery(scenario: &mut Scenario) {
+    scenario.verify_recovery(2 * TIMEOUT).unwrap();
+    scenario.pay(0, 1, 1);
+    scenario.pay(1, 0, 1);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn a_complete_survivor_keeps_everything() {
+    let mut scenario = Scenario::new(2, 6);
+    let transfers = scenario.pay(0, 1, 100);
+    let [leader, follower, other_follower] = scenario.get_replica_nodes(0);
+    recover_from_survivor(&mut scenario, 0, leader, [follower, other_follower]);
+    scenario.assert_replayed(&transfers);
+    assert_recovery(&mut scenario);
+}
+
+#[test]
+fn a_lagging_survivor_gets_its_debits_and_credits_back_from_its_peers() {
+    let mut scenario = Scenario::new(3, 9);
+    scenario.pay(0, 1, 10);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.set_isolated(survivor, true);
+    // These reach back over several of the peers' segments.
+    let debits = scenario.pay(0, 1, 100);
+    let credits = scenario.pay(2, 0, 70);
+    recover_from_survivor(&mut scenario, 0, survivor, [leader, follower]);
+    scenario.assert_replayed(&debits);
+    scenario.assert_replayed(&credits);
+    let balances = [0, 1, 2].map(|account| scenario.get_balance(account));
+    assert_eq!(balances, [INITIAL_BALANCE - 40, INITIAL_BALANCE + 110, INITIAL_BALANCE - 70]);
+    assert_recovery(&mut scenario);
+}
+
+#[test]
+fn a_payment_to_a_lost_account_reaches_no_other_customer() {
+    let mut scenario = Scenario::new(2, 6);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(1);
+    scenario.cluster.set_isolated(survivor, true);
+    let lost = create_account(&mut scenario, 1, "first");
+    scenario.pay(0, lost, 1);
+    scenario.cluster.network.drops_pair_messages = true;
+    let transfer = scenario.create_transfer(0, lost, 9);
+    assert!(matches!(scenario.submit_transfers(&[transfer])[..], [TransferResult::Saved { .. }]));
+    recover_from_survivor(&mut scenario, 1, survivor, [leader, follower]);
+    scenario.cluster.network.drops_pair_messages = false;
+    let second = create_account(&mut scenario, 1, "second");
+    assert_eq!([lost, second].map(|account| scenario.get_balance(account)), [10, 0]);
+    assert_recovery(&mut scenario);
+}
+
+#[test]
+fn every_restore_of_all_nodes_from_one_copy_issues_other_account_ids() {
+    let mut scenario = Scenario::new(2, 3);
+    scenario.pay(0, 1, 5);
+    let images = take_images(&mut scenario, &[0, 1, 2]);
+    let mut ids = vec![create_account(&mut scenario, 1, "first")];
+    for prefix in ["second", "third"] {
+        scenario.expect_loss([0, 1], Loss::Noticed).unwrap();
+        restore_images(&mut scenario, &images, MemoryDisk::copy_image);
+        ids.push(create_account(&mut scenario, 1, prefix));
+    }
+    assert!(ids.is_sorted_by(|earlier, later| earlier < later), "{ids:?}");
+    assert_recovery(&mut scenario);
+}
+
+#[test]
+fn a_rolled_back_shard_stops_at_first_contact_and_pays_everything_after_its_recovery() {
+    let mut scenario = Scenario::new(2, 6);
+    let nodes = scenario.get_replica_nodes(0);
+    let images = take_images(&mut scenario, &nodes);
+    let mut transfers = scenario.pay(0, 1, 5);
+    scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+    scenario.cluster.network.drops_pair_messages = true;
+    restore_images(&mut scenario, &images, MemoryDisk::restore_image);
+    transfers.extend(scenario.create_transfers(0, 1, 20));
+    let results = scenario.submit_transfers(&transfers[3..]);
+    assert!(results.iter().all(|result| matches!(result, TransferResult::Saved { .. })));
+    // The leader that saved them is not the one that learns of the rewind.
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(leader, Stop::Kill);
+    scenario.advance(Duration::from_secs(2));
+    scenario.cluster.start_node(leader);
+    scenario.cluster.network.drops_pair_messages = false;
+    scenario.advance(Duration::from_secs(10));
+    let phases = [0, 1].map(|shard| get_phase(&mut scenario, shard));
+    assert_eq!(phases, [RecoveryPhase::Rewound { witness: 1 }, RecoveryPhase::Open]);
+
+    scenario.recover_shard(0).unwrap();
+    scenario.assert_replayed(&transfers);
+    let balances = [0, 1].map(|account| scenario.get_balance(account));
+    assert_eq!(balances, [INITIAL_BALANCE - 25, INITIAL_BALANCE + 25]);
+    assert_recovery(&mut scenario);
+}
+
+#[test]
+fn peers_find_the_leader_of_a_restored_shard_whose_term_is_lower() {
+    for restore in [MemoryDisk::copy_image, MemoryDisk::restore_image] {
+        let mut scenario = Scenario::new(2, 6);
+        scenario.pay(0, 1, 5);
+        let nodes = scenario.get_replica_nodes(1);
+        let images = take_images(&mut scenario, &nodes);
+        for _ in 0..5 {
+            scenario.cluster.stop_node(nodes[0], Stop::Kill);
+            scenario.advance(Duration::from_secs(2));
+            scenario.cluster.start_node(nodes[0]);
+            scenario.advance(Duration::from_secs(6));
+        }
+        scenario.expect_loss([1], Loss::Unnoticed).unwrap();
+        restore_images(&mut scenario, &images, restore);
+        scenario.advance(Duration::from_secs(10));
+        scenario.pay(0, 1, 1);
+
+        scenario.cluster.stop_node(nodes[0], Stop::Kill);
+        scenario.advance(Duration::from_secs(3));
+        scenario.pay(0, 1, 7);
+        assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 13);
+        scenario.cluster.start_node(nodes[0]);
+        assert_recovery(&mut scenario);
+    }
+}
+
+#[test]
+fn the_later_of_two_recoveries_that_know_nothing_of_each_other_replaces_the_earlier() {
+    let mut scenario = Scenario::new(1, 3);
+    scenario.pay(0, 1, 5);
+    let [a, b, c] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(c, Stop::Kill);
+    scenario.cluster.stop_node(b, Stop::Kill);
+    for (node, other) in [(a, b), (b, a)] {
+        scenario.expect_loss([0], Loss::Noticed).unwrap();
+        scenario.cluster.stop_node(other, Stop::Kill);
+        scenario.cluster.start_node(node);
+        scenario.advance(Duration::from_secs(5));
+        scenario.recover_shard_from(0, node).unwrap();
+    }
+    let transfers = scenario.pay(0, 1, 3);
+    scenario.cluster.start_node(a);
+    scenario.advance(Duration::from_secs(10));
+    let roles = [a, b].map(|node| scenario.get_replica(node, 0).role);
+    assert_eq!(roles.iter().filter(|&&role| role == Role::Leader).count(), 1, "{roles:?}");
+    scenario.assert_replayed(&transfers);
+    scenario.cluster.start_node(c);
+    assert_recovery(&mut scenario);
+}
