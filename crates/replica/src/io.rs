@@ -62,6 +62,8 @@ pub enum JobClass {
     Wal,
     Background,
     Read,
+    /// A search for the ids of transfers, which wait for it.
+    Prefetch,
     /// A read of many records for this request. It must not delay the other reads.
     Scan(RequestId),
 }

@@ -27,7 +27,7 @@ use crate::setup::{NodeDirectory, get_state_directory};
 use crate::socket::bind_listener;
 use crate::supervisor::{self, SUPERVISED_VARIABLE};
 use crate::tls::Tls;
-use crate::usage::UsageMonitor;
+use crate::usage::{UsageMonitor, measure_memory_limit};
 
 /// The memory for requests and responses, once for HTTP and once for the binary protocol.
 const CLIENT_BUDGET_BYTES: usize = 320 << 20;
@@ -70,16 +70,16 @@ fn serve_node(
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let (tuning, info) = (&directory.settings.tuning, directory.get_node_info());
     let peer_threads = tuning.peer_threads.unwrap_or(1);
-    let client_threads = tuning.client_threads.unwrap_or_else(|| {
-        let members = directory.initial_map.get_members();
-        let host_node_count = members.filter(|(_, member)| member.host == info.host).count();
-        get_client_thread_count(core_count, host_node_count) as u64
-    });
+    let members = directory.initial_map.get_members();
+    let host_node_count = members.filter(|(_, member)| member.host == info.host).count();
+    let client_threads = tuning
+        .client_threads
+        .unwrap_or(get_client_thread_count(core_count, host_node_count) as u64);
     let peers = Port::open("peer", peer_threads, &directory, info.peer_port)?;
     let clients = Port::open("client", client_threads, &directory, info.client_port)?;
     let client_runtime = clients.runtime;
     let usage = Arc::new(UsageMonitor::new(get_state_directory(node_directory)));
-    let process = Process { directory, tls, usage, core_count };
+    let process = Process { directory, tls, usage, core_count, host_node_count };
     let node = process.start_node(peers, clients, recover)?;
     client_runtime.block_on(node.wait_for_shutdown())
 }
@@ -118,6 +118,8 @@ struct Process {
     tls: Tls,
     usage: Arc<UsageMonitor>,
     core_count: usize,
+    /// The nodes that share this machine.
+    host_node_count: usize,
 }
 
 struct RunningNode {
@@ -208,6 +210,8 @@ impl Process {
     }
 
     fn open_core(&self, clock: Clock, recover: bool) -> anyhow::Result<Node> {
+        let memory_bytes =
+            measure_memory_limit(self.host_node_count).context("cannot read the size of memory")?;
         let config = NodeConfig {
             node: self.directory.settings.node,
             initial_map: Arc::clone(&self.directory.initial_map),
@@ -215,7 +219,7 @@ impl Process {
             seed: rand::random(),
             options: NodeOptions {
                 workers: self.start_workers()?,
-                ..self.directory.settings.tuning.get_node_options()
+                ..self.directory.settings.tuning.get_node_options(memory_bytes)
             },
         };
         Node::open(config, self.directory.open_disk()?, clock.get_time())

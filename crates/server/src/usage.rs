@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bursa_protocol::ProcessUsage;
+use sysinfo::{MemoryRefreshKind, Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// Scanning the state directory takes a system call per file.
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
@@ -57,6 +58,17 @@ pub fn measure_process(pid: u32) -> Option<ProcessUsage> {
         peak_rss_bytes: get_bytes("VmHWM:")?,
         ..ProcessUsage::default()
     })
+}
+
+/// Returns this process's share of the machine's memory, or the limit of its cgroup if that is less.
+pub fn measure_memory_limit(host_node_count: usize) -> anyhow::Result<u64> {
+    let (mut system, pid) = (System::new()?, Pid::from_u32(std::process::id()));
+    system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
+    let (pids, details) = (ProcessesToUpdate::Some(&[pid]), ProcessRefreshKind::nothing());
+    system.refresh_processes_specifics(pids, false, details);
+    let limits = system.process(pid).and_then(|process| process.cgroup_limits());
+    let share = system.total_memory() / host_node_count.max(1) as u64;
+    Ok(limits.map_or(share, |limits| limits.total_memory.min(share)))
 }
 
 /// Returns the space allocated to the files directly in `directory`.

@@ -298,13 +298,11 @@ impl Cluster {
             Effect::Run(job) => {
                 let latency = match job.get_class() {
                     JobClass::Wal => &self.options.wal_latency,
-                    JobClass::Background | JobClass::Read | JobClass::Scan(_) => {
-                        &self.options.job_latency
-                    }
+                    _ => &self.options.job_latency,
                 };
                 let mut time =
                     self.now + self.rng.random_range(latency.clone()) + self.draw_disk_delay(node);
-                if job.get_class() == JobClass::Read {
+                if matches!(job.get_class(), JobClass::Read | JobClass::Prefetch) {
                     time += self.machines[node as usize].read_delay;
                 }
                 self.events.push(time, Event::Job { node, boot: self.get_boot_count(node), job });

@@ -89,7 +89,7 @@ impl ShardExecutor {
             while prefetch.can_start_job(lane) && history.is_id_index_loaded() {
                 let searcher = history.get_id_searcher();
                 let batch = prefetch.start_job(lane, &searcher);
-                self.output.run_job(JobClass::Read, move || {
+                self.output.run_job(JobClass::Prefetch, move || {
                     ShardOutcome::Ids(IdOutcome::Prefetch(batch.run(&searcher)))
                 });
             }

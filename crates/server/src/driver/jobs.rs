@@ -16,6 +16,7 @@ pub struct JobPools {
     wal: Sender<Job>,
     background: Sender<Job>,
     read: Sender<Job>,
+    prefetch: Sender<Job>,
     scans: Arc<ScanPool>,
 }
 
@@ -25,6 +26,8 @@ impl JobPools {
             wal: start_pool("wal", 1, inbox)?,
             background: start_pool("background", (core_count / 8).clamp(3, 4), inbox)?,
             read: start_pool("read", (core_count / 4).clamp(1, 8), inbox)?,
+            // These mostly wait for the disk, so even one core has several.
+            prefetch: start_pool("prefetch", core_count.clamp(4, 8), inbox)?,
             scans: ScanPool::start((core_count / 4).clamp(2, 8), inbox)?,
         })
     }
@@ -34,6 +37,7 @@ impl JobPools {
             JobClass::Wal => &self.wal,
             JobClass::Background => &self.background,
             JobClass::Read => &self.read,
+            JobClass::Prefetch => &self.prefetch,
             JobClass::Scan(request) => return self.scans.submit_scan(get_flow(request), job),
         };
         pool.send(job).expect("job threads outlive their pool");

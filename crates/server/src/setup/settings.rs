@@ -96,7 +96,8 @@ impl Tuning {
         Ok(())
     }
 
-    pub(crate) fn get_node_options(&self) -> NodeOptions {
+    /// `memory_bytes` is what the node may use in all.
+    pub(crate) fn get_node_options(&self, memory_bytes: u64) -> NodeOptions {
         let get_bytes = |mib: Option<u64>, default: u64| mib.map_or(default, |mib| mib << 20);
         let get_size = |mib, default: usize| get_bytes(mib, default as u64) as usize;
         let mut defaults = NodeOptions::default();
@@ -107,7 +108,7 @@ impl Tuning {
             dead_node_timeout: self
                 .dead_node_timeout_ms
                 .map_or(defaults.dead_node_timeout, Duration::from_millis),
-            history_cache_bytes: get_size(self.history_cache_mib, defaults.history_cache_bytes),
+            history_cache_bytes: get_size(self.history_cache_mib, (memory_bytes / 4) as usize),
             log_cache_bytes: get_size(self.log_cache_mib, defaults.log_cache_bytes),
             wal_bytes_max: get_bytes(self.wal_max_mib, defaults.wal_bytes_max),
             disk_reserve_bytes: get_bytes(self.disk_reserve_mib, defaults.disk_reserve_bytes),
