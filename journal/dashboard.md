@@ -24,6 +24,13 @@ in place of the one that the reader assumes.
   the selection instead.
 - **Passing the token in the links to other nodes.** Behind a tunnel, another program may own such an address.
 
+## The fee at the poll was a wrong guess
+
+The first version reported each source's price at the moment of the poll, on the assumption that congestion is steady
+during a flood. The test's flood comes from senders that wait for their replies, and in its second run a poll found the
+shard not congested. The probable cause is a gap between two waves, since congestion ends one block after demand stops.
+Sources now keep the prices of the last 5 s, like the backlog.
+
 ## Found in the screenshots
 
 With the peak backlog at 1,367, "In flight" still read 316, while the load generator counted 3,600 to 4,400: it has the

@@ -1,6 +1,6 @@
 //! The JSON Schemas that no Rust type's derive can express, with the bounds that handlers enforce.
 
-use bursa_protocol::{ISSUER_ACCOUNT, SHARD_COUNT_MAX, get_fee_account};
+use bursa_protocol::{RECOVERY_ACCOUNT, SHARD_COUNT_MAX, Scope, get_fee_account};
 use serde_json::{Value, json};
 use utoipa::openapi::{Ref, RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
@@ -41,7 +41,7 @@ define_schemas! {
         "format": "uint64",
         "minimum": 0,
         "maximum": u64::MAX,
-        "not": {"minimum": ISSUER_ACCOUNT, "maximum": get_fee_account(SHARD_COUNT_MAX - 1)},
+        "not": {"minimum": RECOVERY_ACCOUNT, "maximum": get_fee_account(SHARD_COUNT_MAX - 1)},
     }),
     AnyAccount => json!({
         "description": "An account's id, `issuer`, or `fees:SHARD` for the fees of a shard.",
@@ -54,7 +54,7 @@ define_schemas! {
         ],
     }),
     WaitStage => create_enum(&["saved", "credited"]),
-    TokenScope => create_enum(&bursa_protocol::Scope::ALL.map(bursa_protocol::Scope::get_name)),
+    TokenScope => create_enum(&Scope::ALL.map(Scope::get_name)),
     TransferStatus => create_enum(&["saved", "credited", "rejected", "retry_later", "unknown"]),
 }
 

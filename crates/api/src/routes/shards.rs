@@ -54,6 +54,8 @@ pub(super) struct SummaryView {
     outbox_receipts: u64,
     oldest_receipt_age_blocks: u64,
     halted_pair_count: u32,
+    /// `open`, or why a shard that lost entries serves no client: `rewound` or `reconciling`.
+    recovery_phase: &'static str,
 }
 
 impl From<ShardSummary> for SummaryView {
@@ -69,6 +71,7 @@ impl From<ShardSummary> for SummaryView {
             outbox_receipts: summary.outbox_receipts,
             oldest_receipt_age_blocks: summary.oldest_receipt_age_blocks,
             halted_pair_count: summary.halted_pair_count,
+            recovery_phase: summary.recovery.phase.get_name(),
         }
     }
 }

@@ -1,9 +1,10 @@
 //! The source side of all of a shard's pairs.
 
-use bursa_protocol::{Amount, Quote, ShardId};
+use bursa_protocol::{Quote, ShardId};
 
 use super::admission::Gate;
 use super::decisions::{Attempt, Decisions};
+use super::load::RecentFees;
 use super::outlink::Outlink;
 use super::shard_set::ShardSet;
 use super::{LeaderOptions, Output};
@@ -34,6 +35,7 @@ pub struct Sender {
     /// Links that send once the entry in flight is applied.
     sending: ShardSet,
     waiting_count: usize,
+    pub recent_fees: RecentFees,
 }
 
 impl Sender {
@@ -49,6 +51,7 @@ impl Sender {
             due: ShardSet::default(),
             sending: ShardSet::default(),
             waiting_count: 0,
+            recent_fees: RecentFees::default(),
         };
         // After genesis, any pair may show that this shard was rewound, even one that looks idle.
         if ledger.has_history() {
@@ -95,12 +98,6 @@ impl Sender {
         self.links[peer as usize].load_pair(&ledger.outgoing[peer as usize]);
         self.changed.insert(peer);
         self.send_probe(peer);
-    }
-
-    /// Returns the fee that gets a transfer through to `peer`, if it is congested.
-    pub fn get_congestion_fee(&self, ledger: &Ledger, peer: ShardId) -> Option<Amount> {
-        let (link, height) = (&self.links[peer as usize], ledger.get_height());
-        link.get_base_fee(height).map(|_| link.get_current_fee(height))
     }
 
     pub fn get_quote(&self, ledger: &Ledger, peer: ShardId) -> Quote {
@@ -204,6 +201,9 @@ impl Sender {
     fn seal_link(&mut self, ledger: &Ledger, peer: ShardId) {
         let link = &mut self.links[peer as usize];
         let height = ledger.get_height();
+        if link.get_base_fee(height).is_some() {
+            self.recent_fees.record_auction(ledger, peer, link.get_current_fee(height));
+        }
         link.update_offered_rate(height);
         link.stop_timers();
         if link.next_send - link.acknowledged <= ledger.limits.quota {
