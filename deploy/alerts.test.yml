@@ -14,6 +14,8 @@ tests:
       - { series: 'bursa_audit_age_seconds{instance="a"}', values: 15x30 }
       - { series: 'bursa_cluster_mismatched_shards{instance="a"}', values: 0x30 }
       - { series: 'bursa_disk_free_bytes{instance="a"}', values: 1000000-1x30 }
+      - { series: 'bursa_history_cache_bytes{instance="a"}', values: 1000x30 }
+      - { series: 'bursa_history_cache_required_bytes{instance="a"}', values: 800x30 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 25m, exp_samples: [] }
 
@@ -31,6 +33,8 @@ tests:
       - { series: 'bursa_disk_free_bytes{instance="a"}', values: 1000000-1000x30 }
       - { series: 'bursa_disk_full{instance="a"}', values: 1x30 }
       - { series: 'bursa_disk_stalled{instance="a"}', values: 1x30 }
+      - { series: 'bursa_history_cache_bytes{instance="a"}', values: 1000x30 }
+      - { series: 'bursa_history_cache_required_bytes{instance="a"}', values: 950x30 }
       - { series: 'up{instance="b",job="bursa"}', values: 0x30 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -45,4 +49,5 @@ tests:
           - { labels: '{alertname="BursaDiskFull"}', value: 1 }
           - { labels: '{alertname="BursaDiskFilling"}', value: 1 }
           - { labels: '{alertname="BursaDiskStalled"}', value: 1 }
+          - { labels: '{alertname="BursaHistoryCacheOutgrown"}', value: 1 }
           - { labels: '{alertname="BursaNodeUnavailable"}', value: 1 }

@@ -68,6 +68,13 @@ groups:
         annotations:
           summary: "A WAL write on {{ $labels.instance }} does not complete."
 
+      - alert: BursaHistoryCacheOutgrown
+        expr: bursa_history_cache_required_bytes > 0.9 * bursa_history_cache_bytes
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Random transfer ids outgrow the cache of {{ $labels.instance }}, and then each costs a disk read."
+
       - alert: BursaNodeUnavailable
         expr: up{job="bursa"} == 0 or bursa_node_ready == 0
         for: 2m

@@ -26,6 +26,7 @@ pub struct NodeStatus {
     pub credit_latency: LatencyHistogram,
     /// Filled in by the server, since the node's core cannot observe its process.
     pub process: ProcessUsage,
+    pub id_index: IdIndexStatus,
     pub replicas: Vec<ReplicaStatus>,
 }
 
@@ -43,6 +44,20 @@ pub struct NodeCounters {
     pub snapshots_installed: u64,
     /// Attempts answered with `retry_later`.
     pub transfers_refused: u64,
+}
+
+/// The index of the ids that are not time-ordered, summed over a node's replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdIndexStatus {
+    pub cache_bytes: u64,
+    pub cache_used_bytes: u64,
+    /// With a smaller cache, a new id of that kind costs a read from disk.
+    pub cache_required_bytes: u64,
+    pub disk_bytes: u64,
+    /// Ids that jobs have looked up since the process started.
+    pub lookups: u64,
+    /// Pages that those lookups have read.
+    pub page_reads: u64,
 }
 
 /// Inclusive upper bounds of the buckets of a [`LatencyHistogram`].

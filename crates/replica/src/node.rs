@@ -321,6 +321,7 @@ impl Node {
             save_latency: host.save_latency,
             credit_latency: host.credit_latency,
             process: ProcessUsage::default(),
+            id_index: host.context.store.cache.get_status(),
             replicas: self.replicas.values().map(ShardExecutor::get_status).collect(),
         }
     }

@@ -45,6 +45,12 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
     ("packets_sent", Counter, "Packets sent to peers.", |node| node.counters.packets_sent as f64),
     ("snapshots_written", Counter, "Snapshots written.", |node| node.counters.snapshots_written as f64),
     ("snapshots_installed", Counter, "Snapshots installed from a leader.", |node| node.counters.snapshots_installed as f64),
+    ("history_cache_bytes", Gauge, "Size of the history cache.", |node| node.id_index.cache_bytes as f64),
+    ("history_cache_used_bytes", Gauge, "Filters and recent segments in the history cache.", |node| node.id_index.cache_used_bytes as f64),
+    ("history_cache_required_bytes", Gauge, "The cache size at which every indexed id has a filter.", |node| node.id_index.cache_required_bytes as f64),
+    ("id_index_bytes", Gauge, "Size on disk of the index of ids that are not time-ordered.", |node| node.id_index.disk_bytes as f64),
+    ("id_lookups", Counter, "Transfer ids that were looked up in written history.", |node| node.id_index.lookups as f64),
+    ("id_page_reads", Counter, "Pages that those lookups read.", |node| node.id_index.page_reads as f64),
     ("transfers_refused", Counter, "Attempts answered with retry_later.", |node| node.counters.transfers_refused as f64),
 ];
 

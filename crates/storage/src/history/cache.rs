@@ -4,19 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-/// The index of the ids that are not time-ordered, summed over a node's replicas.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct IdIndexStatus {
-    pub cache_bytes: u64,
-    pub cache_used_bytes: u64,
-    /// With a smaller cache, a new id of that kind costs a read from disk.
-    pub cache_required_bytes: u64,
-    pub disk_bytes: u64,
-    /// Ids that jobs have looked up since the process started.
-    pub lookups: u64,
-    /// Pages that those lookups have read.
-    pub page_reads: u64,
-}
+use bursa_protocol::IdIndexStatus;
 
 /// Only jobs and segment completions touch it, never the check of a transfer.
 #[derive(Debug, Default)]
