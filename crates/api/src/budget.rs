@@ -131,7 +131,7 @@ pub(crate) async fn charge_response(
         return response;
     }
     let reservation = match method {
-        Method::GET => memory.try_reserve(MemoryClass::Request, length),
+        Method::GET => memory.try_reserve(MemoryClass::Page, length),
         _ => Some(memory.force_reserve(length)),
     };
     let Some(_reservation) = reservation else { return create_shortage_problem().into_response() };

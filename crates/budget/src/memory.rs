@@ -13,7 +13,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::{FairQueue, StallTimer};
 
-/// A connection leaves this many times its own bytes free, up to a quarter of the budget.
+/// A connection leaves this many times its own bytes free, up to a quarter of the capacity.
 const HEADROOM_FACTOR: usize = 64;
 
 const WAITERS_PER_CONNECTION_MAX: usize = 256;
@@ -21,6 +21,7 @@ const WAITERS_PER_CONNECTION_MAX: usize = 256;
 const ANONYMOUS_CLIENT: u64 = 0;
 
 pub struct MemoryBudget {
+    /// Of each class.
     capacity_bytes: usize,
     connection_count: AtomicU64,
     state: Mutex<BudgetState>,
@@ -28,7 +29,8 @@ pub struct MemoryBudget {
 
 #[derive(Default)]
 struct BudgetState {
-    used_bytes: usize,
+    /// Indexed by `MemoryClass`.
+    used_bytes: [usize; 2],
     /// Indexed by `MemoryClass`. The flows are clients.
     waiters: [FairQueue<u64, Waiter>; 2],
     has_refused: bool,
@@ -40,10 +42,11 @@ struct Waiter {
     sender: oneshot::Sender<Reservation>,
 }
 
+/// Each class has its own capacity, so that readers and writers cannot starve each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MemoryClass {
     Request,
-    /// A page of history. It leaves a further quarter of the budget to requests.
+    /// The response to a large read.
     Page,
 }
 
@@ -62,7 +65,8 @@ pub struct ConnectionMemory {
 /// Returns its bytes to the budget when dropped.
 pub struct Reservation {
     connection: Arc<ConnectionMemory>,
-    bytes: usize,
+    /// Indexed by `MemoryClass`.
+    bytes: [usize; 2],
 }
 
 impl MemoryClass {
@@ -102,10 +106,8 @@ impl MemoryBudget {
         is_short
     }
 
-    fn has_room(&self, used_bytes: usize, class: MemoryClass, held: usize, bytes: usize) -> bool {
-        let quarter = self.capacity_bytes / 4;
-        let class_headroom = if class == MemoryClass::Page { quarter } else { 0 };
-        let headroom = class_headroom + quarter.min(HEADROOM_FACTOR * (held + bytes));
+    fn has_room(&self, used_bytes: usize, held_bytes: usize, bytes: usize) -> bool {
+        let headroom = (self.capacity_bytes / 4).min(HEADROOM_FACTOR * (held_bytes + bytes));
         used_bytes + bytes + headroom <= self.capacity_bytes
     }
 
@@ -116,10 +118,10 @@ impl MemoryBudget {
             while let Some(waiter) = waiters[class as usize].pop_item_if(|waiter| {
                 let held_bytes = waiter.connection.get_held_bytes();
                 waiter.sender.is_closed()
-                    || self.has_room(*used_bytes, class, held_bytes, waiter.bytes)
+                    || self.has_room(used_bytes[class as usize], held_bytes, waiter.bytes)
             }) {
                 if !waiter.sender.is_closed() {
-                    grants.push((waiter.connection.take_bytes(used_bytes, waiter.bytes), waiter));
+                    grants.push((waiter.connection.take_bytes(used_bytes, class, waiter.bytes), waiter));
                 }
             }
         }
@@ -159,9 +161,9 @@ impl ConnectionMemory {
 
     pub fn try_reserve(self: &Arc<Self>, class: MemoryClass, bytes: usize) -> Option<Reservation> {
         let mut state = self.budget.state.lock();
-        let has_room = self.budget.has_room(state.used_bytes, class, self.get_held_bytes(), bytes);
+        let has_room = self.budget.has_room(state.used_bytes[class as usize], self.get_held_bytes(), bytes);
         state.has_refused |= !has_room;
-        has_room.then(|| self.take_bytes(&mut state.used_bytes, bytes))
+        has_room.then(|| self.take_bytes(&mut state.used_bytes, class, bytes))
     }
 
     /// Waits for room. Returns `None` after the timeout of `class`, or at once if the connection
@@ -189,53 +191,61 @@ impl ConnectionMemory {
         tokio::time::timeout(class.get_wait_timeout(), receiver).await.ok()?.ok()
     }
 
-    /// Accounts for memory that is allocated already, even beyond the budget.
+    /// Accounts for a request's memory that is allocated already, even beyond the capacity.
     pub fn force_reserve(self: &Arc<Self>, bytes: usize) -> Reservation {
-        self.take_bytes(&mut self.budget.state.lock().used_bytes, bytes)
+        self.take_bytes(&mut self.budget.state.lock().used_bytes, MemoryClass::Request, bytes)
     }
 
-    fn take_bytes(self: &Arc<Self>, used_bytes: &mut usize, bytes: usize) -> Reservation {
-        *used_bytes += bytes;
+    fn take_bytes(self: &Arc<Self>, used_bytes: &mut [usize; 2], class: MemoryClass, bytes: usize) -> Reservation {
+        let mut reservation = Reservation { connection: Arc::clone(self), bytes: [0; 2] };
+        reservation.bytes[class as usize] = bytes;
+        used_bytes[class as usize] += bytes;
         self.held_bytes.fetch_add(bytes, Relaxed);
-        Reservation { connection: Arc::clone(self), bytes }
+        reservation
     }
 }
 
 impl Reservation {
     pub fn get_bytes(&self) -> usize {
-        self.bytes
+        self.bytes.iter().sum()
     }
 
     /// `other` must belong to the same connection.
     pub fn merge(&mut self, mut other: Self) {
         assert!(Arc::ptr_eq(&self.connection, &other.connection), "other has another connection");
-        self.bytes += std::mem::take(&mut other.bytes);
+        let [request_bytes, page_bytes] = std::mem::take(&mut other.bytes);
+        self.bytes = [self.bytes[0] + request_bytes, self.bytes[1] + page_bytes];
     }
 
-    /// Moves up to `bytes` into a new reservation.
-    pub fn split_off(&mut self, bytes: usize) -> Self {
-        let bytes = bytes.min(self.bytes);
-        self.bytes -= bytes;
-        Self { connection: Arc::clone(&self.connection), bytes }
+    /// Moves up to `bytes` into a new reservation, those of the request first.
+    pub fn split_off(&mut self, mut bytes: usize) -> Self {
+        let moved_bytes = self.bytes.each_mut().map(|class_bytes| {
+            let moved_bytes = bytes.min(*class_bytes);
+            (*class_bytes, bytes) = (*class_bytes - moved_bytes, bytes - moved_bytes);
+            moved_bytes
+        });
+        Self { connection: Arc::clone(&self.connection), bytes: moved_bytes }
     }
 
-    /// Replaces an estimate with the size that is really allocated, even beyond the budget.
+    /// Replaces an estimate with the size that is really allocated, even beyond the capacity.
     pub fn resize(&mut self, bytes: usize) {
-        match bytes.checked_sub(self.bytes) {
-            Some(0) => {}
-            Some(added_bytes) => self.merge(self.connection.force_reserve(added_bytes)),
-            None => drop(self.split_off(self.bytes - bytes)),
-        }
+        let Some(added_bytes @ 1..) = bytes.checked_sub(self.get_bytes()) else {
+            return drop(self.split_off(self.get_bytes() - bytes));
+        };
+        let has_page = self.bytes[MemoryClass::Page as usize] > 0;
+        let class = if has_page { MemoryClass::Page } else { MemoryClass::Request };
+        let added = self.connection.take_bytes(&mut self.connection.budget.state.lock().used_bytes, class, added_bytes);
+        self.merge(added);
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        if self.bytes > 0 {
+        if self.get_bytes() > 0 {
             let budget = &self.connection.budget;
             let mut state = budget.state.lock();
-            state.used_bytes -= self.bytes;
-            self.connection.held_bytes.fetch_sub(self.bytes, Relaxed);
+            state.used_bytes = [0, 1].map(|class| state.used_bytes[class] - self.bytes[class]);
+            self.connection.held_bytes.fetch_sub(self.get_bytes(), Relaxed);
             budget.serve_waiters(state);
         }
     }
@@ -260,15 +270,15 @@ mod tests {
     }
 
     #[test]
-    fn pages_leave_room_for_requests_and_large_requests_for_small_ones() {
+    fn large_reservations_leave_room_for_small_ones_and_for_the_other_class() {
         let budget = MemoryBudget::new(256 * MIB);
         let steps = [(Page, 16 * MIB), (Page, MIB / 2), (Request, 4 * MIB), (Request, MIB / 4)];
         let reservations = steps.map(|(class, bytes)| fill_budget(&budget, class, bytes));
-        assert_eq!(reservations.each_ref().map(Vec::len), [8, 64, 8, 192]);
+        assert_eq!(reservations.each_ref().map(Vec::len), [12, 64, 48, 192]);
         assert!(budget.add_connection().try_reserve(Request, 1024).is_some());
         assert_eq!([budget.take_shortage(), budget.take_shortage()], [true, false]);
         drop(reservations);
-        assert_eq!(budget.state.lock().used_bytes, 0);
+        assert_eq!(budget.state.lock().used_bytes, [0; 2]);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Measures what heavy or misbehaving clients cost a well-behaved one, and the node's peak memory.
 //!
-//! Each case starts a new cluster of three local nodes. All clients use node 0 and the same token.
+//! Each case starts a new cluster of three local nodes. All clients use the leader of shard 0,
+//! and the same token.
 
 #[path = "../tests/heavy_clients/mod.rs"]
 mod heavy_clients;
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::ensure;
+use bursa_protocol::NodeId;
 use bursa_server::{LocalCluster, find_free_base_port};
 use clap::{Parser, ValueEnum};
 use heavy_clients::{Case, HeavyLoad, HttpConnection, INIT_FLAGS, Target};
@@ -62,15 +64,21 @@ fn run_case(executable: &Path, case: Case, duration: Duration) -> anyhow::Result
         "init failed"
     );
     let mut cluster = LocalCluster::start(executable, &data_directory)?;
-    let config = cluster.get_client_config();
-    let address = config.endpoints[0].trim_start_matches("http://").into();
-    let target = Target { address, token: config.token.clone() };
+    let config = cluster.get_client_config().clone();
+    let get_target = |node: NodeId| Target {
+        address: config.endpoints[node as usize].trim_start_matches("http://").into(),
+        token: config.token.clone(),
+    };
+    let target = get_target(0);
     let is_ready = |_| {
         thread::sleep(Duration::from_millis(100));
         target.connect().and_then(|mut it| it.fetch_text("GET", "/readyz", "")).is_ok()
     };
     ensure!((0..300).any(is_ready), "node 0 is not ready");
     target.write_history()?;
+    let shard: serde_json::Value = serde_json::from_str(&target.connect()?.fetch_text("GET", "/v1/shards/0", "")?)?;
+    let leader = serde_json::from_value(shard["leader"].clone())?;
+    let target = get_target(leader);
     target.connect()?.send_transfers(1, 3, 10)?;
 
     let before = measure_calls(&target, duration);
@@ -79,7 +87,7 @@ fn run_case(executable: &Path, case: Case, duration: Duration) -> anyhow::Result
     let response_count = load.response_count.load(Ordering::Relaxed);
     drop(load);
     cluster.check_nodes()?;
-    let peak_bytes = cluster.get_peak_rss_bytes(0);
+    let peak_bytes = cluster.get_peak_rss_bytes(leader);
     let [transfer, statement] =
         [0, 1].map(|index| format!("{:.1} to {:.1}", before[index].0, during[index].0));
     let error_count = during[0].1 + during[1].1;

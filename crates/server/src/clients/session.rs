@@ -33,6 +33,9 @@ const SMALL_PAGE_BYTES_MAX: usize = 4 << 10;
 
 const RESERVATION_RETRY_DELAY: Duration = Duration::from_millis(10);
 
+/// Nothing else slows down a client that sends invalid frames. This limits it to 16 MB/s.
+const INVALID_BYTE_PAUSE: Duration = Duration::from_nanos(60);
+
 const OVERLOADED: Response = Response::Failed(RequestError::Overloaded);
 
 const LOCAL_QUEUE_LENGTH_MAX: usize = 1024;
@@ -231,6 +234,9 @@ impl Session {
                     "the operation is malformed, or has a list of more than {BATCH_LENGTH_MAX} items"
                 );
                 self.refuse_request(tag, RequestError::Invalid(message)).await;
+                let pause = INVALID_BYTE_PAUSE * payload.bytes.len() as u32;
+                drop(payload);
+                tokio::time::sleep(pause).await;
             }
             (Err(error), None) => return Err(error),
         }
