@@ -121,7 +121,10 @@ impl MemoryBudget {
                     || self.has_room(used_bytes[class as usize], held_bytes, waiter.bytes)
             }) {
                 if !waiter.sender.is_closed() {
-                    grants.push((waiter.connection.take_bytes(used_bytes, class, waiter.bytes), waiter));
+                    grants.push((
+                        waiter.connection.take_bytes(used_bytes, class, waiter.bytes),
+                        waiter,
+                    ));
                 }
             }
         }
@@ -161,7 +164,8 @@ impl ConnectionMemory {
 
     pub fn try_reserve(self: &Arc<Self>, class: MemoryClass, bytes: usize) -> Option<Reservation> {
         let mut state = self.budget.state.lock();
-        let has_room = self.budget.has_room(state.used_bytes[class as usize], self.get_held_bytes(), bytes);
+        let has_room =
+            self.budget.has_room(state.used_bytes[class as usize], self.get_held_bytes(), bytes);
         state.has_refused |= !has_room;
         has_room.then(|| self.take_bytes(&mut state.used_bytes, class, bytes))
     }
@@ -196,7 +200,12 @@ impl ConnectionMemory {
         self.take_bytes(&mut self.budget.state.lock().used_bytes, MemoryClass::Request, bytes)
     }
 
-    fn take_bytes(self: &Arc<Self>, used_bytes: &mut [usize; 2], class: MemoryClass, bytes: usize) -> Reservation {
+    fn take_bytes(
+        self: &Arc<Self>,
+        used_bytes: &mut [usize; 2],
+        class: MemoryClass,
+        bytes: usize,
+    ) -> Reservation {
         let mut reservation = Reservation { connection: Arc::clone(self), bytes: [0; 2] };
         reservation.bytes[class as usize] = bytes;
         used_bytes[class as usize] += bytes;
@@ -234,7 +243,11 @@ impl Reservation {
         };
         let has_page = self.bytes[MemoryClass::Page as usize] > 0;
         let class = if has_page { MemoryClass::Page } else { MemoryClass::Request };
-        let added = self.connection.take_bytes(&mut self.connection.budget.state.lock().used_bytes, class, added_bytes);
+        let added = self.connection.take_bytes(
+            &mut self.connection.budget.state.lock().used_bytes,
+            class,
+            added_bytes,
+        );
         self.merge(added);
     }
 }

@@ -76,7 +76,8 @@ fn run_case(executable: &Path, case: Case, duration: Duration) -> anyhow::Result
     };
     ensure!((0..300).any(is_ready), "node 0 is not ready");
     target.write_history()?;
-    let shard: serde_json::Value = serde_json::from_str(&target.connect()?.fetch_text("GET", "/v1/shards/0", "")?)?;
+    let shard: serde_json::Value =
+        serde_json::from_str(&target.connect()?.fetch_text("GET", "/v1/shards/0", "")?)?;
     let leader = serde_json::from_value(shard["leader"].clone())?;
     let target = get_target(leader);
     target.connect()?.send_transfers(1, 3, 10)?;

@@ -29,8 +29,11 @@ use crate::supervisor::{self, SUPERVISED_VARIABLE};
 use crate::tls::Tls;
 use crate::usage::{UsageMonitor, measure_memory_limit};
 
-/// The memory for requests and responses, once for HTTP and once for the binary protocol.
-const CLIENT_BUDGET_BYTES: usize = 320 << 20;
+/// The memory for requests, and as much for pages. HTTP and the binary protocol each have both.
+const CLIENT_BUDGET_BYTES: usize = 192 << 20;
+
+/// Each holds a page in several forms at once, which no budget covers.
+const ENCODER_COUNT_MAX: usize = 3;
 
 /// The exit code of a command that fails with an error.
 const FAILURE_EXIT_CODE: i32 = 2;
@@ -145,7 +148,8 @@ impl Process {
         let inbox = Arc::new(Inbox::new());
         let network = Arc::new(Network::new(node, self.tls, map.clone(), inbox.clone(), partition));
         let limits = ConnectionLimits::for_process(map.borrow().get_members().count());
-        let encoders = Encoders::start(clients.runtime.metrics().num_workers())?;
+        let encoders =
+            Encoders::start(clients.runtime.metrics().num_workers().min(ENCODER_COUNT_MAX))?;
         let budget = MemoryBudget::new(CLIENT_BUDGET_BYTES);
         let usage = Arc::clone(&self.usage);
         spawn_thread("usage", move || usage.run_scans())?;
