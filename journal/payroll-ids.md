@@ -6,6 +6,9 @@ A payout of a million rows can be killed at any point, and the file that comes b
 run has often been through a spreadsheet. Nobody may be paid twice, and a rejected row must be payable
 later, although the ledger keeps a rejected id rejected for ever.
 
+The ids guard an exact rerun. [Batches](payroll-batches.md) covers changed names and references, and
+[files](payroll-files.md) covers damaged files.
+
 ## Options for the id
 
 These were compared by argument. Only the last was built.

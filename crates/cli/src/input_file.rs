@@ -1,4 +1,4 @@
-//! Reading a user's CSV file, and reporting what is wrong with it.
+//! Reading a user's CSV or .xlsx file, and reporting what is wrong with it.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context as _, ensure};
 use bursa_payroll::Problem;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::context::Context;
 
@@ -22,9 +22,12 @@ pub fn read_input_file(path: &Path) -> anyhow::Result<Vec<u8>> {
     Ok(bytes)
 }
 
+pub fn create_problem_json(problem: &Problem) -> Value {
+    json!({"line": problem.line, "message": problem.message})
+}
+
 pub fn print_problems(context: &Context, problems: &[Problem]) -> io::Result<()> {
-    let items =
-        problems.iter().map(|problem| json!({"line": problem.line, "message": problem.message}));
+    let items = problems.iter().map(create_problem_json);
     context.print_result(&json!({"ok": false, "problems": Vec::from_iter(items)}), || {
         let lines: String = problems.iter().map(|problem| format!("{problem}\n")).collect();
         let noun = if problems.len() == 1 { "problem" } else { "problems" };

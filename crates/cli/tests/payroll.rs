@@ -76,7 +76,10 @@ fn concurrent_runs_pay_each_row_once() {
     std::thread::scope(|scope| {
         for _ in 0..2 {
             scope.spawn(|| {
-                cluster.directory.run_command(&format!("payroll run {BATCH}")).assert_code(0)
+                cluster
+                    .directory
+                    .run_command(&format!("payroll run {BATCH} --allow-repeated-payee"))
+                    .assert_code(0)
             });
         }
     });
@@ -215,7 +218,7 @@ fn a_dead_destination_delays_only_its_own_rows() {
     killed.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
 
     write_rows(&cluster, (0..600).map(|index| (index, if index < 100 { alive } else { dead }, 1)));
-    let run = format!("payroll run pay.csv --from {payer} --batch b");
+    let run = format!("payroll run pay.csv --from {payer} --batch b --allow-repeated-payee");
     let report =
         cluster.run_json(&format!("{run} --allow-partial --timeout 5s --stall-timeout 2s"), 3);
     assert_eq!(get_outcomes(&report)[..100], ["credited"; 100]);

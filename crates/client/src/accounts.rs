@@ -1,9 +1,11 @@
 //! Creating, reading and freezing accounts.
 
 use bursa_protocol::{
-    Account, AccountId, Amount, CreatedAccount, EXTERNAL_ID_BYTES_MAX, LedgerOperation, Response,
-    ShardId, get_external_id_shard,
+    Account, AccountId, Amount, CreatedAccount, EXTERNAL_ID_BYTES_MAX, IdPadding, LedgerOperation,
+    Response, ShardId, get_external_id_shard,
 };
+
+use futures::future::try_join_all;
 
 use crate::error::match_response;
 use crate::{Client, ClientError};
@@ -53,6 +55,19 @@ impl Client {
         };
         let get_shard = |id: &String| get_external_id_shard(id, self.get_shard_count());
         Self::run_by_shard(external_ids, get_shard, run_batch).await
+    }
+
+    /// Returns the forms of all padded numeric external ids. Needs every shard.
+    pub async fn get_id_paddings(&self) -> Result<Vec<IdPadding>, ClientError> {
+        let read_shard = |shard| async move {
+            let response = self.execute_ledger(shard, LedgerOperation::GetIdPaddings).await?;
+            match_response!(response, Response::IdPaddings(paddings) => paddings)
+        };
+        let mut paddings =
+            try_join_all((0..self.get_shard_count()).map(read_shard)).await?.concat();
+        paddings.sort_unstable();
+        paddings.dedup();
+        Ok(paddings)
     }
 
     /// Blocks or allows debits from `account`. Returns `None` if it does not exist.

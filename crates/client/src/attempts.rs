@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{
-    Caller, LedgerOperation, NodeId, Operation, Request, RequestError, Response, ShardId,
-    UnknownReason,
+    Caller, NodeId, Operation, Request, RequestError, Response, ShardId, UnknownReason,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
@@ -84,7 +83,9 @@ impl<'a> Attempts<'a> {
         if std::mem::replace(&mut self.needs_backoff, true) {
             sleep_until(self.deadline.min(Instant::now() + self.backoff.take_delay())).await;
         }
-        if let Operation::Ledger(LedgerOperation::Transfer { transfers, .. }) = &operation {
+        if let Operation::Ledger(operation) = &operation
+            && let Some(transfers) = operation.get_transfers()
+        {
             self.wait_for_window(transfers.len()).await?;
         }
         let node = self.wait_for_leader().await?;

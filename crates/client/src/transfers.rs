@@ -10,6 +10,9 @@ use crate::attempts::{AttemptEnd, Attempts};
 use crate::error::match_response;
 use crate::{Client, ClientError};
 
+/// Wraps the transfers of one attempt.
+type OperationFactory<'a> = &'a (dyn Fn(Vec<Transfer>, Wait) -> LedgerOperation + Sync);
+
 /// Returns a new time-ordered id (UUID version 7).
 pub fn create_transfer_id() -> TransferId {
     TransferId::now_v7()
@@ -26,12 +29,28 @@ impl Client {
         transfers: Vec<Transfer>,
         wait: Wait,
     ) -> Result<Vec<TransferResult>, ClientError> {
+        self.settle_transfers(transfers, wait, &create_plain_operation).await
+    }
+
+    pub(crate) async fn settle_transfers(
+        &self,
+        transfers: Vec<Transfer>,
+        wait: Wait,
+        create_operation: OperationFactory<'_>,
+    ) -> Result<Vec<TransferResult>, ClientError> {
         let deadline = self.get_deadline();
         let run_batch = |shard, transfers: Vec<Transfer>| async move {
             let mut results =
                 vec![TransferResult::Unknown { reason: UnknownReason::Timeout }; transfers.len()];
             let on_updates = |updates| apply_updates(&mut results, updates);
-            self.settle_batch(shard, Batch::new(transfers, wait), deadline, on_updates).await?;
+            self.settle_batch(
+                shard,
+                Batch::new(transfers, wait),
+                create_operation,
+                deadline,
+                on_updates,
+            )
+            .await?;
             Ok(results)
         };
         Self::run_by_shard(transfers, |transfer| self.get_shard(transfer.from), run_batch).await
@@ -55,7 +74,14 @@ impl Client {
                 transfers.len()
             )));
         }
-        self.settle_batch(shard, Batch::new(transfers, wait), self.get_deadline(), on_updates).await
+        self.settle_batch(
+            shard,
+            Batch::new(transfers, wait),
+            &create_plain_operation,
+            self.get_deadline(),
+            on_updates,
+        )
+        .await
     }
 
     /// Settles an unknown outcome: returns the transfer's result if it has one, and otherwise
@@ -74,12 +100,13 @@ impl Client {
         &self,
         shard: ShardId,
         mut batch: Batch,
+        create_operation: OperationFactory<'_>,
         deadline: Instant,
         mut on_updates: impl FnMut(TransferUpdates),
     ) -> Result<(), ClientError> {
         let mut attempts = Attempts::new(self, shard, deadline)?;
         while batch.open_count > 0 {
-            let operation = batch.start_attempt();
+            let operation = Operation::Ledger(create_operation(batch.start_attempt(), batch.wait));
             let on_response = |response| {
                 let mut updates =
                     match_response!(response, Response::Transfers(updates) => updates)?;
@@ -108,6 +135,10 @@ impl Client {
         }
         Ok(())
     }
+}
+
+fn create_plain_operation(transfers: Vec<Transfer>, wait: Wait) -> LedgerOperation {
+    LedgerOperation::Transfer { transfers, wait }
 }
 
 fn apply_updates(results: &mut [TransferResult], updates: TransferUpdates) {
@@ -158,14 +189,13 @@ impl Batch {
         }
     }
 
-    fn start_attempt(&mut self) -> Operation {
+    /// Returns the transfers to send.
+    fn start_attempt(&mut self) -> Vec<Transfer> {
         self.attempt_indexes.clear();
         self.attempt_indexes.reserve(self.open_count);
         let open = (0..).zip(&self.stages).filter(|&(_, &stage)| stage != Stage::Done);
         self.attempt_indexes.extend(open.map(|(index, _)| index));
-        let transfers =
-            self.attempt_indexes.iter().map(|&index| self.transfers[index as usize]).collect();
-        Operation::Ledger(LedgerOperation::Transfer { transfers, wait: self.wait })
+        self.attempt_indexes.iter().map(|&index| self.transfers[index as usize]).collect()
     }
 
     fn abandon_attempt(&mut self) {

@@ -35,6 +35,7 @@ pub struct Accounts {
 struct CreatedAccounts {
     external_ids: Vec<Option<Arc<str>>>,
     by_external_id: BTreeMap<Arc<str>, AccountId>,
+    id_paddings: BTreeSet<IdPadding>,
 }
 
 /// Returns how many accounts `shard` has at genesis.
@@ -141,6 +142,10 @@ impl Accounts {
         self.created.by_external_id.get(external_id).copied()
     }
 
+    pub fn get_id_paddings(&self) -> Vec<IdPadding> {
+        self.created.id_paddings.iter().copied().collect()
+    }
+
     pub fn get_external_id(&self, account: AccountId) -> Option<&str> {
         let genesis_count = self.balances.len() - self.created.external_ids.len();
         self.created.external_ids[self.get_offset(account)?.checked_sub(genesis_count)?].as_deref()
@@ -160,6 +165,7 @@ impl Accounts {
         self.table.insert(index, self.balances.len());
         self.balances.push(0);
         let created = Arc::make_mut(&mut self.created);
+        created.id_paddings.extend(external_id.and_then(IdPadding::from_external_id));
         let external_id = external_id.map(Arc::<str>::from);
         created.by_external_id.extend(external_id.clone().map(|key| (key, account)));
         created.external_ids.push(external_id);

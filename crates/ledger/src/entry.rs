@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ledger::RecoveryStep;
 use crate::pair::{Halt, Window};
+use crate::payroll::{BatchKey, BatchUpdate};
 use crate::receipt::{EncodedReceipts, Position, Receipt, encode_receipts, take_column};
 
 pub const FORMAT_VERSION: u8 = 1;
@@ -81,6 +82,8 @@ pub enum AccountUpdate {
     Create { external_id: String },
     SetFrozen { account: AccountId, is_frozen: bool },
     Recovery(RecoveryStep),
+    PayrollBatch(BatchKey, Box<BatchUpdate>),
+    ExpirePayrollClaims,
 }
 
 /// Ends the open block.

@@ -15,6 +15,7 @@ mod ledger;
 mod limits;
 mod message;
 mod pair;
+mod payroll;
 mod planted_bugs;
 mod policy;
 mod receipt;

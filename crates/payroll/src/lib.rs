@@ -1,13 +1,16 @@
 //! Bulk payouts from spreadsheet files.
 //!
 //! A row's transfer id is derived from the batch name and the row's reference, so the ledger is
-//! the only record of progress: [`read_rows`] parses a file, [`Payroll::load`] looks up what the
-//! ledger knows about each row, and [`Payroll::pay_rows`] sends the rest.
+//! the only record of progress. A run takes these steps: [`read_rows`], [`Payroll::load`],
+//! [`Payroll::find_refusals`], [`Payroll::find_problems`], [`Payroll::open_batch`],
+//! [`Payroll::pay_rows`] and [`Payroll::complete_batch`].
 
 mod account_file;
 mod amount;
 mod currency_check;
 mod file;
+mod guards;
+mod lookalikes;
 mod normalize;
 mod payment;
 mod payroll;
@@ -17,10 +20,13 @@ mod results;
 mod sheet;
 mod split_amount;
 pub mod spreadsheet;
+mod unrecorded;
 
 pub use account_file::{AccountRow, read_account_rows};
 pub use amount::DecimalSeparator;
 pub use file::{FileOptions, Payee, Row, read_rows};
+pub use guards::Overrides;
+pub use lookalikes::check_new_accounts;
 pub use normalize::normalize_batch_name;
 pub use payment::PaymentOptions;
 pub use payroll::{Entry, Payroll, RowState};

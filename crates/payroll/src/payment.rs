@@ -1,11 +1,12 @@
 //! Sends the pending rows, at a separate pace for each destination shard.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bursa_client::{Client, ClientError};
+use bursa_client::{ClientError, PayrollClient};
 use bursa_protocol::{
-    AccountId, Amount, BATCH_LENGTH_MAX, ShardId, Transfer, TransferResult, Wait,
+    AccountId, Amount, BATCH_LENGTH_MAX, ShardId, Transfer, TransferResult, UnknownReason,
 };
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
@@ -27,13 +28,15 @@ pub struct PaymentOptions {
     pub max_fee: Amount,
     /// A destination that settles no row for this long is left for a later run.
     pub stall_timeout: Duration,
+    pub allows_repeated_payee: bool,
 }
 
 /// The rows that still have to be sent to one shard, each with its payee.
 type Queue<'a> = VecDeque<(AccountId, &'a mut Entry)>;
 
 struct Sender<'a, F> {
-    client: &'a Client,
+    client: &'a PayrollClient,
+    is_stopping: &'a AtomicBool,
     payer: AccountId,
     options: PaymentOptions,
     window_max: usize,
@@ -41,10 +44,14 @@ struct Sender<'a, F> {
 }
 
 impl Payroll {
-    /// Pays the pending rows. `on_progress` receives the number of rows that have just settled.
+    /// Pays the pending rows of the batch, which must be open, and sends no more once
+    /// `is_stopping` is set. `on_progress` receives the number of rows that have just settled.
+    ///
+    /// If the call fails or is dropped, the rows in flight are left with an unknown outcome.
     pub async fn pay_rows(
         &mut self,
         options: PaymentOptions,
+        is_stopping: &AtomicBool,
         on_progress: impl Fn(usize),
     ) -> Result<(), ClientError> {
         let mut queues = BTreeMap::<ShardId, Queue>::new();
@@ -58,8 +65,14 @@ impl Payroll {
         }
         let window_max =
             (IN_FLIGHT_ROWS_MAX / queues.len().max(1)).clamp(WINDOW_MIN, BATCH_LENGTH_MAX);
-        let sender =
-            Sender { client: &self.client, payer: self.payer.id, options, window_max, on_progress };
+        let sender = Sender {
+            client: &self.batch_client,
+            is_stopping,
+            payer: self.payer.id,
+            options,
+            window_max,
+            on_progress,
+        };
         try_join_all(queues.into_values().map(|queue| sender.drain_queue(queue))).await?;
         Ok(())
     }
@@ -70,7 +83,7 @@ impl<F: Fn(usize)> Sender<'_, F> {
     async fn drain_queue(&self, mut queue: Queue<'_>) -> Result<(), ClientError> {
         let mut window = self.window_max;
         let mut last_progress = Instant::now();
-        while !queue.is_empty() {
+        while !queue.is_empty() && !self.is_stopping.load(Ordering::Relaxed) {
             let (settled_count, retry_delay) = self.send_window(&mut queue, window).await?;
             (self.on_progress)(settled_count);
             window = (2 * settled_count).clamp(WINDOW_MIN, self.window_max);
@@ -92,7 +105,11 @@ impl<F: Fn(usize)> Sender<'_, F> {
         queue: &mut Queue<'_>,
         window: usize,
     ) -> Result<(usize, Duration), ClientError> {
-        let rows: Vec<_> = queue.drain(..window.min(queue.len())).collect();
+        let mut rows: Vec<_> = queue.drain(..window.min(queue.len())).collect();
+        let in_flight = RowState::Sent(TransferResult::Unknown { reason: UnknownReason::Timeout });
+        let previous_states = Vec::from_iter(
+            rows.iter_mut().map(|(_, entry)| std::mem::replace(&mut entry.state, in_flight)),
+        );
         let transfers = rows.iter().map(|(to, entry)| Transfer {
             id: entry.id,
             from: self.payer,
@@ -100,18 +117,19 @@ impl<F: Fn(usize)> Sender<'_, F> {
             amount: entry.row.amount,
             max_fee: self.options.max_fee,
         });
-        let results = self.client.transfer(transfers.collect(), Wait::Credited).await?;
+        let results =
+            self.client.pay_rows(transfers.collect(), self.options.allows_repeated_payee).await?;
 
         let (mut settled_count, mut retry_delay_ms) = (0, 0);
-        for ((to, entry), result) in rows.into_iter().zip(results).rev() {
+        for (((to, entry), result), previous_state) in
+            rows.into_iter().zip(results).zip(previous_states).rev()
+        {
             // An attempt with an unknown outcome may still land after a later one was refused.
             let stays_unknown = matches!(
-                (entry.state, result),
+                (previous_state, result),
                 (RowState::Sent(TransferResult::Unknown { .. }), TransferResult::RetryLater { .. })
             );
-            if !stays_unknown {
-                entry.state = RowState::Sent(result);
-            }
+            entry.state = if stays_unknown { previous_state } else { RowState::Sent(result) };
             match result {
                 TransferResult::RetryLater { retry_after_ms, .. } => {
                     retry_delay_ms = retry_delay_ms.max(retry_after_ms);

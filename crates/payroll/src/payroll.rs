@@ -1,21 +1,35 @@
 //! Joins a file's rows with what the ledger knows about them.
 
-use bursa_client::{Client, ClientError};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use bursa_client::{Client, ClientError, PayrollClient};
 use bursa_protocol::{
-    Account, AccountId, Amount, Record, RejectReason, TransferId, TransferResult,
+    Account, AccountId, Amount, PayrollBatch, PayrollContent, PayrollPayments, TransferId,
+    TransferResult, TransferStatus,
 };
+use rayon::prelude::*;
+use ring::digest::{Context, SHA256};
 
 use crate::reference::derive_transfer_id;
 use crate::{Problem, Row};
 
 /// Rows per lookup call, so that the client's timeout does not limit the size of a file.
-const LOOKUP_ROW_COUNT: usize = 1 << 17;
+pub(crate) const LOOKUP_ROW_COUNT: usize = 1 << 17;
 
 pub struct Payroll {
     pub(crate) client: Client,
+    pub(crate) batch_client: PayrollClient,
     pub(crate) payer: Account,
-    batch: String,
     pub(crate) entries: Vec<Entry>,
+    pub(crate) content: PayrollContent,
+    /// The ledger's record of the batch, from before the rows were looked up.
+    pub(crate) batch: Option<PayrollBatch>,
+    /// When the payer's first batch was recorded.
+    pub(crate) first_recorded_unix_ms: Option<u64>,
+    /// The later of this machine's clock and the ledger's, when the file was loaded.
+    pub(crate) unix_ms: u64,
+    /// Whether this process has opened the batch.
+    pub(crate) is_open: bool,
 }
 
 pub struct Entry {
@@ -26,6 +40,8 @@ pub struct Entry {
     pub id: TransferId,
     pub state: RowState,
     generation: u32,
+    /// The time of the debit, if the lookup found one.
+    paid_unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,33 +62,94 @@ impl Payroll {
     pub async fn load(
         client: Client,
         payer: Account,
-        batch: String,
+        batch_name: &str,
         rows: Vec<Row>,
     ) -> Result<Self, ClientError> {
+        let batch_client = client.create_payroll_client(payer.id, batch_name);
+        let mut page = batch_client.get_batch().await?;
         let create_entry = |row: Row| Entry {
             account: row.payee.get_account(),
-            id: derive_transfer_id(&batch, &row.key, 0),
+            id: derive_transfer_id(batch_name, &row.key, 0),
             state: RowState::Pending,
             generation: 0,
+            paid_unix_ms: None,
             row,
         };
-        let mut entries: Vec<Entry> = rows.into_iter().map(create_entry).collect();
+        let mut entries: Vec<Entry> = rows.into_par_iter().map(create_entry).collect();
         for entries in entries.chunks_mut(LOOKUP_ROW_COUNT) {
             resolve_external_ids(&client, entries).await?;
-            load_states(&client, payer.id, &batch, entries).await?;
         }
-        Ok(Self { client, payer, batch, entries })
+        let local_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let mut payroll = Self {
+            content: compute_content(&entries),
+            batch: page.batches.pop(),
+            first_recorded_unix_ms: page.first_recorded_unix_ms,
+            unix_ms: page.unix_ms.max(local_time.as_millis() as u64),
+            is_open: false,
+            client,
+            batch_client,
+            payer,
+            entries,
+        };
+        payroll.load_states(|_| true).await?;
+        Ok(payroll)
+    }
+
+    /// Follows the chain of rejected ids of each selected row to the last id that has a record.
+    pub(crate) async fn load_states(
+        &mut self,
+        is_selected: impl Fn(&Entry) -> bool,
+    ) -> Result<(), ClientError> {
+        let batch_name = self.batch_client.get_batch_name();
+        for entries in self.entries.chunks_mut(LOOKUP_ROW_COUNT) {
+            let entries = entries.iter_mut().filter(|entry| is_selected(entry));
+            let mut lookups: Vec<_> =
+                entries.map(|entry| (entry.id, entry.generation, entry)).collect();
+            while !lookups.is_empty() {
+                let ids = lookups.iter().map(|&(id, ..)| id).collect();
+                let statuses = self.client.get_transfers(self.payer.id, ids).await?;
+                let mut next_lookups = Vec::new();
+                for ((id, generation, entry), status) in lookups.into_iter().zip(statuses) {
+                    let Some(status) = status else { continue };
+                    (entry.id, entry.generation) = (id, generation);
+                    entry.apply_status(&status);
+                    if entry.has_committed_rejection() {
+                        let next_id =
+                            derive_transfer_id(batch_name, &entry.row.key, generation + 1);
+                        next_lookups.push((next_id, generation + 1, entry));
+                    }
+                }
+                lookups = next_lookups;
+            }
+        }
+        Ok(())
     }
 
     pub fn get_entries(&self) -> &[Entry] {
         &self.entries
     }
 
+    /// Returns the rows that a run would send, each with its payee.
+    pub fn get_pending_entries(&self) -> impl Iterator<Item = (AccountId, &Entry)> {
+        let entries = self.entries.iter().filter(|entry| entry.state == RowState::Pending);
+        entries.filter_map(|entry| Some((entry.account?, entry)))
+    }
+
+    /// Sums the debits that the lookup found under the rows' ids.
+    pub(crate) fn get_earlier_payments(&self) -> PayrollPayments {
+        let mut payments = PayrollPayments::default();
+        for (_, amount, unix_ms) in self.entries.iter().filter_map(Entry::get_earlier_payment) {
+            payments.add_payments(1, amount.into(), unix_ms);
+        }
+        payments
+    }
+
     /// Gives each row whose rejection is committed a new id, which makes it pending again.
     pub fn reset_rejected_rows(&mut self) {
+        let batch_name = self.batch_client.get_batch_name();
         for entry in self.entries.iter_mut().filter(|entry| entry.has_committed_rejection()) {
             entry.generation += 1;
-            entry.id = derive_transfer_id(&self.batch, &entry.row.key, entry.generation);
+            entry.id = derive_transfer_id(batch_name, &entry.row.key, entry.generation);
             entry.state = RowState::Pending;
         }
     }
@@ -139,22 +216,62 @@ impl Payroll {
 }
 
 impl Entry {
-    /// `IdConflict` is never recorded: it means that the id has another record, perhaps a payment.
-    fn has_committed_rejection(&self) -> bool {
+    pub fn is_paid(&self) -> bool {
         matches!(
             self.state,
-            RowState::Sent(TransferResult::Rejected { reason, .. }) if reason != RejectReason::IdConflict
+            RowState::Sent(TransferResult::Saved { .. } | TransferResult::Credited { .. })
         )
     }
 
-    fn apply_outcome(&mut self, record: &Record, result: TransferResult) {
-        let (account, amount) = (record.to, record.amount);
+    /// Returns the payee, amount and time of the debit that the lookup found under the row's id.
+    pub(crate) fn get_earlier_payment(&self) -> Option<(AccountId, Amount, u64)> {
+        let unix_ms = self.paid_unix_ms?;
+        match self.state {
+            RowState::Conflict { account, amount } => Some((account, amount, unix_ms)),
+            _ => Some((self.account?, self.row.amount, unix_ms)),
+        }
+    }
+
+    pub(crate) fn describe_payee(&self, account: AccountId) -> String {
+        match self.row.payee.get_external_id() {
+            Some(external_id) => format!("account {account} ({external_id:?})"),
+            None => format!("account {account}"),
+        }
+    }
+
+    /// A rejection that is not recorded leaves the id free, or means that it has another record,
+    /// perhaps a payment.
+    fn has_committed_rejection(&self) -> bool {
+        matches!(self.state, RowState::Sent(TransferResult::Rejected { reason, .. }) if reason.is_recorded())
+    }
+
+    fn apply_status(&mut self, TransferStatus { event, result }: &TransferStatus) {
+        let (account, amount) = (event.record.to, event.record.amount);
         let is_paid = !matches!(result, TransferResult::Rejected { .. });
+        self.paid_unix_ms = is_paid.then_some(event.stamp.unix_ms);
         self.state = if is_paid && (Some(account), amount) != (self.account, self.row.amount) {
             RowState::Conflict { account, amount }
         } else {
-            RowState::Sent(result)
+            RowState::Sent(*result)
         };
+    }
+}
+
+/// The digest ignores the references and the order of the rows, which a second export may change.
+fn compute_content(entries: &[Entry]) -> PayrollContent {
+    let get_payment = |entry: &Entry| [entry.account.unwrap_or(AccountId::MAX), entry.row.amount];
+    let mut payments: Vec<[u64; 2]> = entries.par_iter().map(get_payment).collect();
+    payments.par_sort_unstable();
+    let mut context = Context::new(&SHA256);
+    for payments in payments.chunks(4096) {
+        context.update(&Vec::from_iter(
+            payments.as_flattened().iter().flat_map(|word| word.to_le_bytes()),
+        ));
+    }
+    PayrollContent {
+        row_count: entries.len() as u64,
+        total: payments.iter().map(|&[_, amount]| u128::from(amount)).sum(),
+        digest: context.finish().as_ref().try_into().expect("a SHA-256 digest has 32 bytes"),
     }
 }
 
@@ -165,34 +282,6 @@ async fn resolve_external_ids(client: &Client, entries: &mut [Entry]) -> Result<
     for (entry, account) in entries.zip(accounts) {
         let found = account.map(|account| account.id);
         entry.account = found.filter(|&found| entry.account.is_none_or(|given| given == found));
-    }
-    Ok(())
-}
-
-/// Follows each row's chain of rejected ids to the last id that has a record.
-async fn load_states(
-    client: &Client,
-    payer: AccountId,
-    batch: &str,
-    entries: &mut [Entry],
-) -> Result<(), ClientError> {
-    let mut lookups: Vec<_> = entries.iter_mut().map(|entry| (entry.id, entry)).collect();
-    let mut generation = 0;
-    while !lookups.is_empty() {
-        let ids = lookups.iter().map(|&(id, _)| id).collect();
-        let statuses = client.get_transfers(payer, ids).await?;
-        let mut next_lookups = Vec::new();
-        for ((id, entry), status) in lookups.into_iter().zip(statuses) {
-            let Some(status) = status else { continue };
-            (entry.id, entry.generation) = (id, generation);
-            entry.apply_outcome(&status.event.record, status.result);
-            if entry.has_committed_rejection() {
-                next_lookups
-                    .push((derive_transfer_id(batch, &entry.row.key, generation + 1), entry));
-            }
-        }
-        lookups = next_lookups;
-        generation += 1;
     }
     Ok(())
 }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::time::{Duration, UNIX_EPOCH};
 
-use bursa_protocol::{Amount, RejectReason, TransferResult};
+use bursa_protocol::{Amount, PayrollPayments, RejectReason, TransferResult};
 
 use crate::spreadsheet::escape_cell;
 use crate::{Entry, Payroll, RowState};
@@ -15,12 +16,18 @@ pub struct RowResult {
     pub reason: Option<&'static str>,
     /// `None` unless the row is paid.
     pub fee: Option<Amount>,
+    /// The row is paid, but by an earlier request.
+    pub replayed: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Summary {
     pub total: Tally,
     pub paid: Tally,
+    pub paid_now: Tally,
+    pub paid_before: Tally,
+    /// The days of the first and last of `paid_before`.
+    pub paid_before_dates: Option<[String; 2]>,
     pub fees: u128,
     pub by_status: BTreeMap<&'static str, Tally>,
 }
@@ -47,29 +54,47 @@ impl Entry {
             }
             RowState::Pending => {
                 let reason = self.account.is_none().then_some("unknown_external_id");
-                return RowResult { status: "pending", reason, fee: None };
+                return RowResult { status: "pending", reason, fee: None, replayed: false };
             }
         };
-        let fee = match result {
-            TransferResult::Saved { fee, .. } | TransferResult::Credited { fee, .. } => Some(fee),
-            _ => None,
+        let (fee, replayed) = match result {
+            TransferResult::Saved { fee, replayed, .. }
+            | TransferResult::Credited { fee, replayed, .. } => {
+                (Some(fee), replayed || self.get_earlier_payment().is_some())
+            }
+            _ => (None, false),
         };
-        RowResult { status: result.get_status_name(), reason: result.get_reason_name(), fee }
+        RowResult {
+            status: result.get_status_name(),
+            reason: result.get_reason_name(),
+            fee,
+            replayed,
+        }
     }
 }
 
 impl Payroll {
     pub fn get_summary(&self) -> Summary {
-        let mut summary = Summary::default();
+        let (mut summary, mut replays) = (Summary::default(), PayrollPayments::default());
         for entry in &self.entries {
-            let RowResult { status, fee, .. } = entry.get_result();
-            summary.total.add_row(entry.row.amount);
-            summary.by_status.entry(status).or_default().add_row(entry.row.amount);
-            if let Some(fee) = fee {
-                summary.paid.add_row(entry.row.amount);
-                summary.fees += u128::from(fee);
+            let (RowResult { status, fee, replayed, .. }, amount) =
+                (entry.get_result(), entry.row.amount);
+            summary.total.add_row(amount);
+            summary.by_status.entry(status).or_default().add_row(amount);
+            let Some(fee) = fee else { continue };
+            summary.paid.add_row(amount);
+            summary.fees += u128::from(fee);
+            if replayed {
+                let unix_ms =
+                    entry.get_earlier_payment().map_or(self.unix_ms, |(.., unix_ms)| unix_ms);
+                replays.add_payments(1, amount.into(), unix_ms);
+            } else {
+                summary.paid_now.add_row(amount);
             }
         }
+        summary.paid_before = Tally { row_count: replays.count as usize, amount: replays.total };
+        summary.paid_before_dates = (replays.count > 0)
+            .then(|| [replays.first_unix_ms, replays.last_unix_ms].map(format_date));
         summary
     }
 
@@ -105,4 +130,11 @@ impl Payroll {
         }
         Ok(writer.flush()?)
     }
+}
+
+/// Returns the day in UTC, as `2027-01-31`.
+pub(crate) fn format_date(unix_ms: u64) -> String {
+    // RFC 3339 ends with the year 9999, and a leader's clock can be wrong by any amount.
+    let time = UNIX_EPOCH + Duration::from_millis(unix_ms.min(253_402_300_799_999));
+    humantime::format_rfc3339(time).to_string()[..10].into()
 }

@@ -140,13 +140,22 @@ impl TokenInfo {
                 self.require_scope(Scope::Read)?;
                 self.require_accounts(accounts.iter().copied())
             }
+            Payroll(request) => {
+                let write_scope =
+                    if is_system_account(request.payer) { Scope::Admin } else { Scope::Transfer };
+                self.require_scope(if request.is_write() { write_scope } else { Scope::Read })?;
+                self.require_accounts([request.payer])?;
+                operation.get_transfers().map_or(Ok(()), |rows| self.authorize_transfers(rows))
+            }
             // The empty read with which every client finds a leader.
             GetBlocks { first_height: u64::MAX } => Ok(()),
             GetQuote { .. } if self.scope == Scope::Mint => Ok(()),
             GetQuote { .. } => self.require_scope(Scope::Read),
-            FindAccounts { .. } | GetBalances { .. } | GetBlocks { .. } | Audit { .. } => {
-                self.require_whole_cluster(Scope::Read)
-            }
+            FindAccounts { .. }
+            | GetIdPaddings
+            | GetBalances { .. }
+            | GetBlocks { .. }
+            | Audit { .. } => self.require_whole_cluster(Scope::Read),
         }
     }
 

@@ -81,3 +81,27 @@ pub struct CreatedAccount {
     /// The external id already had this account.
     pub replayed: bool,
 }
+
+/// The form of an external id such as `00123` or `+4412`, which a spreadsheet reads as a number
+/// and saves without its prefix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct IdPadding {
+    has_plus: bool,
+    digit_count: u8,
+}
+
+impl IdPadding {
+    pub fn from_external_id(external_id: &str) -> Option<Self> {
+        let digits = external_id.strip_prefix('+').unwrap_or(external_id);
+        let padding =
+            Self { has_plus: digits != external_id, digit_count: digits.len().try_into().ok()? };
+        let is_padded = padding.has_plus || (digits.len() > 1 && digits.starts_with('0'));
+        (is_padded && digits.bytes().all(|byte| byte.is_ascii_digit())).then_some(padding)
+    }
+
+    /// Returns the id of this form that a spreadsheet saves as `digits`.
+    pub fn pad_number(self, digits: &str) -> Option<String> {
+        let (sign, width) = (if self.has_plus { "+" } else { "" }, usize::from(self.digit_count));
+        (digits.len() < width + sign.len()).then(|| format!("{sign}{digits:0>width$}"))
+    }
+}

@@ -77,6 +77,8 @@ define_kind_codes! {
     13 => Rejected(InsufficientFunds),
     14 => Shortfall,
     15 => Recovered,
+    16 => Rejected(PayeeAlreadyPaid),
+    17 => Rejected(BatchNotOpen),
 }
 
 impl RecordKind {

@@ -95,6 +95,10 @@ pub enum LedgerOperation {
     GetBlocks { first_height: u64 },
     /// Raises the shard's audit epoch to at least `epoch`. Answered with `Audit`.
     Audit { epoch: u64 },
+    /// Answered with `Payroll`, or like `Transfer` if it pays rows.
+    Payroll(Box<PayrollRequest>),
+    /// Answered with `IdPaddings`: the forms of the shard's padded numeric external ids.
+    GetIdPaddings,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +143,8 @@ pub enum Response {
     ClusterMap(Arc<ClusterMap>),
     ShardRecovered(RecoveryReport),
     TokensCommitted,
+    Payroll(PayrollResponse),
+    IdPaddings(Vec<IdPadding>),
     /// Ends the request. Transfers without a result so far have an unknown outcome.
     Failed(RequestError),
 }
@@ -181,6 +187,20 @@ pub enum RequestError {
     /// A resend may succeed.
     #[error("{0}")]
     Unavailable(String),
+}
+
+impl LedgerOperation {
+    /// Returns the transfers that the operation submits, alone or as rows of a payroll batch.
+    pub fn get_transfers(&self) -> Option<&[Transfer]> {
+        match self {
+            Self::Transfer { transfers, .. } => Some(transfers),
+            Self::Payroll(request) => match &request.action {
+                PayrollAction::Pay { transfers, .. } => Some(transfers),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
 }
 
 impl Response {

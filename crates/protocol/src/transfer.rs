@@ -73,6 +73,10 @@ pub enum RejectReason {
     UnknownAccount,
     AccountFrozen,
     InsufficientFunds,
+    /// Only for a payroll row, and never recorded: its batch has already paid the payee.
+    PayeeAlreadyPaid,
+    /// Only for a payroll row, and never recorded: the shard lacks its batch's claims.
+    BatchNotOpen,
 }
 
 impl RejectReason {
@@ -85,7 +89,14 @@ impl RejectReason {
             Self::UnknownAccount => "unknown_account",
             Self::AccountFrozen => "account_frozen",
             Self::InsufficientFunds => "insufficient_funds",
+            Self::PayeeAlreadyPaid => "payee_already_paid",
+            Self::BatchNotOpen => "batch_not_open",
         }
+    }
+
+    /// Whether the rejection leaves a record, which settles the transfer's id.
+    pub const fn is_recorded(self) -> bool {
+        !matches!(self, Self::IdConflict | Self::PayeeAlreadyPaid | Self::BatchNotOpen)
     }
 }
 

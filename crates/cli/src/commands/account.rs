@@ -1,8 +1,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use bursa_payroll::read_account_rows;
 use bursa_payroll::spreadsheet::escape_cell;
+use bursa_payroll::{check_new_accounts, read_account_rows};
 use bursa_protocol::{AccountId, CreatedAccount};
 use serde::Serialize;
 
@@ -72,16 +72,19 @@ async fn create_from_file(
     path: &Path,
     sheet_name: Option<&str>,
 ) -> anyhow::Result<Exit> {
-    match read_account_rows(&read_input_file(path)?, sheet_name) {
+    let problems = match read_account_rows(&read_input_file(path)?, sheet_name) {
         Ok(rows) => {
-            create_accounts(context, &Vec::from_iter(rows.into_iter().map(|row| row.external_id)))
-                .await
+            let problems = check_new_accounts(&context.client, &rows).await?;
+            if problems.is_empty() {
+                let external_ids = Vec::from_iter(rows.into_iter().map(|row| row.external_id));
+                return create_accounts(context, &external_ids).await;
+            }
+            problems
         }
-        Err(problems) => {
-            print_problems(context, &problems)?;
-            Ok(Exit::BadInput)
-        }
-    }
+        Err(problems) => problems,
+    };
+    print_problems(context, &problems)?;
+    Ok(Exit::BadInput)
 }
 
 async fn create_accounts(context: &Context, external_ids: &[String]) -> anyhow::Result<Exit> {

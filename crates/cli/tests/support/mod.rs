@@ -135,8 +135,13 @@ impl TestDirectory {
     }
 
     pub fn run_command(&self, arguments: &str) -> CommandOutput {
-        let output = self.create_command(arguments).output().unwrap();
-        CommandOutput {
+        self.create_command(arguments).output().unwrap().into()
+    }
+}
+
+impl From<std::process::Output> for CommandOutput {
+    fn from(output: std::process::Output) -> Self {
+        Self {
             code: output.status.code().expect("the command was ended by a signal"),
             stdout: String::from_utf8(output.stdout).unwrap(),
             stderr: String::from_utf8(output.stderr).unwrap(),

@@ -5,6 +5,7 @@ use std::hash::BuildHasher;
 use bursa_protocol::*;
 use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
 
+use super::claims::EntryClaims;
 use super::ids::{IdIndex, PrefetchedId, PrefetchedIds};
 use super::requests::{OpenRequests, Slot};
 use crate::accounts::PRELOAD_LENGTH;
@@ -19,6 +20,7 @@ const BALANCE_CAPACITY_MAX: usize = 4096;
 pub struct Decisions<'a> {
     pub ledger: &'a Ledger,
     pub records: Vec<Record>,
+    pub claims: EntryClaims,
     ids: &'a mut dyn IdIndex,
     requests: &'a mut OpenRequests,
     /// Indexes into `records`, hashed by `(from, id)`.
@@ -44,6 +46,7 @@ impl<'a> Decisions<'a> {
         Self {
             ledger,
             records: Vec::with_capacity(capacity),
+            claims: EntryClaims::default(),
             ids,
             requests,
             record_indexes: HashTable::with_capacity(capacity),
@@ -97,6 +100,11 @@ impl<'a> Decisions<'a> {
                 }
                 None => match self.find_decided(transfer) {
                     Some(&first) => self.replay(&get_attempt(), &first),
+                    None if self.requests.has_batch_tags() => {
+                        self.decide_with_claim(&get_attempt(), &mut |decisions| {
+                            decide(decisions, index)
+                        });
+                    }
                     None => decide(self, index),
                 },
             }
@@ -118,6 +126,27 @@ impl<'a> Decisions<'a> {
         found.sort_by_key(|(index, _)| *index);
         found.dedup_by_key(|(index, _)| *index);
         found
+    }
+
+    /// If `attempt` is a payroll row, calls `decide` only if its payee is unclaimed, and claims the
+    /// payee if that debits the payer.
+    #[inline(never)]
+    fn decide_with_claim(&mut self, attempt: &Attempt, decide: &mut dyn FnMut(&mut Self)) {
+        let Some(tag) = self.requests.get_batch_tag(attempt.slot) else { return decide(self) };
+        match self.claims.check_payee(self.ledger, &tag, attempt.transfer.to) {
+            Ok(is_first) => {
+                let index = self.records.len();
+                decide(self);
+                let is_debit =
+                    |record: &&Record| matches!(record.kind, RecordKind::Local | RecordKind::Debit);
+                if let Some(record) = self.records.get(index).filter(is_debit) {
+                    self.claims.add_debit(&tag, record, is_first);
+                }
+            }
+            Err(reason) => {
+                self.report_unsaved(attempt, TransferResult::Rejected { reason, replayed: false })
+            }
+        }
     }
 
     #[inline]

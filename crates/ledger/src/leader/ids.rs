@@ -38,10 +38,10 @@ pub enum PrefetchedId {
 pub fn get_transfer_ids(
     operation: &LedgerOperation,
 ) -> impl Iterator<Item = (AccountId, TransferId)> {
-    let (transfers, cancelled) = match *operation {
-        LedgerOperation::Transfer { ref transfers, .. } => (&transfers[..], None),
-        LedgerOperation::Cancel { from, id } => (&[][..], Some((from, id))),
-        _ => (&[][..], None),
+    let transfers = operation.get_transfers().unwrap_or_default();
+    let cancelled = match *operation {
+        LedgerOperation::Cancel { from, id } => Some((from, id)),
+        _ => None,
     };
     transfers.iter().map(|transfer| (transfer.from, transfer.id)).chain(cancelled)
 }

@@ -1,6 +1,7 @@
 //! The volatile state of one leadership term, which decides what each log entry holds.
 
 mod admission;
+mod claims;
 mod comparison;
 mod congestion;
 mod decisions;
@@ -12,6 +13,7 @@ mod load;
 mod operations;
 mod outlink;
 mod pair_reconciler;
+mod payroll;
 mod receiver;
 mod reconciler;
 mod requests;
@@ -20,10 +22,12 @@ mod shard_set;
 mod source_demand;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::*;
 
+use self::claims::BatchTag;
 use self::comparison::Location;
 use self::decisions::{Attempt, Decisions};
 use self::entry_limit::EntryLimit;
@@ -115,10 +119,19 @@ pub struct Output {
 /// The requests for the next entry. Transfers have their own limit, so reads cannot displace them.
 #[derive(Clone, Debug, Default)]
 struct Intake {
-    batches: VecDeque<(RequestId, Vec<Transfer>, Wait, PrefetchedIds)>,
+    batches: VecDeque<TransferRequest>,
     transfer_count: usize,
     operations: Vec<(RequestId, LedgerOperation, PrefetchedIds)>,
     operation_weight: usize,
+}
+
+#[derive(Clone, Debug)]
+struct TransferRequest {
+    id: RequestId,
+    transfers: Vec<Transfer>,
+    wait: Wait,
+    prefetched: PrefetchedIds,
+    tag: Option<Arc<BatchTag>>,
 }
 
 impl Intake {
@@ -130,7 +143,7 @@ impl Intake {
         while prefix.transfer_count < transfer_count
             && let Some(batch) = self.batches.pop_front()
         {
-            prefix.transfer_count += batch.1.len().max(1);
+            prefix.transfer_count += batch.transfers.len().max(1);
             prefix.batches.push_back(batch);
         }
         self.transfer_count -= prefix.transfer_count;
@@ -216,7 +229,26 @@ impl Leader {
         match operation {
             LedgerOperation::Transfer { transfers, wait } => {
                 reserve(&mut self.intake.transfer_count, self.options.intake_transfers_max)?;
-                self.intake.batches.push_back((request, transfers, wait, prefetched));
+                self.intake.batches.push_back(TransferRequest {
+                    id: request,
+                    transfers,
+                    wait,
+                    prefetched,
+                    tag: None,
+                });
+            }
+            LedgerOperation::Payroll(payroll)
+                if matches!(payroll.action, PayrollAction::Pay { .. }) =>
+            {
+                reserve(&mut self.intake.transfer_count, self.options.intake_transfers_max)?;
+                let (transfers, wait, tag) = BatchTag::split_payment(*payroll);
+                self.intake.batches.push_back(TransferRequest {
+                    id: request,
+                    transfers,
+                    wait,
+                    prefetched,
+                    tag: Some(tag),
+                });
             }
             LedgerOperation::CreateAccounts { .. } if self.is_disk_full => {
                 return Err(RequestError::DiskFull);
@@ -232,7 +264,7 @@ impl Leader {
 
     /// Returns the first event that the [`IdIndex`] may still be asked to search.
     pub fn get_first_pinned_event(&self) -> Option<u64> {
-        let batches = self.intake.batches.iter().map(|(.., prefetched)| prefetched);
+        let batches = self.intake.batches.iter().map(|batch| &batch.prefetched);
         let operations = self.intake.operations.iter().map(|(.., prefetched)| prefetched);
         let queued = batches.chain(operations).map(|prefetched| prefetched.first_event);
         queued.chain(self.requests.get_first_pinned_event()).min()
@@ -355,7 +387,7 @@ impl Leader {
     /// A closed shard takes only the operator's `ResumePair`, which also starts its recovery.
     fn refuse_intake(&mut self, error: &RequestError) {
         let Intake { batches, operations, .. } = self.intake.take_prefix(usize::MAX);
-        let mut refused: Vec<_> = batches.into_iter().map(|(request, ..)| request).collect();
+        let mut refused: Vec<_> = batches.into_iter().map(|batch| batch.id).collect();
         for (request, operation, prefetched) in operations {
             if let LedgerOperation::ResumePair { .. } = operation {
                 self.reconciler.request_recovery();
@@ -379,19 +411,25 @@ impl Leader {
         let peer_deadline = ledger.get_height() + ledger.limits.wait_timeout_blocks + 1;
         let credit_deadline = peer_deadline + ledger.limits.delay_bound_blocks;
         let tickets: Vec<u64> = (intake.batches.iter())
-            .map(|(id, transfers, wait, prefetched)| {
-                self.requests.open(
+            .map(|TransferRequest { id, transfers, wait, prefetched, tag }| {
+                let ticket = self.requests.open(
                     *id,
                     *wait,
                     transfers.len(),
                     credit_deadline,
                     prefetched.first_event,
-                )
+                );
+                if let Some(tag) = tag {
+                    self.requests.set_batch_tag(ticket, Arc::clone(tag));
+                }
+                ticket
             })
             .collect();
 
         let mut decisions = Decisions::new(ledger, ids, &mut self.requests, intake.transfer_count);
-        for (ticket, (_, transfers, _, prefetched)) in tickets.into_iter().zip(&intake.batches) {
+        for (ticket, TransferRequest { transfers, prefetched, .. }) in
+            tickets.into_iter().zip(&intake.batches)
+        {
             let get_slot = |index| Slot::new(ticket, index);
             decisions.deduplicate_prefetched(
                 transfers,
@@ -420,6 +458,8 @@ impl Leader {
             self.queries.push((request, planner.plan(operation, &prefetched), peer_deadline));
         }
         self.sender.finish_entry(&mut decisions, self.is_disk_full, header);
+        decisions.claims.prepend_updates(&mut header.account_updates);
+        payroll::plan_expiry(ledger, header);
         decisions.records
     }
 

@@ -6,6 +6,7 @@ use bursa_protocol::*;
 
 use super::decisions::Decisions;
 use super::ids::PrefetchedIds;
+use super::payroll;
 use super::sender::Sender;
 use crate::entry::{AccountUpdate, Header};
 use crate::ledger::Ledger;
@@ -38,6 +39,8 @@ pub enum Query {
     Audit {
         epoch: u64,
     },
+    Payroll(PayrollResponse),
+    GetIdPaddings,
     /// Waits for the feedback to `probe_number`.
     GetQuote {
         destination: ShardId,
@@ -78,6 +81,10 @@ pub fn validate(
             transfers.iter().try_for_each(|transfer| check_account("from", &transfer.from))?;
             check_batch(transfers.len())
         }
+        Payroll(request) => {
+            check_account("payer", &request.payer).and(payroll::validate_request(request))
+        }
+        GetIdPaddings => Ok(1),
         Cancel { from, .. } => check_account("from", from).map(|()| 1),
         SetFrozen { account, .. } => check_account("account", account).map(|()| 1),
         GetAccounts { accounts } => {
@@ -137,6 +144,13 @@ impl Planner<'_, '_> {
             LedgerOperation::ResumePair { peer } => {
                 Query::ResumePair { peer, probe_number: self.sender.send_probe(peer) }
             }
+            LedgerOperation::Payroll(request) => {
+                match payroll::plan_request(ledger, self.header, *request) {
+                    Ok(response) => Query::Payroll(response),
+                    Err(message) => Query::Fail(RequestError::Invalid(message)),
+                }
+            }
+            LedgerOperation::GetIdPaddings => Query::GetIdPaddings,
             LedgerOperation::GetAccounts { accounts } => Query::GetAccounts(accounts),
             LedgerOperation::FindAccounts { external_ids } => Query::FindAccounts(external_ids),
             LedgerOperation::GetBalances { first_index, limit } => {
@@ -206,6 +220,8 @@ impl Query {
                     account.map(|account| Account { frozen: is_frozen, ..account }),
                 ])
             }
+            Self::Payroll(ref response) => Response::Payroll(response.clone()),
+            Self::GetIdPaddings => Response::IdPaddings(ledger.accounts.get_id_paddings()),
             Self::GetAccounts(ref ids) => {
                 Response::Accounts(ids.iter().map(|&id| ledger.get_account(id)).collect())
             }

@@ -1,9 +1,11 @@
 //! Transfer requests that still have results to report.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use bursa_protocol::{BATCH_LENGTH_MAX, Response, ShardId, TransferResult, TransferUpdates, Wait};
 
+use super::claims::BatchTag;
 use super::{Output, RequestId};
 use crate::pair::{push_with_prefetch, trim_capacity};
 
@@ -20,6 +22,8 @@ pub struct OpenRequests {
     /// Indexed by destination.
     watchers: Vec<Watchers>,
     watcher_count: usize,
+    /// The open requests that pay rows of a payroll batch, by ticket.
+    batch_tags: BTreeMap<u64, Arc<BatchTag>>,
 }
 
 /// One transfer of one open request. One word, so that a watcher is passed in registers.
@@ -81,6 +85,7 @@ impl OpenRequests {
             updated_tickets: Vec::new(),
             watchers: vec![Watchers::default(); shard_count as usize],
             watcher_count: 0,
+            batch_tags: BTreeMap::new(),
         }
     }
 
@@ -122,6 +127,18 @@ impl OpenRequests {
         let undecided =
             self.requests.iter().flatten().filter(|request| request.undecided_count > 0);
         undecided.map(|request| request.first_event).min()
+    }
+
+    pub fn set_batch_tag(&mut self, ticket: u64, tag: Arc<BatchTag>) {
+        self.batch_tags.insert(ticket, tag);
+    }
+
+    pub fn has_batch_tags(&self) -> bool {
+        !self.batch_tags.is_empty()
+    }
+
+    pub fn get_batch_tag(&self, slot: Slot) -> Option<Arc<BatchTag>> {
+        self.batch_tags.get(&slot.get_ticket()).cloned()
     }
 
     /// Returns the request, and includes it in the next flush.
@@ -206,6 +223,7 @@ impl OpenRequests {
             let has_response = std::mem::replace(&mut request.has_response, true);
             if updates.is_last {
                 *element = None;
+                self.batch_tags.remove(&ticket);
             } else if has_response && updates.results.is_empty() && updates.credited.is_empty() {
                 continue;
             }

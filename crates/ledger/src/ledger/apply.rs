@@ -244,6 +244,15 @@ impl Ledger {
                 let kind = if is_frozen { RecordKind::Frozen } else { RecordKind::Unfrozen };
                 records.push(Record::new(kind, account, 0));
             }
+            AccountUpdate::PayrollBatch(ref key, ref update) => {
+                let unix_ms = self.get_stamp().unix_ms;
+                let result = Arc::make_mut(&mut self.payroll).apply_update(key, update, unix_ms);
+                result.map_err(|cause| create_violation(format_args!("batch {key:?} {cause}")))?;
+            }
+            AccountUpdate::ExpirePayrollClaims => {
+                let unix_ms = self.get_stamp().unix_ms;
+                Arc::make_mut(&mut self.payroll).expire_claims(unix_ms);
+            }
             AccountUpdate::Recovery(ref step) => self.apply_recovery_step(step, records)?,
         }
         Ok(())

@@ -19,10 +19,11 @@ use crate::backlog::Backlogs;
 use crate::limits::Limits;
 use crate::message::{Body, Delivery, PairMessage};
 use crate::pair::{Incoming, Outgoing, Window};
+use crate::payroll::PayrollBatches;
 use crate::receipt::mix;
 use crate::stream::Side;
 
-/// Format 2 adds the account indexes, `backlogs` and `recovery` to format 1.
+/// Format 2 adds the account indexes, `backlogs`, `recovery` and `payroll` to format 1.
 const SNAPSHOT_VERSION: u8 = 2;
 
 const RETAINED_BLOCK_COUNT: usize = 4096;
@@ -41,6 +42,8 @@ pub struct Ledger {
     pub(crate) progress: Progress,
     pub(crate) audit: AuditState,
     recovery: RecoveryState,
+    /// Shared, so that a clone for a snapshot copies no batches.
+    pub(crate) payroll: Arc<PayrollBatches>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -92,6 +95,7 @@ impl Ledger {
             },
             audit: AuditState::default(),
             recovery: RecoveryState::default(),
+            payroll: Arc::default(),
         }
     }
 
@@ -99,7 +103,7 @@ impl Ledger {
         encode_value(&(SNAPSHOT_VERSION, self.config, self.shard), output);
         self.accounts.encode(output);
         encode_value(&(&self.outgoing, &self.incoming, &self.progress, &self.audit), output);
-        encode_value(&(&self.backlogs, &self.recovery), output);
+        encode_value(&(&self.backlogs, &self.recovery, &self.payroll), output);
     }
 
     pub fn decode_snapshot(
@@ -119,7 +123,7 @@ impl Ledger {
         ledger.accounts.restore(&mut input, version)?;
         (ledger.outgoing, ledger.incoming, ledger.progress, ledger.audit) = take_value(&mut input)?;
         if version >= 2 {
-            (ledger.backlogs, ledger.recovery) = take_value(&mut input)?;
+            (ledger.backlogs, ledger.recovery, ledger.payroll) = take_value(&mut input)?;
         }
         if !input.is_empty() {
             return Err(DecodeError(format!("{} trailing bytes", input.len())));

@@ -18,6 +18,8 @@ pub struct Cluster {
     pub config: LedgerConfig,
     pub shards: Vec<Shard>,
     pub network: Network,
+    /// Added to the wall clock only.
+    pub clock_offset_ms: u64,
     options: LeaderOptions,
     tick: u64,
     next_nonce: u64,
@@ -137,6 +139,7 @@ impl Cluster {
                 queue: BTreeMap::new(),
             },
             options,
+            clock_offset_ms: 0,
             tick: 0,
             next_nonce: 1,
             responses: Vec::new(),
@@ -147,7 +150,10 @@ impl Cluster {
 
     pub fn get_time(&self) -> Time {
         let elapsed_ms = self.tick * u64::from(BLOCK_INTERVAL_MS) / TICKS_PER_BLOCK;
-        Time { monotonic: Duration::from_millis(elapsed_ms), unix_ms: START_UNIX_MS + elapsed_ms }
+        Time {
+            monotonic: Duration::from_millis(elapsed_ms),
+            unix_ms: START_UNIX_MS + self.clock_offset_ms + elapsed_ms,
+        }
     }
 
     pub fn get_ledger(&self, shard: ShardId) -> &Ledger {

@@ -6,6 +6,7 @@ mod accounts;
 mod admission;
 mod arrival;
 mod harness;
+mod payroll;
 mod random_faults;
 mod random_rewinds;
 mod receipts;

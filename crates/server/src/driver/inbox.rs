@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bursa_budget::FairQueue;
-use bursa_protocol::{LedgerOperation, Operation, RequestError, Response};
+use bursa_protocol::{Operation, RequestError, Response};
 use bursa_replica::Input;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -108,7 +108,7 @@ impl Inbox {
     /// Answers with `Overloaded` if the request's queue or the transfer budget is full.
     pub fn push_request(&self, mut request: QueuedRequest) {
         if let Some((_, Operation::Ledger(operation))) = request.request.get_shard_operation()
-            && let LedgerOperation::Transfer { transfers, .. } = operation
+            && let Some(transfers) = operation.get_transfers()
         {
             match self.transfer_budget.try_acquire(request.responder.flow, transfers.len() as u32) {
                 None => return request.responder.send_last(OVERLOADED),
@@ -263,7 +263,10 @@ mod tests {
         let inbox = Inbox::new();
         let (replies, mut receiver) = mpsc::unbounded_channel();
         while receiver.is_empty() {
-            let transfers = LedgerOperation::Transfer { transfers: Vec::new(), wait: Wait::Saved };
+            let transfers = bursa_protocol::LedgerOperation::Transfer {
+                transfers: Vec::new(),
+                wait: Wait::Saved,
+            };
             let request = Request::Shard { shard: 3, operation: Operation::Ledger(transfers) };
             inbox.push_request(create_request(request, true, 1, replies.clone()));
         }

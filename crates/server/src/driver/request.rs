@@ -4,7 +4,7 @@ use bursa_budget::Reservation;
 use bursa_protocol::wire::{REQUEST_FRAME_BYTES_MAX, ResponseFrame};
 use bursa_protocol::{
     Amount, BATCH_LENGTH_MAX, Event, HistoryQuery, LedgerOperation, Operation, PAGE_LENGTH_MAX,
-    Request, Response, ShardId,
+    PAYROLL_NAME_BYTES_MAX, PAYROLL_PAGE_LENGTH_MAX, PayrollAction, Request, Response, ShardId,
 };
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
@@ -159,7 +159,20 @@ impl RequestCost {
                 64 * size_of::<Amount>(),
             ),
             GetBlocks { .. } => Self::for_page(4096, 48),
-            Audit { .. } => Self::for_status(),
+            Audit { .. } | GetIdPaddings => Self::for_status(),
+            Payroll(request) => match request.action {
+                PayrollAction::Pay { .. } => Self::for_write(
+                    request.get_length(),
+                    UNDECIDED_TRANSFER_BYTES + UNCREDITED_TRANSFER_BYTES,
+                ),
+                PayrollAction::List { limit } => {
+                    Self::for_page(limit.min(PAYROLL_PAGE_LENGTH_MAX), 2 * PAYROLL_NAME_BYTES_MAX)
+                }
+                _ => Self {
+                    is_write: request.is_write(),
+                    ..Self::for_read(request.get_length().max(256), 8, 8)
+                },
+            },
         }
     }
 

@@ -254,7 +254,9 @@ impl Model {
         let payer = self.get_account(record.from);
         let is_justified = match reason {
             RejectReason::Cancelled | RejectReason::UnknownAccount => true,
-            RejectReason::IdConflict => false,
+            RejectReason::IdConflict
+            | RejectReason::PayeeAlreadyPaid
+            | RejectReason::BatchNotOpen => false,
             RejectReason::InvalidAmount => !(1..=SUPPLY_MAX).contains(&record.amount),
             RejectReason::SameAccount => record.from == record.to,
             RejectReason::AccountFrozen => payer.is_some_and(|payer| payer.frozen),

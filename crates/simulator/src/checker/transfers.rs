@@ -193,6 +193,9 @@ fn get_counter_name(result: TransferResult) -> &'static str {
         TransferResult::Unknown { .. } => "results/unknown",
         TransferResult::Rejected { reason, .. } => match reason {
             RejectReason::Cancelled => "results/rejected: cancelled",
+            RejectReason::PayeeAlreadyPaid | RejectReason::BatchNotOpen => {
+                "results/rejected: payroll"
+            }
             RejectReason::IdConflict => "results/rejected: id_conflict",
             RejectReason::InvalidAmount => "results/rejected: invalid_amount",
             RejectReason::SameAccount => "results/rejected: same_account",

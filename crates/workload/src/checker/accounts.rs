@@ -124,7 +124,10 @@ impl<'a> Accounts<'a> {
         let is_local = get_shard(terms.to, self.config.shard_count) == self.shard;
         let balance = self.get_balance_mut(from).copied();
         let is_justified = match reason {
-            RejectReason::Cancelled | RejectReason::IdConflict => false,
+            RejectReason::Cancelled
+            | RejectReason::IdConflict
+            | RejectReason::PayeeAlreadyPaid
+            | RejectReason::BatchNotOpen => false,
             RejectReason::InvalidAmount => !is_valid_amount(terms.amount),
             RejectReason::SameAccount => from == terms.to,
             RejectReason::UnknownAccount if balance.is_none() => true,

@@ -1,0 +1,101 @@
+//! `payroll list` and `payroll show`, which need no file.
+
+use bursa_payroll::normalize_batch_name;
+use bursa_protocol::{AccountId, PayrollBatch};
+use serde_json::{Value, json};
+
+use crate::account_argument::{AccountArgument, create_not_found};
+use crate::context::{Context, format_time};
+use crate::exit::{Exit, NotFound};
+use crate::table::{format_fields, format_table};
+
+pub async fn list_batches(context: &Context, from: &AccountArgument) -> anyhow::Result<Exit> {
+    let payer = resolve_payer(context, from).await?;
+    let mut batches = context.client.list_payroll_batches(payer).await?;
+    batches.sort_by_key(get_start_time);
+    let json = json!({"batches": Vec::from_iter(batches.iter().map(create_batch_json))});
+    let rows = batches.iter().map(|batch| {
+        [
+            format!("{:?}", batch.name),
+            format_time(get_start_time(batch)),
+            get_status_name(batch).into(),
+            batch.content.row_count.to_string(),
+            context.format_amount(batch.content.total),
+            batch.paid.count.to_string(),
+            context.format_amount(batch.paid.total),
+        ]
+    });
+    let header = ["batch", "started", "status", "rows", "total", "paid rows", "paid"];
+    context.print_result(&json, || format_table(header, rows))?;
+    Ok(Exit::Done)
+}
+
+pub async fn show_batch(
+    context: &Context,
+    from: &AccountArgument,
+    name: &str,
+) -> anyhow::Result<Exit> {
+    let payer = resolve_payer(context, from).await?;
+    let page = context.client.create_payroll_client(payer, name).get_batch().await?;
+    let Some(batch) = page.batches.first() else {
+        let batches = context.client.list_payroll_batches(payer).await?;
+        let is_similar =
+            |batch: &&PayrollBatch| normalize_batch_name(&batch.name) == normalize_batch_name(name);
+        let hint =
+            batches.iter().find(is_similar).map(|batch| format!(" (unlike {:?})", batch.name));
+        return Err(NotFound(format!("batch {name:?}{}", hint.unwrap_or_default())).into());
+    };
+    let format_payment_time = |unix_ms| get_payment_time(batch, unix_ms).unwrap_or("-".into());
+    let fields = [
+        ("batch", format!("{:?}", batch.name)),
+        ("status", get_status_name(batch).into()),
+        ("recorded", format_time(batch.recorded_unix_ms)),
+        ("rows", batch.content.row_count.to_string()),
+        ("total", context.format_amount(batch.content.total)),
+        ("digest", format_digest(batch)),
+        ("paid rows", batch.paid.count.to_string()),
+        ("paid", context.format_amount(batch.paid.total)),
+        ("first paid", format_payment_time(batch.paid.first_unix_ms)),
+        ("last paid", format_payment_time(batch.paid.last_unix_ms)),
+    ];
+    context.print_result(&create_batch_json(batch), || format_fields(fields))?;
+    Ok(Exit::Done)
+}
+
+async fn resolve_payer(context: &Context, from: &AccountArgument) -> anyhow::Result<AccountId> {
+    let payer = from.resolve_id(&context.client).await?;
+    Ok(context.client.get_account(payer).await?.ok_or_else(|| create_not_found(payer))?.id)
+}
+
+fn create_batch_json(batch: &PayrollBatch) -> Value {
+    json!({
+        "name": batch.name,
+        "status": get_status_name(batch),
+        "recorded_at": format_time(batch.recorded_unix_ms),
+        "total": {"rows": batch.content.row_count, "amount": batch.content.total.to_string()},
+        "digest": format_digest(batch),
+        "paid": {"rows": batch.paid.count, "amount": batch.paid.total.to_string()},
+        "first_paid_at": get_payment_time(batch, batch.paid.first_unix_ms),
+        "last_paid_at": get_payment_time(batch, batch.paid.last_unix_ms),
+    })
+}
+
+/// An adopted batch paid its rows before it was recorded.
+fn get_start_time(batch: &PayrollBatch) -> u64 {
+    match batch.paid.count {
+        0 => batch.recorded_unix_ms,
+        _ => batch.recorded_unix_ms.min(batch.paid.first_unix_ms),
+    }
+}
+
+fn get_payment_time(batch: &PayrollBatch, unix_ms: u64) -> Option<String> {
+    (batch.paid.count > 0).then(|| format_time(unix_ms))
+}
+
+fn get_status_name(batch: &PayrollBatch) -> &'static str {
+    if batch.is_complete { "complete" } else { "incomplete" }
+}
+
+fn format_digest(batch: &PayrollBatch) -> String {
+    batch.content.digest.iter().map(|byte| format!("{byte:02x}")).collect()
+}

@@ -1,0 +1,163 @@
+//! The rows' results as text and JSON.
+
+use bursa_payroll::{Entry, Payroll, Problem, RowState, Summary, Tally};
+use bursa_protocol::{AccountId, TransferId};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use crate::context::Context;
+use crate::exit::Exit;
+use crate::input_file::create_problem_json;
+use crate::table::format_table;
+
+/// Text output lists at most this many rows. `--results` and `--json` list all.
+const LISTED_ROW_COUNT_MAX: usize = 50;
+
+#[derive(Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    summary: Value,
+    results: Vec<RowReport<'a>>,
+}
+
+#[derive(Serialize)]
+struct RowReport<'a> {
+    line: u64,
+    reference: &'a str,
+    account: Option<AccountId>,
+    amount: String,
+    status: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fee: Option<String>,
+    replayed: bool,
+    id: TransferId,
+}
+
+pub fn print_check(context: &Context, payroll: &Payroll) -> anyhow::Result<()> {
+    let summary = payroll.get_summary();
+    let mut json = create_summary_json(&summary, true);
+    json["problems"] = json!([]);
+    Ok(context.print_result(&json, || format_summary(context, &summary) + "no problems")?)
+}
+
+pub fn print_status(context: &Context, payroll: &Payroll) -> anyhow::Result<Exit> {
+    print_results(context, payroll, None, |_| String::new())
+}
+
+/// Also says which rows this run paid.
+pub fn print_run(context: &Context, payroll: &Payroll) -> anyhow::Result<Exit> {
+    print_results(context, payroll, payroll.check_replay_age(), |summary| {
+        let dates = match &summary.paid_before_dates {
+            Some([first, last]) if first == last => format!(" on {first}"),
+            Some([first, last]) => format!(" from {first} to {last}"),
+            None => String::new(),
+        };
+        let (now_count, before_count) = (summary.paid_now.row_count, summary.paid_before.row_count);
+        format!("\n{now_count} paid now, {before_count} already paid{dates}\n")
+    })
+}
+
+fn print_results(
+    context: &Context,
+    payroll: &Payroll,
+    problem: Option<Problem>,
+    format_footer: impl Fn(&Summary) -> String,
+) -> anyhow::Result<Exit> {
+    let entries = payroll.get_entries();
+    let exit =
+        entries.iter().map(get_row_exit).fold(Exit::from_check(problem.is_none()), Exit::max);
+    let summary = payroll.get_summary();
+    let listed = if context.is_json { entries } else { &[] };
+    let mut report = Report {
+        summary: create_summary_json(&summary, exit == Exit::Done),
+        results: listed.iter().map(create_row_report).collect(),
+    };
+    report.summary["problems"] = problem.iter().map(create_problem_json).collect();
+    context.print_result(&report, || {
+        let problem = problem.map(|problem| problem.message).unwrap_or_default();
+        [
+            format_rows(context, entries),
+            format_summary(context, &summary),
+            format_footer(&summary),
+            problem,
+        ]
+        .concat()
+    })?;
+    Ok(exit)
+}
+
+fn get_row_exit(entry: &Entry) -> Exit {
+    match &entry.state {
+        RowState::Sent(result) => Exit::from_result(result),
+        RowState::Pending | RowState::Conflict { .. } => Exit::Failed,
+    }
+}
+
+fn create_row_report(entry: &Entry) -> RowReport<'_> {
+    let result = entry.get_result();
+    RowReport {
+        line: entry.row.line,
+        reference: &entry.row.reference,
+        account: entry.account,
+        amount: entry.row.amount.to_string(),
+        status: result.status,
+        reason: result.reason,
+        fee: result.fee.map(|fee| fee.to_string()),
+        replayed: result.replayed,
+        id: entry.id,
+    }
+}
+
+fn create_summary_json(summary: &Summary, is_ok: bool) -> Value {
+    let create_tally =
+        |tally: &Tally| json!({"rows": tally.row_count, "amount": tally.amount.to_string()});
+    let statuses = summary.by_status.iter().map(|(&status, tally)| (status, create_tally(tally)));
+    json!({
+        "ok": is_ok,
+        "total": create_tally(&summary.total),
+        "paid": create_tally(&summary.paid),
+        "paid_now": create_tally(&summary.paid_now),
+        "paid_before": create_tally(&summary.paid_before),
+        "paid_before_date": summary.paid_before_dates.as_ref().map(|[_, last]| last),
+        "replayed": summary.paid_before == summary.total,
+        "fees": summary.fees.to_string(),
+        "statuses": Value::from_iter(statuses),
+    })
+}
+
+/// Lists every row of a short file, and the first unpaid rows of a long one.
+fn format_rows(context: &Context, entries: &[Entry]) -> String {
+    let is_short = entries.len() <= LISTED_ROW_COUNT_MAX;
+    let mut listed = entries.iter().filter(|entry| is_short || get_row_exit(entry) != Exit::Done);
+    let format_row = |entry: &Entry| {
+        let result = entry.get_result();
+        [
+            entry.row.line.to_string(),
+            entry.row.reference.clone(),
+            entry.account.map_or("-".into(), |account| account.to_string()),
+            context.format_amount(entry.row.amount),
+            result.status.into(),
+            result.reason.unwrap_or_default().into(),
+        ]
+    };
+    let rows: Vec<_> = listed.by_ref().take(LISTED_ROW_COUNT_MAX).map(format_row).collect();
+    if rows.is_empty() {
+        return String::new();
+    }
+    let table = format_table(["line", "reference", "account", "amount", "status", "reason"], rows);
+    match listed.count() {
+        0 => table + "\n",
+        count => format!("{table}({count} more unpaid rows; use --results to list all)\n\n"),
+    }
+}
+
+fn format_summary(context: &Context, summary: &Summary) -> String {
+    let tallies = summary.by_status.iter().chain([(&"total", &summary.total)]);
+    let rows = tallies.map(|(&name, tally)| {
+        [name.into(), tally.row_count.to_string(), context.format_amount(tally.amount)]
+    });
+    let fees = ["fees".into(), String::new(), context.format_amount(summary.fees)];
+    format_table(["status", "rows", "amount"], rows.chain([fees]))
+}

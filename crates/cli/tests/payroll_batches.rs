@@ -1,0 +1,245 @@
+//! The guards of `bursa payroll` against paying twice or paying the wrong person, on real nodes.
+
+mod support;
+
+use std::process::Stdio;
+
+use bursa_protocol::{AccountId, Amount, Transfer, Wait};
+use ring::digest::{SHA256, digest};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+use support::{CommandOutput, TestCluster, wait_until};
+
+const JANUARY: &str = "E-1,1,100\nE-2,2,200\nE-3,3,300\n";
+const JANUARY_BALANCES: [Amount; 4] = [10_000, 20_000, 30_000, 0];
+const JANUARY_RETYPED: &str = "e-1,1,100\nE-2,2,200\nE3,3,300\n";
+
+fn start_cluster(init_flags: &str) -> TestCluster {
+    let cluster = TestCluster::start(&format!(
+        "--shards 4 --accounts 2001 --block-interval-ms 100 {init_flags}"
+    ));
+    cluster.run_json("mint --to 0 --amount 1000000", 0);
+    cluster
+}
+
+/// Runs `action`, which may include flags, on `rows` under the batch `name`.
+fn run_payroll(cluster: &TestCluster, action: &str, name: &str, rows: &str) -> CommandOutput {
+    cluster.directory.write_file("pay.csv", format!("reference,account,amount\n{rows}"));
+    let mut command =
+        cluster.directory.create_command(&format!("payroll {action} pay.csv --from 0 --batch"));
+    command.arg(name).output().unwrap().into()
+}
+
+fn get_balances<const N: usize>(cluster: &TestCluster) -> [Amount; N] {
+    let accounts = cluster.block_on(cluster.client.get_accounts((1..=N as u64).collect())).unwrap();
+    std::array::from_fn(|index| accounts[index].as_ref().unwrap().balance)
+}
+
+/// Pays as version 0.1.0 did: plain transfers under the rows' ids, and no record of the batch.
+fn pay_unrecorded(cluster: &TestCluster, name: &str, rows: &[(&str, AccountId, Amount)]) {
+    let create_transfer = |&(reference, to, amount): &(&str, AccountId, Amount)| {
+        let length = (name.len() as u64).to_le_bytes();
+        let parts = [
+            &b"bursa payroll id, format 1"[..],
+            &[0; 4],
+            &length,
+            name.as_bytes(),
+            reference.as_bytes(),
+        ];
+        let bytes = *digest(&SHA256, &parts.concat()).as_ref().first_chunk().unwrap();
+        let id = uuid::Builder::from_custom_bytes(bytes).into_uuid();
+        Transfer { id, from: 0, to, amount, max_fee: 0 }
+    };
+    let transfers = rows.iter().map(create_transfer).collect();
+    cluster.block_on(cluster.client.transfer(transfers, Wait::Credited)).unwrap();
+}
+
+#[test]
+fn a_rerun_says_what_was_paid_before_and_the_ledger_lists_the_batch() {
+    let cluster = start_cluster("");
+    run_payroll(&cluster, "check --results out.csv", "jan", JANUARY).assert_code(0);
+    assert_eq!(cluster.directory.read_file("out.csv").matches("pending").count(), 3);
+    assert_eq!(cluster.run_json("payroll list --from 0", 0), json!({"batches": []}));
+    run_payroll(&cluster, "run", "jan", JANUARY)
+        .assert_code(0)
+        .assert_contains("3 paid now, 0 already paid\n");
+
+    let batch = cluster.run_json("payroll show --from 0 --batch jan", 0);
+    let expected = json!({"rows": 3, "amount": "60000"});
+    assert_eq!(
+        [&batch["total"], &batch["paid"], &batch["status"]],
+        [&expected, &expected, &json!("complete")]
+    );
+    let date = &batch["last_paid_at"].as_str().unwrap()[..10];
+    let rerun = run_payroll(&cluster, "run", "jan", JANUARY).assert_code(0);
+    rerun.assert_contains("0 paid now, 3 already paid").assert_contains(date);
+    let report = cluster.run_json("payroll run pay.csv --from 0 --batch jan", 0);
+    assert_eq!([&report["replayed"], &report["results"][2]["replayed"]], [true, true]);
+    assert_eq!(cluster.run_json("payroll list --from 0", 0), json!({"batches": [batch]}));
+
+    let extended = format!("{JANUARY}E-4,4,1\n");
+    run_payroll(&cluster, "run", "jan", &extended)
+        .assert_code(0)
+        .assert_contains("1 paid now, 3 already");
+    cluster
+        .run_command("payroll show --from 0 --batch JAN")
+        .assert_code(1)
+        .assert_contains("\"jan\"");
+}
+
+#[test]
+fn a_similar_name_and_the_same_content_each_need_their_own_flag() {
+    let cluster = start_cluster("");
+    run_payroll(&cluster, "run", "2027-01", JANUARY).assert_code(0);
+    for name in ["2027-1", "2027-01 ", "2027\u{200B}-01"] {
+        for action in ["check", "run --allow-partial --allow-same-content"] {
+            let output = run_payroll(&cluster, action, name, JANUARY).assert_code(1);
+            output.assert_contains("same name as batch \"2027-01\"");
+        }
+    }
+    let output =
+        run_payroll(&cluster, "run --allow-similar-name", "bonus", "b,3,300\na,2,200\nc,1,100\n");
+    output.assert_code(1).assert_contains("same payees and amounts as batch \"2027-01\"");
+    assert_eq!(get_balances(&cluster), JANUARY_BALANCES);
+
+    run_payroll(&cluster, "run --allow-same-content", "bonus", JANUARY).assert_code(0);
+    run_payroll(&cluster, "run --allow-similar-name", "2027-1", "E-4,4,5\n").assert_code(0);
+    assert_eq!(get_balances(&cluster), [20_000, 40_000, 60_000, 500]);
+}
+
+#[test]
+fn a_batch_pays_a_payee_once_whatever_the_references() {
+    let cluster = start_cluster("");
+    let repeated = "E-1,4,1\nE-2,4,1\ne-1,4,1\n";
+    let output = run_payroll(&cluster, "check", "extra", repeated).assert_code(1);
+    output.assert_contains("line 4: account 4 is also the payee of line 2");
+
+    run_payroll(&cluster, "run", "jan", JANUARY).assert_code(0);
+    let renumbered = "E-1,4,100\nE-2,1,100\nE-3,2,200\nE-4,3,300\n";
+    for (rows, cause) in [
+        (JANUARY_RETYPED, "has already paid account 1"),
+        (renumbered, "has already paid account 3"),
+    ] {
+        for action in ["run", "run --allow-partial"] {
+            let output =
+                run_payroll(&cluster, action, "jan", rows).assert_code(1).assert_contains(cause);
+            assert!(!format!("{output:?}").contains("--allow-partial"), "{output:?}");
+        }
+    }
+    assert_eq!(get_balances(&cluster), JANUARY_BALANCES);
+    run_payroll(&cluster, "run --allow-repeated-payee", "extra", repeated).assert_code(0);
+    assert_eq!(cluster.get_balance(4), 300);
+}
+
+#[test]
+fn concurrent_runs_with_other_references_or_names_pay_each_payee_once() {
+    let cluster = start_cluster("");
+    let runs = [("a", "jan"), ("b", "jan"), ("c", "jan"), ("a", "JAN"), ("a", "salaries")];
+    for (prefix, _) in runs {
+        let rows: String = (1..=2000).map(|payee| format!("{prefix}{payee},{payee},1\n")).collect();
+        cluster
+            .directory
+            .write_file(&format!("{prefix}.csv"), format!("reference,account,amount\n{rows}"));
+    }
+    let processes = runs.map(|(prefix, name)| {
+        let mut command = cluster
+            .directory
+            .create_command(&format!("payroll run {prefix}.csv --from 0 --batch {name}"));
+        command.stdout(Stdio::null()).spawn().unwrap()
+    });
+    for mut process in processes {
+        assert!(matches!(process.wait().unwrap().code(), Some(0 | 1)));
+    }
+    assert_eq!(get_balances(&cluster), [100; 2000]);
+    let batches = cluster.run_json("payroll list --from 0", 0)["batches"].take();
+    assert_eq!((batches.as_array().unwrap().len(), &batches[0]["paid"]["rows"]), (1, &json!(2000)));
+}
+
+#[test]
+fn a_batch_of_version_0_1_0_is_guarded_and_adopted() {
+    let cluster = start_cluster("");
+    pay_unrecorded(
+        &cluster,
+        "2027-01",
+        &[("E-1", 1, 10_000), ("E-2", 2, 20_000), ("E-3", 3, 30_000)],
+    );
+    let cases = [
+        ("2027-1", JANUARY, "same name as batch \"2027-01\""),
+        ("salaries", JANUARY, "same payees and amounts as an unrecorded batch"),
+        ("2027-01", JANUARY_RETYPED, "may have already paid account 1"),
+    ];
+    for (name, rows, cause) in cases {
+        run_payroll(&cluster, "run", name, rows).assert_code(1).assert_contains(cause);
+    }
+    run_payroll(&cluster, "run", "2027-01", JANUARY)
+        .assert_code(0)
+        .assert_contains("0 paid now, 3 already");
+    let batch = cluster.run_json("payroll show --from 0 --batch 2027-01", 0);
+    assert_eq!((&batch["status"], &batch["paid"]["rows"]), (&json!("complete"), &json!(3)));
+    run_payroll(&cluster, "run", "2027-01", "x,1,5\n")
+        .assert_code(1)
+        .assert_contains("has already paid");
+    assert_eq!(get_balances(&cluster), JANUARY_BALANCES);
+}
+
+#[test]
+fn a_run_that_version_0_1_0_left_unfinished_is_resumed() {
+    let cluster = start_cluster("");
+    pay_unrecorded(&cluster, "dec", &[("E-1", 1, 10_000), ("E-2", 2, 20_000), ("E-3", 3, 30_000)]);
+    pay_unrecorded(&cluster, "jan", &[("E-2", 2, 20_000)]);
+    run_payroll(&cluster, "run", "jan", JANUARY)
+        .assert_code(0)
+        .assert_contains("2 paid now, 1 already");
+    assert_eq!(get_balances(&cluster), JANUARY_BALANCES.map(|balance| 2 * balance));
+}
+
+#[test]
+fn an_interrupted_run_reports_what_it_paid_and_how_to_resume() {
+    // The quota stretches the run over 100 blocks or more, so that the signal lands inside it.
+    let cluster = start_cluster("--receipt-quota 5");
+    let rows: String = (1..=2000).map(|payee| format!("{payee},{payee},1\n")).collect();
+    cluster.directory.write_file("pay.csv", format!("reference,account,amount\n{rows}"));
+    let mut command = cluster
+        .directory
+        .create_command("payroll run pay.csv --from 0 --batch b --results out.csv");
+    let run = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("the run has started", || cluster.get_balance(0) < 100_000_000);
+    kill_process(Pid::from_child(&run), Signal::INT).unwrap();
+    let output = CommandOutput::from(run.wait_with_output().unwrap());
+
+    let paid_count = (100_000_000 - cluster.get_balance(0)) as usize / 100;
+    assert!(paid_count < 2000);
+    output
+        .assert_code(130)
+        .assert_contains(&format!("\n{paid_count} paid now"))
+        .assert_contains("repeat the same command");
+    let results = cluster.directory.read_file("out.csv");
+    assert_eq!(results.lines().count(), 2001);
+    assert_eq!(results.matches("credited").chain(results.matches("saved")).count(), paid_count);
+    assert_eq!(cluster.run_json("payroll show --from 0 --batch b", 0)["status"], "incomplete");
+}
+
+#[test]
+fn an_external_id_that_may_be_a_rewritten_one_is_neither_paid_nor_created() {
+    let cluster = start_cluster("");
+    let accounts =
+        cluster.run_json("account create 00123 123 +4477 4477 0055 josé 124", 0)["accounts"].take();
+    let run_file = |text: &str| {
+        cluster
+            .directory
+            .write_file("pay.csv", format!("reference,external_id,amount,account\n{text}"));
+        cluster.run_command("payroll run pay.csv --from 0 --batch b --allow-partial")
+    };
+    let output = run_file("a,123,5\nb,4477,5\nc,124,5\n").assert_code(1);
+    output.assert_contains("line 2: external_id \"123\" is ambiguous").assert_contains("\"+4477\"");
+    assert_eq!(cluster.get_balance(0), 100_000_000);
+    run_file(&format!("a,00123,5\nb,123,5.00,{}\nc,124,5\n", accounts[1]["id"])).assert_code(0);
+
+    cluster.directory.write_file("new.csv", "external_id\nann\n55\njose\u{301}\n123\n");
+    let problems = cluster.run_json("account create --file new.csv", 2)["problems"].take();
+    assert_eq!(
+        Vec::from_iter(problems.as_array().unwrap().iter().map(|problem| &problem["line"])),
+        [3, 4]
+    );
+    cluster.run_command("balance @ann").assert_code(1);
+}

@@ -1,0 +1,133 @@
+//! Recording and reading payroll batches. The `bursa-payroll` crate builds a payout from these.
+
+use bursa_protocol::{
+    AccountId, BATCH_LENGTH_MAX, ContentDigest, LedgerOperation, PAYROLL_PAGE_LENGTH_MAX,
+    PayrollAction, PayrollBatch, PayrollConflict, PayrollOpening, PayrollPage, PayrollRequest,
+    PayrollResponse, Response, Transfer, TransferResult, Wait,
+};
+
+use crate::error::match_response;
+use crate::{Client, ClientError};
+
+/// A handle to one batch of one payer, which need not be recorded yet.
+#[derive(Clone)]
+pub struct PayrollClient {
+    client: Client,
+    payer: AccountId,
+    batch_name: String,
+}
+
+impl Client {
+    pub fn create_payroll_client(&self, payer: AccountId, batch_name: &str) -> PayrollClient {
+        PayrollClient { client: self.clone(), payer, batch_name: batch_name.into() }
+    }
+
+    /// Returns the payer's batches in the order of their names.
+    pub async fn list_payroll_batches(
+        &self,
+        payer: AccountId,
+    ) -> Result<Vec<PayrollBatch>, ClientError> {
+        let mut batches: Vec<PayrollBatch> = Vec::new();
+        loop {
+            // Each page starts with the last batch of the previous one.
+            let first_name = batches.pop().map(|batch| batch.name).unwrap_or_default();
+            let page = self
+                .create_payroll_client(payer, &first_name)
+                .get_page(PAYROLL_PAGE_LENGTH_MAX)
+                .await?;
+            let is_last = page.batches.len() < PAYROLL_PAGE_LENGTH_MAX as usize;
+            batches.extend(page.batches);
+            if is_last {
+                return Ok(batches);
+            }
+        }
+    }
+}
+
+impl PayrollClient {
+    pub fn get_batch_name(&self) -> &str {
+        &self.batch_name
+    }
+
+    /// Returns a page that holds this batch if it is recorded, and no other.
+    pub async fn get_batch(&self) -> Result<PayrollPage, ClientError> {
+        let mut page = self.get_page(1).await?;
+        page.batches.retain(|batch| batch.name == self.batch_name);
+        Ok(page)
+    }
+
+    /// Returns what [`Self::open_batch`] would, but changes nothing.
+    pub async fn check_batch(
+        &self,
+        opening: PayrollOpening,
+    ) -> Result<Vec<(PayrollConflict, PayrollBatch)>, ClientError> {
+        let response = self.execute(PayrollAction::Check(opening)).await?;
+        match_response!(response, Response::Payroll(PayrollResponse::Conflicts(found)) => found)
+    }
+
+    /// Records the batch, or else returns the other batches that it conflicts with.
+    pub async fn open_batch(
+        &self,
+        opening: PayrollOpening,
+    ) -> Result<Vec<(PayrollConflict, PayrollBatch)>, ClientError> {
+        let response = self.execute(PayrollAction::Open(opening)).await?;
+        match_response!(response, Response::Payroll(PayrollResponse::Conflicts(found)) => found)
+    }
+
+    /// Returns those of `payees` that the batch has paid, as far as it has its claims.
+    pub async fn find_claims(&self, payees: &[AccountId]) -> Result<Vec<AccountId>, ClientError> {
+        let mut claimed = Vec::new();
+        for payees in payees.chunks(BATCH_LENGTH_MAX) {
+            let response =
+                self.execute(PayrollAction::FindClaims { payees: payees.into() }).await?;
+            claimed.extend(match_response!(response, Response::Payroll(PayrollResponse::Claims(found)) => found)?);
+        }
+        Ok(claimed)
+    }
+
+    /// `payees` has one element per payment. If they are all of the batch's payments, the batch
+    /// then has all its claims.
+    pub async fn restore_claims(&self, payees: &[AccountId]) -> Result<(), ClientError> {
+        let mut chunks = payees.chunks(BATCH_LENGTH_MAX);
+        while let Some(chunk) = chunks.next() {
+            let payment_count = (chunks.len() == 0).then_some(payees.len() as u64);
+            self.execute(PayrollAction::RestoreClaims { payees: chunk.into(), payment_count })
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Client::transfer`] with `Wait::Credited`, but each debit claims its payee.
+    pub async fn pay_rows(
+        &self,
+        transfers: Vec<Transfer>,
+        allows_repeated_payee: bool,
+    ) -> Result<Vec<TransferResult>, ClientError> {
+        let create_operation = |transfers, wait| {
+            self.create_operation(PayrollAction::Pay { transfers, wait, allows_repeated_payee })
+        };
+        self.client.settle_transfers(transfers, Wait::Credited, &create_operation).await
+    }
+
+    /// Marks the batch as fully paid, unless it was since opened with other content.
+    pub async fn complete_batch(&self, digest: ContentDigest) -> Result<(), ClientError> {
+        self.execute(PayrollAction::Complete { digest }).await.map(drop)
+    }
+
+    async fn get_page(&self, limit: u32) -> Result<PayrollPage, ClientError> {
+        let response = self.execute(PayrollAction::List { limit }).await?;
+        match_response!(response, Response::Payroll(PayrollResponse::Page(page)) => page)
+    }
+
+    async fn execute(&self, action: PayrollAction) -> Result<Response, ClientError> {
+        self.client
+            .execute_ledger(self.client.get_shard(self.payer), self.create_operation(action))
+            .await
+    }
+
+    fn create_operation(&self, action: PayrollAction) -> LedgerOperation {
+        let request =
+            PayrollRequest { payer: self.payer, batch_name: self.batch_name.clone(), action };
+        LedgerOperation::Payroll(Box::new(request))
+    }
+}

@@ -1,0 +1,195 @@
+//! Payroll batches: their guards, and their claims under concurrency, failover and expiry.
+
+use std::collections::BTreeSet;
+
+use bursa_protocol::*;
+use rand::prelude::*;
+
+use crate::harness::*;
+
+const PAYER: AccountId = 0;
+
+fn create_operation(name: &str, action: PayrollAction) -> LedgerOperation {
+    LedgerOperation::Payroll(Box::new(PayrollRequest {
+        payer: PAYER,
+        batch_name: name.into(),
+        action,
+    }))
+}
+
+fn create_opening(name: &str, content: u8) -> PayrollOpening {
+    PayrollOpening {
+        normalized_name: name.to_lowercase(),
+        content: PayrollContent { row_count: 1, total: 1, digest: [content; 32] },
+        paid: PayrollPayments::default(),
+        has_pending_rows: true,
+        allows_similar_name: false,
+        allows_same_content: false,
+    }
+}
+
+fn create_payment(
+    name: &str,
+    rows: &[(u64, AccountId)],
+    allows_repeated_payee: bool,
+) -> LedgerOperation {
+    let transfers = rows.iter().map(|&(id, to)| create_transfer(id, PAYER, to, 10)).collect();
+    create_operation(
+        name,
+        PayrollAction::Pay { transfers, wait: Wait::Saved, allows_repeated_payee },
+    )
+}
+
+fn get_conflicts(response: Response) -> Vec<(PayrollConflict, String)> {
+    let Response::Payroll(PayrollResponse::Conflicts(conflicts)) = response else {
+        panic!("{response:?}")
+    };
+    conflicts.into_iter().map(|(conflict, batch)| (conflict, batch.name)).collect()
+}
+
+impl Cluster {
+    fn open_batch(
+        &mut self,
+        name: &str,
+        opening: PayrollOpening,
+    ) -> Vec<(PayrollConflict, String)> {
+        get_conflicts(self.execute(0, create_operation(name, PayrollAction::Open(opening))))
+    }
+
+    fn pay_rows(&mut self, name: &str, rows: &[(u64, AccountId)]) -> Vec<&'static str> {
+        let request = self.submit(0, create_payment(name, rows, false));
+        get_outcomes(&self.wait_for_results(request))
+    }
+
+    fn list_batches(&mut self) -> Vec<PayrollBatch> {
+        match self.execute(0, create_operation("", PayrollAction::List { limit: 100 })) {
+            Response::Payroll(PayrollResponse::Page(page)) => page.batches,
+            response => panic!("{response:?}"),
+        }
+    }
+
+    fn get_snapshot_length(&self) -> usize {
+        let mut snapshot = Vec::new();
+        self.get_ledger(0).encode_snapshot(&mut snapshot);
+        snapshot.len()
+    }
+}
+
+#[test]
+fn a_payee_is_claimed_by_a_debit_and_only_within_its_batch() {
+    let mut cluster = Cluster::new(2, 100);
+    assert_eq!(cluster.pay_rows("a", &[(1, 1)]), ["batch_not_open"]);
+    assert_eq!(cluster.open_batch("a", create_opening("a", 1)), []);
+    assert_eq!(
+        cluster.pay_rows("a", &[(1, 1), (2, 2), (3, 1), (4, 2), (1, 1)]),
+        ["saved", "credited", "payee_already_paid", "payee_already_paid", "saved"]
+    );
+    cluster.execute(0, LedgerOperation::SetFrozen { account: PAYER, frozen: true });
+    assert_eq!(cluster.pay_rows("a", &[(5, 4)]), ["account_frozen"]);
+    cluster.execute(0, LedgerOperation::SetFrozen { account: PAYER, frozen: false });
+    cluster.start_leader(0);
+    assert_eq!(cluster.pay_rows("a", &[(6, 4), (7, 1)]), ["credited", "payee_already_paid"]);
+
+    // The refusal of id 4 left no record, so the override can pay it.
+    let request = cluster.submit(0, create_payment("a", &[(4, 2)], true));
+    assert_eq!(get_outcomes(&cluster.wait_for_results(request)), ["credited"]);
+    assert_eq!(cluster.open_batch("b", create_opening("b", 2)), []);
+    assert_eq!(cluster.pay_rows("b", &[(8, 2)]), ["credited"]);
+    let payments =
+        cluster.list_batches().into_iter().map(|batch| (batch.paid.count, batch.paid.total));
+    assert_eq!(Vec::from_iter(payments), [(4, 40), (1, 10)]);
+}
+
+#[test]
+fn a_similar_name_conflicts_for_ever_and_the_same_content_for_a_day() {
+    use PayrollConflict::*;
+    let mut cluster = Cluster::new(2, 100);
+    let requests = ["jan", "JAN"].map(|name| {
+        cluster.submit(0, create_operation(name, PayrollAction::Open(create_opening(name, 1))))
+    });
+    let conflicts = requests.map(|request| get_conflicts(cluster.wait_for_request(request)));
+    assert_eq!(conflicts, [vec![], vec![(SimilarName, "jan".into()), (SameContent, "jan".into())]]);
+    assert_eq!(cluster.open_batch("jan", create_opening("jan", 2)), []);
+    assert_eq!(cluster.open_batch("feb", create_opening("feb", 1)), [(SameContent, "jan".into())]);
+    let bonus = create_opening("bonus", 1);
+    assert_eq!(
+        cluster.open_batch("bonus", PayrollOpening { allows_same_content: true, ..bonus.clone() }),
+        []
+    );
+    assert_eq!(cluster.open_batch("bonus", bonus), [], "a resumed batch needs no override");
+
+    cluster.clock_offset_ms += PAYROLL_REPEAT_INTERVAL_MS;
+    assert_eq!(cluster.open_batch("feb", create_opening("feb", 1)), []);
+    assert_eq!(cluster.open_batch("Jan", create_opening("Jan", 3)), [(SimilarName, "jan".into())]);
+    let opening = PayrollOpening { allows_similar_name: true, ..create_opening("Jan", 3) };
+    assert_eq!(cluster.open_batch("Jan", opening), []);
+    assert_eq!(cluster.list_batches().len(), 4);
+}
+
+#[test]
+fn expired_claims_leave_the_snapshot_and_stop_payments_until_they_are_restored() {
+    const PAYEE_COUNT: u64 = 10_000;
+    let config = LedgerConfig { account_count: 64 * PAYEE_COUNT + 1, ..create_config(1, 100) };
+    let mut cluster = Cluster::with_options(config, Default::default());
+    let rows = Vec::from_iter((1..=PAYEE_COUNT).map(|index| (index, 64 * index)));
+    cluster.open_batch("a", create_opening("a", 1));
+    assert_eq!(cluster.pay_rows("a", &rows), ["credited"; PAYEE_COUNT as usize]);
+    let length = cluster.get_snapshot_length();
+    cluster.clock_offset_ms += PAYROLL_CLAIM_RETENTION_MS;
+    cluster.run_blocks(65);
+    assert!(cluster.get_snapshot_length() + PAYEE_COUNT as usize <= length);
+
+    let new_rows = [(20_001, 64), (20_002, 1)];
+    assert_eq!(cluster.pay_rows("a", &new_rows), ["batch_not_open"; 2]);
+    cluster.open_batch("a", create_opening("a", 2));
+    for (rows, payment_count) in rows.chunks(5000).zip([5000, PAYEE_COUNT]) {
+        assert_eq!(cluster.pay_rows("a", &new_rows[1..]), ["batch_not_open"]);
+        let (payees, payment_count) = (rows.iter().map(|row| row.1).collect(), Some(payment_count));
+        cluster.execute(
+            0,
+            create_operation("a", PayrollAction::RestoreClaims { payees, payment_count }),
+        );
+    }
+    assert_eq!(cluster.pay_rows("a", &new_rows), ["payee_already_paid", "credited"]);
+}
+
+/// Runs with different references pay one batch. The quota makes rows wait across entries.
+#[test]
+fn concurrent_runs_pay_each_payee_once_under_failover() {
+    const PAYEE_COUNT: u64 = 60;
+    for seed in 0..200 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut cluster = Cluster::new(3, *[1, 3, 100].choose(&mut random).unwrap());
+        cluster.network.random = StdRng::from_rng(&mut random);
+        cluster.network.loss_rate = random.random_range(0.0..0.3);
+        cluster.open_batch("a", create_opening("a", 1));
+        for _ in 0..20 * TICKS_PER_BLOCK {
+            let (shard, run) = (random.random_range(0..3), random.random_range(0..4));
+            let payees = [(); 3].map(|()| random.random_range(1..=PAYEE_COUNT));
+            match random.random_range(0..100) {
+                0..4 => cluster.stop_leader(shard, random.random()),
+                4..16 => cluster.start_leader(shard),
+                _ => {
+                    let rows = payees.map(|to| (100 * run + to, to));
+                    cluster.submit(0, create_payment("a", &rows, false));
+                }
+            }
+            cluster.run_tick();
+        }
+
+        // A last run finds no claim without a debit.
+        (0..3).for_each(|shard| cluster.start_leader(shard));
+        cluster.network.loss_rate = 0.0;
+        let rows = Vec::from_iter((1..=PAYEE_COUNT).map(|to| (1000 + to, to)));
+        let final_outcomes = BTreeSet::from(["saved", "credited", "payee_already_paid"]);
+        let is_settled = (0..100)
+            .any(|_| cluster.pay_rows("a", &rows).iter().all(|name| final_outcomes.contains(name)));
+        assert!(is_settled, "seed {seed}");
+        cluster.run_blocks(30);
+        cluster.assert_settled();
+        for payee in 1..=PAYEE_COUNT {
+            assert_eq!(cluster.get_balance(payee), BALANCE + 10, "seed {seed}, payee {payee}");
+        }
+        assert_eq!(cluster.list_batches()[0].paid.count, PAYEE_COUNT, "seed {seed}");
+    }
+}

@@ -1,0 +1,238 @@
+//! The checks against paying the wrong person or paying twice, and the batch's record.
+//!
+//! They name lines and stop a run before it starts. The payer's shard repeats those that
+//! concurrent runs could pass together.
+
+use bursa_client::ClientError;
+use bursa_protocol::{
+    AccountId, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, PayrollConflict, PayrollOpening,
+};
+use foldhash::{HashMap, HashMapExt, HashSet};
+
+use crate::lookalikes::find_lookalikes;
+use crate::normalize::normalize_batch_name;
+use crate::results::format_date;
+use crate::{Entry, Payee, Payroll, Problem, RowState};
+
+pub(crate) const REPEATED_PAYEE_ADVICE: &str =
+    "if a second payment is meant, pass --allow-repeated-payee";
+
+/// The guards that the payer has overridden.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overrides {
+    pub allows_similar_name: bool,
+    pub allows_same_content: bool,
+    pub allows_repeated_payee: bool,
+    /// Adds rows to a batch that was completed over a day ago.
+    pub reopens_batch: bool,
+}
+
+impl Payroll {
+    /// Returns the reasons to pay none of the rows.
+    pub async fn find_refusals(
+        &mut self,
+        overrides: Overrides,
+    ) -> Result<Vec<Problem>, ClientError> {
+        if let Some(problem) = self.check_batch_age().filter(|_| !overrides.reopens_batch) {
+            return Ok(vec![problem]);
+        }
+        if self.get_pending_entries().next().is_none() {
+            return Ok(Vec::new());
+        }
+        let conflicts = self.batch_client.check_batch(self.create_opening(overrides)).await?;
+        let mut problems = self.describe_conflicts(conflicts);
+        if problems.is_empty() {
+            problems = self.check_unrecorded_batches(overrides).await?;
+        }
+        problems.extend(self.find_ambiguous_payees().await?);
+        if !overrides.allows_repeated_payee {
+            let mut repeats = self.find_repeated_payees();
+            repeats.extend(self.find_claimed_payees().await?);
+            repeats.extend(self.find_unrecorded_payees().await?);
+            repeats.sort_by_key(|problem| problem.line);
+            repeats.dedup_by_key(|problem| problem.line);
+            problems.extend(repeats);
+        }
+        problems.sort_by_key(|problem| problem.line);
+        Ok(problems)
+    }
+
+    /// Records the batch on the payer's shard, with the payments that it has made so far. Returns
+    /// the reasons why the shard refused it.
+    pub async fn open_batch(&mut self, overrides: Overrides) -> Result<Vec<Problem>, ClientError> {
+        let opening = self.create_opening(overrides);
+        // A file that pays nothing replaces the recorded one only if it finishes or extends it.
+        let is_recorded = self.batch.as_ref().is_some_and(|batch| {
+            opening.paid.count < batch.paid.count + u64::from(batch.is_complete)
+        });
+        if is_recorded && !opening.has_pending_rows {
+            return Ok(Vec::new());
+        }
+        let conflicts = self.batch_client.open_batch(opening).await?;
+        self.is_open = conflicts.is_empty();
+        let payees = Vec::from_iter(
+            self.entries.iter().filter_map(|entry| Some(entry.get_earlier_payment()?.0)),
+        );
+        if self.is_open && !payees.is_empty() {
+            let page = self.batch_client.get_batch().await?;
+            if !page.batches.iter().all(|batch| batch.has_all_claims) {
+                self.batch_client.restore_claims(&payees).await?;
+            }
+        }
+        Ok(self.describe_conflicts(conflicts))
+    }
+
+    /// Records that the batch is complete, if this run opened it and every row is paid.
+    pub async fn complete_batch(&self) -> Result<(), ClientError> {
+        if self.is_open && self.entries.iter().all(Entry::is_paid) {
+            self.batch_client.complete_batch(self.content.digest).await?;
+        }
+        Ok(())
+    }
+
+    /// Reports a file whose rows were all paid over a day ago, so that reusing last month's batch
+    /// name does not pass for this month's payout.
+    pub fn check_replay_age(&self) -> Option<Problem> {
+        let paid = self.get_earlier_payments();
+        let is_replay =
+            paid.count == self.content.row_count && self.entries.iter().all(Entry::is_paid);
+        (is_replay && self.is_over_a_day_ago(paid.last_unix_ms)).then(|| {
+            Problem::for_file(format!(
+                "batch {:?} was completed on {}, so this run pays nobody; for a new payout, \
+                 choose a new --batch name",
+                self.batch_client.get_batch_name(),
+                format_date(paid.last_unix_ms)
+            ))
+        })
+    }
+
+    fn check_batch_age(&self) -> Option<Problem> {
+        let PayrollBatch { name, paid, .. } =
+            self.batch.as_ref().filter(|batch| batch.is_complete)?;
+        let is_changed = !self.entries.iter().all(Entry::is_paid);
+        (is_changed && self.is_over_a_day_ago(paid.last_unix_ms)).then(|| {
+            Problem::for_file(format!(
+                "batch {name:?} was completed on {} with another file; for a new payout, choose \
+                 a new --batch name, or to add rows to that batch, pass --reopen",
+                format_date(paid.last_unix_ms)
+            ))
+        })
+    }
+
+    fn is_over_a_day_ago(&self, unix_ms: u64) -> bool {
+        self.unix_ms.saturating_sub(unix_ms) > PAYROLL_REPEAT_INTERVAL_MS
+    }
+
+    fn create_opening(&self, overrides: Overrides) -> PayrollOpening {
+        PayrollOpening {
+            normalized_name: normalize_batch_name(self.batch_client.get_batch_name()),
+            content: self.content,
+            paid: self.get_earlier_payments(),
+            has_pending_rows: self.get_pending_entries().next().is_some(),
+            allows_similar_name: overrides.allows_similar_name,
+            allows_same_content: overrides.allows_same_content,
+        }
+    }
+
+    fn describe_conflicts(&self, conflicts: Vec<(PayrollConflict, PayrollBatch)>) -> Vec<Problem> {
+        let describe = |(conflict, other): (PayrollConflict, PayrollBatch)| {
+            let unix_ms =
+                if other.paid.count > 0 { other.paid.last_unix_ms } else { other.recorded_unix_ms };
+            self.describe_conflict(conflict, &format!("batch {:?}", other.name), unix_ms)
+        };
+        conflicts.into_iter().map(describe).collect()
+    }
+
+    pub(crate) fn describe_conflict(
+        &self,
+        conflict: PayrollConflict,
+        other: &str,
+        unix_ms: u64,
+    ) -> Problem {
+        let (relation, flag) = match conflict {
+            PayrollConflict::SimilarName => ("nearly the same name", "--allow-similar-name"),
+            PayrollConflict::SameContent => ("the same payees and amounts", "--allow-same-content"),
+        };
+        Problem::for_file(format!(
+            "batch {:?} has {relation} as {other} of {}; to resume that batch, use its exact \
+             name, or if this is another payout, pass {flag}",
+            self.batch_client.get_batch_name(),
+            format_date(unix_ms)
+        ))
+    }
+
+    async fn find_ambiguous_payees(&self) -> Result<Vec<Problem>, ClientError> {
+        let (lines, external_ids): (Vec<u64>, Vec<&str>) = (self.get_pending_entries())
+            .filter_map(|(_, entry)| match &entry.row.payee {
+                Payee::ExternalId(external_id) => Some((entry.row.line, &external_id[..])),
+                Payee::Account(_) | Payee::Both(..) => None,
+            })
+            .unzip();
+        let describe = |(index, other): (usize, String)| {
+            let cause = format!(
+                "is ambiguous: another account has {other:?}, which a spreadsheet or an editor \
+                 rewrites to this; add an account column, or format the column as text and correct it"
+            );
+            Problem::for_cell(lines[index], "external_id", external_ids[index], cause)
+        };
+        Ok(find_lookalikes(&self.client, &external_ids).await?.into_iter().map(describe).collect())
+    }
+
+    /// Finds the pending rows whose payee another row of the file pays or has paid.
+    fn find_repeated_payees(&self) -> Vec<Problem> {
+        let mut first_entries = HashMap::<AccountId, &Entry>::with_capacity(self.entries.len());
+        first_entries.extend(
+            self.entries.iter().filter_map(|entry| Some((entry.get_earlier_payment()?.0, entry))),
+        );
+        let mut problems = Vec::new();
+        for (account, entry) in self.get_pending_entries() {
+            let first = *first_entries.entry(account).or_insert(entry);
+            if first.state != RowState::Pending {
+                let detail = format!(", under reference {:?}", first.row.reference);
+                problems.push(self.describe_paid_payee(entry, account, &detail));
+            } else if first.row.line != entry.row.line {
+                let (payee, line) = (entry.describe_payee(account), first.row.line);
+                let message =
+                    format!("{payee} is also the payee of line {line}; {REPEATED_PAYEE_ADVICE}");
+                problems.push(Problem::for_line(entry.row.line, message));
+            }
+        }
+        problems
+    }
+
+    /// Finds the pending rows whose payee the batch has paid from another file.
+    async fn find_claimed_payees(&mut self) -> Result<Vec<Problem>, ClientError> {
+        let found_count = self.get_earlier_payments().count;
+        let Some(batch) = self.batch.as_ref().filter(|batch| batch.paid.count > found_count) else {
+            return Ok(Vec::new());
+        };
+        if !batch.has_all_claims {
+            return Ok(vec![Problem::for_file(format!(
+                "batch {:?} no longer lists its payees, and the file has only {found_count} of \
+                 its {} paid rows; add the other rows, or choose a new --batch name",
+                batch.name, batch.paid.count
+            ))]);
+        }
+        let payees = Vec::from_iter(self.get_pending_entries().map(|(account, _)| account));
+        let claimed = HashSet::from_iter(self.batch_client.find_claims(&payees).await?);
+        // A concurrent run may have paid these very rows since they were looked up.
+        let is_claimed = |entry: &Entry| {
+            entry.state == RowState::Pending
+                && entry.account.is_some_and(|account| claimed.contains(&account))
+        };
+        self.load_states(is_claimed).await?;
+        let entries = self.get_pending_entries().filter(|(_, entry)| is_claimed(entry));
+        Ok(entries
+            .map(|(account, entry)| {
+                self.describe_paid_payee(entry, account, ", under another reference")
+            })
+            .collect())
+    }
+
+    fn describe_paid_payee(&self, entry: &Entry, account: AccountId, detail: &str) -> Problem {
+        let (name, payee) = (self.batch_client.get_batch_name(), entry.describe_payee(account));
+        let message =
+            format!("batch {name:?} has already paid {payee}{detail}; {REPEATED_PAYEE_ADVICE}");
+        Problem::for_line(entry.row.line, message)
+    }
+}

@@ -1,0 +1,84 @@
+//! Finds accounts whose external id a spreadsheet or an editor turns into another one.
+
+use bursa_client::{Client, ClientError};
+use bursa_protocol::{EXTERNAL_ID_BYTES_MAX, IdPadding};
+use unicode_normalization::UnicodeNormalization;
+
+use crate::payroll::LOOKUP_ROW_COUNT;
+use crate::{AccountRow, Problem};
+
+/// Returns the index of each of `external_ids` that could be a rewritten form of another
+/// account's id, with that id.
+pub async fn find_lookalikes(
+    client: &Client,
+    external_ids: &[&str],
+) -> Result<Vec<(usize, String)>, ClientError> {
+    let has_numbers = external_ids.iter().any(|id| is_digits(id));
+    let paddings = if has_numbers { client.get_id_paddings().await? } else { Vec::new() };
+    let mut candidates = Vec::new();
+    for (index, id) in external_ids.iter().enumerate() {
+        let originals = list_originals(id, &paddings).into_iter();
+        let originals =
+            originals.filter(|other| other != id && other.len() <= EXTERNAL_ID_BYTES_MAX);
+        candidates.extend(originals.map(|other| (index, other)));
+    }
+    let mut found = Vec::new();
+    for candidates in candidates.chunks(LOOKUP_ROW_COUNT) {
+        let accounts =
+            client.find_accounts(candidates.iter().map(|(_, id)| id.clone()).collect()).await?;
+        found.extend(
+            candidates
+                .iter()
+                .zip(accounts)
+                .filter_map(|(candidate, account)| account.map(|_| candidate.clone())),
+        );
+    }
+    found.dedup_by_key(|(index, _)| *index);
+    Ok(found)
+}
+
+/// Reports each row that would create a second account for what looks like an existing one.
+pub async fn check_new_accounts(
+    client: &Client,
+    rows: &[AccountRow],
+) -> Result<Vec<Problem>, ClientError> {
+    let external_ids = Vec::from_iter(rows.iter().map(|row| &row.external_id[..]));
+    let mut problems = Vec::new();
+    for lookalikes in find_lookalikes(client, &external_ids).await?.chunks(LOOKUP_ROW_COUNT) {
+        let own_ids = lookalikes.iter().map(|&(index, _)| external_ids[index].into()).collect();
+        let accounts = client.find_accounts(own_ids).await?;
+        for ((index, other), _) in lookalikes.iter().zip(accounts).filter(|(_, own)| own.is_none())
+        {
+            let cause = format!(
+                "may be a rewritten form of the existing {other:?}; if it is meant, pass it as an argument"
+            );
+            problems.push(Problem::for_cell(
+                rows[*index].line,
+                "external_id",
+                external_ids[*index],
+                cause,
+            ));
+        }
+    }
+    Ok(problems)
+}
+
+/// Returns the texts that may have been rewritten to `id`.
+fn list_originals(id: &str, paddings: &[IdPadding]) -> Vec<String> {
+    if !id.is_ascii() {
+        vec![id.nfc().collect(), id.nfd().collect()]
+    } else if is_digits(id) && (id == "0" || !id.starts_with('0')) {
+        paddings.iter().filter_map(|padding| padding.pad_number(id)).collect()
+    } else if id
+        .split_once('.')
+        .is_some_and(|(integer, fraction)| is_digits(integer) && is_digits(fraction))
+    {
+        vec![format!("{id}0"), format!("{id}00")]
+    } else {
+        Vec::new()
+    }
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}

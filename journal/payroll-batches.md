@@ -1,0 +1,53 @@
+# Payroll: what the ledger records about a batch
+
+## Problem
+
+[Row ids](payroll-ids.md) make an exact rerun safe. But `2027-1` for `2027-01`, or `e-1` for `E-1`, gives new ids and pays
+again, and last month's name pays nobody and reports success. A check in the client alone is not enough, because two runs
+can pass it together. So a debit needs a second unique key, (batch, payee), while the row ids of 0.1.0 must stay.
+
+## Where the claims live
+
+These were compared by argument. Only the last was built.
+
+| Option | Cost |
+|---|---|
+| The transfer id is the hash of batch and payee | Free and atomic, but it changes the ids, and a row whose payee is edited is paid again |
+| A second history record per debit, whose id is that hash | No ledger state. But it doubles a payroll's history and its entries in the index of unordered ids, which grows for ever, and every reader of events sees a new kind. |
+| Reserve all payees first, then send plain transfers | The transfer path is untouched, but a claim outlives a rejected or abandoned row, and needs the row's id beside it: 24 bytes per payee |
+| A set of payees per batch, for ever | Grows with every payee of every month |
+| **A compressed bitmap per batch, which expires** | Chosen |
+
+Account ids are dense, so a Roaring bitmap takes one bit per payee when most accounts are paid, and about two bytes when few
+are. An entry carries one update per batch: the count, the total and the new claims. It is a new variant of the account
+updates, so other entries do not grow. A transfer's batch is a tag on its open request, not a field of the transfer. Plain
+transfers test one empty map.
+
+The claim is taken where the debit is decided, not where the request arrives. A row can wait several blocks for its
+destination, and may then be refused.
+
+## Expiry
+
+Claims are dropped 7 days after the batch's last use. Dropping them at completion was the first plan, but a corrected file
+usually comes right after a run, and the claims are what names its bad lines.
+
+Expiry must fail safe, also when a leader's clock jumps. The record keeps the number of payments, and a batch without all
+its claims pays nobody. A client that finds that many of its rows paid knows every payee, and sends them back. Adopting a
+batch of 0.1.0 is the same step, with a count that starts at zero.
+
+The refusal of a claimed payee is not recorded, like `id_conflict`. Otherwise the override would also need new ids.
+
+## Batches of 0.1.0
+
+An id shows nothing of its batch, so there are three probes: the file's ids under the exact name; 16 of them under likely
+spellings of the name; and the payer's statement, for version 8 debits before its first recorded batch.
+
+The statement is what catches retyped references. It cannot tell batches apart, and refusing every other debit of that day would
+stop an unfinished run from being resumed after another batch. So a pending payee is refused only if it got more such debits
+than the least-paid of the batch's known payees.
+
+## Left open
+
+- Content that differs in one row, under a new name, is another payout.
+- An unrecorded batch is not found if it is over a day old and its name or all its references were changed beyond the probes.
+- A shard that is recovered from an old replica gets its lost debits back without their claims. Rerunning the file restores them.

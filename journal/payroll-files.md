@@ -1,0 +1,65 @@
+# Payroll: files that have two readings
+
+## Problem
+
+Version 0.1.0 read every well-formed file, and refused rows with too many cells or an odd number of quotes.
+A user's trial still got wrong payments with exit code 0:
+
+| File | Paid |
+|---|---|
+| `E-1,e1,2,500.00` under `reference,external_id,amount,note` | 2.00. The rest filled the empty note. |
+| The header sorted down among the rows | Only the rows below it. The others were titles. |
+| `"Ann` in one row and `Cy"` two rows later | The first row. This is valid CSV with one long cell. |
+| `USD` and `JPY` in a currency column | Both, in the ledger's currency |
+
+Each is valid CSV, so a stricter parser does not help. The rule is now that text is skipped only if it could not be
+a payment.
+
+## Options
+
+These were compared by argument.
+
+| Option | Why not |
+|---|---|
+| Refuse short rows, titles and line breaks in cells | Ordinary exports have all three |
+| Always require `--expected-total` | It catches every case, but people compute it from the same damaged file |
+| Repair the file: join the cells, pay the rows above the header | A wrong guess moves money |
+| Infer each column's type from the majority of rows | A file of two rows has no majority, and a script damages every row alike |
+| **Test the other reading of each suspect row, and refuse if it is a payment too** | Chosen |
+
+- **Split amounts.** The amount parser is the test: the cell and up to three following ones are joined and parsed under both
+  conventions. A join counts only if it gives another amount or shifts a used column, and if the shorter row still
+  reaches every used column. So `100.00,40`, `100,2027`, `100,0` and `reference,amount,account` need no flag. `100,40` does.
+- **Titles.** A row above the header is refused if its cells fit the columns under any delimiter, or if it has three
+  values of which one has cents.
+- **Quoted cells.** Each line of a cell is put back between its neighbours, as if the quotes were text.
+
+## What the property tests found
+
+The tests generate 20,000 seeded files, once formatted only and once with one or two kinds of damage. My first version
+passed all the hand-written cases and failed both tests. In order:
+
+| Seed | Failure | Fix |
+|---|---|---|
+| 6, 39 | Refused a real note: the start or the end of the row itself looked like another row | The amount or payee must come from inside the quotes |
+| 115 | Refused an address, `High Street, Leeds, 12345` | A line with spaces that the row lacks, and with other words, is prose |
+| 119 | `54 111,50` made a swallowed row look like prose | Spaces inside the amount do not count |
+| 435, 12964 | A row pasted with another delimiter was swallowed, or paid to its note | Try every delimiter |
+| 3798, 15639 | A stray quote was closed by the opening quote of a later cell, so their number was even. In the second file the hours were paid as the amount, within one line. | A quote that covers a delimiter must close at the end of a cell |
+| 12727 | A swallowed row lost its payee to the row above | Also test a line whose payee is inside the quotes |
+| 14204 | A stray quote hid the delimiters of a row above the header | Also test the line without its quotes |
+
+Counting quotes, the rule of 0.1.0, was wrong in both directions: it also refused an inch sign beside a note of two lines.
+
+## Workbooks
+
+Converting a sheet to CSV text was the first plan. It fails with `--decimal-separator comma`, under which the number 1.234
+would be paid as 1,234. So cells keep their type. Numbers are rounded to 15 digits, as a spreadsheet shows them, which turns
+`0.1 + 0.2` into 0.30 and leaves `1000 / 3` to be refused. `calamine` does not report hidden rows, so a second pass over the
+sheet's XML finds them. A row of formulas that a script wrote has no values, and would be skipped as blank.
+
+## Left open
+
+- A file that is cut off inside its last amount, and a file that is wholly in another currency.
+- A split amount that a spreadsheet has since saved with semicolons or as a workbook.
+- A number that a cell format shows with leading zeros is read without them. The ledger refuses it if both accounts exist.
