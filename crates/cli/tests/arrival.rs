@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bursa_client::{Client, create_transfer_id};
-use bursa_protocol::{AccountId, Event, RecordKind, ShardId, Transfer, Wait};
+use bursa_protocol::{
+    AccountId, Event, NodeId, RecordKind, ShardId, Transfer, TransferResult, Wait, get_shard,
+};
 use support::{TestCluster, TestDirectory, wait_until};
 
 const QUOTA: usize = 64;
@@ -94,4 +96,29 @@ impl Drop for StopGuard<'_> {
     fn drop(&mut self) {
         self.0.store(true, Ordering::Relaxed);
     }
+}
+
+#[test]
+fn receipts_are_credited_after_their_source_loses_its_majority_and_their_destination_its_leader() {
+    let mut cluster = start_cluster(6, 2, 500);
+    let (from, to) = (0, 1);
+    let (source, destination) = (get_shard(from, 2), get_shard(to, 2));
+    for survivor_index in 0..3 {
+        let mut source_nodes = cluster.client.get_map().get_replica_nodes(source).to_vec();
+        source_nodes.remove(survivor_index);
+        let targets: Vec<NodeId> =
+            source_nodes.into_iter().chain([cluster.get_leader(destination)]).collect();
+        let expected_balance = cluster.get_balance(to) + 100;
+        let request = cluster.client.transfer(create_transfers(from, to, 100), Wait::Saved);
+        let results = cluster.block_on(request).unwrap();
+        targets.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
+        assert!(results.iter().all(|result| matches!(result, TransferResult::Saved { .. })));
+
+        wait_until("the payee is credited", || cluster.get_balance(to) == expected_balance);
+        targets.iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
+        cluster.wait_until_ready();
+    }
+    let debits = get_events(&cluster, source, RecordKind::Debit);
+    let delay = assert_delay_bound(&cluster, destination, &debits);
+    println!("at most {delay} blocks from save to credit");
 }

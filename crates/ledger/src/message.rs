@@ -42,6 +42,15 @@ impl PairMessage {
         }
     }
 
+    /// Whether the message shows that a recent one from the receiver's leader has arrived. Feedback
+    /// is also sent unprompted, and after a delivery from another replica.
+    pub fn is_answer(&self) -> bool {
+        match &self.body {
+            Body::Feedback(feedback) => feedback.is_answer,
+            _ => !self.expects_answer(),
+        }
+    }
+
     /// Whether the peer's leader answers.
     pub fn expects_answer(&self) -> bool {
         match &self.body {
@@ -109,6 +118,8 @@ pub struct Feedback {
     /// The sender committed an entry after this delivery arrived, so the other fields were
     /// current at some instant after that delivery was sent.
     pub confirmed: Serial,
+    /// `confirmed` is newer than in the previous feedback.
+    pub is_answer: bool,
     pub resume_count: u32,
     pub is_halted: bool,
     pub next_expected: u64,

@@ -15,6 +15,7 @@ mod reads;
 mod reconciliation;
 mod recovery;
 mod rejoin;
+mod standby;
 mod status;
 mod tokens;
 
@@ -37,6 +38,7 @@ use self::leadership::Leadership;
 use self::readiness::Readiness;
 use self::reads::HistoryAnswer;
 use self::recovery::RecoveryCause;
+use self::standby::Standby;
 use crate::context::NodeContext;
 use crate::file_scheduler::FileScheduler;
 use crate::message::{Report, ShardMessage};
@@ -53,9 +55,6 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The period of membership queries, standby deliveries and repeated snapshot offers.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-
-/// A replica that has not heard from a leader for this long delivers receipts itself.
-const STANDBY_DELAY: Duration = Duration::from_millis(300);
 
 pub struct ShardExecutor {
     shard: ShardId,
@@ -80,7 +79,7 @@ pub struct ShardExecutor {
     election: Election,
     last_leader_contact: Duration,
     next_retry: Duration,
-    next_standby_delivery: Duration,
+    standby: Standby,
     leadership: Option<Leadership>,
     files: Files,
     snapshot_sender: Option<SnapshotSender>,
@@ -212,7 +211,7 @@ impl ShardExecutor {
             rng,
             last_leader_contact: now,
             next_retry: Duration::ZERO,
-            next_standby_delivery: Duration::ZERO,
+            standby: Standby::default(),
             leadership: None,
             files,
             snapshot_sender: None,
@@ -266,6 +265,7 @@ impl ShardExecutor {
     fn receive(&mut self, peer: NodeId, message: ShardMessage, context: &NodeContext) {
         match message {
             ShardMessage::Raft(message) => self.receive_raft_message(message, context),
+            ShardMessage::Committed(position) => self.receive_commit_notice(peer, position),
             ShardMessage::MembershipQuery(query) => self.answer_query(peer, query, context),
             ShardMessage::MembershipReply(reply) => self.receive_membership_reply(reply, context),
             ShardMessage::Nomination { voter, last_entry } => {
@@ -305,7 +305,7 @@ impl ShardExecutor {
             self.tick_leadership(context);
             self.forget_finished_callers();
             self.tick_snapshot_receiver(context);
-            self.send_undelivered_receipts(context);
+            self.tick_standby(context);
         }
         self.tick_readiness(context);
         if context.get_time() >= self.next_retry {
@@ -375,20 +375,5 @@ impl ShardExecutor {
     fn publish_map(&mut self) {
         let map = self.machine.as_ref().and_then(|machine| machine.map.clone());
         self.output.actions.extend(map.map(Action::AdoptMap));
-    }
-
-    /// A shard without a majority still delivers the receipts that this replica knows to be
-    /// committed.
-    fn send_undelivered_receipts(&mut self, context: &NodeContext) {
-        if let Some(machine) = &self.machine
-            && self.raft.get_applicable_count() == 0
-            && context.get_time()
-                >= self.next_standby_delivery.max(self.last_leader_contact + STANDBY_DELAY)
-        {
-            self.next_standby_delivery = context.get_time() + RETRY_INTERVAL;
-            for (destination, message) in machine.ledger.get_undelivered_messages() {
-                self.output.push(Action::SendPairMessage { term: 0, destination, message });
-            }
-        }
     }
 }

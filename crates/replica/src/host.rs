@@ -59,6 +59,9 @@ impl Host {
     fn run_action(&mut self, shard: ShardId, action: Action) {
         match action {
             Action::Send { peer, message } => self.send(peer, Message::Shard { shard, message }),
+            Action::SendDeferred { peer, message } => {
+                self.enqueue_message(peer, Message::Shard { shard, message }, false)
+            }
             Action::SendPairMessage { term, destination, message } => {
                 self.send_pair_message(shard, term, destination, message)
             }

@@ -94,6 +94,8 @@ pub struct Health {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ShardMessage {
     Raft(RaftMessage),
+    /// The leader has committed this entry. Needs no answer.
+    Committed(LogPosition),
     MembershipQuery(MembershipQuery),
     MembershipReply(MembershipReply),
     /// A majority was restored, and `voter` asks the replica whose log ends at `last_entry` to
@@ -287,7 +289,10 @@ impl Message {
                 RaftMessageKind::Append => Lane::Data,
                 _ => Lane::Control,
             },
-            Self::Shard { message: ShardMessage::Fetched { .. }, .. }
+            Self::Shard {
+                message: ShardMessage::Fetched { .. } | ShardMessage::Committed(_),
+                ..
+            }
             | Self::Routed { .. }
             | Self::ClusterMap(_) => Lane::Data,
             _ => Lane::Control,

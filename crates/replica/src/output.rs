@@ -26,6 +26,11 @@ pub enum Action {
         peer: NodeId,
         message: ShardMessage,
     },
+    /// Leaves with the next packet to `peer`, or with the next pair messages.
+    SendDeferred {
+        peer: NodeId,
+        message: ShardMessage,
+    },
     /// `term` is zero unless the replica leads.
     SendPairMessage {
         term: u64,

@@ -197,6 +197,11 @@ impl RaftGroup {
         let _ = self.node.step(message);
     }
 
+    /// Commits up to `position`, which a leader has committed, if the log holds that entry.
+    pub fn commit_entry(&mut self, position: LogPosition) {
+        self.node.raft.raft_log.maybe_commit(position.index, position.term);
+    }
+
     pub fn tick_leader(&mut self) {
         self.node.tick();
     }

@@ -30,6 +30,8 @@ pub struct Inlink {
     /// The latest delivery that arrived before the last entry was built, and the gap it showed.
     pub confirmed: Serial,
     pub resend_from: Option<u64>,
+    /// `confirmed` changed with the last entry that covered this source.
+    pub is_newly_confirmed: bool,
     /// The source may hold receipts that were sent to an earlier leader and lost with it.
     pub is_unsynchronized: bool,
     /// How much of the shared window this source holds.
@@ -139,6 +141,7 @@ impl Inlink {
 
     /// Marks what has arrived so far as covered by the entry that is being built.
     pub fn confirm(&mut self) {
+        self.is_newly_confirmed = self.confirmed != self.demand.serial;
         self.confirmed = self.demand.serial;
         self.resend_from = (self.sent_end > self.arrived.sequence).then_some(self.arrived.sequence);
     }

@@ -357,6 +357,7 @@ impl Receiver {
             let feedback = Feedback {
                 serial: self.serial,
                 confirmed: link.confirmed,
+                is_answer: link.is_newly_confirmed,
                 resume_count: pair.resume_count,
                 is_halted: pair.is_halted,
                 next_expected: pair.credited.sequence,

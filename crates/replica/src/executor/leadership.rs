@@ -16,6 +16,7 @@ use bursa_protocol::{
 
 use super::ShardExecutor;
 use super::reads::Read;
+use super::standby::CommitNotice;
 use super::tokens::TokenState;
 use crate::context::NodeContext;
 use crate::controller::Controller;
@@ -287,7 +288,7 @@ impl ShardExecutor {
     }
 
     pub(super) fn handle_peer_leader_change(&mut self, peer: ShardId) {
-        self.next_standby_delivery = Duration::ZERO;
+        self.standby.next_delivery = Duration::ZERO;
         if peer != self.shard
             && let Some(leader) = self.get_leader_mut()
         {
@@ -374,9 +375,12 @@ impl ShardExecutor {
         if let LeaderState::Serving { in_flight, .. } = &mut leadership.state
             && let Some(entry) = in_flight.take_if(|entry| entry.index == applied_index)
         {
+            let mut notice = CommitNotice::Omitted;
             self.run_leader(context, |leader, ledger, output| {
                 leader.complete_entry(ledger, context.now, output);
+                notice = CommitNotice::for_output(output);
             });
+            self.announce_commit(notice);
             for (id, read) in entry.reads {
                 self.answer_read(id, read, context);
             }

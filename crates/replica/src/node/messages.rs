@@ -134,8 +134,7 @@ impl Node {
         let host = &mut self.host;
         let PairEnvelope { source, destination, origin, .. } = envelope;
         host.learn_leader(source, origin);
-        // A delivery from `source` does not show that messages to it arrive.
-        if !envelope.message.expects_answer() {
+        if envelope.message.is_answer() {
             host.context.router.record_answer(source);
         }
         if self.replicas.get(&destination).is_some_and(ShardExecutor::is_leading) {

@@ -6,7 +6,7 @@ use bursa_ledger::Limits;
 use bursa_protocol::{NodeId, RecordKind, ShardId, Transfer, TransferResult, Wait};
 use bursa_simulator::{Harness, Stop};
 
-use crate::scenario::{Scenario, create_options, is_credited};
+use crate::scenario::{BLOCK_INTERVAL, Scenario, create_options, is_credited};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -109,4 +109,41 @@ fn a_backlog_outlives_its_leader_and_every_replica_of_its_source() {
         scenario.cluster.stop_node(node, Stop::Kill);
     }
     assert_credited_within_bound(&mut scenario, &transfers, save_height);
+}
+
+#[test]
+fn any_one_source_replica_delivers_what_was_saved_an_instant_before() {
+    // With 12 nodes, pair messages wait for a flush.
+    for (node_count, survivor_index) in [6, 12].into_iter().flat_map(|n| [(n, 0), (n, 1), (n, 2)]) {
+        let mut scenario = Scenario::new(2, node_count);
+        scenario.advance(3 * BLOCK_INTERVAL);
+        let (sources, [leader, ..]) =
+            (scenario.get_replica_nodes(0), scenario.get_replica_nodes(1));
+        let save_height = get_height(&scenario, 1);
+        scenario.cluster.network.drops_pair_messages = true;
+        let transfers = save_transfers(&mut scenario, 100);
+        let others = sources.into_iter().filter(|&node| node != sources[survivor_index]);
+        others.chain([leader]).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+        scenario.cluster.network.heal();
+        assert_credited_within_bound(&mut scenario, &transfers, save_height);
+    }
+}
+
+#[test]
+fn a_source_replica_remembers_a_commit_through_a_power_loss() {
+    for survivor_index in 0..3 {
+        let mut options = create_options(2, 6);
+        // No seal follows the save, so no entry carries its commit to disk.
+        options.ledger.block_interval_ms = 5_000;
+        let mut scenario = Scenario::with_options(options);
+        let (sources, height) = (scenario.get_replica_nodes(0), get_height(&scenario, 0));
+        scenario.cluster.network.drops_pair_messages = true;
+        let transfers = save_transfers(&mut scenario, 1);
+        scenario.advance(Duration::from_millis(250));
+        assert_eq!(get_height(&scenario, 0), height);
+        sources.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::PowerLoss));
+        scenario.cluster.network.heal();
+        scenario.cluster.start_node(sources[survivor_index]);
+        scenario.wait_until(|harness| is_credited(harness, &transfers[0]));
+    }
 }

@@ -107,6 +107,25 @@ fn leaders_with_a_blocked_link_between_them_take_a_detour() {
     }
 }
 
+/// The destination's node holds a follower of the source, which hears no leader and so delivers
+/// its old receipts again and again.
+#[test]
+fn feedback_to_another_replica_does_not_hide_a_blocked_link() {
+    let mut scenario = Scenario::new(2, 3);
+    scenario.advance(Duration::from_secs(2));
+    let [source, target] = [0, 1].map(|shard| scenario.get_replica_nodes(shard)[0]);
+    assert_ne!(source, target);
+    scenario.cluster.network.drops_pair_messages = true;
+    let transfer = scenario.create_transfer(0, 1, 5);
+    scenario.submit_transfers(&[transfer]);
+    scenario.advance(Duration::from_millis(200));
+    scenario.cluster.network.heal();
+    scenario.cluster.network.set_blocked(source, target, true);
+    let start = scenario.get_time();
+    scenario.pay(0, 1, 1);
+    assert!(scenario.get_time() - start < Duration::from_secs(3));
+}
+
 #[test]
 fn few_nodes_at_a_time_connect_to_a_shard_without_a_majority() {
     const MEMBER_COUNT: u32 = 144;
