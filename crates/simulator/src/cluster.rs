@@ -131,8 +131,8 @@ impl Cluster {
         };
         for node in 0..cluster.options.node_count {
             let machine = Machine::new(cluster.map.clone());
-            create_state(Arc::new(machine.disk.clone()), node, &cluster.map)
-                .expect("a new disk has no faults");
+            let disk = (cluster.options.mount_disk)(&machine.disk, node, &cluster.map);
+            create_state(disk, node, &cluster.map).expect("a new disk has no faults");
             cluster.machines.push(machine);
             cluster.start_node(node);
         }

@@ -135,3 +135,18 @@ fn a_replica_can_campaign_right_after_a_snapshot() {
     follower.group.campaign();
     assert_eq!(follower.group.get_role(), RaftRole::PreCandidate);
 }
+
+#[test]
+fn a_sole_voter_sends_nothing_before_its_term_is_durable() {
+    let state =
+        DurableState { replica: 1, trust: Trust::Trusted, term: 1, vote: 0, commit_index: 1 };
+    let membership = Membership { learners: vec![2], ..Membership::from_voters(vec![1]) };
+    let group = RaftGroup::new(state, BASE, membership, Vec::new());
+    let mut replica = Follower { group, wal: WalWriter::new(0), status: WalStatus::default() };
+    replica.group.campaign();
+    assert!(replica.group.is_leader());
+    assert_eq!(replica.take_messages(), []);
+    replica.group.tick_leader();
+    assert_eq!(replica.take_messages(), []);
+    assert!(replica.sync().iter().any(|message| message.kind == RaftMessageKind::Append));
+}

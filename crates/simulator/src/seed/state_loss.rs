@@ -17,6 +17,9 @@ use crate::violation::{Verdict, require};
 /// Long enough for peers to persist a node's mark, and for a starting node to ask them for it.
 const MARK_EXCHANGE_TIME: Duration = Duration::from_millis(1200);
 
+/// Long enough for a node to start without one of its peers, and to win an election.
+const ELECTION_TIME: Duration = Duration::from_millis(2500);
+
 const ERASE_SERIES_DURATION: Duration = Duration::from_secs(4);
 const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -161,9 +164,8 @@ impl SeedRun {
             return Ok(false);
         }
         self.run_with_load(MARK_EXCHANGE_TIME)?;
-        if !self.commit_on_minority(node)? {
-            return Ok(false);
-        }
+        let Some(absent_peer) = self.commit_on_minority(node)? else { return Ok(false) };
+        self.stop_and_restart(absent_peer, Stop::PowerLoss);
         let cluster = &mut self.harness.cluster;
         cluster.stop_node(node, Stop::Kill);
         cluster.get_disk(node).restore_image(image);
@@ -179,20 +181,26 @@ impl SeedRun {
     pub(super) fn lose_state_after_minority_commit(&mut self, node: NodeId) -> Verdict<bool> {
         let Some(target_node) = self.loss.choose_target_node(node) else { return Ok(false) };
         self.take_backup(target_node);
-        let destroy_state: Fault =
-            pick(&mut self.rng, &[Self::wipe_disk, Self::restore_backup, Self::flip_bit]);
-        let is_injected =
-            self.commit_on_minority(target_node)? && destroy_state(self, target_node)?;
+        let destroy_state: Fault = pick(
+            &mut self.rng,
+            &[Self::wipe_disk, Self::restore_backup, Self::restore_backup, Self::flip_bit],
+        );
+        let Some(absent_peer) = self.commit_on_minority(target_node)? else { return Ok(false) };
+        let is_injected = destroy_state(self, target_node)?;
         self.harness.cluster.start_node(target_node);
+        if self.rng.random() {
+            self.run_with_load(ELECTION_TIME)?;
+        }
+        self.stop_and_restart(absent_peer, Stop::PowerLoss);
         Ok(is_injected)
     }
 
-    /// Lets one shard commit on `target_node` and one peer only, and then stops that peer. If the
-    /// target node forgets those commits, it must not help the third replica to win an election.
-    fn commit_on_minority(&mut self, target_node: NodeId) -> Verdict<bool> {
+    /// Lets one shard commit on `target_node` and one peer only, and then stops and returns that
+    /// peer. If the node forgets those commits, it must not help the third replica to win an election.
+    fn commit_on_minority(&mut self, target_node: NodeId) -> Verdict<Option<NodeId>> {
         let map = self.harness.cluster.get_map().clone();
         let Some(shard) = map.get_assigned_shards(target_node).choose(&mut self.rng) else {
-            return Ok(false);
+            return Ok(None);
         };
         let mut peers = map.get_replica_nodes(shard).to_vec();
         peers.retain(|&peer| peer != target_node);
@@ -200,8 +208,8 @@ impl SeedRun {
         self.harness.cluster.set_isolated(peers[0], true);
         let duration = self.rng.random_range(Duration::ZERO..Duration::from_millis(1500));
         self.run_with_load(duration)?;
-        self.stop_and_restart(peers[1], Stop::PowerLoss);
+        self.harness.cluster.stop_node(peers[1], Stop::PowerLoss);
         self.harness.cluster.set_isolated(peers[0], false);
-        Ok(true)
+        Ok(Some(peers[1]))
     }
 }

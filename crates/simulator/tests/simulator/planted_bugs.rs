@@ -11,7 +11,8 @@ use bursa_storage::{Disk, DiskFile, MemoryDisk, OpenMode};
 
 use crate::scenario::{Scenario, TIMEOUT, create_options};
 
-const SEED_COUNT: u64 = 200;
+/// The search ends at the first detection. The rarest bug shows in about one seed of a hundred.
+const SEED_COUNT: u64 = 1000;
 
 /// A hang or a panic does not count as detection: the checker must see the wrong answer.
 #[track_caller]
@@ -109,6 +110,13 @@ fn a_reply_before_fsync() {
         Some(|disk, _, _| Arc::new(FaultyDisk(disk.clone(), DiskBug::LateSync))),
         LOST_COMMIT,
     );
+}
+
+#[test]
+fn a_trusted_restore() {
+    let mount_disk: MountDisk =
+        |disk, _, _| Arc::new(FaultyDisk(disk.clone(), DiskBug::HiddenRestore));
+    assert_detected(None, Some(mount_disk), LOST_COMMIT);
 }
 
 /// Each node reports voters with leaders, although a promotion may be half done.

@@ -1,5 +1,7 @@
 //! The layout of one append: a header, a directory of its records, then their bytes.
 
+use std::num::Wrapping;
+
 use bytes::Bytes;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
@@ -50,6 +52,12 @@ pub fn encode_prefix(position: u64, records: &[WalRecord]) -> Vec<u8> {
 /// Returns the position of the append at the start of `bytes`, if its header is intact.
 pub fn decode_position(bytes: &[u8]) -> Option<u64> {
     Some(Checksummed::<AppendHeader>::decode(bytes)?.position.get())
+}
+
+/// Returns a checksum of the records of the intact append at the start of `bytes`.
+pub fn get_fingerprint(bytes: &[u8]) -> Wrapping<u32> {
+    let header = Checksummed::<AppendHeader>::decode(bytes).expect("the append is intact");
+    Wrapping(header.directory_checksum.get())
 }
 
 /// Adds the records of the append at the start of `bytes` to `recovery`, and returns its padded

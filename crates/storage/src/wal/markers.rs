@@ -2,16 +2,16 @@
 //!
 //! A tool that overwrites a file in place can restore its bytes and times, and the result looks
 //! like a `chown` of an intact file. What no tool can restore is *which inode* a name refers to.
-//! So each append is followed by a new file that records its own identity and the WAL's end. A
+//! So each append is followed by a new file that records its own identity and the WAL's extent. A
 //! restore either puts an older marker's bytes into that inode, or copies the marker to another
-//! one, or leaves a marker that is ahead of the WAL. See journal/restores.md.
+//! one, or leaves a marker that the WAL does not match. See journal/restores.md.
 //!
 //! Markers are never synced, so they cost no disk write. A power loss leaves them older, missing
 //! or unreadable, and none of these counts as evidence.
 
 use std::sync::Arc;
 
-use zerocopy::little_endian::{U64, U128};
+use zerocopy::little_endian::{U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
 use crate::checksum::Checksummed;
@@ -24,7 +24,17 @@ pub const MARKER_FILES: [&str; 2] = ["marker-0", "marker-1"];
 #[repr(C)]
 struct Marker {
     file_identity: U128,
-    wal_end: U64,
+    extent: Extent,
+}
+
+/// The appends that the WAL held at one moment.
+#[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable, Unaligned)]
+#[repr(C)]
+pub struct Extent {
+    pub start: U64,
+    pub end: U64,
+    /// A restore makes the WAL use positions again, so a second one could bring in other appends.
+    pub fingerprint: U32,
 }
 
 pub struct Markers {
@@ -38,11 +48,16 @@ impl Markers {
         Self { disk, next_index: None }
     }
 
-    /// Whether a marker shows that the WAL, which ends at `wal_end`, was restored.
-    pub fn detect_restore(&self, wal_end: u64) -> Result<bool, StorageError> {
+    /// Whether a marker shows that the WAL was restored. `extents` has one for each append from `start`.
+    pub fn detect_restore(&self, start: u64, extents: &[Extent]) -> Result<bool, StorageError> {
+        let is_matched = |extent: &Extent| match extent.start < start {
+            // A release has followed the marker.
+            true => extent.end <= extents.last().map_or(start, |last| last.end.get()),
+            false => extents.contains(extent),
+        };
         for name in MARKER_FILES {
             if let Some(marker) = self.read_marker(name)?
-                && (marker.wal_end > wal_end
+                && (!is_matched(&marker.extent)
                     || marker.file_identity != self.disk.get_file_identity(name)?)
             {
                 return Ok(true);
@@ -51,12 +66,12 @@ impl Markers {
         Ok(false)
     }
 
-    /// Records `wal_end`, which must be durable. Erases the evidence of an earlier restore.
-    pub fn record_end(&mut self, wal_end: u64) -> Result<(), StorageError> {
+    /// Records `extent`, which must be durable. Erases the evidence of an earlier restore.
+    pub fn record_extent(&mut self, extent: Extent) -> Result<(), StorageError> {
         let indexes = self.next_index.map_or(0..MARKER_FILES.len(), |index| index..index + 1);
         self.next_index = Some(indexes.end % MARKER_FILES.len());
         for name in &MARKER_FILES[indexes] {
-            match self.replace_marker(name, wal_end) {
+            match self.replace_marker(name, extent) {
                 // The WAL has space of its own, and must outlast a full disk.
                 Err(error) if error.is_disk_full() => {}
                 result => result?,
@@ -77,11 +92,11 @@ impl Markers {
     }
 
     /// Does not rename a new file over the old one, since ext4 would then write it out at once.
-    fn replace_marker(&self, name: &str, wal_end: u64) -> Result<(), StorageError> {
+    fn replace_marker(&self, name: &str, extent: Extent) -> Result<(), StorageError> {
         crate::remove_file_if_present(&*self.disk, name)?;
         let file = self.disk.open_file(name, OpenMode::CreateCached)?;
         let file_identity = self.disk.get_file_identity(name)?.into();
-        let marker = Checksummed::new(Marker { file_identity, wal_end: wal_end.into() });
+        let marker = Checksummed::new(Marker { file_identity, extent });
         Ok(file.write_at(0, marker.as_bytes())?)
     }
 }

@@ -11,12 +11,13 @@ mod pool;
 mod recovery;
 
 use std::collections::VecDeque;
+use std::num::Wrapping;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use self::bounds::{BOUNDS_FILE, BoundsFile};
-use self::markers::{MARKER_FILES, Markers};
+use self::markers::{Extent, MARKER_FILES, Markers};
 use self::pool::{DataFile, FilePool};
 use crate::disk::AlignedBuffer;
 use crate::{Disk, DiskFile, OpenMode, StorageError};
@@ -69,6 +70,14 @@ struct LiveFile {
     file: DataFile,
     /// The position of the append at offset 0.
     start: u64,
+    /// The sum over its appends.
+    fingerprint: Wrapping<u32>,
+}
+
+fn get_extent(live_files: &VecDeque<LiveFile>, end: u64) -> Extent {
+    let start = live_files.front().map_or(end, |live| live.start);
+    let fingerprint: Wrapping<u32> = live_files.iter().map(|live| live.fingerprint).sum();
+    Extent { start: start.into(), end: end.into(), fingerprint: fingerprint.0.into() }
 }
 
 impl Wal {
@@ -96,7 +105,7 @@ impl Wal {
         let (mut bounds_file, bounds) = BoundsFile::open(&*disk)?;
         let mut log = recovery::recover_log(&*disk, &bounds)?;
         let markers = Markers::new(disk.clone());
-        log.recovery.is_restored = markers.detect_restore(log.end)?;
+        log.recovery.is_restored = markers.detect_restore(bounds.start, &log.extents)?;
         bounds_file.set_start(bounds.start)?;
         bounds_file.set_end(log.end)?;
 
@@ -135,7 +144,9 @@ impl Wal {
         file.sync()?;
         self.bounds.set_end(self.position + length)?;
         self.position += length;
-        self.markers.record_end(self.position)
+        let live = self.live_files.back_mut().expect("a range was reserved");
+        live.fingerprint += append::get_fingerprint(&prefix);
+        self.markers.record_extent(get_extent(&self.live_files, self.position))
     }
 
     /// Returns the position of the next append.
@@ -171,7 +182,11 @@ impl Wal {
         });
         if offset.is_none() {
             let (file, handle) = self.pool.take_file(self.position, length)?;
-            self.live_files.push_back(LiveFile { file, start: self.position });
+            self.live_files.push_back(LiveFile {
+                file,
+                start: self.position,
+                fingerprint: Wrapping(0),
+            });
             self.current_file = Some(handle);
         }
         self.pool.reserve_space(self.position)?;

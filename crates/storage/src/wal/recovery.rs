@@ -1,11 +1,13 @@
 //! Reads the WAL back after a restart.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::Wrapping;
 
-use super::append::{decode_append, decode_position};
+use super::append::{decode_append, decode_position, get_fingerprint};
 use super::bounds::{BOUNDS_FILE, Bounds};
+use super::markers::Extent;
 use super::pool::DataFile;
-use super::{LiveFile, WalRecovery};
+use super::{LiveFile, WalRecovery, get_extent};
 use crate::disk::AlignedBuffer;
 use crate::{BLOCK_BYTES, Disk, OpenMode, StorageError};
 
@@ -15,6 +17,8 @@ pub struct RecoveredLog {
     pub live_files: VecDeque<LiveFile>,
     pub spare_files: Vec<DataFile>,
     pub end: u64,
+    /// The log as it was after each append.
+    pub extents: Vec<Extent>,
 }
 
 /// Reads every append within `bounds`. Bytes beyond them were never acknowledged, and are ignored
@@ -31,13 +35,15 @@ pub fn recover_log(disk: &dyn Disk, bounds: &Bounds) -> Result<RecoveredLog, Sto
         let file = files.remove(&start).ok_or_else(|| describe_gap(&log))?;
         let handle = disk.open_file(&file.get_name(), OpenMode::Direct)?;
         let mut bytes = buffer.read_prefix(&*handle, &file.get_name(), file.length)?;
-        log.live_files.push_back(LiveFile { file, start });
+        log.live_files.push_back(LiveFile { file, start, fingerprint: Wrapping(0) });
         // Where another file continues the log, this one may still hold a discarded append.
         while log.end < required_end && !files.contains_key(&log.end) {
             let length = decode_append(bytes, log.end, &mut log.recovery)
                 .ok_or_else(|| describe_gap(&log))?;
+            log.live_files.back_mut().expect("it was pushed").fingerprint += get_fingerprint(bytes);
             bytes = &bytes[length..];
             log.end += length as u64;
+            log.extents.push(get_extent(&log.live_files, log.end));
         }
     }
     if !bounds.has_lost_slot && log.end != bounds.end {

@@ -92,3 +92,18 @@ fn a_power_loss_at_any_write_is_not_a_restore() {
         assert!(!is_restored(disk), "seed {seed}");
     }
 }
+
+#[test]
+fn the_appends_that_one_restore_discarded_cannot_return_unnoticed() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut wal = create_wal(disk.clone());
+    let older_image = disk.get_image();
+    append_record(&mut wal);
+    let newer_image = disk.get_image();
+
+    disk.copy_image(older_image);
+    let (mut wal, _) = Wal::open(disk.clone(), WalOptions::default()).unwrap();
+    wal.append(&[WalRecord { group: 0, header: vec![2], body: "other".into() }]).unwrap();
+    disk.copy_files(&newer_image, CopyMode::REPLACE_ALL, |name| name.starts_with("wal-"));
+    assert!(is_restored(disk));
+}

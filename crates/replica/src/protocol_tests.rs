@@ -1,0 +1,199 @@
+//! Safety rules whose races need an exact order of messages. The test plays every peer of node 0.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::{ClusterMap, LedgerConfig, NodeId, NodeInfo, NodeState, Role, Time};
+use bursa_storage::MemoryDisk;
+
+use crate::message::{MembershipQuery, MembershipReply, Message, ShardMessage};
+use crate::raft_types::{
+    FIRST_INCARNATION, GENESIS, Membership, RaftMessage, RaftMessageKind, ReplicaId,
+    create_replica_id,
+};
+use crate::{Effect, Input, Node, NodeConfig, NodeOptions, Packet, create_state};
+
+const STEP: Duration = Duration::from_millis(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Node 0 of a shard on nodes 0 to 2. Node 3 holds no replica.
+struct TestNode {
+    node: Node,
+    now: Time,
+    sent_messages: Vec<ShardMessage>,
+}
+
+const fn get_id(node: NodeId) -> ReplicaId {
+    create_replica_id(node, FIRST_INCARNATION)
+}
+
+impl TestNode {
+    fn start(is_restored: bool) -> Self {
+        let info = NodeInfo {
+            host: "host".into(),
+            client_port: 0,
+            peer_port: 0,
+            zone: None,
+            state: NodeState::Active,
+        };
+        let initial_map = Arc::new(ClusterMap {
+            cluster_id: Default::default(),
+            version: 1,
+            ledger: LedgerConfig::new(1, 500),
+            currency_decimals: 2,
+            nodes: vec![info; 4],
+            placement: vec![vec![0, 1, 2]],
+            tokens: Vec::new(),
+        });
+        let disk = Arc::new(MemoryDisk::new());
+        create_state(disk.clone(), 0, &initial_map).unwrap();
+        if is_restored {
+            disk.copy_image(disk.get_image());
+        }
+        let options = NodeOptions::default();
+        let config = NodeConfig { node: 0, initial_map, recover: false, seed: 1, options };
+        let now = Time { monotonic: Duration::ZERO, unix_ms: 0 };
+        Self { node: Node::open(config, disk, now).unwrap(), now, sent_messages: Vec::new() }
+    }
+
+    /// Runs until node 0 has sent a message that `select` accepts.
+    #[track_caller]
+    fn wait_for_message<T>(&mut self, select: impl Fn(ShardMessage) -> Option<T>) -> T {
+        let deadline = self.now.monotonic + TIMEOUT;
+        loop {
+            if let Some(selected) = self.sent_messages.drain(..).find_map(&select) {
+                return selected;
+            }
+            assert!(self.now.monotonic < deadline, "no such message within {TIMEOUT:?}");
+            self.step();
+        }
+    }
+
+    fn step(&mut self) {
+        self.now.monotonic += STEP;
+        let mut effects = Vec::new();
+        self.node.poll(self.now, &mut effects).unwrap();
+        for effect in effects {
+            match effect {
+                Effect::Run(job) => self.node.handle(Input::Completion(job.run()), self.now),
+                Effect::Send { packet, .. } => {
+                    let messages = packet.messages.into_iter();
+                    self.sent_messages.extend(messages.filter_map(|message| match message {
+                        Message::Shard { message, .. } => Some(message),
+                        _ => None,
+                    }));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn wait_for_raft_message(&mut self, kind: RaftMessageKind) -> RaftMessage {
+        self.wait_for_message(|message| match message {
+            ShardMessage::Raft(message) if message.kind == kind => Some(message),
+            _ => None,
+        })
+    }
+
+    fn receive(&mut self, peer: NodeId, message: ShardMessage) {
+        let packet = Packet { messages: vec![Message::Shard { shard: 0, message }] };
+        self.node.handle(Input::Packet { peer, packet }, self.now);
+    }
+
+    /// The sender's log and commit are at genesis.
+    fn receive_raft_message(&mut self, peer: NodeId, kind: RaftMessageKind, term: u64) {
+        let message = RaftMessage {
+            kind,
+            from: get_id(peer),
+            to: get_id(0),
+            term,
+            log: GENESIS,
+            commit: GENESIS,
+            reject: false,
+            reject_hint: 0,
+            context: Default::default(),
+            entries: Vec::new(),
+        };
+        self.receive(peer, ShardMessage::Raft(message));
+    }
+
+    fn request_vote(&mut self, candidate: NodeId, term: u64) -> bool {
+        self.receive_raft_message(candidate, RaftMessageKind::Vote, term);
+        !self.wait_for_raft_message(RaftMessageKind::VoteResponse).reject
+    }
+
+    /// Waits for node 0's next query, and returns the reply of an intact peer in `term`.
+    fn prepare_reply(&mut self, peer: NodeId, term: u64) -> MembershipReply {
+        let nonce = self.wait_for_message(|message| match message {
+            ShardMessage::MembershipQuery(query) => Some(query.nonce),
+            _ => None,
+        });
+        MembershipReply {
+            nonce,
+            replica: get_id(peer),
+            term,
+            last_entry: GENESIS,
+            applied_index: GENESIS.index,
+            membership: Membership::from_voters([0, 1, 2].map(get_id).into()),
+            is_comparable: true,
+            is_restored: false,
+            is_membership_final: false,
+        }
+    }
+
+    fn query_finality(&mut self) -> bool {
+        let query = MembershipQuery { replica: get_id(3), nonce: 0, join_as: None };
+        self.receive(3, ShardMessage::MembershipQuery(query));
+        self.wait_for_message(|message| match message {
+            ShardMessage::MembershipReply(reply) => Some(reply.is_membership_final),
+            _ => None,
+        })
+    }
+
+    fn get_role(&self) -> Role {
+        self.node.get_status(self.now).replicas[0].role
+    }
+}
+
+/// Node 1 may hold its forgotten vote in term 5, so a vote for node 2 could elect a second leader.
+#[test]
+fn a_restored_replica_does_not_vote_again_in_the_current_term() {
+    let mut node = TestNode::start(true);
+    for peer in [1, 2] {
+        let reply = node.prepare_reply(peer, 5);
+        node.receive(peer, ShardMessage::MembershipReply(reply));
+    }
+    assert!(!node.request_vote(2, 5));
+    assert!(node.request_vote(2, 6));
+}
+
+/// A voter that has not applied the removal still needs this replica for a majority.
+#[test]
+fn a_removed_replica_votes_until_the_membership_is_final() {
+    let mut node = TestNode::start(false);
+    let membership = Membership::from_voters([1, 2, 3].map(get_id).into());
+    let reply = MembershipReply { membership, applied_index: 9, ..node.prepare_reply(1, 2) };
+    node.receive(1, ShardMessage::MembershipReply(reply.clone()));
+    assert!(node.request_vote(2, 3));
+
+    let reply = MembershipReply { is_membership_final: true, ..reply };
+    node.receive(1, ShardMessage::MembershipReply(reply));
+    assert_eq!(node.get_role(), Role::Recovering);
+}
+
+#[test]
+fn a_membership_is_final_only_once_every_voter_knows_it() {
+    let mut node = TestNode::start(false);
+    for (request, response) in [
+        (RaftMessageKind::PreVote, RaftMessageKind::PreVoteResponse),
+        (RaftMessageKind::Vote, RaftMessageKind::VoteResponse),
+    ] {
+        node.wait_for_raft_message(request);
+        node.receive_raft_message(1, response, 2);
+    }
+    assert_eq!(node.get_role(), Role::Leader);
+    for (voter, expected) in [(1, false), (2, true)] {
+        node.receive_raft_message(voter, RaftMessageKind::HeartbeatResponse, 2);
+        assert_eq!(node.query_finality(), expected, "after the response of node {voter}");
+    }
+}
