@@ -58,7 +58,7 @@ def wait_for_polls(page: Page, count: int) -> list[dict[str, Any]]:
 
 
 def edit_statuses(page: Page, edit: Callable[[dict[str, Any]], object]) -> None:
-    """Apply `edit` to each status, for states that a correct cluster does not reach."""
+    """Apply `edit` to each status, for states that take a bug or a disaster to reach."""
 
     def fulfill_route(route: Route) -> None:
         status = route.fetch().json()
@@ -228,8 +228,10 @@ def test_full_disks_stop_payments(page: Page, cluster: LocalCluster) -> None:
         settings = path.read_text().split("[tuning]")[0]
         path.write_text(f"{settings}\n[tuning]\ndisk_reserve_mib = {2**24}\n")
         cluster.start_node(node)
-    expect(page.get_by_role("status")).to_have_text("Payments are stopped · 3 nodes: disk full")
-    expect(get_shard_cells(page, 0).nth(1)).to_have_text("disk full")
+    expect(page.get_by_role("status")).to_have_text(
+        "Payments are stopped · 3 nodes: disk full · Degraded"
+    )
+    expect(get_shard_cells(page, 0).nth(1)).to_have_text("disk full, degraded")
     expect(page.locator("#problems")).to_contain_text("Disk full: node 0")
 
 
@@ -246,6 +248,23 @@ def test_halted_pair_and_audit_mismatch_are_critical(page: Page, cluster: LocalC
     expect(page.get_by_role("status")).to_have_class("badge critical")
     expect(page.locator("#audit")).to_have_text("Mismatch")
     expect(page.locator("#problems li")).to_contain_text(["by 0.70", "Pair halted: shard 2."])
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_problem"),
+    [
+        ({"health": "diverged", "leader": None, "serving": False}, "Diverged: shard 1."),
+        ({"recovery_phase": "rewound"}, "Rewound: shard 1."),
+    ],
+)
+def test_stopped_shard_is_named(
+    page: Page, cluster: LocalCluster, fields: dict[str, object], expected_problem: str
+) -> None:
+    open_dashboard(page, cluster)
+    edit_statuses(page, lambda status: status["shards"][1].update(fields))
+    expect(page.get_by_role("status")).to_have_text("Payments are stopped on 1 of 4 shards")
+    expect(page.locator("#problems")).to_contain_text(expected_problem)
+    expect(page.locator("#audit")).to_have_text("Unknown")
 
 
 def test_down_node_of_a_large_cluster_is_named(page: Page, data_directory: Path) -> None:

@@ -10,10 +10,17 @@ const AUDIT_AGE_MS_MAX = 25_000;
 /** Most severe first. Under one with `stopsPayments`, the shard saves no transfer. */
 const SHARD_CONDITIONS = [
   {
+    name: "diverged",
+    severity: "critical",
+    stopsPayments: true,
+    isPresent: (shard) => shard.health === "diverged",
+    advice: "Its replicas hold conflicting commits. Run bursa cluster recover-shard.",
+  },
+  {
     name: "no leader",
     severity: "critical",
     stopsPayments: true,
-    isPresent: (shard) => shard.leader == null,
+    isPresent: (shard) => shard.health === "leaderless",
     advice: "Bring back a majority of each shard's nodes.",
   },
   {
@@ -69,13 +76,13 @@ const SHARD_CONDITIONS = [
     name: "degraded",
     label: "Degraded",
     severity: "warning",
-    isPresent: (shard, cluster) => shard.leader != null && shard.caught_up_replicas < cluster.placement[shard.index].length,
-    advice: "A replica is missing or behind, so another failure may stop payments.",
+    isPresent: (shard) => shard.health === "degraded",
+    advice: "A replica is missing, behind or on an unhealthy node, so another failure may stop payments.",
   },
 ];
 
-export function getShardConditions(cluster, shard) {
-  return SHARD_CONDITIONS.filter(({ isPresent }) => isPresent(shard, cluster));
+export function getShardConditions(shard) {
+  return SHARD_CONDITIONS.filter(({ isPresent }) => isPresent(shard));
 }
 
 export function getNodeSeverity(node) {
@@ -100,9 +107,9 @@ export function isAuditCurrent({ audit, audit_age_ms: ageMs, shards }) {
 export function findProblems(cluster, status) {
   const problems = [
     ...findAuditProblems(cluster, status),
-    ...findStoppedPayments(cluster, status),
+    ...findStoppedPayments(status),
     ...findNodeProblems(cluster, status),
-    ...findShardProblems(cluster, status),
+    ...findShardProblems(status),
     ...findRefusals(status),
   ];
   return problems.toSorted((first, second) => SEVERITIES.indexOf(second.severity) - SEVERITIES.indexOf(first.severity));
@@ -116,8 +123,8 @@ function findAuditProblems(cluster, { audit }) {
   return [{ label: "Audit mismatch", severity: "critical", text }];
 }
 
-function findStoppedPayments(cluster, { shards }) {
-  const isStopped = (shard) => getShardConditions(cluster, shard).some(({ stopsPayments }) => stopsPayments);
+function findStoppedPayments({ shards }) {
+  const isStopped = (shard) => getShardConditions(shard).some(({ stopsPayments }) => stopsPayments);
   const count = shards.filter(isStopped).length;
   if (count === 0) return [];
   const extent = count < shards.length ? ` on ${formatInteger(count)} of ${formatCount(shards.length, "shard")}` : "";
@@ -136,9 +143,9 @@ function findNodeProblems(cluster, { nodes }) {
   });
 }
 
-function findShardProblems(cluster, { shards }) {
+function findShardProblems({ shards }) {
   return SHARD_CONDITIONS.flatMap(({ name, label, severity, isPresent, advice }) => {
-    const indexes = shards.filter((shard) => isPresent(shard, cluster)).map((shard) => shard.index);
+    const indexes = shards.filter((shard) => isPresent(shard)).map((shard) => shard.index);
     if (indexes.length === 0) return [];
     const subject = indexes.length === shards.length ? "every shard" : `shard${indexes.length > 1 ? "s" : ""} ${formatList(indexes)}`;
     return [{ label, severity, text: `${capitalizeText(name)}: ${subject}. ${advice}` }];

@@ -153,7 +153,7 @@ function describeNode(node) {
 }
 
 function renderShards(cluster, { shards }) {
-  const getSeverity = (shard) => getShardConditions(cluster, shard)[0]?.severity ?? "good";
+  const getSeverity = (shard) => getShardConditions(shard)[0]?.severity ?? "good";
   const sortByUrgency = (shards) =>
     [
       (shard) => shard.credited_per_second ?? 0,
@@ -162,7 +162,7 @@ function renderShards(cluster, { shards }) {
       (shard) => SEVERITIES.indexOf(getSeverity(shard)),
     ].reduce(sortByRank, shards);
   const createShardRow = (shard) => {
-    const state = getShardConditions(cluster, shard).map(({ name }) => name);
+    const state = getShardConditions(shard).map(({ name }) => name);
     return createRow(
       shard.index,
       createElement("span", `state ${getSeverity(shard)}`, state.join(", ") || "ok"),

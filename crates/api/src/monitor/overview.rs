@@ -5,8 +5,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bursa_client::ClientError;
 use bursa_protocol::{
-    Amount, ClusterMap, LATENCY_BOUNDS_MS, LatencyHistogram, NodeId, NodeStatus, ReplicaStatus,
-    Role, ShardId, ShardLoad, ShardSummary,
+    Amount, ClusterHealth, ClusterMap, LATENCY_BOUNDS_MS, LatencyHistogram, NodeId, NodeStatus,
+    ReplicaStatus, Role, ShardHealth, ShardId, ShardLoad, ShardSummary,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -87,6 +87,9 @@ pub(crate) enum Health {
 pub(crate) struct ShardOverview {
     index: ShardId,
     pub leader: Option<NodeId>,
+    /// `healthy`, `degraded`, `leaderless` or `diverged`.
+    #[schema(value_type = String)]
+    health: ShardHealth,
     /// The leader has loaded its state and answers requests.
     serving: bool,
     /// The leader's node is short of disk space, so the shard refuses new transfers.
@@ -101,10 +104,10 @@ pub(crate) struct ShardOverview {
     backlog: u64,
     /// The highest backlog in the last 5 s.
     backlog_peak: u64,
-    /// More is sent to the shard than its quota. The fee is still 0 if no sender bids.
+    /// Demand exceeded the quota in the last 5 s. The fee is still 0 if no sender bids.
     congested: bool,
     base_fee: Decimal,
-    /// The fee that gets a transfer through to the shard, from the source where that is highest.
+    /// The fee that got a transfer through to the shard from every source, in the last 5 s.
     current_fee: Decimal,
     outbox_receipts: u64,
     oldest_receipt_age_blocks: u64,
@@ -133,11 +136,14 @@ impl Overview {
         let interval = previous
             .filter(|previous| time - previous.sample.time < RATE_INTERVAL_MAX)
             .map(|previous| Interval { start: &previous.sample, end: &sample });
+        let health = ClusterHealth::new(map, statuses.iter().flat_map(|(_, status)| status));
         let congestion_fees = get_congestion_fees(&groups);
         let shards: Vec<_> = (0..)
             .zip(&groups)
             .map(|(shard, group)| {
-                group.create_overview(shard, congestion_fees[shard as usize], &sample, interval)
+                let (health, fee) =
+                    (health.shards[shard as usize], congestion_fees[shard as usize]);
+                group.create_overview(shard, health, fee, &sample, interval)
             })
             .collect();
         let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -262,6 +268,7 @@ impl<'a> Group<'a> {
     fn create_overview(
         &self,
         index: ShardId,
+        health: ShardHealth,
         congestion_fee: Option<Amount>,
         sample: &Sample,
         interval: Option<Interval>,
@@ -273,6 +280,7 @@ impl<'a> Group<'a> {
         ShardOverview {
             index,
             leader: leader.map(|(node, _)| node),
+            health,
             serving: load.is_some(),
             disk_full: leader
                 .and_then(|(node, _)| sample.nodes.get(&node))
