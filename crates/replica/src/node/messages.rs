@@ -6,6 +6,7 @@ use bursa_protocol::{CLUSTER_MAP_SHARD, NodeId, ShardId};
 
 use super::Node;
 use crate::Packet;
+use crate::context::NodeContext;
 use crate::executor::{ShardExecutor, ShardInput};
 use crate::message::{Health, Message, PairEnvelope, Report, RoutedMessage};
 
@@ -35,8 +36,12 @@ impl Node {
                 self.receive_routed_message(peer, message)
             }
             Message::Routed { target, is_relayed, message } => {
-                let paths = &host.context.router.paths;
-                let hop = if is_relayed { target } else { paths.choose_second_hop(peer, target) };
+                let NodeContext { router, peers, .. } = &host.context;
+                let hop = if is_relayed {
+                    target
+                } else {
+                    router.paths.choose_second_hop(peer, target, peers, host.get_time())
+                };
                 let message = Message::Routed { target, is_relayed: true, message };
                 host.enqueue_message(hop, message, false);
             }

@@ -119,8 +119,15 @@ impl Paths {
 
     /// Returns where a first hop passes a message from `peer`. A detour turns here, so that it
     /// reaches `target` on another link than either corner's, and a reply retraces it.
-    pub fn choose_second_hop(&self, peer: NodeId, target: NodeId) -> NodeId {
-        self.get_second_hop(peer, self.node, target)
+    pub fn choose_second_hop(
+        &self,
+        peer: NodeId,
+        target: NodeId,
+        peers: &Peers,
+        now: Duration,
+    ) -> NodeId {
+        let turn = self.get_second_hop(peer, self.node, target);
+        [turn, target].into_iter().find(|&hop| peers.get(hop).is_reachable(now)).unwrap_or(turn)
     }
 
     fn get_second_hop(&self, source: NodeId, first_hop: NodeId, target: NodeId) -> NodeId {
@@ -157,11 +164,15 @@ impl Paths {
         }
 
         let is_reachable = |hop| peers.get(hop).is_reachable(now);
-        let detours = (0..self.targets.len() as NodeId).filter(|&hop| {
+        let is_on_grid = |hop| {
             self.is_neighbor(hop)
-                && is_reachable(hop)
-                && self.classify_path(target, hop) == PathKind::Detour
                 && (self.get_second_hop(self.node, hop, target) as usize) < self.targets.len()
+        };
+        // Where the grid has gaps, a connection to a Raft peer may be the only other way.
+        let detours = (0..self.targets.len() as NodeId).filter(|&hop| {
+            is_reachable(hop)
+                && self.classify_path(target, hop) == PathKind::Detour
+                && (failed_round_count > 0 || is_on_grid(hop))
         });
         hops.extend(detours.choose_multiple(rng, DETOUR_COUNT));
         let bypass_period = self.targets.len().div_ceil(BYPASSING_NODE_COUNT);
@@ -299,7 +310,8 @@ mod tests {
             (0..NODE_COUNT).map(|node| Paths::new(node, NODE_COUNT as usize, true)).collect();
         // Returns the hops after `source`, unless one is missing from the incomplete last row.
         let trace_path = |source, first_hop: NodeId, target| {
-            let second_hop = nodes.get(first_hop as usize)?.choose_second_hop(source, target);
+            let second_hop =
+                nodes.get(first_hop as usize)?.get_second_hop(source, first_hop, target);
             let mut path = vec![source, first_hop, second_hop, target];
             path.dedup();
             (second_hop < NODE_COUNT).then_some(path)
