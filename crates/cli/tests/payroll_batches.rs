@@ -3,7 +3,9 @@
 mod support;
 
 use std::process::Stdio;
+use std::time::{Duration, SystemTime};
 
+use bursa_payroll::{FileOptions, Overrides, Payroll, read_rows};
 use bursa_protocol::{AccountId, Amount, Transfer, Wait};
 use ring::digest::{SHA256, digest};
 use rustix::process::{Pid, Signal, kill_process};
@@ -85,6 +87,41 @@ fn a_rerun_says_what_was_paid_before_and_the_ledger_lists_the_batch() {
         .run_command("payroll show --from 0 --batch JAN")
         .assert_code(1)
         .assert_contains("\"jan\"");
+}
+
+#[test]
+fn a_batch_that_was_completed_over_a_day_ago_is_not_this_months_payout() {
+    let cluster = start_cluster("");
+    run_payroll(&cluster, "run", "salaries", JANUARY).assert_code(0);
+    let find_problems = |hours, rows: &str, overrides| {
+        let options = FileOptions {
+            currency: cluster.client.get_currency(),
+            sheet_name: None,
+            trusts_columns: false,
+            decimal_separator: None,
+            expected_row_count: None,
+            expected_total: None,
+        };
+        let rows =
+            read_rows(format!("reference,account,amount\n{rows}").as_bytes(), &options).unwrap();
+        let now = SystemTime::now() + Duration::from_hours(hours);
+        cluster.block_on(async {
+            let payer = cluster.client.get_account(0).await.unwrap().unwrap();
+            let mut payroll =
+                Payroll::load(cluster.client.clone(), payer, "salaries", rows, now).await.unwrap();
+            let problems = payroll.find_refusals(overrides).await.unwrap();
+            problems
+                .into_iter()
+                .chain(payroll.check_replay_age())
+                .map(|problem| problem.message)
+                .collect::<String>()
+        })
+    };
+    let (extended, none) = (format!("{JANUARY}E-4,4,1\n"), Overrides::default());
+    assert_eq!([JANUARY, &extended].map(|rows| find_problems(23, rows, none)), ["", ""]);
+    assert!(find_problems(25, JANUARY, none).contains("this run pays nobody"));
+    assert!(find_problems(25, &extended, none).contains("pass --reopen"));
+    assert_eq!(find_problems(25, &extended, Overrides { reopens_batch: true, ..none }), "");
 }
 
 #[test]

@@ -55,7 +55,7 @@ pub fn read_account_rows(
 
 fn find_damage(external_id: &str, is_single_column: bool) -> Option<&'static str> {
     static FOOTER: LazyLock<Regex> = LazyLock::new(|| {
-        compile_pattern(r"^(```|~~~|# |//|\(?[0-9]+ (?i-u:rows?|records?|accounts?)( [a-z]+)?\)?$)")
+        compile_pattern(r"^(# |//|\(?[0-9]+ (?i-u:rows?|records?|accounts?)( [a-z]+)?\)?$)")
     });
     if is_total_label(external_id) {
         Some("marks a total row")
@@ -113,7 +113,7 @@ mod tests {
             ("external_id\n2-Jan", "line 2", "date"),
             ("external_id\n\"1,234\"", "line 2", "formatted number"),
             ("external_id\nann\nExternal ID", "line 3", "repeats the header"),
-            ("```csv\nexternal_id,name\nann,a\n```", "line 4", "markup"),
+            ("```csv\nexternal_id,name\nann,a\n```", "line 4", "Markdown fence"),
             ("| external_id |\n|---|\n| ann |", "line 2", "markup"),
             ("external_id\nann\n(1 row)", "line 3", "footer"),
             ("external_id\na\u{AD}nn", "line 2", "invisible"),

@@ -6,6 +6,7 @@ use bursa_client::{AmountError, Currency};
 use bursa_protocol::Amount;
 use regex::Regex;
 
+use crate::normalize::normalize_appearance;
 use crate::spreadsheet::{
     SCIENTIFIC_NOTATION_CAUSE, compile_pattern, is_date, is_scientific_notation,
 };
@@ -96,9 +97,11 @@ pub fn resembles_amount(cell: &str) -> bool {
         let (symbols, groups) =
             (String::from_iter(CURRENCY_SYMBOLS), String::from_iter(GROUP_SEPARATORS));
         let affix = format!("([-+−(){symbols}{groups}]|[A-Z]{{3}})*");
-        compile_pattern(&format!("^{affix}[.,]?[0-9][0-9.,{groups}]*([eE][-+]?[0-9]+)?{affix}$"))
+        compile_pattern(&format!(
+            "^{affix}[.,]?[0-9][0-9.,{groups}]*([eE][-+]?[0-9]+)?{affix}( [^0-9 ]+)?$"
+        ))
     });
-    PATTERN.is_match(cell) && !is_date(cell)
+    PATTERN.is_match(&normalize_appearance(cell)) && !is_date(cell)
 }
 
 /// Whether `cell` resembles an amount and has two decimal places, unlike a count or a year.

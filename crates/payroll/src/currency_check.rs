@@ -2,6 +2,7 @@
 
 use crate::Problem;
 use crate::amount::{CURRENCY_SYMBOLS, find_currency_symbol};
+use crate::normalize::normalize_appearance;
 use crate::sheet::{Sheet, SheetRow};
 
 const COLUMN_WORDS: [&str; 10] = [
@@ -66,7 +67,7 @@ impl CurrencyColumn {
             return None;
         }
         let (first, first_line) = self.first.get_or_insert_with(|| (value.into(), line));
-        if !first.eq_ignore_ascii_case(value) {
+        if !normalize_appearance(first).eq_ignore_ascii_case(&normalize_appearance(value)) {
             return Some(format!("differs from {first:?} on line {first_line}"));
         }
         let (_, symbol) =

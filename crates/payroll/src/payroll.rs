@@ -55,7 +55,7 @@ pub enum RowState {
 }
 
 impl Payroll {
-    /// Looks up each row of `batch`. Moves no money.
+    /// Looks up the batch and each of its rows. Moves no money.
     ///
     /// `payer` must be read before the call. Transfers of an interrupted run that land in between
     /// then cannot count as both debited and outstanding.
@@ -64,6 +64,7 @@ impl Payroll {
         payer: Account,
         batch_name: &str,
         rows: Vec<Row>,
+        now: SystemTime,
     ) -> Result<Self, ClientError> {
         let batch_client = client.create_payroll_client(payer.id, batch_name);
         let mut page = batch_client.get_batch().await?;
@@ -79,7 +80,7 @@ impl Payroll {
         for entries in entries.chunks_mut(LOOKUP_ROW_COUNT) {
             resolve_external_ids(&client, entries).await?;
         }
-        let local_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let local_time = now.duration_since(UNIX_EPOCH).unwrap_or_default();
         let mut payroll = Self {
             content: compute_content(&entries),
             batch: page.batches.pop(),

@@ -28,6 +28,9 @@ const TOTAL_LABELS: [&str; 14] = [
     "合計",
 ];
 
+/// Those of the labels that are nobody's name, and so mark a total also beside other words.
+const TOTAL_WORDS: [&str; 5] = ["total", "totals", "subtotal", "summe", "gesamt"];
+
 pub(crate) fn trim_cell(cell: &str) -> &str {
     cell.trim_matches(|character: char| {
         character.is_whitespace() || matches!(character, '\u{200B}' | '\u{FEFF}' | '\u{1A}')
@@ -106,10 +109,13 @@ pub(crate) fn is_formatted_number(text: &str) -> bool {
 
 /// A total row may sum the account column too, which makes it look like a payment.
 pub(crate) fn is_total_label(text: &str) -> bool {
-    let is_label = |label: &str| TOTAL_LABELS.iter().any(|total| total.eq_ignore_ascii_case(label));
+    let is_among =
+        |labels: &[&str], text: &str| labels.iter().any(|label| label.eq_ignore_ascii_case(text));
     let label = text.trim_end_matches([':', '.', ' ']);
     let mut words = label.split([' ', ':']);
-    is_label(label) || words.next().into_iter().chain(words.next_back()).any(is_label)
+    let outer_words = [words.next(), words.next_back()];
+    is_among(&TOTAL_LABELS, label)
+        || outer_words.into_iter().flatten().any(|word| is_among(&TOTAL_WORDS, word))
 }
 
 pub(crate) fn is_date(text: &str) -> bool {

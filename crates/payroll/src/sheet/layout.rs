@@ -7,6 +7,21 @@ use crate::Problem;
 use crate::amount::{has_cents, resembles_amount};
 use crate::spreadsheet::{is_total_label, trim_cell};
 
+const MONTH_NAMES: [&str; 12] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september",
+    "october",
+    "november",
+    "december",
+];
+
 /// A required column, which may have any of several names.
 #[derive(Clone, Copy)]
 pub struct Column {
@@ -85,6 +100,9 @@ impl Layout {
         if let Origin::Workbook { problem: Some(problem), .. } = row.origin {
             return Err(problem.into());
         }
+        if row.get_cell(0).starts_with("```") {
+            return Err("the row is a Markdown fence; delete it".into());
+        }
         let is_blank = |cell| trim_cell(cell).is_empty();
         if !row.cells.iter().skip(self.names.len()).all(is_blank) {
             let advice = match row.origin {
@@ -131,8 +149,10 @@ impl Layout {
     /// Whether a row outside the table could be data, also if it has another delimiter or is
     /// quoted as a whole.
     pub fn could_hold_data(&self, row: &SheetRow) -> bool {
-        let could_be_data =
-            |cells: &[String]| self.matches_columns(cells) || self.resembles_shifted_payment(cells);
+        let could_be_data = |cells: &[String]| {
+            (self.matches_columns(cells) && !self.is_title(cells))
+                || self.resembles_shifted_payment(cells)
+        };
         let cells: Vec<String> = row.cells.iter().map(String::from).collect();
         let source = match row.origin {
             // A stray quote would hide the delimiters after it.
@@ -161,6 +181,22 @@ impl Layout {
         let has_reference = get_values(ColumnKind::Reference).next().is_some();
         get_values(ColumnKind::Amount).any(resembles_amount)
             && get_values(ColumnKind::Account).any(|value| has_reference || is_one_word(value))
+    }
+
+    /// Whether `cells`, although they fit the columns, are a total, a date or an address.
+    fn is_title(&self, cells: &[String]) -> bool {
+        let get_value = |kind| self.get_values(cells, kind).next().unwrap_or_default();
+        let [reference, payee, amount] =
+            [ColumnKind::Reference, ColumnKind::Account, ColumnKind::Amount].map(get_value);
+        let is_sentence = cells.iter().any(|cell| cell.starts_with(' '));
+        let is_year =
+            amount.len() == 4 && amount.parse().is_ok_and(|year: u16| (2020..2100).contains(&year));
+        let has_words = !reference.contains(|c: char| c.is_ascii_digit())
+            && payee.contains(char::is_alphabetic);
+        let is_date = is_year && MONTH_NAMES.iter().any(|month| month.eq_ignore_ascii_case(payee));
+        let is_phrase = is_sentence
+            && (payee.contains(' ') || (is_year && !payee.contains(|c: char| c.is_ascii_digit())));
+        is_total_label(reference) || (has_words && !has_cents(amount) && (is_date || is_phrase))
     }
 
     /// Whether `cells` could be a payment whose columns are in another order.

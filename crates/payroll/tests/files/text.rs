@@ -37,6 +37,10 @@ fn a_flag_or_a_matching_total_confirms_separate_cells() {
 fn ordinary_files_need_no_flag() {
     let files = [
         format!("Acme Ltd\nPayroll, January 2027\nCreated,by Ann,2027-01-28\n{HEADER}\nE-1,e1,100"),
+        format!(
+            "\"Payroll, January 28, 2027\"\nAcme, Inc., 2027\nPayroll,January,2027\n{HEADER}\nE-1,e1,100"
+        ),
+        format!("Acme Ltd, 12 High Street, 10115\nTotal,1,100.00\n{HEADER}\nSuma Rao,e1,100"),
         format!("Total,,100.00\n{HEADER}\nE-1,e1,100"),
         format!("{HEADER},note,team\nE-1,e1,100\n"),
         format!("{HEADER},note\nE-1,e1,100,\"Smith, Ann said \"\"thanks\"\"\"\n"),
@@ -63,6 +67,10 @@ fn a_payment_above_the_header_is_refused() {
     let rows = [
         "E-1,e1,100.00",
         "E-1,e1,-5",
+        "E-1, e1, 2027",
+        "ann,ann,2027",
+        "E-1,e1,100 euros",
+        "E-1,e1,１００",
         ",e1,100",
         "E-1;e1;100,00",
         "\"E-1,e1,100\"",

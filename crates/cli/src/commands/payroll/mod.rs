@@ -6,7 +6,7 @@ mod report;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, ensure};
 use bursa_payroll::{
@@ -185,7 +185,14 @@ impl Source {
         let from = self.batch.from.resolve_id(&context.client).await?;
         let payer =
             context.client.get_account(from).await?.ok_or_else(|| create_not_found(from))?;
-        Ok(Ok(Payroll::load(context.client.clone(), payer, &self.batch.name, rows).await?))
+        Ok(Ok(Payroll::load(
+            context.client.clone(),
+            payer,
+            &self.batch.name,
+            rows,
+            SystemTime::now(),
+        )
+        .await?))
     }
 
     fn create_results_file(&self) -> anyhow::Result<Option<File>> {
