@@ -83,11 +83,12 @@ Safety rules of the replica were switched off one at a time, for seeds 0 to 2,99
 | A suspect replica votes only for logs at or above the best one | 7 |
 | WAL damage makes a replica distrust itself | 0; a scripted test fails |
 | The fix of bug 1 | 0; a scripted test fails |
-| A suspect replica does not vote again in its current term | 0 |
-| A removed replica waits until every voter knows the membership | 0 |
+| A suspect replica does not vote again in its current term | 0; a scripted test fails |
+| A removed replica waits until every voter knows the membership | 0; two scripted tests fail |
 
 The rollback row was 0 of about 700 seeds until the rollback was made to follow a commit on two
-replicas. The last two rows are gaps: 3,000 seeds do not reach the races that they guard against.
+replicas. The races of the last two rows need a message that is delayed across a restore or a
+membership change, so `replica/src/protocol_tests.rs` plays the peers of one node.
 
 With source-based coverage, 4,000 seeds ran 96.5% of the lines of `replica`, `ledger` and
 `storage`. The rest was mostly input validation and the alternative congestion policies, but also
