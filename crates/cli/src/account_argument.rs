@@ -22,8 +22,8 @@ impl AccountArgument {
             Self::Id(id) => return Ok(*id),
             Self::ExternalId(external_id) => external_id,
         };
-        let account = client.find_accounts(vec![external_id.clone()]).await?.pop().flatten();
-        Ok(account.ok_or_else(|| NotFound(format!("account with external id {external_id:?}")))?.id)
+        let account = client.resolve_external_ids(vec![external_id.clone()]).await?.pop().flatten();
+        Ok(account.ok_or_else(|| NotFound(format!("account with external id {external_id:?}")))?)
     }
 }
 

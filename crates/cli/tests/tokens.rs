@@ -164,12 +164,14 @@ fn both_protocols_enforce_scopes_and_accounts() {
         (&employer, &cancel(1), Value::Null, 200),
         (&employer, &cancel(2), Value::Null, 403),
         (&employer, "GET /v1/accounts/6/statement.csv", Value::Null, 200),
+        (&employer, "GET /v1/accounts/6/statement", Value::Null, 200),
         (&employer, "GET /v1/accounts/2", Value::Null, 403),
         (&employer, "GET /v1/accounts/2/statement", Value::Null, 403),
         (&employer, "GET /v1/shards/1/events", Value::Null, 403),
         (&employer, "GET /v1/audit", Value::Null, 403),
         (&employer, "GET /v1/status", Value::Null, 403),
         (&employer, "POST /v1/mint", create_mint(1), 403),
+        (&cluster.nodes.get_client_config().token, &cancel(99), Value::Null, 404),
         (&minter, "POST /v1/mint?wait=credited", create_mint(1), 200),
         (&minter, "POST /v1/mint", create_mint(2), 403),
         (&minter, "POST /v1/transfers", create_batch(&[1]), 403),
@@ -184,6 +186,8 @@ fn both_protocols_enforce_scopes_and_accounts() {
     for (name, command, expected) in [
         ("employer", "transfer --from 1 --to 2 --amount 0.01", 0),
         ("employer", "transfer --from 2 --to 1 --amount 0.01", 2),
+        ("employer", "statement 6", 0),
+        ("employer", "cancel 6 019b7c1e-4a52-7c3e-9f10-5d2a8b6c4e71", 0),
         ("employer", "balance 2", 2),
         ("minter", "mint --to 1 --amount 0.01", 0),
         ("minter", "mint --to 2 --amount 0.01", 2),
@@ -213,6 +217,24 @@ fn both_protocols_enforce_scopes_and_accounts() {
         .run_command("token create a --account 99")
         .assert_code(2)
         .assert_contains("99 does not exist");
+}
+
+#[test]
+fn admin_actions_are_logged_with_the_name_of_their_token() {
+    let cluster = TestCluster::launch(TestDirectory::init_cluster(1, INIT_FLAGS));
+    let token = create_token(&cluster, "carol", "--scope admin");
+    assert_eq!(call_node(&cluster, 0, &token, "POST /v1/mint", create_mint(1)), 200);
+    cluster.run_command("account freeze 3 --config carol.toml").assert_code(0);
+    cluster.run_command("token revoke carol").assert_code(0);
+    for (name, action) in
+        [("carol", "from issuer to 1"), ("carol", "freeze account 3"), ("admin", "revoke token")]
+    {
+        wait_until("the action is logged", || {
+            let log = std::fs::read_to_string(cluster.nodes.get_log_path(0)).unwrap();
+            log.lines()
+                .any(|line| line.contains(&format!("token={name:?}")) && line.contains(action))
+        });
+    }
 }
 
 #[test]

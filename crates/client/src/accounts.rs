@@ -41,6 +41,45 @@ impl Client {
         Self::run_by_shard(external_ids, get_shard, run_batch).await
     }
 
+    /// Returns each id whose account exists, in order. A token that is limited to certain accounts
+    /// may use this and [`Self::resolve_external_ids`] for any payee.
+    pub async fn resolve_accounts(
+        &self,
+        accounts: Vec<AccountId>,
+    ) -> Result<Vec<Option<AccountId>>, ClientError> {
+        let run_batch = |shard, accounts: Vec<AccountId>| {
+            self.fetch_ids(shard, accounts.len(), LedgerOperation::ResolveAccounts { accounts })
+        };
+        Self::run_by_shard(accounts, |&account| self.get_shard(account), run_batch).await
+    }
+
+    /// Returns the account id of each external id, in order.
+    pub async fn resolve_external_ids(
+        &self,
+        external_ids: Vec<String>,
+    ) -> Result<Vec<Option<AccountId>>, ClientError> {
+        validate_external_ids(&external_ids)?;
+        let run_batch = |shard, external_ids: Vec<String>| {
+            self.fetch_ids(
+                shard,
+                external_ids.len(),
+                LedgerOperation::ResolveExternalIds { external_ids },
+            )
+        };
+        let get_shard = |id: &String| get_external_id_shard(id, self.get_shard_count());
+        Self::run_by_shard(external_ids, get_shard, run_batch).await
+    }
+
+    async fn fetch_ids(
+        &self,
+        shard: ShardId,
+        count: usize,
+        operation: LedgerOperation,
+    ) -> Result<Vec<Option<AccountId>>, ClientError> {
+        let response = self.execute_ledger(shard, operation).await?;
+        match_response!(response, Response::AccountIds(ids) if ids.len() == count => ids)
+    }
+
     /// Returns the account of each external id, in order, and creates those that are missing.
     pub async fn create_accounts(
         &self,

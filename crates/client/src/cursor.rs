@@ -6,10 +6,11 @@
 //! still a prefix of the history, whichever way the history was rewound or replaced.
 
 use bursa_protocol::{
-    AccountId, Event, PAGE_LENGTH_MAX, Record, ShardId, StatementCursor, StatementPage,
-    format_account, parse_digits,
+    AccountId, Event, EventChecksum, HistoryQuery, Operation, PAGE_LENGTH_MAX, Response, ShardId,
+    StatementCursor, StatementPage, format_account, parse_digits,
 };
 
+use crate::error::match_response;
 use crate::{Client, ClientError};
 
 /// A page, and the cursor that resumes after it.
@@ -42,10 +43,17 @@ impl Client {
         let first_index = position.event_index - u64::from(overlap);
         let length = if limit == PAGE_LENGTH_MAX { limit } else { limit.saturating_add(overlap) };
         let mut events = self.get_events(shard, first_index, length).await?;
-        self.verify_position(shard, position, events.first().filter(|_| overlap > 0)).await?;
+        self.verify_position(
+            shard,
+            position,
+            events.first().filter(|_| overlap > 0).map(Event::get_checksum),
+        )
+        .await?;
         let next_index = first_index + events.len() as u64;
-        let next_cursor =
-            encode_cursor(shard.into(), &[next_index, self.get_anchor(events.last())]);
+        let next_cursor = encode_cursor(
+            shard.into(),
+            &[next_index, self.get_anchor(events.last().map(Event::get_checksum))],
+        );
         events.drain(..overlap as usize);
         Ok(Page { content: events, next_cursor })
     }
@@ -63,10 +71,10 @@ impl Client {
         };
         let StatementCursor { event_index, balance } = content.next_cursor;
         let previous = match content.events.last() {
-            Some(&last) if last.index + 1 == event_index => Some(last),
-            _ => self.get_previous_event(self.get_shard(account), event_index).await?,
+            Some(last) if last.index + 1 == event_index => Some(last.get_checksum()),
+            _ => self.get_previous_checksum(self.get_shard(account), event_index).await?,
         };
-        let anchor = self.get_anchor(previous.as_ref());
+        let anchor = self.get_anchor(previous);
         Ok(Some(Page {
             content,
             next_cursor: encode_cursor(account, &[event_index, balance, anchor]),
@@ -86,26 +94,28 @@ impl Client {
             create_foreign_error(&format!("the statement of account {}", format_account(account)))
         })?;
         let shard = self.get_shard(account);
-        let previous = self.get_previous_event(shard, position.event_index).await?;
-        self.verify_position(shard, position, previous.as_ref()).await?;
+        let previous = self.get_previous_checksum(shard, position.event_index).await?;
+        self.verify_position(shard, position, previous).await?;
         Ok(Some(StatementCursor { event_index: position.event_index, balance }))
     }
 
-    async fn get_previous_event(
+    async fn get_previous_checksum(
         &self,
         shard: ShardId,
         event_index: u64,
-    ) -> Result<Option<Event>, ClientError> {
+    ) -> Result<Option<EventChecksum>, ClientError> {
         let Some(previous_index) = event_index.checked_sub(1) else { return Ok(None) };
-        Ok(self.get_events(shard, previous_index, 1).await?.pop())
+        let query = HistoryQuery::GetEventChecksum { index: previous_index };
+        let response = self.execute(shard, Operation::History(query)).await?;
+        match_response!(response, Response::EventChecksum(checksum) => checksum)
     }
 
-    /// `previous` is the event that the history has just before `position`.
+    /// `previous` is the checksum of the event that the history has just before `position`.
     async fn verify_position(
         &self,
         shard: ShardId,
         position: Position,
-        previous: Option<&Event>,
+        previous: Option<EventChecksum>,
     ) -> Result<(), ClientError> {
         let fault = match (position.anchor, previous) {
             (_, None) if position.event_index > 0 => "is past the end of",
@@ -125,7 +135,7 @@ impl Client {
     async fn precedes_every_recovery(
         &self,
         shard: ShardId,
-        event: &Event,
+        event: EventChecksum,
     ) -> Result<bool, ClientError> {
         let recovery = self.get_shard_status(shard).await?.summary.recovery;
         Ok(match (recovery.recovery_count, recovery.last_intact_entry) {
@@ -135,15 +145,11 @@ impl Client {
         })
     }
 
-    /// An event's time and id distinguish it from those of other clusters. Before the first
-    /// event, the cluster's id does.
-    fn get_anchor(&self, previous: Option<&Event>) -> u64 {
-        let Some(Event { stamp, record, .. }) = previous else {
-            return compute_checksum(<[u64; 2]>::from(self.get_map().cluster_id.as_u64_pair()));
-        };
-        let Record { id, from, to, amount, .. } = *record;
-        let (id_high, id_low) = id.as_u64_pair();
-        compute_checksum([stamp.height, stamp.unix_ms, id_high, id_low, from, to, amount])
+    /// Before the first event, the cluster's id distinguishes a history from others.
+    fn get_anchor(&self, previous: Option<EventChecksum>) -> u64 {
+        previous.map(|checksum| checksum.value).unwrap_or_else(|| {
+            compute_checksum(<[u64; 2]>::from(self.get_map().cluster_id.as_u64_pair()))
+        })
     }
 }
 

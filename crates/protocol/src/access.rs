@@ -149,13 +149,16 @@ impl TokenInfo {
             }
             // The empty read with which every client finds a leader.
             GetBlocks { first_height: u64::MAX } => Ok(()),
-            GetQuote { .. } if self.scope == Scope::Mint => Ok(()),
-            GetQuote { .. } => self.require_scope(Scope::Read),
-            FindAccounts { .. }
+            // What a payer needs to know of a payee.
+            GetQuote { .. }
             | GetIdPaddings
-            | GetBalances { .. }
-            | GetBlocks { .. }
-            | Audit { .. } => self.require_whole_cluster(Scope::Read),
+            | ResolveAccounts { .. }
+            | ResolveExternalIds { .. } => {
+                self.require_scope(Scope::Mint).or(self.require_scope(Scope::Read))
+            }
+            FindAccounts { .. } | GetBalances { .. } | GetBlocks { .. } | Audit { .. } => {
+                self.require_whole_cluster(Scope::Read)
+            }
         }
     }
 
@@ -187,6 +190,7 @@ impl TokenInfo {
             | GetStatement { account, .. } => {
                 self.require_scope(Scope::Read).and(self.require_accounts([account]))
             }
+            GetEventChecksum { .. } => self.require_scope(Scope::Read),
             GetEvents { .. } => self.require_whole_cluster(Scope::Read),
         }
     }
@@ -334,6 +338,7 @@ mod tests {
             (Ledger(GetAccounts { accounts: vec![1] }), "xxx..xx."),
             (Ledger(GetAccounts { accounts: vec![1, 2] }), "xxx....."),
             (Ledger(GetBalances { first_index: 0, limit: 1 }), "xxx....."),
+            (Ledger(ResolveAccounts { accounts: vec![2] }), "xxxx.xxx"),
             (Ledger(Audit { epoch: 0 }), "xxx....."),
             (Ledger(GetBlocks { first_height: u64::MAX }), "xxxxxxxx"),
             (get_statement(1), "xxx..xx."),

@@ -191,6 +191,25 @@ pub struct Event {
     pub record: Record,
 }
 
+/// Identifies an event without revealing its record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventChecksum {
+    pub stamp: Stamp,
+    pub value: u64,
+}
+
+impl Event {
+    /// The event's time and id distinguish it from those of other clusters and rewound histories.
+    pub fn get_checksum(&self) -> EventChecksum {
+        let (Stamp { height, unix_ms }, Record { id, from, to, amount, .. }) =
+            (self.stamp, self.record);
+        let (id_high, id_low) = id.as_u64_pair();
+        let values = [height, unix_ms, id_high, id_low, from, to, amount];
+        let value = crc32fast::hash(values.map(u64::to_le_bytes).as_flattened()).into();
+        EventChecksum { stamp: self.stamp, value }
+    }
+}
+
 /// The position of a statement page. Carrying the balance spares the history from storing one
 /// per record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

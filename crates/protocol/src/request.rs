@@ -66,7 +66,8 @@ pub enum LedgerOperation {
         transfers: Vec<Transfer>,
         wait: Wait,
     },
-    /// Answered with `Cancelled`.
+    /// Answered with `Cancelled`. Fails, and settles nothing, if the id is unused and either the
+    /// payer does not exist or the disk is full.
     Cancel { from: AccountId, id: TransferId },
     /// Answered with `AccountsCreated`, in request order.
     CreateAccounts {
@@ -99,6 +100,16 @@ pub enum LedgerOperation {
     Payroll(Box<PayrollRequest>),
     /// Answered with `IdPaddings`: the forms of the shard's padded numeric external ids.
     GetIdPaddings,
+    /// Like `GetAccounts`, but answered with `AccountIds`, which reveal no balance.
+    ResolveAccounts {
+        #[serde(deserialize_with = "decode_batch")]
+        accounts: Vec<AccountId>,
+    },
+    /// Like `FindAccounts`, but answered with `AccountIds`.
+    ResolveExternalIds {
+        #[serde(deserialize_with = "decode_batch")]
+        external_ids: Vec<String>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +126,8 @@ pub enum HistoryQuery {
     GetEvents { first_index: u64, limit: u32 },
     /// Starts at genesis without a `cursor`. Answered with `Statement`.
     GetStatement { account: AccountId, cursor: Option<StatementCursor>, limit: u32 },
+    /// Answered with `EventChecksum`. Verifies a cursor without revealing another account's event.
+    GetEventChecksum { index: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,6 +158,9 @@ pub enum Response {
     TokensCommitted,
     Payroll(PayrollResponse),
     IdPaddings(Vec<IdPadding>),
+    AccountIds(Vec<Option<AccountId>>),
+    /// Absent past the end of the history.
+    EventChecksum(Option<EventChecksum>),
     /// Ends the request. Transfers without a result so far have an unknown outcome.
     Failed(RequestError),
 }

@@ -1,8 +1,8 @@
 use anyhow::Context as _;
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    AccountId, ISSUER_ACCOUNT, PAGE_LENGTH_MAX, Record, RecordKind, RejectReason, StatementCursor,
-    TransferId, TransferResult,
+    AccountId, ISSUER_ACCOUNT, PAGE_LENGTH_MAX, Record, RecordKind, RejectReason, RequestError,
+    StatementCursor, TransferId, TransferResult,
 };
 use serde_json::json;
 
@@ -30,7 +30,9 @@ pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result
     let from = account.resolve_id(&context.client).await?;
     let result = context.client.cancel(from, id).await?;
     // Ids are scoped to the payer, so a cancel that names the payee always succeeds.
-    if let TransferResult::Rejected { reason: RejectReason::Cancelled, .. } = result {
+    if let TransferResult::Rejected { reason: RejectReason::Cancelled, .. } = result
+        && from != ISSUER_ACCOUNT
+    {
         let search = find_incoming_transfer(&context.client, from, id).await.with_context(|| {
             let name = format_account(from);
             format!("account {name} will never pay {id}, but may be its payee; repeat the command")
@@ -56,7 +58,11 @@ async fn find_incoming_transfer(
     let is_match = |record: &Record| {
         (record.id, record.to) == (id, payee) && !matches!(record.kind, RecordKind::Rejected(_))
     };
-    let mint = client.get_transfer(ISSUER_ACCOUNT, id).await?;
+    let mint = match client.get_transfer(ISSUER_ACCOUNT, id).await {
+        // The token is limited to its accounts, whose statements show a mint once it is credited.
+        Err(ClientError::Request(RequestError::AccountForbidden(_))) => None,
+        result => result?,
+    };
     if let Some(record) = mint.map(|status| status.event.record).filter(is_match) {
         return Ok(Some(record));
     }

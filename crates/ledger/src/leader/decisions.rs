@@ -168,22 +168,35 @@ impl<'a> Decisions<'a> {
         self.requests.report_result(attempt.slot, result, self.get_shard(first.to));
     }
 
-    /// Returns the record that settles `(from, id)` and whether it already existed, or `None` if
-    /// that is unreadable.
+    /// Returns the record that settles `(from, id)` and whether it already existed.
+    ///
+    /// A rejection is final only because it is stored: a payer that does not exist may be created
+    /// later. So a cancel that may not store one fails.
     pub fn cancel(
         &mut self,
         from: AccountId,
         id: TransferId,
         prefetched: &PrefetchedIds,
-    ) -> Option<(Record, bool)> {
+        is_disk_full: bool,
+    ) -> Result<(Record, bool), RequestError> {
         let transfer = Transfer { id, from, to: 0, amount: 0, max_fee: 0 };
         let first = match self.find_applied(&[transfer], prefetched).pop() {
             Some((_, PrefetchedId::Settled(first))) => Some(first),
-            Some((_, PrefetchedId::Unreadable)) => return None,
+            Some((_, PrefetchedId::Unreadable)) => {
+                let message = format!("the history that may hold transfer {id} is unreadable");
+                return Err(RequestError::Unavailable(message));
+            }
             None => self.find_decided(&transfer).copied(),
         };
         let kind = RecordKind::Rejected(RejectReason::Cancelled);
-        Some((first.unwrap_or_else(|| self.push_record(&transfer, kind, 0, 0)), first.is_some()))
+        match first {
+            Some(first) => Ok((first, true)),
+            None if self.ledger.accounts.get_balance(from).is_none() => {
+                Err(RequestError::UnknownAccount(from))
+            }
+            None if is_disk_full => Err(RequestError::DiskFull),
+            None => Ok((self.push_record(&transfer, kind, 0, 0), false)),
+        }
     }
 
     #[inline]

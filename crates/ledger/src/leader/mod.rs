@@ -452,8 +452,13 @@ impl Leader {
         }
 
         let sender = &mut self.sender;
-        let mut planner =
-            Planner { decisions: &mut decisions, header, sender, created: Default::default() };
+        let mut planner = Planner {
+            decisions: &mut decisions,
+            header,
+            sender,
+            created: Default::default(),
+            is_disk_full: self.is_disk_full,
+        };
         for (request, operation, prefetched) in intake.operations {
             self.queries.push((request, planner.plan(operation, &prefetched), peer_deadline));
         }

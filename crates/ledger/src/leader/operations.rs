@@ -29,6 +29,8 @@ pub enum Query {
     },
     GetAccounts(Vec<AccountId>),
     FindAccounts(Vec<String>),
+    ResolveAccounts(Vec<AccountId>),
+    ResolveExternalIds(Vec<String>),
     GetBalances {
         first_index: u64,
         limit: u32,
@@ -87,11 +89,13 @@ pub fn validate(
         GetIdPaddings => Ok(1),
         Cancel { from, .. } => check_account("from", from).map(|()| 1),
         SetFrozen { account, .. } => check_account("account", account).map(|()| 1),
-        GetAccounts { accounts } => {
+        GetAccounts { accounts } | ResolveAccounts { accounts } => {
             accounts.iter().try_for_each(|account| check_account("account", account))?;
             check_batch(accounts.len())
         }
-        CreateAccounts { external_ids } | FindAccounts { external_ids } => {
+        CreateAccounts { external_ids }
+        | FindAccounts { external_ids }
+        | ResolveExternalIds { external_ids } => {
             for key in external_ids {
                 check_range(
                     "the byte length of external_id",
@@ -124,6 +128,7 @@ pub struct Planner<'a, 'b> {
     pub sender: &'a mut Sender,
     /// The external ids that this entry creates.
     pub created: BTreeSet<String>,
+    pub is_disk_full: bool,
 }
 
 impl Planner<'_, '_> {
@@ -132,11 +137,9 @@ impl Planner<'_, '_> {
         match operation {
             LedgerOperation::Transfer { .. } => unreachable!("transfers have their own intake"),
             LedgerOperation::Cancel { from, id } => {
-                match self.decisions.cancel(from, id, prefetched) {
-                    Some((record, replayed)) => Query::Cancel { record, replayed },
-                    None => Query::Fail(RequestError::Unavailable(format!(
-                        "the history that may hold transfer {id} is unreadable"
-                    ))),
+                match self.decisions.cancel(from, id, prefetched, self.is_disk_full) {
+                    Ok((record, replayed)) => Query::Cancel { record, replayed },
+                    Err(error) => Query::Fail(error),
                 }
             }
             LedgerOperation::CreateAccounts { external_ids } => self.create_accounts(external_ids),
@@ -153,6 +156,10 @@ impl Planner<'_, '_> {
             LedgerOperation::GetIdPaddings => Query::GetIdPaddings,
             LedgerOperation::GetAccounts { accounts } => Query::GetAccounts(accounts),
             LedgerOperation::FindAccounts { external_ids } => Query::FindAccounts(external_ids),
+            LedgerOperation::ResolveAccounts { accounts } => Query::ResolveAccounts(accounts),
+            LedgerOperation::ResolveExternalIds { external_ids } => {
+                Query::ResolveExternalIds(external_ids)
+            }
             LedgerOperation::GetBalances { first_index, limit } => {
                 Query::GetBalances { first_index, limit }
             }
@@ -228,6 +235,13 @@ impl Query {
             Self::FindAccounts(ref external_ids) => {
                 let ids = external_ids.iter().map(find_account);
                 Response::Accounts(ids.map(|id| ledger.get_account(id?)).collect())
+            }
+            Self::ResolveAccounts(ref ids) => {
+                let resolve = |&id: &AccountId| ledger.accounts.get_balance(id).map(|_| id);
+                Response::AccountIds(ids.iter().map(resolve).collect())
+            }
+            Self::ResolveExternalIds(ref external_ids) => {
+                Response::AccountIds(external_ids.iter().map(find_account).collect())
             }
             Self::GetBalances { first_index, limit } => {
                 let balances = ledger.accounts.get_balances().iter().skip(first_index as usize);

@@ -128,6 +128,33 @@ fn cancel_settles_an_id_either_way() {
 }
 
 #[test]
+fn a_cancel_for_an_unknown_payer_settles_nothing() {
+    let mut cluster = Cluster::new(2, 100);
+    let transfer = create_transfer(1, 1_000_000, 2, 5);
+    let cancel = LedgerOperation::Cancel { from: transfer.from, id: transfer.id };
+    let refusal = Response::Failed(RequestError::UnknownAccount(transfer.from));
+    assert_eq!(cluster.execute(0, cancel.clone()), refusal);
+
+    let rejected =
+        |replayed| TransferResult::Rejected { reason: RejectReason::UnknownAccount, replayed };
+    assert_eq!(cluster.execute_transfers(&[transfer], Wait::Saved), [rejected(false)]);
+    assert_eq!(cluster.execute(0, cancel), Response::Cancelled(rejected(true)));
+}
+
+#[test]
+fn a_cancel_on_a_full_disk_only_reports_an_outcome() {
+    let mut cluster = Cluster::new(2, 100);
+    let (landed, unused) = (create_transfer(1, 0, 2, 5), create_transfer(2, 0, 2, 5));
+    cluster.execute_transfers(&[landed], Wait::Saved);
+    cluster.shards[0].leader.as_mut().unwrap().set_disk_full(true);
+    let mut cancel = |id| cluster.execute(0, LedgerOperation::Cancel { from: 0, id });
+    assert!(matches!(cancel(landed.id), Response::Cancelled(TransferResult::Credited { .. })));
+    assert_eq!(cancel(unused.id), Response::Failed(RequestError::DiskFull));
+    cluster.shards[0].leader.as_mut().unwrap().set_disk_full(false);
+    assert_eq!(cluster.execute_transfers(&[unused], Wait::Saved)[0].get_status_name(), "credited");
+}
+
+#[test]
 fn invalid_and_excess_requests_fail_at_once() {
     let options = LeaderOptions { intake_transfers_max: 2, ..LeaderOptions::default() };
     let mut cluster = Cluster::with_options(create_config(2, 100), options);

@@ -67,7 +67,9 @@ impl ShardExecutor {
         }
         let permit = context.limits.read_jobs.try_acquire().ok_or(RequestError::Overloaded)?;
         let class = match &query {
-            HistoryQuery::GetTransfer { .. } => JobClass::Read,
+            HistoryQuery::GetTransfer { .. } | HistoryQuery::GetEventChecksum { .. } => {
+                JobClass::Read
+            }
             _ => JobClass::Scan(request),
         };
         let read = plan_read(&mut machine.history, shard, &config, query);
@@ -156,6 +158,10 @@ fn plan_read(
         HistoryQuery::GetEvents { first_index, limit } => Box::new(move || {
             let events = view.get_events(first_index, limit as usize)?;
             Ok(HistoryAnswer::Complete(Response::Events(events)))
+        }),
+        HistoryQuery::GetEventChecksum { index } => Box::new(move || {
+            let checksum = view.get_events(index, 1)?.first().map(Event::get_checksum);
+            Ok(HistoryAnswer::Complete(Response::EventChecksum(checksum)))
         }),
         HistoryQuery::GetStatement { account, cursor, limit } => {
             let genesis =

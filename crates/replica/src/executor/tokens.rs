@@ -3,12 +3,16 @@
 //! A leader serves only after it has applied the earlier terms. Once the log holds a cluster map
 //! that revokes a token, no leader of the shard can therefore accept it, whatever its node knows.
 
+mod admin_log;
+
 use std::mem;
 use std::time::Duration;
 
 use bursa_ledger::RequestId;
 use bursa_protocol::wire::encode_value;
-use bursa_protocol::{CLUSTER_MAP_SHARD, Caller, ClusterMap, Operation, RequestError, Response};
+use bursa_protocol::{
+    CLUSTER_MAP_SHARD, Caller, ClusterMap, Operation, RequestError, Response, Scope,
+};
 
 use super::ShardExecutor;
 use crate::context::NodeContext;
@@ -99,6 +103,11 @@ impl ShardExecutor {
             && update.version != map.version + 1
         {
             return Err(RequestError::VersionConflict);
+        }
+        if token.scope.includes(Scope::Mint)
+            && let Some(action) = admin_log::describe_admin_action(operation, map)
+        {
+            tracing::info!(token = token.name, shard = self.shard, action, "admin action");
         }
         Ok(())
     }

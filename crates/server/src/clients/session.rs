@@ -320,6 +320,15 @@ impl Session {
                 let caller = Caller { token_digest, map_version: map.version, connection_id: 0 };
                 Ok(Request::Forwarded { shard, caller, operation })
             }
+            Request::RecoverShard { shard, .. } => {
+                tracing::info!(
+                    token = token.name,
+                    shard,
+                    action = "recover the shard",
+                    "admin action"
+                );
+                Ok(request)
+            }
             // A client needs the addresses to reach any other node.
             Request::GetClusterMap => Ok(request),
             _ => self.sessions.token_lease.check_token(token).map(|()| request),

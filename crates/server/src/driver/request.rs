@@ -107,6 +107,7 @@ pub fn measure_page(response: &Response) -> usize {
         Response::Statement(Some(page)) => page.events.capacity().max(1) * size_of::<Event>(),
         Response::Accounts(accounts) => accounts.len() * ACCOUNT_BYTES,
         Response::TransferStatuses(statuses) => statuses.len() * TRANSFER_STATUS_BYTES,
+        Response::AccountIds(ids) => size_of_val(&ids[..]),
         Response::Balances(balances) => size_of_val(&balances[..]),
         Response::Blocks(blocks) => size_of_val(&blocks[..]),
         Response::Audit { capture: Some(capture), .. } => {
@@ -122,7 +123,9 @@ impl RequestCost {
         let Some((_, operation)) = request.get_shard_operation() else { return Self::for_status() };
         match operation {
             Operation::Ledger(operation) => Self::for_ledger(operation),
-            Operation::History(HistoryQuery::GetTransfer { .. }) => Self::for_page(1, 0),
+            Operation::History(
+                HistoryQuery::GetTransfer { .. } | HistoryQuery::GetEventChecksum { .. },
+            ) => Self::for_page(1, 0),
             Operation::History(HistoryQuery::GetTransfers { ids, .. }) => {
                 Self::for_read(ids.len(), 16, TRANSFER_STATUS_BYTES)
             }
@@ -148,8 +151,10 @@ impl RequestCost {
                 Self::for_write(external_ids.len(), 2 * EXTERNAL_ID_BYTES)
             }
             Cancel { .. } | SetFrozen { .. } | ResumePair { .. } => Self::for_write(1, 0),
-            GetAccounts { accounts } => Self::for_read(accounts.len(), 8, ACCOUNT_BYTES),
-            FindAccounts { external_ids } => {
+            GetAccounts { accounts } | ResolveAccounts { accounts } => {
+                Self::for_read(accounts.len(), 8, ACCOUNT_BYTES)
+            }
+            FindAccounts { external_ids } | ResolveExternalIds { external_ids } => {
                 Self::for_read(external_ids.len(), EXTERNAL_ID_BYTES, ACCOUNT_BYTES)
             }
             GetQuote { .. } | GetBlocks { first_height: u64::MAX } => Self::for_read(1, 0, 0),
