@@ -194,6 +194,8 @@ fn both_protocols_enforce_scopes_and_accounts() {
         ("minter", "burn --from 1 --amount 0.01", 2),
         ("monitor", "balance 1", 2),
         ("reader", "token list", 2),
+        ("reader", "token revoke monitor", 2),
+        ("reader", "token create another", 2),
     ] {
         cluster.run_command(&format!("{command} --config {name}.toml")).assert_code(expected);
     }
@@ -235,6 +237,24 @@ fn admin_actions_are_logged_with_the_name_of_their_token() {
                 .any(|line| line.contains(&format!("token={name:?}")) && line.contains(action))
         });
     }
+}
+
+#[test]
+fn an_employer_runs_its_payroll_but_cannot_read_its_payees() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let alice =
+        cluster.block_on(cluster.client.create_accounts(vec!["alice".into()])).unwrap()[0].id;
+    create_token(&cluster, "employer", "--scope transfer --account 1");
+    cluster
+        .directory
+        .write_file("pay.csv", "reference,account,external_id,amount\na,,alice,0.05\nb,2,,0.07\n");
+    let run_as_employer =
+        |command: &str| cluster.run_command(&format!("{command} --config employer.toml"));
+    run_as_employer("payroll run pay.csv --from 1 --batch may").assert_code(0);
+    run_as_employer("payroll run pay.csv --from 3 --batch may").assert_code(2);
+    run_as_employer("transfer --from 1 --to @alice --amount 0.01").assert_code(0);
+    run_as_employer("balance @alice").assert_code(2).assert_contains("not one of them");
+    assert_eq!([1, 2, 3, alice].map(|account| cluster.get_balance(account)), [987, 1007, 1000, 6]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bursa_protocol::{
     AccountId, Audit, AuditCapture, CLUSTER_MAP_SHARD, ClusterMap, LedgerOperation, NodeId,
-    NodeStatus, Operation, Query, Quote, RequestError, Response, ShardId, ShardStatus,
+    NodeStatus, Operation, Query, Quote, RequestError, Response, Scope, ShardId, ShardStatus,
     UnknownReason,
 };
 use futures::future::{join_all, try_join_all};
@@ -87,6 +87,12 @@ impl Client {
         self.execute_map_operation(Operation::GetClusterMap).await
     }
 
+    /// Like [`Self::fetch_map`], but fails unless the map has its tokens, which only an admin sees.
+    pub(crate) async fn fetch_admin_map(&self) -> Result<Arc<ClusterMap>, ClientError> {
+        let map = Some(self.fetch_map().await?).filter(|map| !map.tokens.is_empty());
+        Ok(map.ok_or(RequestError::Forbidden { required: Scope::Admin })?)
+    }
+
     /// Applies `change` to the latest map and commits the result, repeating after a conflict.
     ///
     /// A commit whose reply was lost looks like a conflict, so `change` must be idempotent. If it
@@ -96,7 +102,7 @@ impl Client {
         mut change: impl FnMut(&mut ClusterMap) -> Result<(), String>,
     ) -> Result<Arc<ClusterMap>, ClientError> {
         let mut conflicts = Conflicts::new(self);
-        let mut current = self.fetch_map().await?;
+        let mut current = self.fetch_admin_map().await?;
         loop {
             let mut proposal = ClusterMap::clone(&current);
             change(&mut proposal).map_err(ClientError::from_invalid_argument)?;
@@ -113,7 +119,7 @@ impl Client {
                 result => return result,
             }
             conflicts.wait_for_retry().await?;
-            current = self.fetch_map().await?;
+            current = self.fetch_admin_map().await?;
             if current == proposal {
                 return Ok(current);
             }

@@ -86,6 +86,11 @@ impl Client {
         Ok(token)
     }
 
+    /// Returns the tokens that are not revoked.
+    pub async fn list_tokens(&self) -> Result<Vec<TokenInfo>, ClientError> {
+        Ok(self.fetch_admin_map().await?.get_valid_tokens().cloned().collect())
+    }
+
     /// Revokes the token named `name`, and waits until every shard has committed that. Repeat it
     /// after `Pending` or an error.
     pub async fn revoke_token(&self, name: &str) -> Result<Revocation, ClientError> {

@@ -24,8 +24,9 @@ pub async fn find_lookalikes(
     }
     let mut found = Vec::new();
     for candidates in candidates.chunks(LOOKUP_ROW_COUNT) {
-        let accounts =
-            client.find_accounts(candidates.iter().map(|(_, id)| id.clone()).collect()).await?;
+        let accounts = client
+            .resolve_external_ids(candidates.iter().map(|(_, id)| id.clone()).collect())
+            .await?;
         found.extend(
             candidates
                 .iter()
@@ -46,7 +47,7 @@ pub async fn check_new_accounts(
     let mut problems = Vec::new();
     for lookalikes in find_lookalikes(client, &external_ids).await?.chunks(LOOKUP_ROW_COUNT) {
         let own_ids = lookalikes.iter().map(|&(index, _)| external_ids[index].into()).collect();
-        let accounts = client.find_accounts(own_ids).await?;
+        let accounts = client.resolve_external_ids(own_ids).await?;
         for ((index, other), _) in lookalikes.iter().zip(accounts).filter(|(_, own)| own.is_none())
         {
             let cause = format!(

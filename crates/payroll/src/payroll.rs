@@ -164,7 +164,7 @@ impl Payroll {
             };
             let unverified = entries.iter().filter(|entry| is_unverified(entry));
             let accounts = unverified.filter_map(|entry| entry.account).collect();
-            let mut accounts = self.client.get_accounts(accounts).await?.into_iter();
+            let mut accounts = self.client.resolve_accounts(accounts).await?.into_iter();
             for entry in entries {
                 let is_missing = is_unverified(entry) && accounts.next().flatten().is_none();
                 let message = self.check_entry(entry, is_missing);
@@ -278,10 +278,9 @@ fn compute_content(entries: &[Entry]) -> PayrollContent {
 
 async fn resolve_external_ids(client: &Client, entries: &mut [Entry]) -> Result<(), ClientError> {
     let external_ids = entries.iter().filter_map(|entry| entry.row.payee.get_external_id());
-    let accounts = client.find_accounts(external_ids.map(String::from).collect()).await?;
+    let accounts = client.resolve_external_ids(external_ids.map(String::from).collect()).await?;
     let entries = entries.iter_mut().filter(|entry| entry.row.payee.get_external_id().is_some());
-    for (entry, account) in entries.zip(accounts) {
-        let found = account.map(|account| account.id);
+    for (entry, found) in entries.zip(accounts) {
         entry.account = found.filter(|&found| entry.account.is_none_or(|given| given == found));
     }
     Ok(())

@@ -51,15 +51,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
                 .print_result(&json!({"name": name, "scope": scope, "token": token}), || token)?;
         }
         Action::List => {
-            let map = context.client.fetch_map().await?;
-            let tokens = map.get_valid_tokens();
-            let json = json!({"tokens": Vec::from_iter(tokens.clone().map(describe_token))});
+            let tokens = context.client.list_tokens().await?;
+            let json = json!({"tokens": Vec::from_iter(tokens.iter().map(describe_token))});
             let create_row = |token: &TokenInfo| {
                 let accounts = token.accounts.as_deref().map_or("all".into(), join_numbers);
                 [token.name.clone(), token.scope.to_string(), accounts]
             };
             context.print_result(&json, || {
-                format_table(["name", "scope", "accounts"], tokens.map(create_row))
+                format_table(["name", "scope", "accounts"], tokens.iter().map(create_row))
             })?;
         }
         Action::Revoke { name } => {
