@@ -1,5 +1,8 @@
 //! Applies a log entry. The leader has made every decision; this code checks the invariants.
 
+#[cfg(test)]
+mod tests;
+
 use std::ops::Range;
 use std::sync::Arc;
 
