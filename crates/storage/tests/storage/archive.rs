@@ -1,0 +1,236 @@
+use std::sync::Arc;
+
+use bursa_protocol::{Event, Record, RecordKind, Stamp, TransferId};
+use bursa_storage::{
+    Archive, CopyReport, Disk, HistoryView, MemoryObjectStore, ObjectStore, StorageError,
+    StoreFault, copy_object, get_segment_name, parse_object_name,
+};
+use proptest::prelude::{ProptestConfig, prop, proptest};
+use rand::Rng;
+
+use crate::history_model::{HistoryModel, SHARD};
+
+struct ArchivedModel {
+    model: HistoryModel,
+    store: MemoryObjectStore,
+}
+
+impl ArchivedModel {
+    fn new(seed: u64, segment_length: usize) -> Self {
+        let store = MemoryObjectStore::default();
+        Archive::new(Arc::new(store.clone()), 7).write_marker().unwrap();
+        Self { model: HistoryModel::new(seed, segment_length, 0), store }
+    }
+
+    /// Has segments of 10 events, all of them archived and still local.
+    fn with_segments(seed: u64, segment_count: usize) -> Self {
+        let mut archived = Self::new(seed, 10);
+        archived.model.append(10 * segment_count);
+        archived.upload_all();
+        archived
+    }
+
+    /// The view has an empty cache.
+    fn get_view(&self) -> HistoryView {
+        let archive = Archive::new(Arc::new(self.store.clone()), 7);
+        self.model.history.get_view().with_archive(Arc::new(archive))
+    }
+
+    fn upload_all(&mut self) {
+        self.model.write_segments().unwrap();
+        while let Some(update) = self.get_view().upload_next().unwrap() {
+            self.model.history.apply_manifest_update(&update);
+        }
+    }
+
+    fn evict_segments(&mut self, end: u64) {
+        let first_local = self.model.history.get_manifest().get_first_local();
+        self.model.history.release_local_segments(end);
+        for number in first_local..self.model.history.get_manifest().get_first_local() {
+            self.model.disk.remove_file(&get_segment_name(SHARD, number)).unwrap();
+        }
+    }
+
+    fn list_objects(&self) -> Vec<String> {
+        [self.store.list("manifests").unwrap(), self.store.list("segments").unwrap()].concat()
+    }
+
+    fn flip_bit(&self, name: &str, offset: usize) {
+        self.store.edit_objects(|objects| {
+            let mut bytes = objects[name].to_vec();
+            bytes[offset] ^= 1;
+            objects.insert(name.into(), bytes.into());
+        });
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(40))]
+
+    #[test]
+    fn every_answer_matches_the_model_wherever_the_segments_are(
+        seed: u64,
+        segment_length in prop::sample::select(vec![1, 5, 40]),
+    ) {
+        let mut archived = ArchivedModel::new(seed, segment_length);
+        let (mut old_view, mut updates) = (archived.get_view(), Vec::new());
+        for _ in 0..300 {
+            let (view, model) = (archived.get_view(), &mut archived.model);
+            let count = model.random.random_range(0..20);
+            match model.random.random_range(0..16) {
+                0..3 => model.append(count * segment_length + count % 3),
+                3..5 => model.write_segments().unwrap(),
+                5..10 => {
+                    updates.extend(view.upload_next().unwrap());
+                    // An earlier leader's proposal can be committed again.
+                    for update in updates.iter().rev().take(count % 4 + 1) {
+                        model.history.apply_manifest_update(update);
+                    }
+                }
+                10 => archived.evict_segments(view.get_segment_count().saturating_sub(count as u64)),
+                11 => model.restore(&model.encode_snapshot()).unwrap(),
+                12 => {
+                    // Its files may be gone, and it may not know that they are archived.
+                    let result = model.check_queries(&std::mem::replace(&mut old_view, view));
+                    assert!(result.as_ref().err().is_none_or(StorageError::is_damage), "{result:?}");
+                }
+                _ => model.check_queries(&view).unwrap(),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_replica_that_lags_in_its_writes_follows_the_manifest() {
+    let mut leader = ArchivedModel::new(0, 10);
+    let mut follower = ArchivedModel { store: leader.store.clone(), ..ArchivedModel::new(0, 10) };
+    leader.model.append(400);
+    follower.model.append(400);
+    leader.model.write_segments().unwrap();
+    while let Some(update) = leader.get_view().upload_next().unwrap() {
+        leader.model.history.apply_manifest_update(&update);
+        follower.model.history.apply_manifest_update(&update);
+    }
+    while let Some(writer) = follower.model.history.take_segment_writer() {
+        follower.model.history.complete_segment(Some(writer.write().unwrap()));
+        follower.evict_segments(u64::MAX);
+        follower.model.restore(&follower.model.encode_snapshot()).unwrap();
+        let view = follower.get_view();
+        (0..5).for_each(|_| follower.model.check_queries(&view).unwrap());
+    }
+    leader.evict_segments(u64::MAX);
+    assert_eq!(follower.model.encode_snapshot(), leader.model.encode_snapshot());
+}
+
+#[test]
+fn a_quiet_account_costs_reads_by_its_lines_and_not_by_the_age_of_the_history() {
+    const QUIET_ACCOUNT: u64 = 777;
+    let count_reads = |segment_count: usize| {
+        let (mut archived, mut expected) = (ArchivedModel::new(0, 10), Vec::new());
+        for _ in 0..3 {
+            let (id, kind, stamp) = (TransferId::nil(), RecordKind::Local, Stamp::default());
+            let record = Record { kind, id, from: 1, to: QUIET_ACCOUNT, amount: 1, fee: 0, sequence: 0 };
+            expected.push(Event { index: archived.model.history.get_event_count(), stamp, record });
+            archived.model.history.append(stamp, &record.into());
+            archived.model.append(10 * segment_count / 3);
+        }
+        archived.upload_all();
+        archived.evict_segments(u64::MAX);
+        let request_count = archived.store.get_request_count();
+        assert_eq!(archived.get_view().get_account_events(QUIET_ACCOUNT, 0, 100).unwrap(), expected);
+        archived.store.get_request_count() - request_count
+    };
+    // Per line, a header and a page on each level, and two reads each for the index and the block.
+    assert!(count_reads(256) <= 3 * (2 * 2 + 4));
+    assert!(count_reads(4096) <= 3 * (2 * 3 + 4));
+}
+
+#[test]
+fn without_the_archive_only_the_reads_of_evicted_segments_fail() {
+    let mut archived = ArchivedModel::with_segments(0, 40);
+    archived.evict_segments(20);
+    archived.store.set_fault(Some(StoreFault::Down));
+    let (view, events) = (archived.get_view(), &archived.model.events);
+    assert_eq!(view.get_events(200, 1000).unwrap(), events[200..]);
+    assert!(view.get_account_events(3, 200, 1000).is_ok());
+    assert!(matches!(view.get_events(199, 1), Err(StorageError::StoreUnavailable(_))));
+    assert!(archived.model.history.get_view().get_events(199, 1).unwrap_err().is_archived());
+}
+
+#[test]
+fn a_store_without_the_marker_gets_no_upload_and_confirms_none() {
+    let mut archived = ArchivedModel::with_segments(0, 1);
+    archived.model.append(10);
+    archived.model.write_segments().unwrap();
+    archived.store.edit_objects(|objects| objects.retain(|name, _| !name.starts_with("markers/")));
+    assert!(matches!(archived.get_view().upload_next(), Err(StorageError::StoreUnavailable(_))));
+    assert!(archived.get_view().verify_archived(0).is_err());
+    assert_eq!(archived.list_objects().len(), 1);
+}
+
+#[test]
+fn two_histories_of_one_shard_share_a_store() {
+    let mut first = ArchivedModel::with_segments(0, 16);
+    let mut second = ArchivedModel { store: first.store.clone(), ..ArchivedModel::new(1, 10) };
+    second.model.append(160);
+    second.upload_all();
+    assert_eq!(first.list_objects().len(), 2 * 17);
+    for archived in [&mut first, &mut second] {
+        archived.evict_segments(u64::MAX);
+        assert_eq!(archived.get_view().get_events(0, 1000).unwrap(), archived.model.events);
+    }
+}
+
+#[test]
+fn a_damaged_object_is_uploaded_again_while_its_source_is_local() {
+    let archived = ArchivedModel::with_segments(0, 16);
+    let objects = archived.store.edit_objects(|objects| objects.clone());
+    for name in archived.list_objects() {
+        archived.flip_bit(&name, 3);
+        let number = parse_object_name(&name).unwrap();
+        assert_eq!(archived.get_view().verify_archived(number).unwrap().1, [name]);
+        assert_eq!(archived.store.edit_objects(|objects| objects.clone()), objects);
+    }
+}
+
+#[test]
+fn damage_to_any_byte_of_the_archive_gives_no_wrong_answer_and_a_backup_repairs_it() {
+    let mut archived = ArchivedModel::with_segments(0, 16);
+    let backup = MemoryObjectStore::default();
+    archived.get_view().copy_objects(&backup).unwrap();
+    archived.evict_segments(u64::MAX);
+    for name in &archived.list_objects()[..2] {
+        for offset in 0..archived.store.get(name).unwrap().len() {
+            archived.flip_bit(name, offset);
+            let view = archived.get_view();
+            let scrub_result = view.verify_archived(parse_object_name(name).unwrap());
+            // A node's account index is rebuilt from its children.
+            assert!(scrub_result.as_ref().map_or(true, |(_, repaired)| repaired.contains(name)));
+            copy_object(&backup, &archived.store, name).unwrap();
+
+            archived.flip_bit(name, offset);
+            if let Err(error) = archived.model.check_queries(&archived.get_view()) {
+                assert!(matches!(&error, StorageError::DamagedObject { object, .. } if object == name));
+            }
+            copy_object(&backup, &archived.store, name).unwrap();
+        }
+    }
+    assert_eq!(archived.get_view().get_events(0, 1000).unwrap(), archived.model.events);
+}
+
+#[test]
+fn a_copy_is_incremental_and_restores_the_history_without_the_archive() {
+    let mut archived = ArchivedModel::with_segments(0, 35);
+    archived.evict_segments(20);
+    let backup = MemoryObjectStore::default();
+    assert_eq!(archived.get_view().copy_objects(&backup).unwrap().object_count, 35 + 2);
+    archived.model.append(25);
+    archived.model.write_segments().unwrap();
+    assert_eq!(archived.get_view().copy_objects(&backup).unwrap().object_count, 2);
+    assert_eq!(archived.get_view().copy_objects(&backup).unwrap(), CopyReport::default());
+
+    archived.model.disk.wipe();
+    let view = archived.get_view().with_archive(Arc::new(Archive::new(Arc::new(backup), 0)));
+    let restored = view.download_segments().unwrap();
+    assert_eq!(restored.get_events(0, 1000).unwrap(), archived.model.events);
+}
