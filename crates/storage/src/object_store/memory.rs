@@ -9,7 +9,10 @@ use super::ObjectStore;
 
 /// An object store for tests and the simulator. Clones share their objects.
 #[derive(Clone, Default)]
-pub struct MemoryObjectStore(Arc<Mutex<State>>);
+pub struct MemoryObjectStore {
+    state: Arc<Mutex<State>>,
+    ignores_faults: bool,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StoreFault {
@@ -33,6 +36,11 @@ impl MemoryObjectStore {
         self.lock().fault = fault;
     }
 
+    /// Returns a handle that can read while the store is down, for a checker.
+    pub fn without_outages(&self) -> Self {
+        Self { ignores_faults: true, ..self.clone() }
+    }
+
     /// Returns the number of requests so far. Each range counts as one.
     pub fn get_request_count(&self) -> u64 {
         self.lock().request_count
@@ -44,14 +52,14 @@ impl MemoryObjectStore {
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("no holder of the lock panics")
+        self.state.lock().expect("no holder of the lock panics")
     }
 
     fn begin_request(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.lock();
         state.request_count += 1;
         match state.fault {
-            Some(StoreFault::Down) => Err(io::ErrorKind::ConnectionRefused.into()),
+            Some(StoreFault::Down) if !self.ignores_faults => Err(io::ErrorKind::ConnectionRefused.into()),
             _ => Ok(state),
         }
     }

@@ -71,6 +71,11 @@ fn a_block_that_no_copy_has_stays_damaged_and_the_others_are_repaired() {
     assert!(segment.read_payload(&disk).unwrap_err().is_damage());
     let copy = read_segment_copy(&disk, SHARD, 0).unwrap();
     assert_eq!(copy[..payload.len()], flip_bits(&payload, [0]));
+
+    disk.crash(0);
+    assert!(segment.is_known_damaged(&disk).unwrap());
+    segment.repair(&disk, &[payload.into()]).unwrap();
+    assert!(!segment.is_known_damaged(&disk).unwrap());
 }
 
 proptest! {

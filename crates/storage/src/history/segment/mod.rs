@@ -130,8 +130,9 @@ pub fn get_segment_name(shard: ShardId, number: u64) -> String {
     format!("{FILE_PREFIX}{shard:04}-{number:08}")
 }
 
-/// Returns the shard that `file` belongs to, if it is the name of a segment.
+/// Returns the shard that `file` belongs to, if it names a segment or a segment's damage marker.
 pub fn parse_segment_name(file: &str) -> Option<ShardId> {
+    let file = file.strip_prefix(repair::MARKER_PREFIX).unwrap_or(file);
     split_segment_name(file).map(|(shard, _)| shard)
 }
 

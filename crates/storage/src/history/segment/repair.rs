@@ -17,6 +17,9 @@ use crate::history::Layout;
 use crate::history::block::EncodedBlock;
 use crate::{BLOCK_BYTES, Disk, OpenMode, StorageError, read_file, write_file};
 
+/// Starts the name of an empty file that keeps known damage known across a restart.
+pub const MARKER_PREFIX: &str = "damaged-";
+
 /// All that is needed to verify a copy of a segment. Decoding validates it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "(SegmentInfo, usize)", into = "(SegmentInfo, usize)")]
@@ -74,10 +77,35 @@ impl Segment {
             (self.assemble_payload(&local_copy, &pages), count_missing(&pages).max(1))
         };
         let repaired_page_count = damaged_page_count_before.saturating_sub(damaged_page_count);
+        let marker = self.get_marker_name();
+        if damaged_page_count > 0 {
+            write_file(disk, &marker, &[])?;
+        }
         if damaged_page_count == 0 || repaired_page_count > 0 {
             write_file(disk, &self.info.get_file_name(), &payload)?;
         }
+        if damaged_page_count == 0 && has_file(disk, &marker)? {
+            disk.remove_file(&marker)?;
+        }
         Ok(RepairReport { repaired_page_count, damaged_page_count })
+    }
+
+    /// Whether the file is missing, or a repair left it incomplete. Reads nothing.
+    pub fn is_known_damaged(&self, disk: &dyn Disk) -> io::Result<bool> {
+        Ok(!has_file(disk, &self.info.get_file_name())? || has_file(disk, &self.get_marker_name())?)
+    }
+
+    fn get_marker_name(&self) -> String {
+        format!("{MARKER_PREFIX}{}", self.info.get_file_name())
+    }
+
+    /// Returns where each page and its directory entry are in the file of the intact `payload`.
+    pub fn locate_pages(&self, payload: &[u8]) -> Vec<[Range<usize>; 2]> {
+        let locate_page = |(number, page): (usize, Page)| {
+            let entry = self.info.get_entry_offset(number)..self.info.get_entry_offset(number + 1);
+            [page.entry.get_extent(), entry].map(|at| at.start + PAYLOAD_OFFSET..at.end + PAYLOAD_OFFSET)
+        };
+        self.find_pages(&[payload]).into_iter().flatten().enumerate().map(locate_page).collect()
     }
 
     pub fn get_payload_bytes(&self) -> usize {
@@ -159,6 +187,13 @@ impl TryFrom<(SegmentInfo, usize)> for Segment {
 impl From<Segment> for (SegmentInfo, usize) {
     fn from(segment: Segment) -> Self {
         (segment.info, segment.layout.segment_length)
+    }
+}
+
+fn has_file(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    match disk.open_file(name, OpenMode::Cached) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        result => result.map(|_| true),
     }
 }
 
