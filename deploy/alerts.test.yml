@@ -35,6 +35,13 @@ tests:
       - { series: 'bursa_disk_stalled{instance="a"}', values: 1x30 }
       - { series: 'bursa_history_cache_bytes{instance="a"}', values: 1000x30 }
       - { series: 'bursa_history_cache_required_bytes{instance="a"}', values: 950x30 }
+      - { series: 'bursa_disk_left_seconds{instance="a"}', values: 86400x30 }
+      - { series: 'bursa_damaged_files_found_total{instance="a"}', values: 0 1x29 }
+      - { series: 'bursa_replica_damaged_files{instance="a",shard="0"}', values: 1x30 }
+      - { series: 'bursa_replica_damaged_objects{instance="a",shard="0"}', values: 1x30 }
+      - { series: 'bursa_archive_enabled{instance="a"}', values: 1x30 }
+      - { series: 'bursa_archive_failing{instance="a"}', values: 1x30 }
+      - { series: 'bursa_unarchived_segments{instance="a"}', values: 500x30 }
       - { series: 'up{instance="b",job="bursa"}', values: 0x30 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -48,6 +55,12 @@ tests:
           - { labels: '{alertname="BursaPairHalted"}', value: 1 }
           - { labels: '{alertname="BursaDiskFull"}', value: 1 }
           - { labels: '{alertname="BursaDiskFilling"}', value: 1 }
+          - { labels: '{alertname="BursaDiskDaysLeft"}', value: 1 }
+          - { labels: '{alertname="BursaDamageFound"}', value: 1 }
+          - { labels: '{alertname="BursaDamageUnrepaired"}', value: 1 }
+          - { labels: '{alertname="BursaArchiveFailing"}', value: 1 }
+          - { labels: '{alertname="BursaArchiveBehind"}', value: 1 }
+          - { labels: '{alertname="BursaArchiveDamaged"}', value: 1 }
           - { labels: '{alertname="BursaDiskStalled"}', value: 1 }
           - { labels: '{alertname="BursaHistoryCacheOutgrown"}', value: 1 }
           - { labels: '{alertname="BursaNodeUnavailable"}', value: 1 }

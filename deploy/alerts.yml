@@ -61,6 +61,47 @@ groups:
         annotations:
           summary: "At the current rate, the disk of {{ $labels.instance }} is full within a day."
 
+      - alert: BursaDiskDaysLeft
+        expr: bursa_disk_left_seconds < 7 * 24 * 3600
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "History fills the disk of {{ $labels.instance }} within a week."
+
+      - alert: BursaDamageFound
+        expr: increase(bursa_damaged_files_found_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found damaged files. Check its disk."
+
+      - alert: BursaDamageUnrepaired
+        expr: bursa_replica_damaged_files > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} finds no intact copy of a file of shard {{ $labels.shard }}."
+
+      - alert: BursaArchiveFailing
+        expr: bursa_archive_failing == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive, and keeps history on its disk."
+
+      - alert: BursaArchiveBehind
+        expr: bursa_unarchived_segments > 200 and bursa_archive_enabled == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} segments on {{ $labels.instance }} wait for their upload."
+
+      - alert: BursaArchiveDamaged
+        expr: max by (shard) (bursa_replica_damaged_objects) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Archived history of shard {{ $labels.shard }} is damaged. Repair it from a backup."
+
       - alert: BursaDiskStalled
         expr: bursa_disk_stalled == 1
         for: 30s

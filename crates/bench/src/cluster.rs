@@ -48,6 +48,7 @@ impl Cluster {
         let data = Data::create(options)?;
         let directory = data.directory.path();
         init_cluster(&InitOptions {
+            archive: None,
             data_directory: directory.into(),
             hosts: vec![Host::loopback(); options.node_count],
             base_port: find_free_base_port(options.node_count)?,

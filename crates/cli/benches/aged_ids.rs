@@ -70,6 +70,7 @@ async fn main() -> anyhow::Result<()> {
 impl Bench {
     async fn start(directory: &Path, node_count: usize) -> anyhow::Result<Self> {
         init_cluster(&InitOptions {
+            archive: None,
             data_directory: directory.into(),
             hosts: vec![Host::loopback(); node_count],
             base_port: find_free_base_port(node_count)?,

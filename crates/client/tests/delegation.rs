@@ -70,6 +70,7 @@ fn create_client(get_delay: GetDelay) -> (Client, Arc<MockGrid>) {
         ],
         placement: (0..MEMBER_COUNT as NodeId).map(|node| vec![node]).collect(),
         tokens: Vec::new(),
+        archive: None,
     };
     let grid = Arc::new(MockGrid { get_delay, connected_nodes: Mutex::default() });
     (Client::with_connector(Arc::new(map), grid.clone()), grid)

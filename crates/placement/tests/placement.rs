@@ -25,6 +25,7 @@ fn create_map(shard_count: u32, node_count: usize, zone_count: usize) -> Cluster
         placement: create_placement(shard_count, &nodes),
         nodes,
         tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
+        archive: None,
     }
 }
 

@@ -27,6 +27,23 @@ pub struct ClusterMap {
     pub placement: Vec<Vec<NodeId>>,
     #[serde(deserialize_with = "decode_batch")]
     pub tokens: Vec<TokenInfo>,
+    #[serde(default)]
+    pub archive: Option<ArchiveConfig>,
+}
+
+/// Where sealed history goes. Once set, it can be changed but not removed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveConfig {
+    /// Holds no credentials.
+    pub url: String,
+    /// Names the marker object that identifies the store, also after a move.
+    pub id: uuid::Uuid,
+    /// Each node deletes its oldest archived segments beyond this size.
+    pub local_history_mib: u64,
+}
+
+impl ArchiveConfig {
+    pub const DEFAULT_LOCAL_HISTORY_MIB: u64 = 4096;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +111,10 @@ impl ClusterMap {
                     previous.len()
                 ));
             }
+        }
+        let get_archive_id = |map: &Self| map.archive.as_ref().map(|archive| archive.id);
+        if previous.archive.is_some() && get_archive_id(self) != get_archive_id(previous) {
+            return Err("the archive cannot be removed or replaced by an unrelated store".into());
         }
         self.validate_tokens()
     }

@@ -18,6 +18,8 @@ pub enum ShardHealth {
     Healthy,
     /// It has a leader, but may not survive the loss of a node.
     Degraded,
+    /// It has a leader, and a damaged file or archived object that is not repaired yet.
+    Damaged,
     Leaderless,
     /// Its replicas hold conflicting commits, and have stopped until `recover-shard`.
     Diverged,
@@ -56,6 +58,12 @@ impl NodeStatus {
     }
 }
 
+impl ReplicaStatus {
+    pub fn has_damage(&self) -> bool {
+        self.damaged_file_count > 0 || !self.damaged_objects.is_empty()
+    }
+}
+
 fn get_shard_health(placement: &[NodeId], group: &[(&NodeStatus, &ReplicaStatus)]) -> ShardHealth {
     let get_replicas = |role| {
         group.iter().map(|&(_, replica)| replica).filter(move |replica| replica.role == role)
@@ -67,6 +75,9 @@ fn get_shard_health(placement: &[NodeId], group: &[(&NodeStatus, &ReplicaStatus)
             None => ShardHealth::Leaderless,
         };
     };
+    if group.iter().any(|(_, replica)| replica.has_damage()) {
+        return ShardHealth::Damaged;
+    }
     let is_caught_up_voter = |node| {
         leader.members.iter().any(|member| member.node == node && member.voter && member.caught_up)
     };

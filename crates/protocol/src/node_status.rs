@@ -27,7 +27,22 @@ pub struct NodeStatus {
     /// Filled in by the server, since the node's core cannot observe its process.
     pub process: ProcessUsage,
     pub id_index: IdIndexStatus,
+    pub history: HistoryStatus,
     pub replicas: Vec<ReplicaStatus>,
+}
+
+/// The histories of all of a node's replicas.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    /// The size of the segments on the node's disk.
+    pub local_bytes: u64,
+    /// Until the disk is full, at the last hour's rate. Absent without load, and while an archive
+    /// keeps the local history bounded.
+    pub disk_seconds_left: Option<u64>,
+    pub archived_segment_count: u64,
+    pub unarchived_segment_count: u64,
+    /// Why the node currently cannot use the archive.
+    pub archive_error: Option<String>,
 }
 
 /// Totals since the process started.
@@ -44,6 +59,17 @@ pub struct NodeCounters {
     pub snapshots_installed: u64,
     /// Attempts answered with `retry_later`.
     pub transfers_refused: u64,
+    pub scrubbed_bytes: u64,
+    /// Passes of the scrubber over the files of one replica.
+    pub scrub_passes: u64,
+    pub damaged_files_found: u64,
+    pub files_repaired: u64,
+    pub pages_repaired: u64,
+    pub archive_scrubbed_bytes: u64,
+    /// Archived objects that were uploaded again from local files.
+    pub objects_repaired: u64,
+    /// Local files that were deleted because they are archived.
+    pub segments_evicted: u64,
 }
 
 /// The index of the ids that are not time-ordered, summed over a node's replicas.
@@ -109,6 +135,10 @@ pub struct ReplicaStatus {
     pub members: Vec<MemberStatus>,
     /// On the leader only: unacknowledged receipts per destination, where not zero.
     pub in_flight: Vec<(ShardId, u64)>,
+    /// Files that are known to be damaged or missing, and are not repaired yet.
+    pub damaged_file_count: u64,
+    /// The same for the shard's objects in the archive, up to 64 of them.
+    pub damaged_objects: Vec<String>,
     /// On the leader only, once it has applied the earlier terms and serves requests.
     pub load: Option<ShardLoad>,
 }

@@ -27,6 +27,8 @@ pub enum Request {
     RecoverShard { shard: ShardId },
     /// The node runs the query as a client would, and returns its response.
     Delegate(Query),
+    /// Tries the store from this node. Answered with `ArchiveProbed`.
+    ProbeArchive { config: ArchiveConfig, creates_marker: bool },
 }
 
 /// A read that is sent to every node or every shard at once.
@@ -163,6 +165,10 @@ pub enum Response {
     EventChecksum(Option<EventChecksum>),
     /// Ends the request. Transfers without a result so far have an unknown outcome.
     Failed(RequestError),
+    /// Says why the node cannot use the store.
+    ArchiveProbed {
+        error: Option<String>,
+    },
 }
 
 /// Progress of one `Transfer` request. Results are streamed, so a congested or dead destination

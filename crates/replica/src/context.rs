@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{ClusterMap, NodeId, ShardId, Time};
+use bursa_storage::Archive;
 
 use crate::NodeOptions;
 use crate::peers::Peers;
@@ -20,6 +21,13 @@ const FETCHES_MAX: usize = 6;
 /// With one at a time, catching up slows down with the disk, and so yields to live traffic.
 const DOWNLOAD_WRITES_MAX: usize = 1;
 
+/// Further reads fail at once, so that a slow archive holds little of the node's memory.
+const ARCHIVE_READS_MAX: usize = 32;
+const UPLOADS_MAX: usize = 3;
+
+/// Each holds a copy of a segment per peer.
+const REPAIRS_MAX: usize = 2;
+
 /// Only the node changes it, so it does not reflect a replica's output until the node has taken
 /// that.
 pub struct NodeContext {
@@ -28,6 +36,8 @@ pub struct NodeContext {
     pub options: NodeOptions,
     pub map: Arc<ClusterMap>,
     pub store: StateStore,
+    /// Absent if the cluster has none, or if this node cannot open it.
+    pub archive: Option<Arc<Archive>>,
     pub wal: WalStatus,
     pub peers: Peers,
     pub router: Router,
@@ -44,6 +54,14 @@ pub struct SharedLimits {
     pub fetches: Permits,
     /// Fetched segments that are being written.
     pub download_writes: Permits,
+    pub repairs: Permits,
+    pub disk_scrubs: Permits,
+    pub archive_reads: Permits,
+    /// For repair and recovery, which clients must not hold up.
+    pub internal_archive_reads: Permits,
+    pub archive_scrubs: Permits,
+    pub uploads: Permits,
+    pub evictions: Permits,
 }
 
 impl Default for SharedLimits {
@@ -52,6 +70,13 @@ impl Default for SharedLimits {
             read_jobs: Permits::new(READ_JOBS_MAX),
             fetches: Permits::new(FETCHES_MAX),
             download_writes: Permits::new(DOWNLOAD_WRITES_MAX),
+            repairs: Permits::new(REPAIRS_MAX),
+            disk_scrubs: Permits::new(1),
+            archive_reads: Permits::new(ARCHIVE_READS_MAX),
+            internal_archive_reads: Permits::new(ARCHIVE_READS_MAX / 2),
+            archive_scrubs: Permits::new(1),
+            uploads: Permits::new(UPLOADS_MAX),
+            evictions: Permits::new(1),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Runs one shard's replica. It reads its node only through a [`NodeContext`], and changes it only
 //! through a [`ReplicaOutput`], so any thread can run it. Each submodule adds one duty.
 
+mod archive;
 mod catch_up;
 mod comparison;
 mod consensus;
@@ -10,11 +11,14 @@ mod files;
 mod ids;
 mod leadership;
 mod membership;
+mod read_through;
 mod readiness;
 mod reads;
 mod reconciliation;
 mod recovery;
 mod rejoin;
+mod repair;
+mod scrub;
 mod standby;
 mod status;
 mod tokens;
@@ -28,6 +32,7 @@ use bursa_storage::StorageError;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use self::archive::{ArchiveOutcome, Archiver};
 use self::catch_up::SegmentRead;
 use self::comparison::Nominations;
 use self::divergence::{EventRead, LeaderCheck};
@@ -35,9 +40,12 @@ use self::election::Election;
 use self::files::{FileOutcome, Files};
 use self::ids::{IdIndexScheduler, IdOutcome};
 use self::leadership::Leadership;
+use self::read_through::ArchiveRead;
 use self::readiness::Readiness;
 use self::reads::HistoryAnswer;
 use self::recovery::RecoveryCause;
+pub use self::scrub::ScrubTarget;
+use self::scrub::{ScrubCursor, ScrubOutcome};
 use self::standby::Standby;
 use crate::context::NodeContext;
 use crate::file_scheduler::FileScheduler;
@@ -45,6 +53,7 @@ use crate::message::{Report, ShardMessage};
 use crate::output::{Action, ReplicaOutput};
 use crate::raft_group::{RaftGroup, StoredEntry};
 use crate::raft_types::{ReplicaId, draw_replica_id, get_node};
+use crate::repairer::Repairer;
 use crate::replica_state::ReplicaState;
 use crate::snapshot::{SnapshotHeader, SnapshotReceiver, SnapshotSender};
 use crate::state_machine::StateMachine;
@@ -82,6 +91,9 @@ pub struct ShardExecutor {
     standby: Standby,
     leadership: Option<Leadership>,
     files: Files,
+    repairer: Repairer,
+    scrub_cursor: ScrubCursor,
+    archiver: Archiver,
     snapshot_sender: Option<SnapshotSender>,
     snapshot_receiver: Option<SnapshotReceiver>,
 }
@@ -131,6 +143,12 @@ pub enum ShardInput {
     TrimLog {
         size_bytes: usize,
     },
+    /// It is the replica's turn to scrub.
+    Scrub(ScrubTarget),
+    /// The replica should delete about this much of its archived history.
+    Evict {
+        size_bytes: usize,
+    },
     /// For the placement controller.
     Report(Report),
     PlanPlacement,
@@ -141,6 +159,9 @@ pub enum ShardOutcome {
     File(FileOutcome),
     Ids(IdOutcome),
     SegmentRead(SegmentRead),
+    ArchiveNeeded(ArchiveRead),
+    Scrub(ScrubOutcome),
+    Archive(ArchiveOutcome),
     EventRead(EventRead),
     HistoryRead { request: RequestId, result: Result<HistoryAnswer, StorageError> },
     StreamRead { read: StreamRead, result: Result<StreamPage, StorageError> },
@@ -151,9 +172,12 @@ impl ShardOutcome {
     pub fn get_request(&self) -> Option<RequestId> {
         match self {
             Self::HistoryRead { request, .. } => Some(*request),
+            Self::ArchiveNeeded(read) => read.request,
             Self::File(_)
             | Self::Ids(_)
             | Self::SegmentRead(_)
+            | Self::Scrub(_)
+            | Self::Archive(_)
             | Self::EventRead(_)
             | Self::StreamRead { .. } => None,
         }
@@ -214,12 +238,16 @@ impl ShardExecutor {
             standby: Standby::default(),
             leadership: None,
             files,
+            repairer: Repairer::default(),
+            scrub_cursor: ScrubCursor::default(),
+            archiver: Archiver::default(),
             snapshot_sender: None,
             snapshot_receiver: None,
         };
         // The snapshot's map can be newer than the one that the node has cached.
         executor.publish_map();
         executor.write_state();
+        executor.record_known_damage(context);
         executor
     }
 
@@ -257,6 +285,9 @@ impl ShardExecutor {
             ShardInput::Rollback => self.handle_rollback(context),
             ShardInput::Checkpoint => self.request_checkpoint(context),
             ShardInput::TrimLog { size_bytes } => self.trim_log(size_bytes, context),
+            ShardInput::Scrub(ScrubTarget::Disk) => self.start_disk_scrub(context),
+            ShardInput::Scrub(ScrubTarget::Archive) => self.start_archive_scrub(context),
+            ShardInput::Evict { size_bytes } => self.start_eviction(size_bytes, context),
             ShardInput::Report(report) => self.record_report(&report, context),
             ShardInput::PlanPlacement => self.plan_placement(context),
         }
@@ -287,6 +318,9 @@ impl ShardExecutor {
             ShardOutcome::Ids(outcome) => self.complete_id_job(outcome, context),
             ShardOutcome::File(outcome) => self.complete_file_job(outcome, context),
             ShardOutcome::SegmentRead(read) => self.complete_segment_read(read, context),
+            ShardOutcome::ArchiveNeeded(read) => self.start_archive_read(read, context),
+            ShardOutcome::Scrub(outcome) => self.complete_disk_scrub(outcome, context),
+            ShardOutcome::Archive(outcome) => self.complete_archive_job(outcome, context),
             ShardOutcome::EventRead(read) => self.complete_event_read(read, context),
             ShardOutcome::HistoryRead { request, result } => {
                 self.complete_history_read(request, result, context)
@@ -315,8 +349,9 @@ impl ShardExecutor {
             self.announce_divergence(context);
             self.invite_placed_nodes(context);
             self.tick_snapshot_sender(context);
-            self.request_repairs(context);
         }
+        self.tick_archiver(context);
+        self.prune_repairs();
     }
 
     /// Does what the inputs since the last call have made possible, except proposing an entry.
@@ -334,6 +369,7 @@ impl ShardExecutor {
             self.poll_tokens(context);
             self.process_ready(context);
         }
+        self.poll_repairs(context);
         self.start_file_job(context);
         self.poll_ids(context);
     }

@@ -80,6 +80,7 @@ impl Host {
                 self.send_via(node, node, RoutedMessage::Leader { shard, hint })
             }
             Action::Count(update) => update(&mut self.counters),
+            Action::AddCount(get_counter, amount) => *get_counter(&mut self.counters) += amount,
             Action::RecordTransfers(sample) => {
                 self.save_latency.record(sample.latency, sample.saved_count);
                 self.credit_latency.record(sample.latency, sample.credited_count);

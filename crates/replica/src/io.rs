@@ -66,6 +66,8 @@ pub enum JobClass {
     Prefetch,
     /// A read of many records for this request. It must not delay the other reads.
     Scan(RequestId),
+    /// Can block for as long as the object store's timeouts.
+    Archive,
 }
 
 /// Blocking work. Jobs may run in any order, and each result must be fed back to the node.
@@ -101,6 +103,10 @@ pub(crate) enum Outcome {
     MapFileWritten {
         version: u64,
         result: Result<(), StorageError>,
+    },
+    Answer {
+        request: RequestId,
+        response: Response,
     },
     FreeSpaceMeasured(std::io::Result<u64>),
     Shard {

@@ -1,5 +1,6 @@
 //! Everything that nodes send to each other.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bursa_ledger::PairMessage;
@@ -178,21 +179,18 @@ pub struct SnapshotOffer {
     pub last_entry: LogPosition,
     pub membership: Membership,
     pub state_length: u64,
-    pub segment_files: Vec<String>,
+    /// The segments that are not archived.
+    pub segments: Range<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Part {
-    Segment {
-        file: String,
-        generation: u64,
-    },
+    /// A segment of the offered snapshot: its description, and then a copy.
+    Segment { number: u64, generation: u64 },
+    /// Whatever the peer can read of a segment. The receiver verifies each page.
+    Copy { number: u64 },
     /// A chunk of the state that `leader` offered at log index `index`.
-    State {
-        leader: ReplicaId,
-        index: u64,
-        offset: u64,
-    },
+    State { leader: ReplicaId, index: u64, offset: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

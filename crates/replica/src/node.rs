@@ -1,5 +1,6 @@
 //! One node: its replicas and everything that they share.
 
+mod history;
 mod maintenance;
 mod messages;
 mod open;
@@ -17,6 +18,7 @@ use bursa_storage::{HistoryView, StorageError};
 use rand::Rng;
 use rayon::ThreadPool;
 
+use self::history::HistoryState;
 pub use self::open::create_state;
 use crate::boot::Boot;
 use crate::executor::{ShardExecutor, ShardInput, StoredReplica};
@@ -37,6 +39,7 @@ pub struct Node {
     replicas: BTreeMap<ShardId, ShardExecutor>,
     boot: Boot,
     pacer: Pacer,
+    history: HistoryState,
     /// The next shard to propose, while a round is unfinished.
     round_cursor: Option<ShardId>,
     /// The nodes that share a shard with this one.
@@ -241,6 +244,9 @@ impl Node {
                 let status = self.get_status(self.host.context.now);
                 self.host.respond(id, Response::NodeStatus(Box::new(status)));
             }
+            Request::ProbeArchive { config, creates_marker } => {
+                self.probe_archive(id, config, creates_marker)?
+            }
             Request::GetClusterMap => {
                 self.host.respond(id, Response::ClusterMap(self.host.context.map.clone()))
             }
@@ -286,6 +292,7 @@ impl Node {
                     Err(error) => tracing::warn!(%error, "writing the cluster map failed"),
                 }
             }
+            Outcome::Answer { request, response } => host.respond(request, response),
             Outcome::FreeSpaceMeasured(result) => {
                 self.is_measuring_disk = false;
                 host.context.disk_free_bytes = result
@@ -321,6 +328,7 @@ impl Node {
             save_latency: host.save_latency,
             credit_latency: host.credit_latency,
             process: ProcessUsage::default(),
+            history: self.get_history_status(),
             id_index: host.context.store.cache.get_status(),
             replicas: self.replicas.values().map(ShardExecutor::get_status).collect(),
         }

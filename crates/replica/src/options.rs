@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, io};
 
 use bursa_ledger::LeaderOptions;
 use bursa_protocol::{ClusterMap, NodeId};
-use bursa_storage::{HistoryOptions, WalOptions};
+use bursa_storage::{HistoryOptions, ObjectStore, WalOptions};
 use rayon::ThreadPool;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,39 @@ pub struct NodeOptions {
     pub sends_to_self: bool,
     /// The replicas of a node that is silent for this long are rebuilt elsewhere.
     pub dead_node_timeout: Duration,
+    pub scrub: ScrubOptions,
+    pub open_store: OpenStore,
+}
+
+/// The rates are per node, and zero turns that scrubbing off.
+#[derive(Clone, Copy, Debug)]
+pub struct ScrubOptions {
+    pub disk_bytes_per_second: u64,
+    pub archive_bytes_per_second: u64,
+    /// The least time between the starts of two passes over one shard.
+    pub pass_interval: Duration,
+}
+
+impl Default for ScrubOptions {
+    fn default() -> Self {
+        Self {
+            disk_bytes_per_second: 8 << 20,
+            archive_bytes_per_second: 2 << 20,
+            pass_interval: Duration::from_secs(30),
+        }
+    }
+}
+
+/// Opens the object store at a URL, without contacting it.
+#[derive(Clone)]
+pub struct OpenStore(pub Arc<OpenStoreFn>);
+
+type OpenStoreFn = dyn Fn(&str) -> io::Result<Arc<dyn ObjectStore>> + Send + Sync;
+
+impl fmt::Debug for OpenStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_struct("OpenStore").finish_non_exhaustive()
+    }
 }
 
 impl Default for NodeOptions {
@@ -64,6 +98,8 @@ impl Default for NodeOptions {
             routing: Routing::Automatic,
             workers: None,
             dead_node_timeout: Duration::from_secs(300),
+            scrub: ScrubOptions::default(),
+            open_store: OpenStore(Arc::new(|_| Err(io::ErrorKind::Unsupported.into()))),
         }
     }
 }

@@ -55,6 +55,7 @@ pub enum Action {
         hint: LeaderHint,
     },
     Count(fn(&mut NodeCounters)),
+    AddCount(fn(&mut NodeCounters) -> &mut u64, u64),
     RecordTransfers(TransferSample),
 }
 
@@ -97,6 +98,10 @@ impl ReplicaOutput {
 
     pub fn count(&mut self, update: fn(&mut NodeCounters)) {
         self.push(Action::Count(update));
+    }
+
+    pub fn add_count(&mut self, get_counter: fn(&mut NodeCounters) -> &mut u64, amount: u64) {
+        self.push(Action::AddCount(get_counter, amount));
     }
 }
 

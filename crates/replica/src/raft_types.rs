@@ -80,6 +80,8 @@ pub enum EntryKind {
     ClusterMap,
     /// A [`MembershipChange`], or no data to leave a joint configuration.
     Membership,
+    /// A change to the history's segment manifest.
+    Manifest,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

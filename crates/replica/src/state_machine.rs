@@ -8,6 +8,7 @@ use bursa_protocol::{ClusterMap, LedgerConfig, Record, RecordBatch, ShardId, Tra
 use bursa_storage::{Disk, History, HistoryCache, HistoryOptions, HistoryView, StorageError};
 
 use crate::raft_types::{EntryKind, LogEntry};
+use crate::stored_map::{SnapshotMap, decode_map};
 
 pub struct StateMachine {
     pub ledger: Ledger,
@@ -54,10 +55,10 @@ impl StateMachine {
             return Ok(Self { ledger, history: open_history(None)?, map: None });
         }
         let to_damage = |error: DecodeError| crate::snapshot::create_damage_error(shard, &error);
-        let (map, history): (_, &[u8]) = take_value(&mut encoded).map_err(to_damage)?;
+        let (map, history): (SnapshotMap, &[u8]) = take_value(&mut encoded).map_err(to_damage)?;
         let ledger =
             Ledger::decode_snapshot(store.ledger_config, shard, encoded).map_err(to_damage)?;
-        Ok(Self { ledger, history: open_history(Some(history))?, map })
+        Ok(Self { ledger, history: open_history(Some(history))?, map: map.into_map() })
     }
 
     /// Applies anything but a membership change.
@@ -68,7 +69,11 @@ impl StateMachine {
                 self.ledger.apply(&entry.data, &mut append).map_err(|error| error.to_string())?;
             }
             EntryKind::ClusterMap => {
-                self.map = Some(decode_value(&entry.data).map_err(|error| error.to_string())?);
+                self.map = Some(decode_map(&entry.data).map_err(|error| error.to_string())?);
+            }
+            EntryKind::Manifest => {
+                let update = decode_value(&entry.data).map_err(|error| error.to_string())?;
+                self.history.apply_manifest_update(&update);
             }
             EntryKind::Ledger | EntryKind::Membership => {}
         }
@@ -88,7 +93,7 @@ impl StateCopy {
     pub fn encode(&self, output: &mut Vec<u8>) {
         let mut history = Vec::new();
         self.history.encode_snapshot(&mut history);
-        encode_value(&(&self.map, bytes::Bytes::from(history)), output);
+        encode_value(&(SnapshotMap::new(self.map.clone()), bytes::Bytes::from(history)), output);
         self.ledger.encode_snapshot(output);
     }
 }

@@ -46,7 +46,8 @@ pub struct Checker {
     traces: Vec<ShardTrace>,
     /// By version.
     maps: BTreeMap<u64, Arc<ClusterMap>>,
-    damaged_files: BTreeSet<(NodeId, String)>,
+    /// Segment files and archived objects that were damaged on purpose.
+    pub damaged_files: BTreeSet<String>,
     /// The highest id of any request so far, which orders responses against later requests.
     last_request: RequestId,
     /// Judges in place of `model` while shards may lose committed entries.

@@ -12,13 +12,16 @@ use bursa_ledger::RequestId;
 use bursa_placement::create_placement;
 use bursa_protocol::wire::{decode_value, encode_value};
 use bursa_protocol::{
-    ClusterMap, LedgerConfig, NodeId, NodeInfo, NodeState, NodeStatus, Request, RequestError,
-    Response, Scope, Time, TokenInfo,
+    ArchiveConfig, ClusterMap, LedgerConfig, NodeId, NodeInfo, NodeState, NodeStatus, Request,
+    RequestError, Response, Scope, ShardId, Time, TokenInfo,
 };
-use bursa_replica::{Effect, Input, Job, JobClass, Lane, Node, NodeOptions, Packet, create_state};
-use bursa_storage::{Disk, MemoryDisk};
+use bursa_replica::{
+    Effect, Input, Job, JobClass, Lane, Node, NodeOptions, OpenStore, Packet, create_state,
+};
+use bursa_storage::{Archive, Disk, HistoryView, MemoryDisk, MemoryObjectStore};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use uuid::Uuid;
 
 pub use self::faults::Stop;
 use self::machine::Machine;
@@ -35,6 +38,8 @@ const POLL_DELAY: Duration = Duration::from_micros(50);
 
 /// A node whose deadline stays in the past for this many polls would burn a core on a server.
 const OVERDUE_POLLS_MAX: u32 = 1000;
+
+const ARCHIVE_ID: Uuid = Uuid::from_u128(1);
 
 /// Gives a starting node its disk. Tests plant bugs by replacing it.
 pub type MountDisk = fn(&MemoryDisk, NodeId, &ClusterMap) -> Arc<dyn Disk>;
@@ -53,6 +58,8 @@ pub struct ClusterOptions {
     /// Passes every packet through the wire encoding.
     pub encodes_packets: bool,
     pub mount_disk: MountDisk,
+    /// Starts the cluster with an archive, and with this limit of local history.
+    pub local_history_mib: Option<u64>,
 }
 
 impl ClusterOptions {
@@ -67,6 +74,7 @@ impl ClusterOptions {
             wal_latency: Duration::from_micros(500)..=Duration::from_micros(1500),
             job_latency: Duration::from_millis(1)..=Duration::from_millis(5),
             encodes_packets: false,
+            local_history_mib: None,
             mount_disk: |disk, _, _| Arc::new(disk.clone()),
         }
     }
@@ -75,6 +83,12 @@ impl ClusterOptions {
 pub struct Cluster {
     pub network: Network,
     pub counters: Counters,
+    /// The store that every archive URL leads to.
+    pub store: MemoryObjectStore,
+    /// Added to each job that uses the store.
+    pub archive_delay: Duration,
+    /// For the checker, which reads during outages too.
+    observed_archive: Arc<Archive>,
     options: ClusterOptions,
     machines: Vec<Machine>,
     /// The newest map that any node has adopted.
@@ -116,11 +130,19 @@ pub enum Step {
 
 impl Cluster {
     /// Creates the state of every node, as `bursa init` does, and starts them.
-    pub fn new(options: ClusterOptions) -> Self {
+    pub fn new(mut options: ClusterOptions) -> Self {
+        let store = MemoryObjectStore::default();
+        let archive = Archive::new(Arc::new(store.without_outages()), ARCHIVE_ID.as_u128());
+        archive.write_marker().expect("a new store has no faults");
+        let shared_store = Arc::new(store.clone());
+        options.node.open_store = OpenStore(Arc::new(move |_| Ok(shared_store.clone())));
         let map = Arc::new(create_map(&options));
         let mut cluster = Self {
             network: Network::new(options.network_latency.clone()),
             counters: Counters::default(),
+            store,
+            archive_delay: Duration::ZERO,
+            observed_archive: Arc::new(archive),
             machines: Vec::new(),
             now: Duration::ZERO,
             events: EventQueue::default(),
@@ -141,6 +163,11 @@ impl Cluster {
 
     pub fn get_time(&self) -> Duration {
         self.now
+    }
+
+    /// Returns a running replica's history, which reads through to the archive.
+    pub fn get_history(&self, node: NodeId, shard: ShardId) -> Option<HistoryView> {
+        Some(self.get_node(node)?.get_history(shard)?.with_archive(self.observed_archive.clone()))
     }
 
     pub fn get_options(&self) -> &ClusterOptions {
@@ -305,6 +332,9 @@ impl Cluster {
                 if matches!(job.get_class(), JobClass::Read | JobClass::Prefetch) {
                     time += self.machines[node as usize].read_delay;
                 }
+                if job.get_class() == JobClass::Archive {
+                    time += self.archive_delay;
+                }
                 self.events.push(time, Event::Job { node, boot: self.get_boot_count(node), job });
             }
             Effect::MapChanged(map) if map.version > self.map.version => {
@@ -396,6 +426,10 @@ pub fn create_node_info(node: NodeId) -> NodeInfo {
     NodeInfo { host, client_port: 0, peer_port: 0, zone: None, state: NodeState::Active }
 }
 
+pub fn create_archive_config(local_history_mib: u64) -> ArchiveConfig {
+    ArchiveConfig { url: "memory:".into(), id: ARCHIVE_ID, local_history_mib }
+}
+
 fn create_map(options: &ClusterOptions) -> ClusterMap {
     let nodes: Vec<_> = (0..options.node_count).map(create_node_info).collect();
     ClusterMap {
@@ -406,5 +440,6 @@ fn create_map(options: &ClusterOptions) -> ClusterMap {
         placement: create_placement(options.ledger.shard_count, &nodes),
         nodes,
         tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
+        archive: options.local_history_mib.map(create_archive_config),
     }
 }

@@ -24,6 +24,7 @@ const CONFIG_METRICS: &[Metric<ClusterMap>] = &[
     ("shards", Gauge, "Shards in the cluster.", |map| map.ledger.shard_count.into()),
     ("block_interval_seconds", Gauge, "Time between blocks.", |map| map.ledger.get_block_interval().as_secs_f64()),
     ("map_version", Gauge, "Version of the node's cluster map.", |map| map.version as f64),
+    ("archive_enabled", Gauge, "The cluster has an archive.", |map| map.archive.is_some().into()),
 ];
 
 #[rustfmt::skip]
@@ -52,6 +53,19 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
     ("id_lookups", Counter, "Transfer ids that were looked up in written history.", |node| node.id_index.lookups as f64),
     ("id_page_reads", Counter, "Pages that those lookups read.", |node| node.id_index.page_reads as f64),
     ("transfers_refused", Counter, "Attempts answered with retry_later.", |node| node.counters.transfers_refused as f64),
+    ("history_local_bytes", Gauge, "Size of the history segments on the node's disk.", |node| node.history.local_bytes as f64),
+    ("disk_left_seconds", Gauge, "Time until history fills the disk, at the last hour's rate.", |node| node.history.disk_seconds_left.map_or(f64::INFINITY, |seconds| seconds as f64)),
+    ("scrubbed_bytes", Counter, "Bytes that the scrubber has read from the disk.", |node| node.counters.scrubbed_bytes as f64),
+    ("scrub_passes", Counter, "Passes of the scrubber over one replica.", |node| node.counters.scrub_passes as f64),
+    ("damaged_files_found", Counter, "Files that were found damaged or missing.", |node| node.counters.damaged_files_found as f64),
+    ("files_repaired", Counter, "Files that were repaired completely.", |node| node.counters.files_repaired as f64),
+    ("pages_repaired", Counter, "Segment pages that were repaired.", |node| node.counters.pages_repaired as f64),
+    ("archive_failing", Gauge, "The node cannot use the archive.", |node| node.history.archive_error.is_some().into()),
+    ("archived_segments", Gauge, "Segments of the node's replicas that are archived.", |node| node.history.archived_segment_count as f64),
+    ("unarchived_segments", Gauge, "Segments of the node's replicas that are not archived.", |node| node.history.unarchived_segment_count as f64),
+    ("segments_evicted", Counter, "Archived segments that were read back and deleted from the disk.", |node| node.counters.segments_evicted as f64),
+    ("archive_scrubbed_bytes", Counter, "Bytes that the scrubber has read from the archive.", |node| node.counters.archive_scrubbed_bytes as f64),
+    ("archive_objects_repaired", Counter, "Damaged objects that the node uploaded again.", |node| node.counters.objects_repaired as f64),
 ];
 
 #[rustfmt::skip]
@@ -60,6 +74,8 @@ const REPLICA_METRICS: &[Metric<ReplicaStatus>] = &[
     ("replica_has_leader", Gauge, "The replica knows a leader.", |replica| replica.leader.is_some().into()),
     ("replica_recovering", Gauge, "The replica is catching up without a vote.", |replica| matches!(replica.role, Role::Learner | Role::Recovering).into()),
     ("replica_stopped", Gauge, "The replica stopped on a broken invariant.", |replica| (replica.role == Role::Stopped).into()),
+    ("replica_damaged_files", Gauge, "Damaged or missing files that are not repaired yet.", |replica| replica.damaged_file_count as f64),
+    ("replica_damaged_objects", Gauge, "Damaged or missing objects of the shard in the archive, up to 64.", |replica| replica.damaged_objects.len() as f64),
     ("replica_term", Gauge, "Raft term.", |replica| replica.term as f64),
     ("replica_applied_index", Gauge, "Last applied log index.", |replica| replica.applied_index as f64),
 ];

@@ -330,7 +330,11 @@ impl Sample {
             leader.summary.map(|summary| summary.local_count + summary.credit_count)
         };
         let nodes = statuses.iter().filter_map(|(node, status)| {
-            Some((*node, NodeStatus { replicas: Vec::new(), ..*status.as_ref().ok()? }))
+            let status = status.as_ref().ok()?;
+            Some((
+                *node,
+                NodeStatus { replicas: Vec::new(), history: status.history.clone(), ..*status },
+            ))
         });
         Self {
             time,
@@ -402,6 +406,8 @@ mod tests {
 
     fn create_replica(role: Role, applied_index: u64, state_digest: u64) -> ReplicaStatus {
         ReplicaStatus {
+            damaged_file_count: 0,
+            damaged_objects: Vec::new(),
             log_end: None,
             shard: 0,
             role,

@@ -1,5 +1,6 @@
-//! Membership changes and disaster recovery.
+//! Membership changes, the archive and disaster recovery.
 
+mod archive;
 mod membership;
 mod recovery;
 
@@ -8,6 +9,7 @@ use std::path::Path;
 use bursa_protocol::NodeId;
 use bursa_server::Host;
 
+pub use self::archive::create_archive_config;
 use crate::context::{ClientOptions, Context};
 use crate::exit::Exit;
 use crate::overview::Overview;
@@ -43,6 +45,10 @@ enum Action {
     },
     /// Remove a drained or dead node for good
     RemoveNode { node: NodeId },
+    /// Archive sealed history to a directory or an S3 bucket that all nodes share
+    SetArchive(archive::SetArguments),
+    /// Replace damaged or missing objects of the archive with those of a backup
+    RepairArchive(archive::RepairArguments),
     /// Rebuild a shard from one replica after the permanent loss of the others
     RecoverShard(recovery::RecoverArguments),
     /// Resume receipts between two shards that halted after a recovery
@@ -70,6 +76,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         Action::RemoveNode { node } => {
             membership::remove_node(context, &arguments.client.config, node).await
         }
+        Action::SetArchive(arguments) => archive::set_archive(context, arguments).await,
+        Action::RepairArchive(arguments) => archive::repair_archive(context, arguments).await,
         Action::RecoverShard(arguments) => recovery::recover_shards(context, arguments).await,
         Action::ResumePair(arguments) => recovery::resume_pairs(context, arguments).await,
     };

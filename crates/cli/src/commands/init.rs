@@ -4,6 +4,7 @@ use anyhow::{Context as _, anyhow, ensure};
 use bursa_protocol::{Amount, LedgerConfig};
 use bursa_server::{Host, InitOptions, get_client_config_path, get_node_directory, init_cluster};
 
+use super::cluster::create_archive_config;
 use crate::context::print_line;
 use crate::exit::Exit;
 
@@ -28,6 +29,13 @@ pub struct Arguments {
     /// Serve clients over TLS even if every host is a loopback address
     #[arg(long)]
     tls: bool,
+    /// Archive sealed history to file:///DIRECTORY or s3://BUCKET/PREFIX, which this machine and
+    /// all nodes must share
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
+    /// The most archived history that each node keeps on its own disk [default: 4096]
+    #[arg(long, value_name = "MIB", requires = "archive")]
+    local_history_mib: Option<u64>,
     /// The number of shards, which cannot change later
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULTS.shard_count)]
     shards: u32,
@@ -74,6 +82,10 @@ impl Arguments {
             ledger: self.get_ledger_config(),
             currency_decimals: self.currency_decimals,
             tls: self.tls,
+            archive: self
+                .archive
+                .clone()
+                .map(|url| create_archive_config(url, self.local_history_mib)),
         };
         init_cluster(&options)?;
         Ok(print_line(&format!(

@@ -9,6 +9,7 @@ mod cancel;
 mod cluster;
 mod demo;
 mod fees;
+mod history_status;
 mod init;
 mod mint;
 mod node;

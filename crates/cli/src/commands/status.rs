@@ -3,6 +3,7 @@ use std::time::{Duration, Instant};
 use bursa_protocol::{REPLICA_COUNT, ShardHealth, ShardId};
 use serde_json::{Value, json};
 
+use super::history_status::{create_history_json, list_history_fields, list_history_notes};
 use crate::context::{ClientOptions, Context, parse_duration};
 use crate::exit::Exit;
 use crate::overview::{NodeOverview, Overview, ShardLeader, format_mebibytes};
@@ -33,6 +34,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         "cluster_id": overview.map.cluster_id,
         "map_version": overview.map.version,
         "health": overview.get_health_name(),
+        "archive": overview.map.archive,
         "notes": list_notes(&overview),
         "nodes": Vec::from_iter(overview.nodes.iter().map(create_node_json)),
         "shards": Vec::from_iter(overview.get_shards().map(|shard| create_shard_json(&overview, shard))),
@@ -84,6 +86,7 @@ fn create_node_json(node: &NodeOverview) -> Value {
         "replica_count": node.get_replicas().len(),
         "leader_count": node.get_led_replicas().count(),
         "process": node.status.as_ref().ok().map(|status| status.process),
+        "history": node.status.as_ref().ok().map(create_history_json),
     })
 }
 
@@ -97,6 +100,7 @@ fn list_notes(overview: &Overview) -> Vec<String> {
              image. Choose the one to continue from with `bursa cluster recover-shard {shard}`."
         )
     }));
+    notes.extend(list_history_notes(overview));
     if overview.nodes.len() < REPLICA_COUNT {
         notes.push(format!(
             "With fewer than {REPLICA_COUNT} nodes, the cluster survives no node's failure."
@@ -130,6 +134,7 @@ fn create_shard_json(
 fn format_summary(overview: &Overview) -> String {
     let (node_count, shard_count) = (overview.nodes.len(), overview.leaders.len());
     let transfer_count = overview.sum_summaries(|shard| shard.local_count + shard.debit_count);
+    let [disk_left, archive, scrub] = list_history_fields(overview);
     format_fields([
         ("cluster", overview.get_health_name().into()),
         ("nodes", format!("{} of {node_count} ready", overview.get_ready_node_count())),
@@ -138,6 +143,9 @@ fn format_summary(overview: &Overview) -> String {
         ("transfers", transfer_count.to_string()),
         ("in flight", overview.sum_summaries(|shard| shard.outbox_receipts).to_string()),
         ("halted pairs", overview.get_halted_pair_count().to_string()),
+        disk_left,
+        archive,
+        scrub,
     ])
 }
 

@@ -184,6 +184,7 @@ fn create_map() -> ClusterMap {
         nodes: vec![node; MEMBER_COUNT],
         placement: vec![vec![0, 1, 2]; SHARD_COUNT as usize],
         tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
+        archive: None,
     }
 }
 

@@ -1,14 +1,16 @@
 //! Connects the two ends of a snapshot transfer to Raft, the peers and the disk.
 
 use bursa_protocol::NodeId;
-use bursa_storage::{StorageError, parse_segment_name, read_file};
+use bursa_protocol::wire::{encode_value, take_value};
+use bursa_storage::{RepairReport, Segment, StorageError, read_segment_copy};
 use bytes::Bytes;
 
 use super::{FileOutcome, ShardExecutor, ShardOutcome};
 use crate::JobClass;
 use crate::context::NodeContext;
 use crate::message::{Part, ShardMessage, SnapshotOffer};
-use crate::raft_types::{LogPosition, ReplicaId, get_node};
+use crate::permits::Permit;
+use crate::raft_types::{LogPosition, ReplicaId, get_generation, get_node};
 use crate::snapshot::{
     ReceiverStep, SnapshotHeader, SnapshotReceiver, SnapshotSender, write_snapshot,
 };
@@ -18,7 +20,7 @@ use crate::wal_record::Trust;
 pub struct SegmentRead {
     peer: NodeId,
     part: Part,
-    result: Result<Vec<u8>, StorageError>,
+    result: std::io::Result<Bytes>,
 }
 
 impl ShardExecutor {
@@ -31,12 +33,13 @@ impl ShardExecutor {
         };
         let is_needed = is_requested && !self.snapshot_sender.as_ref().is_some_and(is_usable);
         let Some(machine) = self.machine.as_ref().filter(|_| is_needed) else { return false };
-        let (state, last_entry) = (machine.copy_state(), self.raft.get_applied_position());
+        let (mut state, last_entry) = (machine.copy_state(), self.raft.get_applied_position());
+        state.history = state.history.without_archived_files();
         self.drop_snapshot_sender();
         self.snapshot_sender = Some(SnapshotSender::new(
             last_entry,
             self.raft.get_membership().clone(),
-            state.history.get_segment_files(),
+            state.history.get_local_segments().collect(),
             context.get_time(),
         ));
         self.run_file_job(move || {
@@ -79,46 +82,55 @@ impl ShardExecutor {
     }
 
     pub(super) fn serve_part(&mut self, peer: NodeId, part: Part, context: &NodeContext) {
-        match &part {
-            &Part::State { leader, index, offset } => {
+        match part {
+            Part::State { leader, index, offset } => {
                 let sender = self.snapshot_sender.as_ref().filter(|_| leader == self.raft.get_id());
                 if let Some(data) = sender.and_then(|sender| sender.get_chunk(index, offset)) {
                     self.output.send(peer, ShardMessage::Fetched { part, data });
                 }
             }
-            Part::Segment { file, generation } => {
-                // A file outside the current history may be left from a diverged one.
-                let is_current = |machine: &StateMachine| {
-                    machine.history.get_view().get_segment_files().contains(file)
-                };
-                if *generation == self.get_generation()
-                    && self.machine.as_ref().is_some_and(is_current)
-                {
-                    let (disk, file) = (context.store.disk.clone(), file.clone());
-                    self.output.run_job(JobClass::Read, move || {
-                        let result = read_file(&*disk, &file);
-                        ShardOutcome::SegmentRead(SegmentRead { peer, part, result })
-                    });
+            Part::Segment { number, generation } => {
+                let sender = self.snapshot_sender.as_ref();
+                let sender = sender.filter(|_| generation == self.get_generation());
+                if let Some(segment) = sender.and_then(|sender| sender.get_segment(number)) {
+                    let mut description = Vec::new();
+                    encode_value(segment, &mut description);
+                    self.send_segment_copy(peer, part, number, description, context);
                 }
             }
+            Part::Copy { number } => {
+                self.send_segment_copy(peer, part, number, Vec::new(), context)
+            }
         }
+    }
+
+    /// Sends `prefix` and the file as it is, since a damaged copy still has intact pages.
+    fn send_segment_copy(
+        &mut self,
+        peer: NodeId,
+        part: Part,
+        number: u64,
+        prefix: Vec<u8>,
+        context: &NodeContext,
+    ) {
+        let (disk, shard) = (context.store.disk.clone(), self.shard);
+        self.output.run_job(JobClass::Read, move || {
+            let copy = read_segment_copy(&*disk, shard, number);
+            let result = copy.map(|copy| [&prefix[..], &copy].concat().into());
+            ShardOutcome::SegmentRead(SegmentRead { peer, part, result })
+        });
     }
 
     pub(super) fn complete_segment_read(&mut self, read: SegmentRead, context: &NodeContext) {
         let SegmentRead { peer, part, result } = read;
         match result {
-            Ok(data) => self.output.send(peer, ShardMessage::Fetched { part, data: data.into() }),
-            Err(error) => self.record_read_error(&error, context),
+            Ok(data) => self.output.send(peer, ShardMessage::Fetched { part, data }),
+            Err(error) => self.record_read_error(&error.into(), context),
         }
     }
 
     pub(super) fn receive_snapshot_offer(&mut self, offer: SnapshotOffer, context: &NodeContext) {
-        let is_well_formed =
-            offer.segment_files.iter().all(|file| parse_segment_name(file) == Some(self.shard));
-        if !self.admit_message(offer.to, offer.term, context)
-            || offer.term < self.raft.get_term()
-            || !is_well_formed
-        {
+        if !self.admit_message(offer.to, offer.term, context) || offer.term < self.raft.get_term() {
             return;
         }
         if !self.confirm_leader(offer.from, offer.term, context.get_time()) {
@@ -132,14 +144,13 @@ impl ShardExecutor {
             |receiver: &SnapshotReceiver| receiver.offer == offer || receiver.is_installing();
         if !self.snapshot_receiver.as_ref().is_some_and(is_kept) {
             let previous = self.snapshot_receiver.take();
-            let fetched = previous.and_then(|receiver| receiver.into_segments_for(&offer));
-            let local_segments = fetched.unwrap_or_else(|| {
-                let machines = self.machine.iter();
-                machines
-                    .flat_map(|machine| machine.history.get_view().get_segment_files())
-                    .collect()
-            });
-            self.snapshot_receiver = Some(SnapshotReceiver::new(offer, local_segments));
+            let fetched_count = previous.and_then(|receiver| receiver.get_next_segment_for(&offer));
+            let own_count = self
+                .machine
+                .as_ref()
+                .map(|machine| machine.history.get_manifest().get_segment_count());
+            let next_segment = fetched_count.or(own_count).unwrap_or(0);
+            self.snapshot_receiver = Some(SnapshotReceiver::new(offer, next_segment));
         }
     }
 
@@ -158,14 +169,16 @@ impl ShardExecutor {
         let Some(receiver) = &mut self.snapshot_receiver else { return false };
         let SnapshotOffer { from, term, last_entry, .. } = receiver.offer;
         let has_leader = term == self.raft.get_term() && self.raft.get_leader() == Some(from);
-        match receiver.advance(has_leader, &context.limits, context.get_time()) {
+        // Once this replica votes, the one that it replaces may delete the last copy of a page.
+        let can_install = !self.repairer.has_untried_segment();
+        match receiver.advance(has_leader, can_install, &context.limits, context.get_time()) {
             ReceiverStep::Wait => return false,
             ReceiverStep::Fetch(part) => {
                 self.output.send(get_node(from), ShardMessage::Fetch(part));
                 return false;
             }
-            ReceiverStep::WriteSegment { file, data, permit } => {
-                self.write_segment_copy(file, data, Some(permit), context);
+            ReceiverStep::WriteSegment { data, permit } => {
+                return self.start_download_write(data, get_generation(term), permit, context);
             }
             ReceiverStep::Install { state } => {
                 let membership = receiver.offer.membership.clone();
@@ -176,13 +189,47 @@ impl ShardExecutor {
         true
     }
 
-    pub(super) fn receive_part(&mut self, part: Part, data: Bytes) {
-        if let Part::Segment { file, generation } = &part
-            && *generation == self.get_generation()
-        {
-            self.receive_repair(file, &data);
-        }
+    /// Verifies and writes a fetched segment while holding `permit`. Returns whether a job started.
+    fn start_download_write(
+        &mut self,
+        data: Bytes,
+        generation: u64,
+        permit: Permit,
+        context: &NodeContext,
+    ) -> bool {
+        let mut rest = &data[..];
+        let segment = take_value::<Segment>(&mut rest).ok();
+        let Some(segment) = segment.filter(|segment| segment.info.get_shard() == self.shard) else {
+            return false;
+        };
+        let (disk, copy) = (context.store.disk.clone(), data.slice_ref(rest));
+        self.run_file_job(move || {
+            let _permit = permit;
+            FileOutcome::Download { result: segment.repair(&*disk, &[copy]), segment, generation }
+        });
+        true
+    }
+
+    /// The download continues past a segment that the leader has damaged. Other peers complete it.
+    pub(super) fn complete_download(
+        &mut self,
+        segment: Segment,
+        generation: u64,
+        report: RepairReport,
+        context: &NodeContext,
+    ) {
         if let Some(receiver) = &mut self.snapshot_receiver {
+            receiver.record_written_segment(segment.info.get_number(), generation);
+        }
+        if report.damaged_page_count > 0 {
+            self.record_damage(segment, &"the leader's copy is damaged", context);
+        }
+    }
+
+    pub(super) fn receive_part(&mut self, part: Part, data: Bytes) {
+        if let Part::Copy { number } = part {
+            self.repairer.receive_copies(number, vec![data]);
+        } else if let Some(receiver) = &mut self.snapshot_receiver {
             receiver.receive_part(part, data);
         }
     }
@@ -217,6 +264,8 @@ impl ShardExecutor {
         self.finish_step(receiver.offer.from, context);
         if is_restored {
             self.machine = Some(*machine);
+            self.archiver.has_no_orphans = false;
+            self.record_known_damage(context);
             self.publish_map();
             self.process_ready(context);
             self.output.count(|counters| counters.snapshots_installed += 1);

@@ -55,7 +55,7 @@ impl ShardExecutor {
                 self.mark_state_lost("the leader counts on entries that the log lacks", context);
                 false
             }
-            RaftMessageKind::TimeoutNow => self.state.is_complete() && !self.files.has_damage(),
+            RaftMessageKind::TimeoutNow => self.state.is_complete(),
             _ => !message.is_vote_request() || self.state.can_vote_for(message.log),
         }
     }
@@ -130,7 +130,7 @@ impl ShardExecutor {
         self.machine.as_mut().ok_or("an entry arrived before any snapshot")?.apply(entry)?;
         self.raft.record_applied(entry);
         match entry.kind {
-            EntryKind::Ledger => {}
+            EntryKind::Ledger | EntryKind::Manifest => {}
             EntryKind::ClusterMap => self.publish_map(),
             EntryKind::Membership => {
                 let was_voter = self.raft.get_membership().is_committed_voter(self.raft.get_id());

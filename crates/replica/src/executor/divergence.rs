@@ -11,6 +11,7 @@ use bursa_protocol::Event;
 use bursa_storage::StorageError;
 use rand::Rng;
 
+use super::read_through::read_view;
 use super::{ShardExecutor, ShardOutcome};
 use crate::JobClass;
 use crate::context::NodeContext;
@@ -144,8 +145,8 @@ impl ShardExecutor {
 
     fn read_last_event(&mut self, probe: CommitProbe, leader_event: Option<Event>) {
         let view = self.machine.as_ref().expect("a probe is between states").history.get_view();
-        self.output.run_job(JobClass::Read, move || {
-            let result = view.get_events(probe.event_count - 1, 1);
+        let read = read_view(view, move |view| view.get_events(probe.event_count - 1, 1));
+        self.run_history_job(JobClass::Read, None, read, move |result| {
             ShardOutcome::EventRead(EventRead { probe, leader_event, result })
         });
     }

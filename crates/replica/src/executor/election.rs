@@ -96,7 +96,7 @@ impl ShardExecutor {
     }
 
     fn can_campaign(&self) -> bool {
-        self.raft.can_campaign() && self.state.is_complete() && !self.files.has_damage()
+        self.raft.can_campaign() && self.state.is_complete()
     }
 
     /// Returns how many live voters precede this one: by placement, and then by id. Two voters of

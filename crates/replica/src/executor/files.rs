@@ -1,19 +1,14 @@
 //! A replica's background writes: segments, snapshots, repairs and deletion.
 
-use std::collections::BTreeMap;
-
 use bursa_protocol::ShardId;
 use bursa_storage::{
-    Disk, SegmentInfo, StorageError, parse_id_index_name, parse_segment_name, write_file,
+    Disk, RepairReport, Segment, SegmentInfo, StorageError, parse_id_index_name, parse_segment_name,
 };
 use bytes::Bytes;
-use rand::seq::IndexedRandom;
 
 use super::{RecoveryCause, ShardExecutor, ShardOutcome};
 use crate::JobClass;
 use crate::context::NodeContext;
-use crate::message::{Part, ShardMessage};
-use crate::permits::Permit;
 use crate::raft_types::{LogPosition, Membership};
 use crate::snapshot::{SnapshotHeader, get_snapshot_name, write_snapshot};
 use crate::state_machine::StateMachine;
@@ -25,8 +20,7 @@ pub struct Files {
     /// The replica needs no WAL record below this position.
     wal_position: u64,
     is_checkpoint_requested: bool,
-    /// Damaged segments, each with a peer's copy once that has arrived.
-    repairs: BTreeMap<String, Option<Bytes>>,
+    pub is_snapshot_damaged: bool,
     pub recovery_request: Option<RecoveryCause>,
     is_deleted: bool,
 }
@@ -34,11 +28,17 @@ pub struct Files {
 pub enum FileOutcome {
     Segment(Result<SegmentInfo, StorageError>),
     Checkpoint(Result<SnapshotHeader, StorageError>),
-    /// A segment that was fetched from a peer.
-    Copy {
-        file: String,
-        result: Result<(), StorageError>,
+    Repair {
+        segment: Segment,
+        result: Result<RepairReport, StorageError>,
     },
+    /// A segment of an offered snapshot.
+    Download {
+        segment: Segment,
+        generation: u64,
+        result: Result<RepairReport, StorageError>,
+    },
+    Eviction(Result<(), StorageError>),
     Export {
         last_entry: LogPosition,
         state: Bytes,
@@ -54,18 +54,15 @@ impl Files {
             snapshot_position: snapshot.last_entry,
             wal_position: snapshot.wal_position,
             is_checkpoint_requested: false,
-            repairs: BTreeMap::new(),
+            is_snapshot_damaged: false,
             recovery_request: None,
             is_deleted: false,
         }
     }
 
-    pub fn has_damage(&self) -> bool {
-        !self.repairs.is_empty()
-    }
-
     pub fn record_snapshot(&mut self, header: &SnapshotHeader) {
         (self.snapshot_position, self.wal_position) = (header.last_entry, header.wal_position);
+        self.is_snapshot_damaged = false;
     }
 }
 
@@ -109,14 +106,11 @@ impl ShardExecutor {
             self.run_file_job(move || FileOutcome::Deletion(delete_shard_files(&*disk, shard)));
         } else if self.files.recovery_request.is_some() {
             self.start_recovery(context);
-        } else if let Some((file, data)) = self
-            .files
-            .repairs
-            .iter_mut()
-            .find_map(|(file, data)| Some((file.clone(), data.take()?)))
+        } else if self.start_evicted_deletion(context)
+            || self.start_repair(context)
+            || self.start_download_job(context)
+            || self.start_export(context)
         {
-            self.write_segment_copy(file, data, None, context);
-        } else if self.start_download_job(context) || self.start_export(context) {
             // The job is running.
         } else if self.files.is_checkpoint_requested {
             self.start_checkpoint(context);
@@ -150,18 +144,22 @@ impl ShardExecutor {
                 result
             }
             FileOutcome::Checkpoint(result) => result.map(|header| {
+                let repaired_count = self.files.is_snapshot_damaged.into();
+                self.output.add_count(|counters| &mut counters.files_repaired, repaired_count);
                 self.files.record_snapshot(&header);
                 self.files.is_checkpoint_requested = false;
                 self.output.count(|counters| counters.snapshots_written += 1);
             }),
-            FileOutcome::Copy { file, result } => result.map(|()| {
-                if self.files.repairs.remove(&file).is_some() {
-                    tracing::info!(shard = self.shard, file, "repaired a segment from a peer");
-                }
-                if let Some(receiver) = &mut self.snapshot_receiver {
-                    receiver.record_written_segment(file);
-                }
-            }),
+            FileOutcome::Repair { segment, result } => {
+                self.complete_repair(&segment, result.as_ref().ok().copied());
+                result.map(drop)
+            }
+            FileOutcome::Download { segment, generation, result } => {
+                result.map(|report| self.complete_download(segment, generation, report, context))
+            }
+            FileOutcome::Eviction(result) => {
+                result.inspect_err(|_| self.archiver.has_no_orphans = false)
+            }
             FileOutcome::Export { last_entry, state } => {
                 return self.complete_export(last_entry, state);
             }
@@ -221,47 +219,6 @@ impl ShardExecutor {
                 write_snapshot(&*disk, shard, &header, |output| state.encode(output))
                     .map(|()| header),
             )
-        });
-    }
-
-    pub(super) fn record_read_error(&mut self, error: &StorageError, context: &NodeContext) {
-        tracing::error!(shard = self.shard, %error, "reading the history failed");
-        if let StorageError::Damaged { file, .. } = error
-            && parse_segment_name(file) == Some(self.shard)
-            && !self.files.repairs.contains_key(file)
-        {
-            self.files.repairs.insert(file.clone(), None);
-            self.request_repairs(context);
-        }
-    }
-
-    pub(super) fn request_repairs(&mut self, context: &NodeContext) {
-        for file in self.files.repairs.keys() {
-            if let Some(&peer) = self.get_distinct_peer_nodes(context).choose(&mut self.rng) {
-                let part = Part::Segment { file: file.clone(), generation: self.get_generation() };
-                self.output.send(peer, ShardMessage::Fetch(part));
-            }
-        }
-    }
-
-    pub(super) fn receive_repair(&mut self, file: &str, data: &Bytes) {
-        if let Some(copy) = self.files.repairs.get_mut(file) {
-            *copy = Some(data.clone());
-        }
-    }
-
-    /// Holds `permit` during the write.
-    pub(super) fn write_segment_copy(
-        &mut self,
-        file: String,
-        data: Bytes,
-        permit: Option<Permit>,
-        context: &NodeContext,
-    ) {
-        let disk = context.store.disk.clone();
-        self.run_file_job(move || {
-            let _permit = permit;
-            FileOutcome::Copy { result: write_file(&*disk, &file, &data), file }
         });
     }
 }

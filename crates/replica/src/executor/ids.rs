@@ -87,9 +87,16 @@ impl ShardExecutor {
         let (prefetch, history) = (&mut leadership.id_prefetch, &mut machine.history);
         for lane in [Lane::Disk, Lane::Archive] {
             while prefetch.can_start_job(lane) && history.is_id_index_loaded() {
-                let searcher = history.get_id_searcher();
+                let (mut searcher, mut class, mut permit) =
+                    (history.get_id_searcher(), JobClass::Read, None);
+                if let Some(archive) = context.archive.clone().filter(|_| lane == Lane::Archive) {
+                    let Some(acquired) = context.limits.archive_reads.try_acquire() else { break };
+                    (searcher, class, permit) =
+                        (searcher.with_archive(archive), JobClass::Archive, Some(acquired));
+                }
                 let batch = prefetch.start_job(lane, &searcher);
-                self.output.run_job(JobClass::Prefetch, move || {
+                self.output.run_job(class, move || {
+                    let _permit = permit;
                     ShardOutcome::Ids(IdOutcome::Prefetch(batch.run(&searcher)))
                 });
             }
@@ -127,9 +134,11 @@ impl ShardExecutor {
         let spare_bytes = free_bytes.saturating_sub(context.options.disk_reserve_bytes) / 2;
         if let Some(job) = machine.history.take_id_index_job(spare_bytes) {
             scheduler.is_job_running = true;
-            self.output.run_job(JobClass::Background, move || {
-                ShardOutcome::Ids(IdOutcome::Index(job.run()))
-            });
+            let (job, class) = match context.archive.clone().filter(|_| job.needs_archive()) {
+                Some(archive) => (job.with_archive(archive), JobClass::Archive),
+                None => (job, JobClass::Background),
+            };
+            self.output.run_job(class, move || ShardOutcome::Ids(IdOutcome::Index(job.run())));
         }
     }
 }

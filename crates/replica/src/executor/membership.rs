@@ -100,7 +100,7 @@ impl ShardExecutor {
         let placement = context.map.get_replica_nodes(self.shard);
         let get_rank =
             |node| placement.iter().position(|&placed| placed == node).unwrap_or(placement.len());
-        let must_leave = !context.can_lead() || self.files.has_damage();
+        let must_leave = !context.can_lead();
         let is_better = |voter: ReplicaId| {
             let peer = context.peers.get(get_node(voter));
             if context.is_shutting_down {

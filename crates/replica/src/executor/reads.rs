@@ -8,8 +8,9 @@ use bursa_protocol::{
     AccountId, BATCH_LENGTH_MAX, ClusterMap, Event, HistoryQuery, LedgerConfig, PAGE_LENGTH_MAX,
     RequestError, Response, ShardId, StatementCursor, StatementPage, TransferStatus, get_shard,
 };
-use bursa_storage::{History, HistoryView, StorageError};
+use bursa_storage::{History, HistoryView, IdLookup, StorageError};
 
+use super::read_through::{HistoryRead, read_view};
 use super::{ShardExecutor, ShardOutcome};
 use crate::JobClass;
 use crate::context::NodeContext;
@@ -73,9 +74,9 @@ impl ShardExecutor {
             _ => JobClass::Scan(request),
         };
         let read = plan_read(&mut machine.history, shard, &config, query);
-        self.output.run_job(class, move || {
+        self.run_history_job(class, Some(request), read, move |result| {
             let _permit = permit;
-            ShardOutcome::HistoryRead { request, result: read() }
+            ShardOutcome::HistoryRead { request, result }
         });
         Ok(())
     }
@@ -144,31 +145,31 @@ fn plan_read(
     shard: ShardId,
     config: &LedgerConfig,
     query: HistoryQuery,
-) -> Box<dyn FnOnce() -> Result<HistoryAnswer, StorageError> + Send> {
+) -> HistoryRead<HistoryAnswer> {
     let view = history.get_view();
     match query {
         HistoryQuery::GetTransfer { from, id } => {
             let lookup = history.plan_lookup(from, vec![id]);
-            Box::new(move || lookup.run().map(|events| HistoryAnswer::Transfer(events[0])))
+            read_lookup(lookup, |events| HistoryAnswer::Transfer(events[0]))
         }
         HistoryQuery::GetTransfers { from, ids } => {
             let lookup = history.plan_lookup(from, ids);
-            Box::new(move || lookup.run().map(HistoryAnswer::Transfers))
+            read_lookup(lookup, HistoryAnswer::Transfers)
         }
-        HistoryQuery::GetEvents { first_index, limit } => Box::new(move || {
+        HistoryQuery::GetEvents { first_index, limit } => read_view(view, move |view| {
             let events = view.get_events(first_index, limit as usize)?;
             Ok(HistoryAnswer::Complete(Response::Events(events)))
         }),
-        HistoryQuery::GetEventChecksum { index } => Box::new(move || {
+        HistoryQuery::GetEventChecksum { index } => read_view(view, move |view| {
             let checksum = view.get_events(index, 1)?.first().map(Event::get_checksum);
             Ok(HistoryAnswer::Complete(Response::EventChecksum(checksum)))
         }),
         HistoryQuery::GetStatement { account, cursor, limit } => {
             let genesis =
                 StatementCursor { event_index: 0, balance: config.get_genesis_balance(account) };
-            Box::new(move || {
+            read_view(view, move |view| {
                 let page = read_statement(
-                    &view,
+                    view,
                     shard,
                     account,
                     cursor.unwrap_or(genesis),
@@ -178,6 +179,15 @@ fn plan_read(
             })
         }
     }
+}
+
+fn read_lookup(
+    lookup: IdLookup,
+    to_answer: fn(Vec<Option<Event>>) -> HistoryAnswer,
+) -> HistoryRead<HistoryAnswer> {
+    Box::new(move |archive| {
+        archive.into_iter().fold(lookup.clone(), IdLookup::with_archive).run().map(to_answer)
+    })
 }
 
 fn read_statement(

@@ -3,6 +3,7 @@
 use bursa_ledger::{StreamPage, StreamRead};
 use bursa_storage::StorageError;
 
+use super::read_through::read_view;
 use super::{ShardExecutor, ShardOutcome};
 use crate::JobClass;
 use crate::context::NodeContext;
@@ -12,12 +13,14 @@ impl ShardExecutor {
     /// four of these outstanding per peer.
     pub(super) fn start_stream_read(&mut self, read: StreamRead) {
         let view = self.machine.as_ref().expect("a leader has state").history.get_view();
-        self.output.run_job(JobClass::Read, move || {
-            let result = read.run(view.get_event_count(), |indexes| {
+        let read_page = read_view(view, move |view| {
+            read.run(view.get_event_count(), |indexes| {
                 let events =
                     view.get_events(indexes.start, (indexes.end - indexes.start) as usize)?;
                 Ok(events.into_iter().map(|event| event.record).collect())
-            });
+            })
+        });
+        self.run_history_job(JobClass::Read, None, read_page, move |result| {
             ShardOutcome::StreamRead { read, result }
         });
     }

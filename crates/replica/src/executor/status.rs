@@ -29,6 +29,8 @@ impl ShardExecutor {
             voter_ids: if membership.is_joint() { Vec::new() } else { membership.voters.clone() },
             members: self.get_member_statuses(),
             in_flight: in_flight.filter(|&(_, count)| count > 0).collect(),
+            damaged_file_count: self.get_damaged_file_count() as u64,
+            damaged_objects: self.archiver.damaged_objects.iter().cloned().collect(),
             load: self
                 .get_leader()
                 .zip(machine)

@@ -36,6 +36,7 @@ impl Node {
         self.next_tick = self.host.get_time() + TICK_INTERVAL;
         self.tick_count += 1;
         self.update_replica_set();
+        self.update_archive();
         self.pacer.set_peer_count(self.host.context.router.get_peer_count(&self.host.context.map));
         let machines = self.replicas.values().filter_map(ShardExecutor::get_machine);
         let event_count = machines.map(|machine| machine.history.get_event_count()).sum();
@@ -51,8 +52,10 @@ impl Node {
         self.broadcast(|| ShardInput::Tick);
         self.trim_logs();
         self.request_checkpoints();
+        self.tick_history();
         if self.tick_count.is_multiple_of(TICKS_PER_REPORT) {
             self.send_report();
+            self.measure_growth();
         }
     }
 

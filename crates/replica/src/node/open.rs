@@ -5,7 +5,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::wire::decode_value;
 use bursa_protocol::{ClusterMap, LatencyHistogram, NodeCounters, NodeId, ShardId, Time};
 use bursa_storage::{
     Disk, HistoryCache, OpenMode, StorageError, Wal, WalOptions, WalRecovery, parse_segment_name,
@@ -27,6 +26,7 @@ use crate::raft_types::{FIRST_INCARNATION, GENESIS, Membership, create_replica_i
 use crate::router::Router;
 use crate::snapshot::{SnapshotHeader, parse_snapshot_name, read_snapshot, write_snapshot};
 use crate::state_machine::StateStore;
+use crate::stored_map::decode_map;
 use crate::wal_queue::WalQueue;
 use crate::wal_record::{DurableState, Replay, Trust, encode_state};
 use crate::{Effect, NodeConfig};
@@ -99,6 +99,7 @@ impl Node {
                 history_options: options.history,
                 ledger_config: map.ledger,
             },
+            archive: None,
             wal: wal.get_status(),
             peers: Peers::default(),
             router: Router::new(node, options.routing, &map),
@@ -137,6 +138,7 @@ impl Node {
             host,
             replicas: BTreeMap::new(),
             pacer,
+            history: Default::default(),
             round_cursor: None,
             raft_peers: BTreeSet::new(),
             next_tick: Duration::ZERO,
@@ -176,7 +178,7 @@ fn read_map(
     initial_map: Arc<ClusterMap>,
 ) -> Result<Arc<ClusterMap>, StorageError> {
     let stored_map: Option<Arc<ClusterMap>> = match read_file(disk, MAP_FILE) {
-        Ok(payload) => decode_value(&payload).ok(),
+        Ok(payload) => decode_map(&payload).ok(),
         // It is a cache, which the peers refill.
         Err(error) if error.is_not_found() || error.is_damage() => None,
         Err(error) => return Err(error),

@@ -13,11 +13,15 @@ use crate::raft_types::{
 
 /// The `context` that marks a normal Raft entry as a cluster map.
 pub const CLUSTER_MAP_CONTEXT: &[u8] = b"map";
+pub const MANIFEST_CONTEXT: &[u8] = b"manifest";
 
 impl From<Entry> for LogEntry {
     fn from(entry: Entry) -> Self {
         let (kind, data) = match entry.entry_type {
             EntryType::EntryNormal if entry.context.is_empty() => (EntryKind::Ledger, entry.data),
+            EntryType::EntryNormal if entry.context == MANIFEST_CONTEXT => {
+                (EntryKind::Manifest, entry.data)
+            }
             EntryType::EntryNormal => (EntryKind::ClusterMap, entry.data),
             _ => (EntryKind::Membership, entry.context),
         };
@@ -30,6 +34,7 @@ impl From<LogEntry> for Entry {
         let (entry_type, data, context) = match kind {
             EntryKind::Ledger => (EntryType::EntryNormal, data, Bytes::new()),
             EntryKind::ClusterMap => (EntryType::EntryNormal, data, CLUSTER_MAP_CONTEXT.into()),
+            EntryKind::Manifest => (EntryType::EntryNormal, data, MANIFEST_CONTEXT.into()),
             EntryKind::Membership => (EntryType::EntryConfChangeV2, Bytes::new(), data),
         };
         Self {
@@ -156,9 +161,12 @@ mod tests {
     #[test]
     fn messages_round_trip_through_the_raft_types() {
         let entries =
-            [EntryKind::Ledger, EntryKind::ClusterMap, EntryKind::Membership].map(|kind| {
-                LogEntry { position: LogPosition { term: 3, index: 9 }, kind, data: "data".into() }
-            });
+            [EntryKind::Ledger, EntryKind::ClusterMap, EntryKind::Membership, EntryKind::Manifest]
+                .map(|kind| LogEntry {
+                    position: LogPosition { term: 3, index: 9 },
+                    kind,
+                    data: "data".into(),
+                });
         for (kind, _) in MESSAGE_TYPES {
             let message = RaftMessage {
                 kind,

@@ -126,7 +126,7 @@ fn a_replica_can_campaign_right_after_a_snapshot() {
         last_entry: LogPosition { term: 2, index: 9 },
         membership: follower.group.get_membership().clone(),
         state_length: 0,
-        segment_files: Vec::new(),
+        segments: 0..0,
     };
     assert!(follower.group.step_snapshot(&offer));
     follower.sync();

@@ -1,6 +1,5 @@
 //! The snapshot that a follower is fetching.
 
-use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
@@ -16,8 +15,8 @@ const FETCH_ATTEMPTS_MAX: u32 = 3;
 
 pub struct SnapshotReceiver {
     pub offer: SnapshotOffer,
-    /// The segments on disk. They outlast the offer, so each new offer is quicker to fetch.
-    local_segments: BTreeSet<String>,
+    /// The segments below it need no fetch. It outlasts the offer, so each new one is quicker.
+    next_segment: u64,
     state: Vec<u8>,
     phase: Phase,
 }
@@ -26,7 +25,7 @@ pub struct SnapshotReceiver {
 enum Phase {
     Idle,
     Fetching { part: Part, deadline: Duration, attempt_count: u32, permit: Permit },
-    Fetched { file: String, data: Bytes, permit: Permit },
+    Fetched { data: Bytes, permit: Permit },
     Installing,
 }
 
@@ -36,7 +35,6 @@ pub enum ReceiverStep {
     Fetch(Part),
     /// Write the segment while holding `permit`.
     WriteSegment {
-        file: String,
         data: Bytes,
         permit: Permit,
     },
@@ -46,18 +44,22 @@ pub enum ReceiverStep {
 }
 
 impl SnapshotReceiver {
-    pub fn new(offer: SnapshotOffer, local_segments: BTreeSet<String>) -> Self {
-        Self { offer, local_segments, state: Vec::new(), phase: Phase::Idle }
+    pub fn new(offer: SnapshotOffer, next_segment: u64) -> Self {
+        Self {
+            next_segment: next_segment.max(offer.segments.start),
+            offer,
+            state: Vec::new(),
+            phase: Phase::Idle,
+        }
     }
 
     pub fn is_installing(&self) -> bool {
         matches!(self.phase, Phase::Installing)
     }
 
-    /// Returns the segments on disk, unless `offer` is of a history that may have diverged.
-    pub fn into_segments_for(self, offer: &SnapshotOffer) -> Option<BTreeSet<String>> {
-        (get_generation(self.offer.term) == get_generation(offer.term))
-            .then_some(self.local_segments)
+    /// Returns the first segment to fetch, unless `offer` is of a history that may have diverged.
+    pub fn get_next_segment_for(&self, offer: &SnapshotOffer) -> Option<u64> {
+        (get_generation(self.offer.term) == get_generation(offer.term)).then_some(self.next_segment)
     }
 
     /// Returns the part to request again, if its request has timed out.
@@ -80,20 +82,25 @@ impl SnapshotReceiver {
     }
 
     /// Must be called only while no file job of the shard is running. `has_leader` says that the
-    /// offer is from the current leader.
+    /// offer is from the current leader. Without `can_install`, it stops before the last step.
     pub fn advance(
         &mut self,
         has_leader: bool,
+        can_install: bool,
         limits: &SharedLimits,
         now: Duration,
     ) -> ReceiverStep {
         match mem::replace(&mut self.phase, Phase::Idle) {
-            Phase::Fetched { file, data, permit } => match limits.download_writes.try_acquire() {
-                Some(permit) => return ReceiverStep::WriteSegment { file, data, permit },
-                None => self.phase = Phase::Fetched { file, data, permit },
+            Phase::Fetched { data, permit } => match limits.download_writes.try_acquire() {
+                Some(permit) => return ReceiverStep::WriteSegment { data, permit },
+                None => self.phase = Phase::Fetched { data, permit },
             },
             fetching @ Phase::Fetching { .. } => self.phase = fetching,
-            Phase::Idle | Phase::Installing if has_leader => return self.start_next(limits, now),
+            Phase::Idle | Phase::Installing
+                if has_leader && (can_install || self.get_missing_part().is_some()) =>
+            {
+                return self.start_next(limits, now);
+            }
             Phase::Idle | Phase::Installing => {}
         }
         ReceiverStep::Wait
@@ -111,24 +118,25 @@ impl SnapshotReceiver {
     }
 
     fn get_missing_part(&self) -> Option<Part> {
-        let SnapshotOffer { from, term, last_entry, state_length, segment_files, .. } = &self.offer;
+        let SnapshotOffer { from, term, last_entry, state_length, segments, .. } = &self.offer;
         let offset = self.state.len() as u64;
-        match segment_files.iter().find(|file| !self.local_segments.contains(*file)) {
-            Some(file) => {
-                Some(Part::Segment { file: file.clone(), generation: get_generation(*term) })
-            }
-            None => (offset < *state_length).then_some(Part::State {
-                leader: *from,
-                index: last_entry.index,
-                offset,
-            }),
+        if self.next_segment < segments.end {
+            return Some(Part::Segment {
+                number: self.next_segment,
+                generation: get_generation(*term),
+            });
         }
+        (offset < *state_length).then_some(Part::State {
+            leader: *from,
+            index: last_entry.index,
+            offset,
+        })
     }
 
     pub fn receive_part(&mut self, part: Part, data: Bytes) {
         self.phase = match mem::replace(&mut self.phase, Phase::Idle) {
             Phase::Fetching { part: expected, permit, .. } if expected == part => match part {
-                Part::Segment { file, .. } => Phase::Fetched { file, data, permit },
+                Part::Segment { .. } | Part::Copy { .. } => Phase::Fetched { data, permit },
                 Part::State { .. } => {
                     self.state.extend_from_slice(&data);
                     Phase::Idle
@@ -138,8 +146,10 @@ impl SnapshotReceiver {
         };
     }
 
-    pub fn record_written_segment(&mut self, file: String) {
-        self.local_segments.insert(file);
+    pub fn record_written_segment(&mut self, number: u64, generation: u64) {
+        if (number, generation) == (self.next_segment, get_generation(self.offer.term)) {
+            self.next_segment += 1;
+        }
     }
 }
 
@@ -150,7 +160,7 @@ mod tests {
 
     const NOW: Duration = Duration::ZERO;
 
-    /// Has segment `a`, and lacks segment `b` and a state of 4 bytes.
+    /// Has segment 0, and lacks segment 1 and a state of 4 bytes.
     fn create_receiver() -> SnapshotReceiver {
         let offer = SnapshotOffer {
             from: 1,
@@ -159,13 +169,13 @@ mod tests {
             last_entry: LogPosition { term: 3, index: 9 },
             membership: Membership::default(),
             state_length: 4,
-            segment_files: vec!["a".into(), "b".into()],
+            segments: 0..2,
         };
-        SnapshotReceiver::new(offer, ["a".into()].into())
+        SnapshotReceiver::new(offer, 1)
     }
 
     fn start_fetch(receiver: &mut SnapshotReceiver, limits: &SharedLimits) -> Part {
-        let ReceiverStep::Fetch(part) = receiver.advance(true, limits, NOW) else {
+        let ReceiverStep::Fetch(part) = receiver.advance(true, true, limits, NOW) else {
             panic!("expected a fetch");
         };
         part
@@ -175,16 +185,20 @@ mod tests {
     fn missing_segments_come_before_the_state_and_duplicates_are_ignored() {
         let (mut receiver, limits) = (create_receiver(), SharedLimits::default());
         let part = start_fetch(&mut receiver, &limits);
-        assert_eq!(part, Part::Segment { file: "b".into(), generation: 0 });
+        assert_eq!(part, Part::Segment { number: 1, generation: 0 });
         receiver.receive_part(part, Bytes::new());
-        assert!(matches!(receiver.advance(true, &limits, NOW), ReceiverStep::WriteSegment { .. }));
-        receiver.record_written_segment("b".into());
+        assert!(matches!(
+            receiver.advance(true, true, &limits, NOW),
+            ReceiverStep::WriteSegment { .. }
+        ));
+        receiver.record_written_segment(1, 0);
         for chunk in ["ab", "cd"] {
             let part = start_fetch(&mut receiver, &limits);
             receiver.receive_part(part.clone(), chunk.into());
             receiver.receive_part(part, chunk.into());
         }
-        let step = receiver.advance(true, &limits, NOW);
+        assert!(matches!(receiver.advance(true, false, &limits, NOW), ReceiverStep::Wait));
+        let step = receiver.advance(true, true, &limits, NOW);
         assert!(matches!(step, ReceiverStep::Install { state } if state == b"abcd"));
     }
 

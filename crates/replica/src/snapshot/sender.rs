@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bursa_storage::Segment;
 use bytes::Bytes;
 
 use crate::message::SnapshotOffer;
@@ -15,7 +16,8 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct SnapshotSender {
     pub last_entry: LogPosition,
     pub membership: Membership,
-    segment_files: Vec<String>,
+    /// Consecutive.
+    segments: Vec<Segment>,
     /// Absent while it is being encoded.
     state: Option<Bytes>,
     last_offered: Duration,
@@ -25,10 +27,10 @@ impl SnapshotSender {
     pub fn new(
         last_entry: LogPosition,
         membership: Membership,
-        segment_files: Vec<String>,
+        segments: Vec<Segment>,
         now: Duration,
     ) -> Self {
-        Self { last_entry, membership, segment_files, state: None, last_offered: now }
+        Self { last_entry, membership, segments, state: None, last_offered: now }
     }
 
     pub fn set_state(&mut self, state: Bytes) {
@@ -47,6 +49,7 @@ impl SnapshotSender {
         now: Duration,
     ) -> Option<SnapshotOffer> {
         self.last_offered = now;
+        let first_segment = self.get_first_segment();
         Some(SnapshotOffer {
             from,
             to,
@@ -54,8 +57,16 @@ impl SnapshotSender {
             last_entry: self.last_entry,
             membership: self.membership.clone(),
             state_length: self.state.as_ref()?.len() as u64,
-            segment_files: self.segment_files.clone(),
+            segments: first_segment..first_segment + self.segments.len() as u64,
         })
+    }
+
+    pub fn get_segment(&self, number: u64) -> Option<&Segment> {
+        self.segments.get(number.checked_sub(self.get_first_segment())? as usize)
+    }
+
+    fn get_first_segment(&self) -> u64 {
+        self.segments.first().map_or(0, |segment| segment.info.get_number())
     }
 
     /// Returns the chunk at `offset` of the state that was offered at log index `index`.

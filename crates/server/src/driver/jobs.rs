@@ -10,12 +10,16 @@ use super::scans::ScanPool;
 use super::{Event, Flow, Inbox};
 use crate::process::spawn_thread;
 
+/// They mostly wait for the object store. Uploads, evictions and scrubbing take up to five.
+const ARCHIVE_THREAD_COUNT: usize = 12;
+
 /// Each class has its own threads, so that no job delays one of another class. The core bounds
-/// the WAL and background queues, and the memory budget for reads bounds the others.
+/// the WAL, background and archive queues, and the memory budget for reads bounds the others.
 pub struct JobPools {
     wal: Sender<Job>,
     background: Sender<Job>,
     read: Sender<Job>,
+    archive: Sender<Job>,
     prefetch: Sender<Job>,
     scans: Arc<ScanPool>,
 }
@@ -29,6 +33,7 @@ impl JobPools {
             // These mostly wait for the disk, so even one core has several.
             prefetch: start_pool("prefetch", core_count.clamp(4, 8), inbox)?,
             scans: ScanPool::start((core_count / 4).clamp(2, 8), inbox)?,
+            archive: start_pool("archive", ARCHIVE_THREAD_COUNT, inbox)?,
         })
     }
 
@@ -37,6 +42,7 @@ impl JobPools {
             JobClass::Wal => &self.wal,
             JobClass::Background => &self.background,
             JobClass::Read => &self.read,
+            JobClass::Archive => &self.archive,
             JobClass::Prefetch => &self.prefetch,
             JobClass::Scan(request) => return self.scans.submit_scan(get_flow(request), job),
         };

@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bursa_client::{ClientConfig, generate_token, get_token_digest};
-use bursa_protocol::{ClusterMap, LedgerConfig, NODE_COUNT_MAX, NodeInfo, Scope, TokenInfo};
+use bursa_protocol::{
+    ArchiveConfig, ClusterMap, LedgerConfig, NODE_COUNT_MAX, NodeInfo, Scope, TokenInfo,
+};
+use bursa_storage::Archive;
 use rayon::prelude::*;
 
 use super::certificates::Authority;
@@ -30,6 +33,7 @@ pub struct InitOptions {
     pub currency_decimals: u8,
     /// Serves clients over TLS even on loopback.
     pub tls: bool,
+    pub archive: Option<ArchiveConfig>,
 }
 
 /// Whether `data_directory` holds any part of a cluster.
@@ -48,6 +52,10 @@ pub fn init_cluster(options: &InitOptions) -> anyhow::Result<()> {
     let token = generate_token();
     let map = Arc::new(create_map(options, &token)?);
     ensure!(!holds_cluster(directory), "{} already holds a cluster", directory.display());
+    if let Some(ArchiveConfig { url, id, .. }) = &options.archive {
+        let archive = Archive::new(bursa_archive::open_store(url)?, id.as_u128());
+        archive.write_marker().with_context(|| format!("cannot write to the archive {url}"))?;
+    }
     fs::create_dir_all(directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
 
@@ -76,6 +84,7 @@ fn create_map(options: &InitOptions, token: &str) -> anyhow::Result<ClusterMap> 
         placement: bursa_placement::create_placement(ledger.shard_count, &nodes),
         nodes,
         tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, digest)],
+        archive: options.archive.clone(),
     })
 }
 

@@ -3,11 +3,12 @@
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use bursa_protocol::NodeId;
-use bursa_replica::{NodeOptions, Routing};
+use bursa_replica::{NodeOptions, OpenStore, Routing, ScrubOptions};
 use serde::{Deserialize, Serialize};
 
 use super::{PUBLIC_MODE, check_format, get_node_directory, read_text, replace_file};
@@ -48,6 +49,9 @@ pub struct Tuning {
     pub log_cache_mib: Option<u64>,
     pub wal_max_mib: Option<u64>,
     pub disk_reserve_mib: Option<u64>,
+    pub scrub_mib_per_second: Option<u64>,
+    pub archive_scrub_mib_per_second: Option<u64>,
+    pub scrub_interval_ms: Option<u64>,
     pub client_threads: Option<u64>,
     pub peer_threads: Option<u64>,
     pub worker_threads: Option<u64>,
@@ -83,6 +87,9 @@ impl Tuning {
             ("log_cache_mib", self.log_cache_mib, 0..=MIB_MAX),
             ("wal_max_mib", self.wal_max_mib, 1..=MIB_MAX),
             ("disk_reserve_mib", self.disk_reserve_mib, 0..=MIB_MAX),
+            ("scrub_mib_per_second", self.scrub_mib_per_second, 0..=MIB_MAX),
+            ("archive_scrub_mib_per_second", self.archive_scrub_mib_per_second, 0..=MIB_MAX),
+            ("scrub_interval_ms", self.scrub_interval_ms, 100..=1 << 40),
             ("client_threads", self.client_threads, 1..=256),
             ("worker_threads", self.worker_threads, 0..=256),
             ("peer_threads", self.peer_threads, 1..=256),
@@ -102,6 +109,7 @@ impl Tuning {
         let get_size = |mib, default: usize| get_bytes(mib, default as u64) as usize;
         let mut defaults = NodeOptions::default();
         defaults.leader.seal_only = self.seal_only.unwrap_or(defaults.leader.seal_only);
+        let scrub = defaults.scrub;
         NodeOptions {
             routing: self.routing.unwrap_or(defaults.routing),
             entry_interval: self.entry_interval_ms.map(Duration::from_millis),
@@ -112,6 +120,20 @@ impl Tuning {
             log_cache_bytes: get_size(self.log_cache_mib, defaults.log_cache_bytes),
             wal_bytes_max: get_bytes(self.wal_max_mib, defaults.wal_bytes_max),
             disk_reserve_bytes: get_bytes(self.disk_reserve_mib, defaults.disk_reserve_bytes),
+            scrub: ScrubOptions {
+                disk_bytes_per_second: get_bytes(
+                    self.scrub_mib_per_second,
+                    scrub.disk_bytes_per_second,
+                ),
+                archive_bytes_per_second: get_bytes(
+                    self.archive_scrub_mib_per_second,
+                    scrub.archive_bytes_per_second,
+                ),
+                pass_interval: self
+                    .scrub_interval_ms
+                    .map_or(scrub.pass_interval, Duration::from_millis),
+            },
+            open_store: OpenStore(Arc::new(bursa_archive::open_store)),
             ..defaults
         }
     }

@@ -77,7 +77,7 @@ impl Checker {
                 |ledger: &&Ledger| trace.is_none_or(|trace| trace.digest != ledger.get_digest());
             let Some(ledger) = process.get_ledger(shard).filter(is_changed) else { continue };
             let previous = recovery.replicas.remove(&(node, shard));
-            let history = process.get_history(shard).expect("it has a ledger");
+            let history = cluster.get_history(node, shard).expect("it has a ledger");
             let Some((mut trace, events)) =
                 self.continue_trace(node, shard, &history, ledger, previous)?
             else {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bursa_ledger::{Ledger, Limits};
 use bursa_protocol::{Event, NodeId, ReplicaStatus, Role, ShardId, ShardSummary};
-use bursa_storage::HistoryView;
+use bursa_storage::{HistoryView, StorageError};
 
 use super::Checker;
 use super::model::AccountState;
@@ -61,7 +61,7 @@ impl Checker {
             }
             let previous =
                 std::mem::replace(cursor, ReplicaCursor { boot_count, digest, event_count: 0 });
-            let (Some(ledger), Some(history)) = (ledger, process.get_history(shard)) else {
+            let (Some(ledger), Some(history)) = (ledger, cluster.get_history(node, shard)) else {
                 continue;
             };
             let status =
@@ -125,9 +125,7 @@ impl Checker {
     pub fn check_full_history(&mut self, cluster: &Cluster) -> Verdict {
         for node in cluster.get_node_ids() {
             for shard in 0..self.model.config.shard_count {
-                if let Some(history) =
-                    cluster.get_node(node).and_then(|node| node.get_history(shard))
-                {
+                if let Some(history) = cluster.get_history(node, shard) {
                     self.check_events(node, shard, &history, 0)?;
                 }
             }
@@ -135,9 +133,10 @@ impl Checker {
         Ok(())
     }
 
-    /// Lets the checker accept that `node` cannot read its segment `file`.
-    pub fn record_damaged_file(&mut self, node: NodeId, file: String) {
-        self.damaged_files.insert((node, file));
+    /// Lets the checker accept that a segment file or an object is unreadable. It names no node,
+    /// since a rebuilt replica may copy the damage before it repairs it.
+    pub fn record_damaged_file(&mut self, name: String) {
+        self.damaged_files.insert(name);
     }
 
     /// Returns `None` if the events are in a file that was damaged on purpose.
@@ -150,11 +149,10 @@ impl Checker {
     ) -> Verdict<Option<Vec<Event>>> {
         match history.get_events(first_index as u64, usize::MAX >> 1) {
             Ok(events) => Ok(Some(events)),
-            Err(bursa_storage::StorageError::Damaged { file, .. })
-                if self.damaged_files.contains(&(node, file.clone())) =>
-            {
-                Ok(None)
-            }
+            Err(
+                StorageError::Damaged { file: name, .. }
+                | StorageError::DamagedObject { object: name, .. },
+            ) if self.damaged_files.contains(&name) => Ok(None),
             Err(error) => violate!("history", "node {node} cannot read shard {shard}: {error}"),
         }
     }

@@ -184,6 +184,9 @@ impl Cluster {
             self.counters.add("paths/leader handovers", counters.leader_handovers);
             self.counters.add("paths/snapshots written", counters.snapshots_written);
             self.counters.add("paths/snapshots installed", counters.snapshots_installed);
+            self.counters.add("paths/pages repaired", counters.pages_repaired);
+            self.counters.add("paths/objects repaired", counters.objects_repaired);
+            self.counters.add("paths/segments evicted", counters.segments_evicted);
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bursa_protocol::{
     ClusterHealth, LedgerOperation, NodeId, Operation, ReplicaStatus, Response, ShardHealth,
 };
+use bursa_storage::split_segment_name;
 
 use super::{Call, Harness};
 use crate::violation::Verdict;
@@ -48,13 +49,29 @@ impl Harness {
         })
     }
 
+    /// Describes a segment that was damaged on purpose, and that some replica has not repaired.
+    fn find_unrepaired_file(&self) -> Option<String> {
+        let mut names =
+            self.checker.damaged_files.iter().filter_map(|name| split_segment_name(name));
+        names.find_map(|(shard, number)| {
+            self.cluster.get_map().get_replica_nodes(shard).iter().find_map(|&node| {
+                let segment = self.cluster.get_history(node, shard)?.find_local_segment(number)?;
+                let error = segment.read_payload(self.cluster.get_disk(node)).err()?;
+                Some(format!("on node {node}, {error}"))
+            })
+        })
+    }
+
     /// Waits until every receipt is credited and all replicas are in place and equal, and then
     /// checks their whole histories, their blocks and an audit.
     pub fn verify_convergence(&mut self, timeout: Duration) -> Verdict {
         self.wait_until_resolved("P4", timeout, Self::find_uncredited_receipt)?;
         self.wait_until_resolved("liveness", timeout, |harness| {
-            harness.find_unsettled_shard().or_else(|| harness.find_lagging_replica())
+            let obstacle =
+                harness.find_unsettled_shard().or_else(|| harness.find_lagging_replica());
+            obstacle.or_else(|| harness.find_unrepaired_file())
         })?;
+        self.checker.damaged_files.clear();
         self.wait_until_resolved("response", timeout, |harness| {
             let (node, id) = harness.cluster.find_open_request()?;
             Some(format!("node {node} has not ended request {id}"))

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bursa_protocol::{NodeId, REPLICA_COUNT, Role};
-use bursa_storage::{Disk, parse_segment_name, read_file};
+use bursa_storage::{Disk, read_file, split_segment_name};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
@@ -123,7 +123,7 @@ impl SeedRun {
         let disk = self.harness.cluster.get_disk(node).clone();
         let files = disk.list_files().expect("a memory disk lists its files");
         let (segments, mut others): (Vec<_>, Vec<_>) =
-            files.into_iter().partition(|file| parse_segment_name(file).is_some());
+            files.into_iter().partition(|file| split_segment_name(file).is_some());
         // The last writes matter most.
         others.sort_by_key(|file| disk.get_last_write(file).ok());
         let recent = &others[others.len().saturating_sub(2)..];
@@ -134,7 +134,7 @@ impl SeedRun {
         };
         tracing::info!(node, file, "flipping a bit");
         if segments.contains(file) {
-            self.harness.checker.record_damaged_file(node, file.clone());
+            self.harness.checker.record_damaged_file(file.clone());
         } else {
             self.stop_and_restart(node, Stop::Kill);
         }

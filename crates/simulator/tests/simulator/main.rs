@@ -3,6 +3,7 @@
 mod arrival;
 mod disks;
 mod failover;
+mod history;
 mod membership;
 mod planted_bugs;
 mod recovery;

@@ -104,6 +104,14 @@ impl History {
         self.merged.complete_job(&self.view, outcome)
     }
 
+    /// Returns the segment from which the id index may still have to read the files.
+    pub fn get_first_unindexed(&self) -> u64 {
+        match self.merged.is_loaded() {
+            true => self.merged.get_view().get_first_unindexed().unwrap_or(u64::MAX),
+            false => 0,
+        }
+    }
+
     pub fn retry_id_index_jobs(&mut self) {
         self.merged.clear_failures();
     }

@@ -40,6 +40,7 @@ pub struct History {
     cache: Arc<HistoryCache>,
     is_writing: bool,
     local_bytes: usize,
+    damaged_segments: Vec<Segment>,
     /// Only a leader has them.
     id_tables: Option<IdTables>,
     merged: MergedIndex,
@@ -59,7 +60,7 @@ impl Default for HistoryOptions {
 
 impl History {
     /// Opens the history in `snapshot`, from [`HistoryView::encode_snapshot`], or an empty one.
-    /// Checks that the segment files exist, but does not read them.
+    /// Reads no segment, but notes which are known to be damaged.
     pub fn open(
         disk: Arc<dyn Disk>,
         cache: Arc<HistoryCache>,
@@ -77,11 +78,14 @@ impl History {
                 HistoryView::new(disk, shard, shard_count, layout, SegmentManifest::default())
             }
         };
-        for name in view.get_segment_files() {
-            let identity = view.disk.get_file_identity(&name);
-            identity.map_err(|error| StorageError::from_required_read(&name, error))?;
+        let mut damaged_segments = Vec::new();
+        for segment in view.get_local_segments() {
+            if segment.is_known_damaged(&*view.disk)? {
+                damaged_segments.push(segment);
+            }
         }
         Ok(Self {
+            damaged_segments,
             local_bytes: view.compute_local_bytes(),
             merged: MergedIndex::new(&view, &cache),
             view,
@@ -89,6 +93,11 @@ impl History {
             is_writing: false,
             id_tables: None,
         })
+    }
+
+    /// Returns, once, the segments that [`Self::open`] found missing or marked as damaged.
+    pub fn take_damaged_segments(&mut self) -> Vec<Segment> {
+        std::mem::take(&mut self.damaged_segments)
     }
 
     /// Appends `records` in memory.

@@ -249,14 +249,13 @@ impl HistoryView {
             true => self.disk.open_file(&name, OpenMode::Cached),
             false => Err(io::ErrorKind::NotFound.into()),
         };
-        let is_archived = segment.number < self.segments.get_archived_count();
         let source = match file {
             Ok(file) => Source::File { name, file },
             // A local file can also have been deleted since this view was taken.
-            Err(error) if error.kind() == io::ErrorKind::NotFound && is_archived => {
-                let store = self.get_archive()?.share_store();
-                let path = self.get_path(segment.number)?;
-                Source::Object { name: path[path.len() - 1].get_object_name(), store }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let missing = || StorageError::from_required_read(&name, error);
+                let name = self.find_object(segment)?.ok_or_else(missing)?;
+                Source::Object { name, store: self.get_archive()?.share_store() }
             }
             Err(error) => return Err(StorageError::from_required_read(&name, error)),
         };
@@ -265,6 +264,20 @@ impl HistoryView {
 
     pub(super) fn compute_local_bytes(&self) -> usize {
         self.get_local_segments().map(|segment| segment.get_payload_bytes()).sum()
+    }
+
+    /// Returns the name of the segment's object. After a restart, the store can know of an upload
+    /// before the manifest does.
+    pub(super) fn find_object(
+        &self,
+        segment: &SegmentInfo,
+    ) -> Result<Option<String>, StorageError> {
+        if let Some(child) = self.get_path(segment.number)?.pop() {
+            return Ok(Some(child.get_object_name()));
+        }
+        let Some(archive) = &self.archive else { return Ok(None) };
+        let names = archive.get_store().list(&segment.get_directory());
+        Ok(names.map_err(StorageError::StoreUnavailable)?.pop())
     }
 
     pub(super) fn get_archive(&self) -> Result<&Archive, StorageError> {

@@ -59,7 +59,9 @@ impl MemoryObjectStore {
         let mut state = self.lock();
         state.request_count += 1;
         match state.fault {
-            Some(StoreFault::Down) if !self.ignores_faults => Err(io::ErrorKind::ConnectionRefused.into()),
+            Some(StoreFault::Down) if !self.ignores_faults => {
+                Err(io::ErrorKind::ConnectionRefused.into())
+            }
             _ => Ok(state),
         }
     }

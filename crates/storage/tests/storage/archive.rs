@@ -129,7 +129,8 @@ fn a_quiet_account_costs_reads_by_its_lines_and_not_by_the_age_of_the_history() 
         let (mut archived, mut expected) = (ArchivedModel::new(0, 10), Vec::new());
         for _ in 0..3 {
             let (id, kind, stamp) = (TransferId::nil(), RecordKind::Local, Stamp::default());
-            let record = Record { kind, id, from: 1, to: QUIET_ACCOUNT, amount: 1, fee: 0, sequence: 0 };
+            let record =
+                Record { kind, id, from: 1, to: QUIET_ACCOUNT, amount: 1, fee: 0, sequence: 0 };
             expected.push(Event { index: archived.model.history.get_event_count(), stamp, record });
             archived.model.history.append(stamp, &record.into());
             archived.model.append(10 * segment_count / 3);
@@ -137,7 +138,10 @@ fn a_quiet_account_costs_reads_by_its_lines_and_not_by_the_age_of_the_history() 
         archived.upload_all();
         archived.evict_segments(u64::MAX);
         let request_count = archived.store.get_request_count();
-        assert_eq!(archived.get_view().get_account_events(QUIET_ACCOUNT, 0, 100).unwrap(), expected);
+        assert_eq!(
+            archived.get_view().get_account_events(QUIET_ACCOUNT, 0, 100).unwrap(),
+            expected
+        );
         archived.store.get_request_count() - request_count
     };
     // Per line, a header and a page on each level, and two reads each for the index and the block.
@@ -210,7 +214,9 @@ fn damage_to_any_byte_of_the_archive_gives_no_wrong_answer_and_a_backup_repairs_
 
             archived.flip_bit(name, offset);
             if let Err(error) = archived.model.check_queries(&archived.get_view()) {
-                assert!(matches!(&error, StorageError::DamagedObject { object, .. } if object == name));
+                assert!(
+                    matches!(&error, StorageError::DamagedObject { object, .. } if object == name)
+                );
             }
             copy_object(&backup, &archived.store, name).unwrap();
         }

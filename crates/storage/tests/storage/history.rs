@@ -182,7 +182,9 @@ fn a_missing_truncated_or_foreign_segment_is_damage() {
     }
     model.disk.remove_file(&file).unwrap();
     assert_eq!(get_damaged_file(view.get_events(0, 1).unwrap_err()), file);
-    assert_eq!(get_damaged_file(model.restore(&model.encode_snapshot()).unwrap_err()), file);
+    model.restore(&model.encode_snapshot()).unwrap();
+    let missing = model.history.take_damaged_segments();
+    assert_eq!(Vec::from_iter(missing.iter().map(|segment| segment.info.get_file_name())), [file]);
 }
 
 /// With the files removed, any read of a segment would fail.

@@ -1,11 +1,13 @@
 //! Tests of the public API, against in-memory models and under disk faults.
 
+mod archive;
 mod disk;
 mod file;
 mod format;
 mod history;
 mod history_model;
 mod id_index;
+mod repair;
 mod restore;
 mod wal;
 mod wal_model;

@@ -30,9 +30,12 @@ fn a_flip_in_any_byte_of_the_file_is_found_and_repaired() {
         disk.corrupt_file(&name, |bytes| bytes[offset] ^= 1 << (offset % 8)).unwrap();
         assert!(segment.read_payload(&disk).unwrap_err().is_damage(), "offset {offset}");
         // The only other copy is damaged too, in the first or the last block.
-        let copy = flip_bits(&payload, [if offset < 1000 { 2000 } else { 0 }].into_iter().filter(|_| {
-            offset < HEADER_BYTES + payload.len()
-        }));
+        let copy = flip_bits(
+            &payload,
+            [if offset < 1000 { 2000 } else { 0 }]
+                .into_iter()
+                .filter(|_| offset < HEADER_BYTES + payload.len()),
+        );
         let report = segment.repair(&disk, &[copy]).unwrap();
         assert_eq!(report.damaged_page_count, 0, "offset {offset}");
         assert_eq!(segment.read_payload(&disk).unwrap(), payload);

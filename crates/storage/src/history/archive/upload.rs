@@ -9,11 +9,6 @@ use crate::history::segment::visit_blocks;
 use crate::{ObjectDigest, ObjectStore, StorageError, get_object, put_object};
 
 impl HistoryView {
-    /// Whether [`Self::upload_next`] has anything to do.
-    pub fn has_pending_upload(&self) -> bool {
-        self.segments.get_next_upload().is_some()
-    }
-
     /// Uploads the next segments or the next node, and returns the update for the log to commit.
     pub fn upload_next(&self) -> Result<Option<ManifestUpdate>, StorageError> {
         let archive = self.get_archive()?;

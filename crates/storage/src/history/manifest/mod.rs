@@ -66,6 +66,10 @@ impl SegmentManifest {
         self.first_local
     }
 
+    pub fn has_pending_upload(&self) -> bool {
+        self.get_next_upload().is_some()
+    }
+
     pub(super) fn get_folded_count(&self) -> u64 {
         self.roots.last().map_or(0, |root| root.segments.end)
     }
@@ -205,3 +209,6 @@ impl FromIterator<IdRange> for IdRange {
         union
     }
 }
+
+#[cfg(test)]
+mod tests;

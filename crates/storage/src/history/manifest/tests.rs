@@ -21,7 +21,8 @@ fn create_key(segment: u64) -> IdKey {
 fn create_segment(number: u64) -> SegmentInfo {
     let mut ordered_range = IdRange::default();
     ordered_range.insert(create_key(number));
-    let indexes = [(100_000, ordered_range), (0, IdRange::default()), (200_000, IdRange::default())];
+    let indexes =
+        [(100_000, ordered_range), (0, IdRange::default()), (200_000, IdRange::default())];
     let mut encoded = Vec::new();
     let indexes: [(usize, IdRange); 3] = indexes;
     encode_value(&(0_u32, number, 3_400_000_u32, u32::MAX, indexes), &mut encoded);

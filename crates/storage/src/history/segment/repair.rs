@@ -103,7 +103,8 @@ impl Segment {
     pub fn locate_pages(&self, payload: &[u8]) -> Vec<[Range<usize>; 2]> {
         let locate_page = |(number, page): (usize, Page)| {
             let entry = self.info.get_entry_offset(number)..self.info.get_entry_offset(number + 1);
-            [page.entry.get_extent(), entry].map(|at| at.start + PAYLOAD_OFFSET..at.end + PAYLOAD_OFFSET)
+            [page.entry.get_extent(), entry]
+                .map(|at| at.start + PAYLOAD_OFFSET..at.end + PAYLOAD_OFFSET)
         };
         self.find_pages(&[payload]).into_iter().flatten().enumerate().map(locate_page).collect()
     }

@@ -1,0 +1,219 @@
+//! What a node's histories share: the archive, the rate of scrubbing and the disk's space.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_ledger::RequestId;
+use bursa_protocol::{ArchiveConfig, HistoryStatus, RequestError, Response, ShardId};
+use bursa_storage::{Archive, StorageError};
+
+use super::Node;
+use crate::executor::{ScrubTarget, ShardExecutor, ShardInput};
+use crate::io::Outcome;
+use crate::scrub_pacer::ScrubPacer;
+use crate::{JobClass, OpenStore};
+
+/// In a segment with its indexes, for random ids. Version 7 ids take 26.
+const BYTES_PER_EVENT: f64 = 32.0;
+
+const GROWTH_WINDOW: Duration = Duration::from_secs(3600);
+
+/// Below this many times the disk's reserve, archived files go even within the local limit.
+const EVICTION_RESERVE_FACTOR: u64 = 4;
+
+#[derive(Default)]
+pub struct HistoryState {
+    /// What `NodeContext::archive` was opened from, and why that failed.
+    archive_config: Option<ArchiveConfig>,
+    open_error: Option<String>,
+    /// Indexed by [`ScrubTarget`].
+    scrub_pacers: [ScrubPacer; 2],
+    growth: GrowthMeter,
+}
+
+/// The rate of events, averaged exponentially over [`GROWTH_WINDOW`].
+#[derive(Default)]
+struct GrowthMeter {
+    event_counts: BTreeMap<ShardId, u64>,
+    last_sample: Option<Duration>,
+    event_sum: f64,
+    second_sum: f64,
+}
+
+impl GrowthMeter {
+    /// Counts only the shards that the last sample had too.
+    fn record_sample(&mut self, event_counts: BTreeMap<ShardId, u64>, now: Duration) {
+        let get_growth = |(shard, count): (&ShardId, &u64)| {
+            Some(count.saturating_sub(*self.event_counts.get(shard)?))
+        };
+        let growth: u64 = event_counts.iter().filter_map(get_growth).sum();
+        let elapsed = self.last_sample.replace(now).map_or(Duration::ZERO, |last| now - last);
+        let weight = (-elapsed.div_duration_f64(GROWTH_WINDOW)).exp();
+        self.event_sum = self.event_sum * weight + growth as f64;
+        self.second_sum = self.second_sum * weight + elapsed.as_secs_f64();
+        self.event_counts = event_counts;
+    }
+
+    fn estimate_seconds_left(&self, free_bytes: u64) -> Option<u64> {
+        let seconds = free_bytes as f64 * self.second_sum / (self.event_sum * BYTES_PER_EVENT);
+        (self.event_sum >= 1.0).then_some(seconds as u64)
+    }
+}
+
+impl Node {
+    /// Follows the cluster map. Opening a store does not contact it.
+    pub(super) fn update_archive(&mut self) {
+        let context = &mut self.host.context;
+        if self.history.archive_config != context.map.archive {
+            self.history.archive_config = context.map.archive.clone();
+            let open = |config| open_archive(&context.options.open_store, config);
+            let result = context.map.archive.as_ref().map(open).transpose();
+            let result =
+                result.inspect_err(|error| tracing::error!(%error, "opening the archive failed"));
+            self.history.open_error = result.as_ref().err().map(ToString::to_string);
+            context.archive = result.ok().flatten().map(Arc::new);
+        }
+    }
+
+    pub(super) fn tick_history(&mut self) {
+        self.start_scrub(ScrubTarget::Disk);
+        if self.host.context.archive.is_some() {
+            self.start_scrub(ScrubTarget::Archive);
+            self.start_eviction();
+        }
+    }
+
+    /// Leaves out the replicas that are catching up, whose growth says nothing about the load.
+    pub(super) fn measure_growth(&mut self) {
+        let ready = self.replicas.iter().filter(|(_, replica)| replica.is_ready());
+        let event_counts = ready.filter_map(|(&shard, replica)| {
+            Some((shard, replica.get_machine()?.history.get_event_count()))
+        });
+        self.history.growth.record_sample(event_counts.collect(), self.host.get_time());
+    }
+
+    /// Offers the turn to one replica after another, until one takes the permit.
+    fn start_scrub(&mut self, target: ScrubTarget) {
+        let (context, counters) = (&self.host.context, &self.host.counters);
+        let (options, limits) = (context.options.scrub, &context.limits);
+        let (total_bytes, rate, permits) = match target {
+            ScrubTarget::Disk => {
+                (counters.scrubbed_bytes, options.disk_bytes_per_second, &limits.disk_scrubs)
+            }
+            ScrubTarget::Archive => (
+                counters.archive_scrubbed_bytes,
+                options.archive_bytes_per_second,
+                &limits.archive_scrubs,
+            ),
+        };
+        let (pacer, permits) = (&mut self.history.scrub_pacers[target as usize], permits.clone());
+        if !pacer.is_due(total_bytes, rate, context.get_time()) {
+            return;
+        }
+        let turns =
+            self.replicas.range(pacer.next_shard..).chain(self.replicas.range(..pacer.next_shard));
+        for shard in turns.map(|(&shard, _)| shard).collect::<Vec<_>>() {
+            if permits.try_acquire().is_none() {
+                break;
+            }
+            self.dispatch(shard, ShardInput::Scrub(target));
+            self.history.scrub_pacers[target as usize].next_shard = shard + 1;
+        }
+    }
+
+    /// Has the replica with the most local history delete what exceeds the limit.
+    fn start_eviction(&mut self) {
+        let context = &self.host.context;
+        let over_limit = self.get_local_history_bytes().saturating_sub(self.get_local_limit());
+        let free_bytes_min = EVICTION_RESERVE_FACTOR * context.options.disk_reserve_bytes;
+        let shortage =
+            context.disk_free_bytes.map_or(0, |free| free_bytes_min.saturating_sub(free));
+        let size_bytes = over_limit.max(shortage) as usize;
+        let candidates = (self.replicas.iter())
+            .filter_map(|(&shard, replica)| Some((replica.get_eviction_priority(context)?, shard)));
+        if let Some(((has_orphans, _), shard)) = candidates.max()
+            && (has_orphans || size_bytes > 0)
+        {
+            self.dispatch(shard, ShardInput::Evict { size_bytes });
+        }
+    }
+
+    fn get_local_history_bytes(&self) -> u64 {
+        let machines = self.replicas.values().filter_map(ShardExecutor::get_machine);
+        machines.map(|machine| machine.history.get_local_bytes() as u64).sum()
+    }
+
+    fn get_local_limit(&self) -> u64 {
+        let archive = self.host.context.map.archive.as_ref();
+        archive.map_or(u64::MAX, |archive| archive.local_history_mib.saturating_mul(1 << 20))
+    }
+
+    pub(super) fn get_history_status(&self) -> HistoryStatus {
+        let context = &self.host.context;
+        let task_error =
+            self.replicas.values().find_map(|replica| replica.get_archive_error(context));
+        let archive_error = self.history.open_error.as_ref().or(task_error).cloned();
+        let is_bounded = context.archive.is_some() && archive_error.is_none();
+        let usable_bytes = (context.disk_free_bytes.filter(|_| !is_bounded))
+            .map(|free_bytes| free_bytes.saturating_sub(context.options.disk_reserve_bytes));
+        let mut status = HistoryStatus {
+            local_bytes: self.get_local_history_bytes(),
+            disk_seconds_left: usable_bytes
+                .and_then(|bytes| self.history.growth.estimate_seconds_left(bytes)),
+            archive_error,
+            ..HistoryStatus::default()
+        };
+        for machine in self.replicas.values().filter_map(ShardExecutor::get_machine) {
+            let manifest = machine.history.get_manifest();
+            let archived_count = manifest.get_archived_count();
+            status.archived_segment_count += archived_count;
+            status.unarchived_segment_count +=
+                manifest.get_segment_count().saturating_sub(archived_count);
+        }
+        status
+    }
+
+    /// Checks that this node can read and write the store of `config`, and that it has the marker.
+    pub(super) fn probe_archive(
+        &mut self,
+        request: RequestId,
+        config: ArchiveConfig,
+        creates_marker: bool,
+    ) -> Result<(), RequestError> {
+        let context = &self.host.context;
+        let permit = context.limits.archive_reads.try_acquire().ok_or(RequestError::Overloaded)?;
+        let open_store = context.options.open_store.clone();
+        let probe = move || -> Result<(), StorageError> {
+            let (_permit, archive) = (permit, open_archive(&open_store, &config)?);
+            if !creates_marker {
+                archive.check_marker()?;
+            }
+            archive.write_marker()
+        };
+        self.host.run_job(JobClass::Archive, move || {
+            let error = probe().err().map(|error| error.to_string());
+            Outcome::Answer { request, response: Response::ArchiveProbed { error } }
+        });
+        Ok(())
+    }
+}
+
+fn open_archive(open_store: &OpenStore, config: &ArchiveConfig) -> io::Result<Archive> {
+    Ok(Archive::new(open_store.0(&config.url)?, config.id.as_u128()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_time_left_follows_the_load_and_ignores_a_new_replica() {
+        let mut meter = GrowthMeter::default();
+        meter.record_sample([(0, 500)].into(), Duration::from_secs(7));
+        assert_eq!(meter.estimate_seconds_left(1 << 30), None);
+        meter.record_sample([(0, 600), (1, 9_000_000)].into(), Duration::from_secs(8));
+        assert_eq!(meter.estimate_seconds_left(320_000), Some(100));
+    }
+}

@@ -1,0 +1,144 @@
+//! Tracks a replica's damaged segments, and collects copies of one at a time until it is whole.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bursa_protocol::NodeId;
+use bursa_storage::Segment;
+use bytes::Bytes;
+
+use crate::permits::{Permit, Permits};
+
+/// Both double with each failed round, which also lets a slow link finish a copy.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+const DOUBLINGS_MAX: u32 = 4;
+
+const COPIES_MAX: usize = 8;
+
+#[derive(Default)]
+pub struct Repairer {
+    damaged: BTreeMap<u64, Damage>,
+    round: Option<Round>,
+}
+
+struct Damage {
+    segment: Segment,
+    failed_round_count: u32,
+    retry_at: Duration,
+}
+
+/// Asks one source after another for its copy. All copies are kept, since a page's bytes and its
+/// directory entry may survive in different ones.
+struct Round {
+    number: u64,
+    sources: Vec<CopySource>,
+    copies: Vec<Bytes>,
+    phase: Phase,
+    _permit: Permit,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    ReadyToMerge,
+    Merging,
+    ReadyToFetch,
+    Fetching { deadline: Duration },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopySource {
+    Peer(NodeId),
+    Archive,
+}
+
+impl Repairer {
+    pub fn get_damaged_count(&self) -> usize {
+        self.damaged.len()
+    }
+
+    /// Whether some segment has not had a round yet.
+    pub fn has_untried_segment(&self) -> bool {
+        self.damaged.values().any(|damage| damage.failed_round_count == 0)
+    }
+
+    /// Returns whether the damage is new. Known damage is retried sooner, since a reader needs it.
+    pub fn record_damage(&mut self, segment: Segment, now: Duration) -> bool {
+        let number = segment.info.get_number();
+        match self.damaged.get_mut(&number) {
+            Some(damage) if damage.segment.info == segment.info => {
+                damage.retry_at = damage.retry_at.min(now + RETRY_DELAY);
+                false
+            }
+            _ => {
+                self.damaged
+                    .insert(number, Damage { segment, failed_round_count: 0, retry_at: now });
+                true
+            }
+        }
+    }
+
+    /// Forgets the segments that are no longer needed.
+    pub fn retain_segments(&mut self, is_needed: impl Fn(&Segment) -> bool) {
+        self.damaged.retain(|_, damage| is_needed(&damage.segment));
+        self.round.take_if(|round| !self.damaged.contains_key(&round.number));
+    }
+
+    /// Starts a round if one is due, and returns the request for a copy to send now, if any.
+    pub fn poll_fetch(
+        &mut self,
+        permits: &Permits,
+        now: Duration,
+        get_sources: impl FnOnce() -> Vec<CopySource>,
+    ) -> Option<(CopySource, Segment)> {
+        let Some(round) = &mut self.round else {
+            let due = self.damaged.iter().filter(|(_, damage)| damage.retry_at <= now);
+            let (&number, _) = due.min_by_key(|(_, damage)| damage.retry_at)?;
+            let _permit = permits.try_acquire()?;
+            // The first merge has no copies. It repairs a header or an index without help.
+            let (sources, phase) = (get_sources(), Phase::ReadyToMerge);
+            self.round = Some(Round { number, sources, copies: Vec::new(), phase, _permit });
+            return None;
+        };
+        match round.phase {
+            Phase::ReadyToFetch => {}
+            Phase::Fetching { deadline } if now >= deadline => {}
+            _ => return None,
+        }
+        let damage = self.damaged.get_mut(&round.number).expect("a round has damage");
+        let factor = 1 << damage.failed_round_count.min(DOUBLINGS_MAX);
+        let Some(source) = round.sources.pop() else {
+            damage.failed_round_count += 1;
+            damage.retry_at = now + RETRY_DELAY * factor;
+            self.round = None;
+            return None;
+        };
+        round.phase = Phase::Fetching { deadline: now + FETCH_TIMEOUT * factor };
+        Some((source, damage.segment.clone()))
+    }
+
+    /// Also takes a copy that arrives after its timeout.
+    pub fn receive_copies(&mut self, number: u64, copies: Vec<Bytes>) {
+        if let Some(round) = self.round.as_mut().filter(|round| round.number == number) {
+            round.copies.extend(copies);
+            round.copies.truncate(COPIES_MAX);
+            round.phase = Phase::ReadyToMerge;
+        }
+    }
+
+    /// Returns the segment to repair now, and the copies to repair it from.
+    pub fn take_merge(&mut self) -> Option<(Segment, Vec<Bytes>)> {
+        let round = self.round.as_mut().filter(|round| round.phase == Phase::ReadyToMerge)?;
+        round.phase = Phase::Merging;
+        Some((self.damaged[&round.number].segment.clone(), round.copies.clone()))
+    }
+
+    pub fn complete_merge(&mut self, segment: &Segment, is_whole: bool) {
+        if is_whole {
+            self.retain_segments(|damaged| damaged.info != segment.info);
+        }
+        if let Some(round) = self.round.as_mut().filter(|round| round.phase == Phase::Merging) {
+            round.phase = Phase::ReadyToFetch;
+        }
+    }
+}

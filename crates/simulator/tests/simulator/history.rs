@@ -1,0 +1,205 @@
+//! Damaged segments, the scrubber and the archive.
+
+use std::time::Duration;
+
+use bursa_protocol::{
+    HistoryQuery, NodeCounters, NodeId, Operation, Response, ShardHealth, Transfer, TransferResult,
+};
+use bursa_simulator::{ClusterOptions, Harness, Stop};
+use bursa_storage::{Disk, ObjectStore, StoreFault, get_segment_name, parse_segment_name};
+
+use crate::scenario::{Scenario, create_options};
+
+/// Returns a shard of three nodes with 10 segments of two blocks each.
+fn create_scenario(adjust: impl FnOnce(&mut ClusterOptions)) -> (Scenario, Vec<Transfer>) {
+    let mut options = create_options(1, 3);
+    options.node.history_cache_bytes = 0;
+    options.node.scrub.pass_interval = Duration::from_secs(1);
+    adjust(&mut options);
+    let mut scenario = Scenario::with_options(options);
+    let transfers = scenario.pay(0, 1, 330);
+    scenario.advance(Duration::from_secs(2));
+    (scenario, transfers)
+}
+
+fn create_archived_scenario() -> (Scenario, Vec<Transfer>) {
+    let (mut scenario, transfers) = create_scenario(|options| options.local_history_mib = Some(0));
+    scenario.wait_until(|harness| count_segment_files(harness) == 0);
+    (scenario, transfers)
+}
+
+fn count_segment_files(harness: &Harness) -> usize {
+    let files = (0..3).flat_map(|node| harness.cluster.get_disk(node).list_files().unwrap());
+    files.filter(|file| parse_segment_name(file).is_some()).count()
+}
+
+fn get_counters(harness: &Harness, node: NodeId) -> NodeCounters {
+    harness.cluster.get_node_status(node).unwrap().counters
+}
+
+/// Flips a bit, in the given block of the first segment of each node.
+fn flip_blocks(scenario: &mut Scenario, blocks: &[(NodeId, usize)]) {
+    let segment = scenario.cluster.get_history(0, 0).unwrap().find_local_segment(0).unwrap();
+    let pages = segment.locate_pages(&segment.read_payload(scenario.cluster.get_disk(0)).unwrap());
+    let file = segment.info.get_file_name();
+    for &(node, block) in blocks {
+        let flip = |bytes: &mut [u8]| bytes[pages[block][0].start] ^= 1;
+        scenario.cluster.get_disk(node).corrupt_file(&file, flip).unwrap();
+    }
+    scenario.checker.record_damaged_file(file);
+}
+
+fn wipe_node(scenario: &mut Scenario, node: NodeId) {
+    scenario.cluster.stop_node(node, Stop::Kill);
+    scenario.cluster.get_disk(node).wipe();
+    scenario.cluster.start_node(node);
+}
+
+#[test]
+fn a_wiped_node_is_rebuilt_although_no_peer_has_an_intact_file() {
+    let (mut scenario, transfers) =
+        create_scenario(|options| options.node.scrub.disk_bytes_per_second = 0);
+    flip_blocks(&mut scenario, &[(0, 0), (1, 1)]);
+    wipe_node(&mut scenario, 2);
+    scenario.wait_until(Harness::is_healthy);
+    let history = scenario.cluster.get_history(2, 0).unwrap();
+    assert_eq!(history.get_events(0, 1000).unwrap().len(), transfers.len());
+    scenario.assert_replayed(&transfers);
+}
+
+#[test]
+fn the_scrubber_keeps_its_rate_and_finds_damage_that_nothing_reads() {
+    const RATE: u64 = 2000;
+    let (mut scenario, _) =
+        create_scenario(|options| options.node.scrub.disk_bytes_per_second = RATE);
+    flip_blocks(&mut scenario, &[(1, 0)]);
+    let first_bytes = get_counters(&scenario, 1).scrubbed_bytes;
+    scenario.advance(Duration::from_secs(60));
+    let counters = get_counters(&scenario, 1);
+    assert_eq!((counters.damaged_files_found, counters.pages_repaired), (1, 1));
+    let rate = (counters.scrubbed_bytes - first_bytes) / 60;
+    assert!((RATE * 3 / 4..RATE * 5 / 4).contains(&rate), "{rate}");
+    scenario.assert_convergence();
+}
+
+#[test]
+fn a_page_that_is_lost_everywhere_costs_no_election_and_stays_reported_after_a_restart() {
+    let (mut scenario, transfers) = create_scenario(|_| {});
+    let term = scenario.get_replica(0, 0).term;
+    flip_blocks(&mut scenario, &[(0, 0), (1, 0), (2, 0)]);
+    scenario.wait_until(|harness| harness.get_health().shards == [ShardHealth::Damaged]);
+    let new_transfer = scenario.create_transfer(0, 1, 1);
+    let results = scenario.submit_transfers(&[transfers[0], transfers[20], new_transfer]);
+    assert!(
+        matches!(
+            results[..],
+            [
+                TransferResult::Unknown { .. },
+                TransferResult::Credited { replayed: true, .. },
+                TransferResult::Credited { replayed: false, .. }
+            ]
+        ),
+        "{results:?}"
+    );
+    scenario.advance(Duration::from_secs(3));
+    assert_eq!(scenario.get_replica(0, 0).term, term);
+
+    for node in 0..3 {
+        scenario.cluster.stop_node(node, Stop::PowerLoss);
+        scenario.cluster.start_node(node);
+        assert_eq!(scenario.get_replica(node, 0).damaged_file_count, 1);
+    }
+    scenario.pay(0, 1, 10);
+}
+
+#[test]
+fn a_replica_deletes_nothing_that_it_has_not_read_back() {
+    let (mut scenario, _) = create_scenario(|options| options.local_history_mib = Some(1));
+    let store = scenario.cluster.store.clone();
+    assert_eq!((store.list("segments").unwrap().len(), count_segment_files(&scenario)), (10, 30));
+
+    // The uploads are committed, but the store has lost them and takes no new ones.
+    store.edit_objects(|objects| objects.retain(|name, _| name.starts_with("markers/")));
+    store.set_fault(Some(StoreFault::Full));
+    let mut map = bursa_protocol::ClusterMap::clone(scenario.cluster.get_map());
+    map.version += 1;
+    map.archive.as_mut().unwrap().local_history_mib = 0;
+    scenario.execute(0, Operation::UpdateClusterMap(map.into()));
+    scenario.advance(Duration::from_secs(10));
+    assert_eq!(count_segment_files(&scenario), 30);
+    assert!(!scenario.is_healthy());
+
+    store.set_fault(None);
+    scenario.wait_until(|harness| count_segment_files(harness) == 0);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn a_failing_or_slow_archive_delays_only_the_requests_that_need_it() {
+    for fault in [Some(StoreFault::Down), Some(StoreFault::Full), None] {
+        let (mut scenario, transfers) = create_archived_scenario();
+        let start = scenario.get_time();
+        scenario.pay(0, 1, 320);
+        let usual_duration = scenario.get_time() - start;
+        scenario.wait_until(|harness| count_segment_files(harness) == 0);
+
+        scenario.cluster.store.set_fault(fault);
+        scenario.cluster.archive_delay = Duration::from_secs(if fault.is_none() { 10 } else { 0 });
+        for _ in 0..100 {
+            let query = HistoryQuery::GetEvents { first_index: 0, limit: 10 };
+            scenario.send(0, Operation::History(query));
+            scenario.send_transfers(&transfers[..1], bursa_protocol::Wait::Saved);
+        }
+        let start = scenario.get_time();
+        scenario.pay(0, 1, 320);
+        assert!(scenario.get_time() - start < usual_duration * 3 / 2, "{fault:?}");
+        if fault == Some(StoreFault::Down) {
+            let results = scenario.submit_transfers(&transfers[..1]);
+            assert!(matches!(results[..], [TransferResult::Unknown { .. }]), "{results:?}");
+        }
+        scenario.advance(Duration::from_secs(1));
+        assert_eq!(count_segment_files(&scenario), 30, "{fault:?}");
+        let has_error =
+            |node| scenario.cluster.get_node_status(node).unwrap().history.archive_error.is_some();
+        assert_eq!((0..3).any(has_error), fault.is_some());
+
+        scenario.cluster.store.set_fault(None);
+        scenario.cluster.archive_delay = Duration::ZERO;
+        scenario.wait_until(|harness| count_segment_files(harness) == 0);
+        scenario.assert_replayed(&transfers);
+        scenario.assert_convergence();
+    }
+}
+
+#[test]
+fn a_wiped_node_fetches_no_archived_segment_and_then_serves_all_history() {
+    let (mut scenario, transfers) = create_archived_scenario();
+    for node in 0..3 {
+        wipe_node(&mut scenario, node);
+        scenario.step_until(|harness| {
+            assert_eq!(count_segment_files(harness), 0);
+            harness.is_healthy()
+        });
+    }
+    scenario.assert_replayed(&transfers);
+    let query = HistoryQuery::GetStatement { account: 1, cursor: None, limit: 1000 };
+    let response = scenario.execute(0, Operation::History(query));
+    assert!(matches!(response, Response::Statement(Some(page)) if page.events.len() == 330));
+}
+
+#[test]
+fn a_lagging_node_deletes_the_files_that_were_archived_while_it_was_down() {
+    let (mut scenario, _) = create_archived_scenario();
+    scenario.cluster.store.set_fault(Some(StoreFault::Full));
+    scenario.pay(0, 1, 100);
+    scenario.advance(Duration::from_secs(1));
+    scenario.cluster.stop_node(2, Stop::Kill);
+    scenario.cluster.store.set_fault(None);
+    scenario.pay(0, 1, 2000);
+    let files = scenario.cluster.get_disk(2).list_files().unwrap();
+    assert!(files.contains(&get_segment_name(0, 10)), "{files:?}");
+    scenario.cluster.start_node(2);
+    scenario.wait_until(|harness| count_segment_files(harness) == 0 && harness.is_healthy());
+    assert_eq!(get_counters(&scenario, 2).snapshots_installed, 1);
+    scenario.assert_convergence();
+}
