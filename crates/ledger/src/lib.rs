@@ -27,8 +27,8 @@ pub use leader::{
 };
 pub use ledger::{InvariantViolation, Ledger};
 pub use limits::Limits;
-pub use message::PairMessage;
+pub use message::{LosingBids, PairMessage};
 #[cfg(feature = "planted-bugs")]
 pub use planted_bugs::{PlantedBug, set_planted_bug};
-pub use policy::Policy;
+pub use policy::{AdmissionMode, CongestionPolicy, DestinationLoad, PairLoad, WindowAndPrice};
 pub use stream::{StreamPage, StreamRead};

@@ -1,168 +1,116 @@
-//! The choice of backpressure rule, and the rules of other ledgers that it is compared with.
+//! The rule that prices and admits transfers to a congested shard.
 //!
-//! Only the default is for production. The others exist for `bursa simulate --policy`; the ones
-//! without a window cannot bound the credit delay. See journal/backpressure.md.
+//! A node runs only [`WindowAndPrice`]. The simulator implements the trait for the rules of other
+//! ledgers, to compare them on the same code. See journal/backpressure.md.
 
-use std::fmt;
-use std::str::FromStr;
+use std::cmp::Reverse;
+use std::fmt::Debug;
 
 use bursa_protocol::{Amount, ShardId};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub enum Policy {
-    /// A window bounds the backlog, and an auction decides who gets the window.
-    #[default]
-    WindowAndPrice,
-    /// Keeps the bound and charges nothing, but an urgent transfer cannot outbid a flood.
+use crate::message::LosingBids;
+
+pub trait CongestionPolicy: Debug + Sync {
+    /// Read once per leadership, so that the per-transfer path makes no dynamic call.
+    fn get_admission_mode(&self) -> AdmissionMode;
+
+    /// Returns the destination's fee for the next block. With any fee, even zero, the destination
+    /// reports to every source each block.
+    fn compute_base_fee(&self, load: DestinationLoad) -> Option<Amount>;
+
+    // The other methods are called only under `AdmissionMode::Windowless`.
+
+    /// Returns the fee of a transfer, or `None` to refuse it at any price.
+    fn price_transfer(&self, load: &PairLoad) -> Option<Amount> {
+        Some(load.base_fee)
+    }
+
+    /// Returns the pair's `state` after a transfer was saved.
+    fn update_state_after_save(&self, load: &PairLoad) -> u64 {
+        load.state
+    }
+
+    /// Returns the pair's `state` after the source sealed a block.
+    fn update_state_after_seal(&self, load: &PairLoad) -> u64 {
+        load.state
+    }
+
+    /// Returns how many saved receipts may be sent after an entry.
+    fn get_forward_limit(&self, _load: &PairLoad, _is_seal: bool) -> u64 {
+        u64::MAX
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdmissionMode {
+    /// A window bounds the backlog, and the highest bids get it.
+    Auction,
+    /// The same window, but bids are ignored.
     WindowOnly,
-    NoControl,
-    /// The price moves by up to one eighth per block.
-    Eip1559,
-    /// The price is exponential in the backlog.
-    Eip4844,
-    /// Each source's price grows with its own outbox.
-    Polkadot,
-    /// NEAR's NEP-539 as specified: sources refuse above a backlog threshold.
-    Nep539,
-    /// NEP-539 with the constants of protocol version 79.
-    Nep539Latest,
+    /// Nothing bounds the backlog, so the delay bound does not hold.
+    Windowless,
 }
 
-/// The scale of fixed-point factors.
-const ONE: u64 = 1 << 16;
-
-impl Policy {
-    pub const ALL: [Self; 8] = [
-        Self::WindowAndPrice,
-        Self::WindowOnly,
-        Self::NoControl,
-        Self::Eip1559,
-        Self::Eip4844,
-        Self::Polkadot,
-        Self::Nep539,
-        Self::Nep539Latest,
-    ];
-
-    pub const fn get_name(self) -> &'static str {
-        match self {
-            Self::WindowAndPrice => "window-and-price",
-            Self::WindowOnly => "window-only",
-            Self::NoControl => "no-control",
-            Self::Eip1559 => "eip-1559",
-            Self::Eip4844 => "eip-4844",
-            Self::Polkadot => "polkadot",
-            Self::Nep539 => "nep-539",
-            Self::Nep539Latest => "nep-539-latest",
-        }
-    }
-
-    /// Whether the policy keeps the published bound on the credit delay.
-    pub const fn has_window(self) -> bool {
-        matches!(self, Self::WindowAndPrice | Self::WindowOnly)
-    }
-
-    /// Returns the backlogs, in quotas, at which NEP-539 refuses and at which it is saturated.
-    pub(crate) const fn get_near_thresholds(self) -> Option<NearThresholds> {
-        match self {
-            Self::Nep539 => Some(NearThresholds { refusal_quotas: 5, full_quotas: 20 }),
-            Self::Nep539Latest => Some(NearThresholds { refusal_quotas: 320, full_quotas: 400 }),
-            _ => None,
-        }
-    }
+/// What a destination knows when it seals a block.
+#[derive(Clone, Debug)]
+pub struct DestinationLoad {
+    pub quota: u64,
+    pub base_fee: Amount,
+    pub backlog: u64,
+    /// Receipts that arrived in the block.
+    pub arrived_count: u64,
+    /// Whether the sources have been offered more than the quota, beyond noise.
+    pub is_congested: bool,
+    /// Of each source's latest auction.
+    pub losing_bids: Vec<LosingBids>,
 }
 
-impl fmt::Display for Policy {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.pad(self.get_name())
-    }
-}
-
-impl FromStr for Policy {
-    type Err = String;
-
-    fn from_str(name: &str) -> Result<Self, String> {
-        Self::ALL.into_iter().find(|policy| policy.get_name() == name).ok_or_else(|| {
-            let names = Self::ALL.map(Self::get_name).join(", ");
-            format!("policy is {name:?}, but must be one of {names}")
-        })
-    }
-}
-
-// The original rules have a minimum price of 1. Here a fee is the price less 1, so that an idle
-// destination is free under every policy.
-
-/// Returns the next fee, with the quota as target and `arrived_count` clamped to twice that.
-pub(crate) fn get_eip_1559_fee(fee: Amount, arrived_count: u64, quota: u64) -> Amount {
-    let price = fee + 1;
-    let step = price * arrived_count.min(2 * quota).abs_diff(quota) / quota / 8;
-    // The step down is at least 1 too: at these small prices, it would otherwise round to zero.
-    match arrived_count.cmp(&quota) {
-        std::cmp::Ordering::Greater => fee + step.max(1),
-        std::cmp::Ordering::Equal => fee,
-        std::cmp::Ordering::Less => fee.saturating_sub(step.max(1)),
-    }
-}
-
-/// Returns `exp(backlog / (8.49 * quota)) - 1`, summed as a Taylor series.
-pub(crate) fn get_eip_4844_fee(backlog: u64, quota: u64) -> Amount {
-    // A larger exponent exceeds every fee ceiling.
-    let exponent = (backlog * ONE / quota * 100 / 849).min(23 * ONE);
-    let (mut sum, mut term) = (0, u128::from(ONE));
-    for index in 1.. {
-        term = term * u128::from(exponent) / (u128::from(ONE) * index);
-        if term == 0 {
-            break;
-        }
-        sum += term;
-    }
-    sum as u64 / ONE
-}
-
-/// Polkadot's delivery fee factor for one pair, with one quota as the queue threshold.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct FeeFactor {
-    /// The factor less 1, in fixed point.
-    surcharge: u64,
-}
-
-impl FeeFactor {
-    pub fn get_fee(self) -> Amount {
-        self.surcharge / ONE
-    }
-
-    /// Called for each receipt that is queued above the threshold.
-    pub fn increase(&mut self, fee_ceiling: Amount) {
-        self.surcharge = ((self.surcharge + ONE) * 105 / 100 - ONE).min(fee_ceiling * ONE);
-    }
-
-    /// Called for each block that ends at or below the threshold.
-    pub fn decrease(&mut self) {
-        self.surcharge = ((self.surcharge + ONE) * 100 / 105).saturating_sub(ONE);
-    }
-}
-
+/// What a source knows of one destination.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct NearThresholds {
-    pub refusal_quotas: u64,
-    full_quotas: u64,
+pub struct PairLoad {
+    pub source: ShardId,
+    pub destination: ShardId,
+    pub shard_count: u32,
+    /// The source's open block.
+    pub height: u64,
+    pub quota: u64,
+    pub fee_ceiling: Amount,
+    /// As the destination last reported them.
+    pub base_fee: Amount,
+    pub backlog: u64,
+    pub unacknowledged_count: u64,
+    /// The policy's own value for the pair. It starts at zero, which means idle.
+    pub state: u64,
 }
 
-impl NearThresholds {
-    /// Returns how many receipts `source` may forward per block. A saturated destination accepts
-    /// from one source, `allowed_source`.
-    pub fn get_forward_limit(
-        self,
-        backlog: u64,
-        quota: u64,
-        source: ShardId,
-        allowed_source: ShardId,
-    ) -> u64 {
-        if backlog < self.full_quotas * quota {
-            300 * quota - 299 * backlog / self.full_quotas
-        } else if source == allowed_source {
-            quota
-        } else {
-            0
+/// A window bounds the backlog, and an auction decides who gets the window.
+#[derive(Clone, Copy, Debug)]
+pub struct WindowAndPrice;
+
+impl CongestionPolicy for WindowAndPrice {
+    fn get_admission_mode(&self) -> AdmissionMode {
+        AdmissionMode::Auction
+    }
+
+    /// Returns one unit per block of work that is queued at the destination or at its sources.
+    fn compute_base_fee(&self, load: DestinationLoad) -> Option<Amount> {
+        let DestinationLoad { quota, base_fee: current, backlog, mut losing_bids, .. } = load;
+        if !load.is_congested {
+            return None;
         }
+        let losing_count: u64 = losing_bids.iter().map(|bids| bids.count).sum();
+        let target = (backlog + losing_count).div_ceil(quota);
+        // The hysteresis keeps a quoted fee valid while the load is steady.
+        let fee = if target >= 2 * current || 2 * target < current { target } else { current };
+
+        // A fee above the bids would refuse everyone and idle the quota, so it must leave a block
+        // of losing attempts able to pay.
+        losing_bids.sort_unstable_by_key(|bids| Reverse(bids.median));
+        let mut able_count = 0;
+        let marginal = losing_bids.iter().find(|bids| {
+            able_count += bids.count;
+            able_count >= quota.min(losing_count)
+        });
+        Some(fee.min(marginal.map_or(0, |bids| bids.median)))
     }
 }

@@ -20,6 +20,8 @@ pub enum Violation {
     CreditSequence,
     /// A receipt left the outbox before it was credited.
     EarlyAcknowledgement,
+    /// A backlog holds more than the source has saved, or lost a receipt without crediting it.
+    Backlog,
     Conservation,
     /// A source saved more than its destination has granted.
     Window,
@@ -89,6 +91,9 @@ fn check_pair(
         && debits.iter().map(|debit| debit.0).eq(0..outgoing.next_send);
     ensure(is_prefix, Violation::CreditSequence)?;
     ensure(outgoing.acknowledged <= incoming.next_expected, Violation::EarlyAcknowledgement)?;
+    let arrived_end = incoming.next_expected + incoming.backlog;
+    let highest_end = destination.committed.arrived_ends.get(&source.id).copied().unwrap_or(0);
+    ensure((highest_end..=outgoing.next_send).contains(&arrived_end), Violation::Backlog)?;
     let in_flight = &debits[credits.len()..];
     ensure(in_flight.len() as u64 <= incoming.granted_window, Violation::Window)?;
     Ok(in_flight.iter().map(|debit| debit.2).sum())

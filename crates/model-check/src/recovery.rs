@@ -25,6 +25,7 @@ pub fn check_progress(
     mut shards: Vec<Shard>,
     pairs: impl Iterator<Item = (ShardId, ShardId)>,
 ) -> Result<(), Violation> {
+    check_backlogs_drain(config, shards.clone())?;
     run_until_finished(config, &mut shards)?;
     let transfers: Vec<_> =
         (1000..).zip(pairs).map(|(number, (from, to))| create_transfer(number, from, to)).collect();
@@ -36,6 +37,23 @@ pub fn check_progress(
         shards[transfer.from as usize].reported_credited.contains(&transfer.id)
     };
     ensure(transfers.iter().all(is_credited), Violation::Progress)
+}
+
+/// Checks that each backlog is credited within the bound if no message ever arrives again, and
+/// every block has a new leader.
+fn check_backlogs_drain(config: &LedgerConfig, mut shards: Vec<Shard>) -> Result<(), Violation> {
+    let has_backlog = |shard: &Shard| shard.committed.ledger.get_summary().backlog > 0;
+    shards.retain(has_backlog);
+    for mut shard in shards {
+        // The first block of the bound is for the transit.
+        for _ in 1..Limits::new(config).delay_bound_blocks {
+            for input in [Input::ChangeLeader, Input::BuildSeal, Input::CommitEntry] {
+                shard.handle(input);
+            }
+        }
+        ensure(!has_backlog(&shard), Violation::Progress)?;
+    }
+    Ok(())
 }
 
 fn run_until_finished(config: &LedgerConfig, shards: &mut [Shard]) -> Result<(), Violation> {
@@ -58,7 +76,7 @@ fn run_until_finished(config: &LedgerConfig, shards: &mut [Shard]) -> Result<(),
 /// Whether the receipts in `saved`, the pairs of each source, are credited or in a backlog.
 fn have_arrived(saved: &[Vec<PairStatus>], shards: &[Shard]) -> bool {
     shards.iter().all(|shard| {
-        shard.leader.get_pairs(&shard.committed.ledger).iter().all(|incoming| {
+        shard.committed.ledger.get_pairs().iter().all(|incoming| {
             let outgoing = saved[incoming.peer as usize].iter().find(|pair| pair.peer == shard.id);
             incoming.next_expected + incoming.backlog >= outgoing.unwrap().next_send
         })

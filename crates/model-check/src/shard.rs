@@ -30,6 +30,8 @@ pub struct Shard {
 pub struct Applied {
     pub ledger: Ledger,
     pub records: Vec<Record>,
+    /// By source, the most receipts that were ever credited or in the backlog.
+    pub arrived_ends: BTreeMap<ShardId, u64>,
     pub violation: Option<InvariantViolation>,
 }
 
@@ -70,7 +72,12 @@ impl Shard {
         Self {
             id,
             leader: Leader::new(&ledger, LeaderOptions::default(), 1, now),
-            committed: Applied { ledger, records: Vec::new(), violation: None },
+            committed: Applied {
+                ledger,
+                records: Vec::new(),
+                arrived_ends: BTreeMap::new(),
+                violation: None,
+            },
             in_flight: None,
             term: 1,
             now,
@@ -113,7 +120,9 @@ impl Shard {
             Input::Receive(Envelope { from, message: Some(message), .. }) => {
                 self.leader.receive(ledger, from, message, self.now, &mut output);
             }
-            Input::Receive(Envelope { from, .. }) => self.leader.handle_peer_leader_change(from),
+            Input::Receive(Envelope { from, .. }) => {
+                self.leader.handle_peer_leader_change(ledger, from, &mut output)
+            }
             Input::BuildEntry => self.build_entry(),
             Input::BuildSeal => {
                 self.now.monotonic = self.leader.get_next_seal();
@@ -141,6 +150,12 @@ impl Shard {
         let mut next = self.committed.clone();
         next.violation =
             next.ledger.apply(&entry, &mut |_, applied| next.records.extend(applied.iter())).err();
+        for pair in
+            next.ledger.get_pairs().into_iter().filter(|pair| pair.next_expected + pair.backlog > 0)
+        {
+            let end = next.arrived_ends.entry(pair.peer).or_default();
+            *end = (pair.next_expected + pair.backlog).max(*end);
+        }
         self.in_flight = Some(next);
     }
 

@@ -55,7 +55,7 @@ const fn create_batch(from: ShardId, to: ShardId, length: u64) -> Batch {
 
 fn get_pairs(state: &State) -> impl Iterator<Item = PairStatus> {
     let shards = state.shards.iter().map(|shard| &shard.value);
-    shards.flat_map(|shard| shard.leader.get_pairs(&shard.committed.ledger))
+    shards.flat_map(|shard| shard.committed.ledger.get_pairs())
 }
 
 /// Searches all states, unless it finds a violation.

@@ -29,6 +29,8 @@ struct Route {
     /// Its term is zero unless it is known to be recent.
     leader: LeaderHint,
     highest_term: u64,
+    /// The term that `leader` had before any timeout.
+    adopted_term: u64,
     /// When the oldest message that the shard has not answered was sent.
     unanswered_since: Option<Duration>,
 }
@@ -38,6 +40,7 @@ impl Router {
         let routes = map.placement.iter().map(|nodes| Route {
             leader: LeaderHint { node: nodes[0], term: 0 },
             highest_term: 0,
+            adopted_term: 0,
             unanswered_since: None,
         });
         let mut router =
@@ -73,12 +76,14 @@ impl Router {
 
     /// Returns whether the hint names a new leadership.
     pub fn learn_leader(&mut self, shard: ShardId, hint: LeaderHint) -> bool {
-        let Route { leader, highest_term, .. } = &mut self.routes[shard as usize];
-        *highest_term = hint.term.max(*highest_term);
-        let is_new = hint.term > leader.term;
-        if is_new {
-            *leader = hint;
+        let route = &mut self.routes[shard as usize];
+        route.highest_term = hint.term.max(route.highest_term);
+        if hint.term <= route.leader.term {
+            return false;
         }
+        // A timeout makes the route take the same hint again, which must not resend every receipt.
+        let is_new = (hint.node, hint.term) != (route.leader.node, route.adopted_term);
+        (route.leader, route.adopted_term) = (hint, hint.term);
         is_new
     }
 

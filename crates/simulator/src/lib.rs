@@ -8,12 +8,12 @@ mod client;
 mod cluster;
 mod counters;
 mod harness;
+mod policy;
 mod queue;
 mod seed;
 mod violation;
 mod workload;
 
-pub use bursa_ledger::Policy;
 pub use bursa_replica::Routing;
 pub use checker::{Checker, Loss, Model};
 pub use cluster::{
@@ -21,6 +21,7 @@ pub use cluster::{
 };
 pub use counters::Counters;
 pub use harness::{Call, Harness, create_transfer_operation};
+pub use policy::Policy;
 pub use seed::{
     HealthCheck, SeedOverrides, SeedReport, SweepReport, get_fault_names, run_seed, run_seed_with,
     run_seeds,

@@ -5,7 +5,7 @@ mod report;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_ledger::{LeaderOptions, Policy};
+use bursa_ledger::LeaderOptions;
 use bursa_protocol::{
     BATCH_LENGTH_MAX, BlockSummary, LedgerOperation, NodeId, Operation, Response, Role, ShardId,
     Wait,
@@ -20,6 +20,7 @@ pub use self::report::{NetworkReport, WorkloadReport};
 use crate::client::{Client, RESEND_DELAY};
 use crate::cluster::{Cluster, ClusterOptions, START_UNIX_MS, Step, Stop};
 use crate::harness::create_transfer_operation;
+use crate::policy::Policy;
 use crate::queue::EventQueue;
 
 pub const NODE_COUNT_MAX: u32 = 2048;
@@ -163,7 +164,7 @@ impl WorkloadRun {
         cluster_options.node.entry_interval = options.entry_interval;
         cluster_options.node.leader = LeaderOptions {
             seal_only: options.seal_only,
-            policy: options.policy,
+            policy: options.policy.get_implementation(),
             ..LeaderOptions::default()
         };
         let mut cluster = Cluster::new(cluster_options);

@@ -1,20 +1,18 @@
 //! A destination's two control loops: how much window it grants per block, and its base fee.
 
-use std::cmp::Reverse;
-
 use bursa_protocol::Amount;
 
 use crate::ledger::Ledger;
 use crate::limits::Limits;
 use crate::message::LosingBids;
-use crate::policy::{Policy, get_eip_1559_fee, get_eip_4844_fee};
+use crate::policy::{CongestionPolicy, DestinationLoad};
 
 /// Keeps random clusters of arrivals from looking like congestion when the quota is small.
 const NOISE_MARGIN: u64 = 16;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug)]
 pub struct Congestion {
-    policy: Policy,
+    policy: &'static dyn CongestionPolicy,
     /// Funded attempts that sources have reported, and receipts that arrived, in the open block.
     pub offered_count: u64,
     pub arrived_count: u64,
@@ -29,7 +27,7 @@ pub struct Congestion {
 }
 
 impl Congestion {
-    pub fn new(ledger: &Ledger, policy: Policy, backlog: u64) -> Self {
+    pub fn new(ledger: &Ledger, policy: &'static dyn CongestionPolicy, backlog: u64) -> Self {
         let base_fee = Some(ledger.progress.open_block.base_fee).filter(|&fee| fee > 0);
         Self {
             policy,
@@ -57,20 +55,14 @@ impl Congestion {
             demand.saturating_sub(limits.quota * elapsed_blocks).min(get_excess_cap(limits));
         self.refill_allowance(limits, backlog);
 
-        let is_congested = self.excess_demand > limits.quota + NOISE_MARGIN;
-        let arrived_count = std::mem::take(&mut self.arrived_count);
-        let fee = self.base_fee.unwrap_or(0);
-        let priced = |fee: Amount| Some(fee).filter(|&fee| fee > 0);
-        let base_fee = match self.policy {
-            Policy::WindowAndPrice => is_congested
-                .then(|| get_base_fee(fee, backlog, losing_bids.collect(), limits.quota)),
-            Policy::WindowOnly => is_congested.then_some(0),
-            Policy::NoControl | Policy::Polkadot => None,
-            Policy::Eip1559 => priced(get_eip_1559_fee(fee, arrived_count, limits.quota)),
-            Policy::Eip4844 => priced(get_eip_4844_fee(backlog, limits.quota)),
-            // A zero fee makes the destination broadcast its backlog.
-            Policy::Nep539 | Policy::Nep539Latest => (backlog > 0).then_some(0),
-        };
+        let base_fee = self.policy.compute_base_fee(DestinationLoad {
+            quota: limits.quota,
+            base_fee: self.base_fee.unwrap_or(0),
+            backlog,
+            arrived_count: std::mem::take(&mut self.arrived_count),
+            is_congested: self.excess_demand > limits.quota + NOISE_MARGIN,
+            losing_bids: losing_bids.filter(|bids| bids.count > 0).collect(),
+        });
         self.base_fee = base_fee.map(|fee| fee.min(ledger.config.fee_ceiling));
     }
 
@@ -93,27 +85,4 @@ impl Congestion {
 /// The cap makes congestion end within a few blocks of its cause.
 fn get_excess_cap(limits: &Limits) -> u64 {
     limits.quota + NOISE_MARGIN + limits.quota.div_ceil(2)
-}
-
-/// Returns one unit per block of work that is queued here or at the sources.
-fn get_base_fee(
-    current: Amount,
-    backlog: u64,
-    mut losing_bids: Vec<LosingBids>,
-    quota: u64,
-) -> Amount {
-    let losing_count: u64 = losing_bids.iter().map(|bids| bids.count).sum();
-    let target = (backlog + losing_count).div_ceil(quota);
-    // The hysteresis keeps a quoted fee valid while the load is steady.
-    let fee = if target >= 2 * current || 2 * target < current { target } else { current };
-
-    // A fee above the bids would refuse everyone and idle the quota, so it must leave a block of
-    // losing attempts able to pay.
-    losing_bids.sort_unstable_by_key(|bids| Reverse(bids.median));
-    let mut able_count = 0;
-    let marginal = losing_bids.iter().find(|bids| {
-        able_count += bids.count;
-        able_count >= quota.min(losing_count)
-    });
-    fee.min(marginal.map_or(0, |bids| bids.median))
 }

@@ -220,12 +220,12 @@ impl<'a> Decisions<'a> {
 
     /// Returns what the payer, who must exist, has left after `transfer.amount`.
     #[inline]
-    pub fn get_spare_funds(&mut self, transfer: &Transfer) -> Result<Amount, RejectReason> {
+    pub fn get_remaining_balance(&mut self, transfer: &Transfer) -> Result<Amount, RejectReason> {
         if self.ledger.accounts.is_frozen(transfer.from) {
             return Err(RejectReason::AccountFrozen);
         }
-        let spare_funds = self.get_balance_mut(transfer.from).checked_sub(transfer.amount);
-        spare_funds
+        let remaining_balance = self.get_balance_mut(transfer.from).checked_sub(transfer.amount);
+        remaining_balance
             .or(is_planted(PlantedBug::Overdraft).then_some(0))
             .ok_or(RejectReason::InsufficientFunds)
     }
@@ -241,10 +241,12 @@ impl<'a> Decisions<'a> {
     pub fn decide_local(&mut self, attempt: &Attempt) {
         let transfer = &attempt.transfer;
         let payee = self.ledger.accounts.get_balance(transfer.to);
-        match payee.ok_or(RejectReason::UnknownAccount).and_then(|_| self.get_spare_funds(transfer))
+        match payee
+            .ok_or(RejectReason::UnknownAccount)
+            .and_then(|_| self.get_remaining_balance(transfer))
         {
-            Ok(spare_funds) => {
-                *self.get_balance_mut(transfer.from) = spare_funds;
+            Ok(remaining_balance) => {
+                *self.get_balance_mut(transfer.from) = remaining_balance;
                 *self.get_balance_mut(transfer.to) += transfer.amount;
                 self.push_record(transfer, RecordKind::Local, 0, 0);
                 let result = TransferResult::Credited { fee: 0, sequence: None, replayed: false };
@@ -254,7 +256,7 @@ impl<'a> Decisions<'a> {
         }
     }
 
-    /// Debits a cross-shard transfer. `spare_funds` is from [`Self::get_spare_funds`].
+    /// Debits a cross-shard transfer. `remaining_balance` is from [`Self::get_remaining_balance`].
     #[inline]
     pub fn save(
         &mut self,
@@ -262,13 +264,14 @@ impl<'a> Decisions<'a> {
         destination: ShardId,
         sequence: u64,
         fee: Amount,
-        spare_funds: Amount,
+        remaining_balance: Amount,
     ) {
         let transfer = &attempt.transfer;
-        assert!(fee <= transfer.max_fee.min(spare_funds), "fee {fee} for {transfer:?}");
-        let is_overcharged = is_planted(PlantedBug::FeeAboveMax) && transfer.max_fee < spare_funds;
+        assert!(fee <= transfer.max_fee.min(remaining_balance), "fee {fee} for {transfer:?}");
+        let is_overcharged =
+            is_planted(PlantedBug::FeeAboveMax) && transfer.max_fee < remaining_balance;
         let fee = if is_overcharged { transfer.max_fee + 1 } else { fee };
-        *self.get_balance_mut(transfer.from) = spare_funds - fee;
+        *self.get_balance_mut(transfer.from) = remaining_balance - fee;
         if fee > 0 {
             *self.get_balance_mut(get_fee_account(self.ledger.shard)) += fee;
         }

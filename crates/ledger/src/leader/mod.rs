@@ -40,7 +40,7 @@ use self::sender::Sender;
 use crate::entry::{Header, PairUpdate, SECTION_LENGTH_MAX, encode_entry};
 use crate::ledger::Ledger;
 use crate::message::{Body, PairMessage};
-use crate::policy::Policy;
+use crate::policy::{CongestionPolicy, WindowAndPrice};
 use crate::receipt::mix;
 use crate::stream::{Side, StreamPage, StreamRead};
 
@@ -73,13 +73,13 @@ pub struct Leader {
     reconciler: Reconciler,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug)]
 pub struct LeaderOptions {
     /// Builds one entry per block. That saves messages and disk syncs, but is off because every
     /// transfer then waits for block boundaries. Turn it on where syncs are very expensive. See
     /// journal/sub-block-entries.md.
     pub seal_only: bool,
-    pub policy: Policy,
+    pub policy: &'static dyn CongestionPolicy,
     /// The most transfers between two entries. A request beyond it fails with `Overloaded`, unless
     /// it is the only one.
     pub intake_transfers_max: usize,
@@ -97,7 +97,7 @@ impl Default for LeaderOptions {
     fn default() -> Self {
         Self {
             seal_only: false,
-            policy: Policy::default(),
+            policy: &WindowAndPrice,
             intake_transfers_max: 1 << 19,
             waiting_transfers_max: 1 << 19,
             entry_transfers_max: 1 << 17,
@@ -307,8 +307,15 @@ impl Leader {
         self.reconciler.complete_read(ledger, read, page, output);
     }
 
-    /// A hint to probe `peer` now instead of at the next seal.
-    pub fn handle_peer_leader_change(&mut self, peer: ShardId) {
+    /// A hint that `peer` has a new leader, which may lack the receipts in flight.
+    pub fn handle_peer_leader_change(
+        &mut self,
+        ledger: &Ledger,
+        peer: ShardId,
+        output: &mut Output,
+    ) {
+        // Committed receipts need no further entry, which this shard may be unable to commit.
+        output.messages.extend(ledger.get_undelivered_messages_to(peer));
         self.sender.handle_peer_leader_change(peer);
     }
 

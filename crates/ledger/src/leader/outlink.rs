@@ -1,24 +1,28 @@
-//! The leader's volatile state for one destination: feedback, retransmission and demand.
+//! The leader's volatile state for one destination: the window, and what feedback has said.
+
+mod admission_queue;
+mod demand_estimator;
+mod retransmitter;
 
 use bursa_protocol::{Amount, ShardId};
 
+use self::admission_queue::AdmissionQueue;
+pub use self::admission_queue::WaitingAttempt;
+use self::demand_estimator::DemandEstimator;
+use self::retransmitter::Retransmitter;
 use super::Output;
-use super::admission::WaitingAttempt;
 use crate::entry::PairUpdate;
 use crate::ledger::Ledger;
 use crate::limits::Limits;
-use crate::message::{Body, Delivery, Demand, Feedback, LosingBids, Serial};
+use crate::message::{Body, Delivery, Demand, Feedback, Serial};
 use crate::pair::{Halt, Outgoing, Window};
-use crate::policy::FeeFactor;
+use crate::policy::PairLoad;
 
 /// A congested destination repeats its fee every block, so an older one is void.
 const FEE_LIFETIME_BLOCKS: u64 = 3;
 
-/// The fixed-point scale of `offered_rate`.
-const RATE_SCALE: u64 = 256;
-
 /// Counters here include the entry in flight. If that entry is not applied, the leader is dropped.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default)]
 pub struct Outlink {
     pub next_send: u64,
     pub acknowledged: u64,
@@ -26,21 +30,6 @@ pub struct Outlink {
     pub account_count: u64,
     pub is_halted: bool,
 
-    /// Receipts below this sequence were sent and are presumed to arrive.
-    pub next_transmit: u64,
-    /// The number of the last delivery sent, and of the last one that the destination confirmed.
-    pub sent_number: u64,
-    pub confirmed_number: u64,
-    /// Probes repeat until this delivery is confirmed. They do not raise it, or they would never end.
-    required_number: u64,
-    /// A gap reported for deliveries up to this number has been retransmitted already.
-    retransmitted_number: u64,
-    /// The delivery that is being timed, and the height at which it was sent.
-    timed_delivery: Option<(u64, u64)>,
-    round_trip_blocks: u64,
-    /// The height of the first delivery since the last feedback.
-    silent_since: Option<u64>,
-    last_sent_height: u64,
     /// Where the sender holds this link's unprocessed feedback.
     pub feedback_index: Option<usize>,
     feedback_serial: Serial,
@@ -50,17 +39,11 @@ pub struct Outlink {
     base_fee: Option<Amount>,
     pub backlog: u64,
 
-    /// Funded attempts that wait for window, and attempts that wait for a fresh account count.
-    pub waiting: Vec<WaitingAttempt>,
-    pub unverified: Vec<WaitingAttempt>,
-    /// The highest losing bid of the latest auction.
-    pub clearing_fee: Amount,
-    pub losing_bids: LosingBids,
-    offered_height: u64,
-    offered_count: u64,
-    /// A moving average of `offered_count`, times `RATE_SCALE`.
-    offered_rate: u64,
-    pub fee_factor: FeeFactor,
+    pub retransmitter: Retransmitter,
+    pub demand: DemandEstimator,
+    pub queue: AdmissionQueue,
+    /// See [`PairLoad::state`].
+    pub policy_state: u64,
 }
 
 impl Outlink {
@@ -75,7 +58,7 @@ impl Outlink {
         (self.next_send, self.acknowledged) = (pair.get_next_send(), pair.acknowledged.sequence);
         (self.window, self.account_count) = (pair.window, pair.account_count);
         self.is_halted = pair.halt.is_some();
-        self.next_transmit = self.acknowledged;
+        self.retransmitter.restart_from(self.acknowledged);
     }
 
     #[inline]
@@ -91,29 +74,22 @@ impl Outlink {
 
     /// Returns the fee that a transfer must offer to have a chance.
     pub fn get_current_fee(&self, height: u64) -> Amount {
-        self.get_base_fee(height).map_or(0, |base_fee| base_fee.max(self.clearing_fee))
+        self.get_base_fee(height).map_or(0, |base_fee| base_fee.max(self.queue.clearing_fee))
     }
 
-    pub fn get_silence_blocks(&self, height: u64) -> u64 {
-        self.silent_since.map_or(0, |since| height.saturating_sub(since))
-    }
-
-    /// Returns the number of the next delivery, which the destination must confirm.
-    pub fn require_confirmation(&mut self) -> u64 {
-        self.required_number = self.sent_number + 1;
-        self.required_number
-    }
-
-    pub fn get_waiting_count(&self) -> usize {
-        self.waiting.len() + self.unverified.len()
-    }
-
-    #[inline]
-    pub fn count_offer(&mut self, height: u64) {
-        if self.offered_height != height {
-            (self.offered_height, self.offered_count) = (height, 0);
+    pub fn get_load(&self, ledger: &Ledger, peer: ShardId) -> PairLoad {
+        PairLoad {
+            source: ledger.shard,
+            destination: peer,
+            shard_count: ledger.config.shard_count,
+            height: ledger.get_height(),
+            quota: ledger.limits.quota,
+            fee_ceiling: ledger.config.fee_ceiling,
+            base_fee: self.get_current_fee(ledger.get_height()),
+            backlog: self.backlog,
+            unacknowledged_count: self.next_send - self.acknowledged,
+            state: self.policy_state,
         }
-        self.offered_count += 1;
     }
 
     /// Checks `feedback` for a rewind of either end, and returns the halt to commit, if any.
@@ -135,7 +111,6 @@ impl Outlink {
     /// Takes the counters and hints of a consistent `feedback`. Returns whether to send now.
     pub fn accept_feedback(&mut self, feedback: &Feedback, nonce: u64, height: u64) -> bool {
         self.acknowledged = self.acknowledged.max(feedback.next_expected);
-        self.next_transmit = self.next_transmit.max(self.acknowledged);
         self.window.merge(feedback.window);
         self.account_count = self.account_count.max(feedback.account_count);
         if !self.feedback_serial.is_superseded_by(feedback.serial) {
@@ -143,41 +118,15 @@ impl Outlink {
         }
         self.feedback_serial = feedback.serial;
         self.feedback_height = height;
-        self.silent_since = None;
         self.confirmed_released = feedback.window.released;
         (self.base_fee, self.backlog) = (feedback.base_fee, feedback.backlog);
-        if feedback.confirmed.nonce != nonce {
-            // The destination has not heard from this leader. One of the two is new.
-            return feedback.confirmed == Serial::default();
-        }
-
-        let number = feedback.confirmed.number.min(self.sent_number);
-        self.confirmed_number = self.confirmed_number.max(number);
-        if let Some((_, sent_height)) = self.timed_delivery.take_if(|timed| timed.0 <= number) {
-            self.round_trip_blocks = height - sent_height;
-        }
-        // Retransmitting once per round trip keeps one loss from multiplying the traffic.
-        let Some(gap) = feedback.resend_from.filter(|_| number > self.retransmitted_number) else {
-            return false;
-        };
-        self.next_transmit = gap.clamp(self.acknowledged, self.next_transmit);
-        self.retransmitted_number = self.sent_number;
-        true
+        self.retransmitter.accept_feedback(feedback, nonce, height)
     }
 
     /// Returns the window beyond the base that covers the demand until the next grant arrives.
     fn get_extra_window(&self, limits: &Limits) -> u64 {
-        let blocks = self.round_trip_blocks.min(2 * limits.round_trip_blocks) + 1;
-        self.offered_rate * blocks / RATE_SCALE + self.waiting.len() as u64
-    }
-
-    pub fn update_offered_rate(&mut self, height: u64) {
-        let count = if self.offered_height == height { self.offered_count } else { 0 };
-        let sample = count * RATE_SCALE;
-        // A sharp drop is the end of a burst. Averaging it would keep requesting unused window.
-        let has_ended = 4 * (sample + RATE_SCALE) < self.offered_rate
-            || sample + self.offered_rate < RATE_SCALE / 16;
-        self.offered_rate = if has_ended { sample } else { (3 * self.offered_rate + sample) / 4 };
+        let blocks = self.retransmitter.get_round_trip_blocks().min(2 * limits.round_trip_blocks);
+        self.demand.predict_offers(blocks + 1) + self.queue.waiting.len() as u64
     }
 
     /// Hands back window that the demand does not justify. Returns whether there was any.
@@ -194,29 +143,29 @@ impl Outlink {
     /// Whether the destination owes an answer.
     pub fn is_unanswered(&self) -> bool {
         self.acknowledged < self.next_send
-            || self.confirmed_number < self.required_number
+            || self.retransmitter.is_awaiting_confirmation()
             || self.confirmed_released < self.window.released
-            || self.get_waiting_count() > 0
+            || self.queue.get_length() > 0
             || self.is_halted
     }
 
     /// Forgets lost deliveries once none needs an answer, so that idleness is not taken for silence.
     pub fn stop_timers(&mut self) {
         if !self.is_unanswered() {
-            (self.silent_since, self.timed_delivery) = (None, None);
+            self.retransmitter.stop_timers();
         }
     }
 
     /// Whether the link needs no work at the next seal.
     pub fn is_idle(&self) -> bool {
-        !self.is_unanswered() && self.offered_rate == 0 && self.fee_factor == FeeFactor::default()
+        !self.is_unanswered() && self.demand.is_idle() && self.policy_state == 0
     }
 
     /// Whether the seal of block `height` must send: to report demand, or because of a timeout.
     pub fn is_due(&self, height: u64) -> bool {
-        let is_contended = self.get_base_fee(height).is_some() && self.offered_height == height;
-        let has_timed_out = self.last_sent_height < height || self.silent_since.is_none();
-        is_contended || !self.waiting.is_empty() || (self.is_unanswered() && has_timed_out)
+        let is_contended = self.get_base_fee(height).is_some() && self.demand.height == height;
+        let has_timed_out = self.retransmitter.has_timed_out(height);
+        is_contended || !self.queue.waiting.is_empty() || (self.is_unanswered() && has_timed_out)
     }
 
     /// Sends at most `receipt_limit` of the receipts that were not sent yet, or else a probe.
@@ -231,24 +180,19 @@ impl Outlink {
         let pair = &ledger.outgoing[peer as usize];
         assert_eq!(self.next_send, pair.get_next_send(), "next_send for shard {peer}");
         let limit = if self.is_halted { 0 } else { receipt_limit };
-        let range =
-            self.next_transmit..self.next_send.min(self.next_transmit.saturating_add(limit));
-        self.next_transmit = range.end;
+        let range = self.retransmitter.take_unsent(self.acknowledged..self.next_send, limit);
         let limits = &ledger.limits;
         let window = limits.base_window + self.get_extra_window(limits);
         for mut delivery in Delivery::split_outbox(pair, range) {
-            self.sent_number += 1;
             delivery.demand = Some(Demand {
-                serial: Serial { nonce, number: self.sent_number },
+                serial: Serial { nonce, number: self.retransmitter.take_number() },
                 requested_limit: self.next_send + self.window.released + window,
-                offered_count: self.offered_count,
-                height: self.offered_height,
-                losing_bids: self.losing_bids,
+                offered_count: self.demand.count,
+                height: self.demand.height,
+                losing_bids: self.queue.losing_bids,
             });
             output.messages.push((peer, ledger.create_message(Body::Delivery(delivery))));
         }
-        self.last_sent_height = ledger.get_stamp().height;
-        self.silent_since.get_or_insert(ledger.get_height());
-        self.timed_delivery.get_or_insert((self.sent_number, ledger.get_height()));
+        self.retransmitter.start_timers(ledger.get_stamp().height, ledger.get_height());
     }
 }

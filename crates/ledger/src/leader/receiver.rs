@@ -12,6 +12,7 @@ use crate::entry::{CreditRun, Header, PairUpdate, Seal};
 use crate::ledger::Ledger;
 use crate::limits::{Limits, OVERDUE_AGE_BLOCKS};
 use crate::message::{Body, Delivery, Feedback, Serial};
+use crate::policy::AdmissionMode;
 use crate::receipt::Receipt;
 
 /// A source that needs window repeats its demand every block, so an older one is void.
@@ -24,7 +25,7 @@ const HOLDING_RATIO_MAX: u64 = 3;
 /// The most receipts that one entry moves to the backlogs.
 pub const ENTRY_ENQUEUES_MAX: usize = 1 << 17;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug)]
 pub struct Receiver {
     has_window: bool,
     entry_credits_max: u64,
@@ -61,7 +62,7 @@ impl Receiver {
         let links: Vec<_> = (0..).zip(&ledger.incoming).map(create_link).collect();
         let backlog = links.iter().map(Inlink::get_backlog).sum();
         let mut receiver = Self {
-            has_window: options.policy.has_window(),
+            has_window: options.policy.get_admission_mode() != AdmissionMode::Windowless,
             entry_credits_max: options.entry_credits_max as u64,
             limits: ledger.limits,
             serial: Serial { nonce, number: 0 },

@@ -2,7 +2,7 @@
 
 use bursa_protocol::{Quote, ShardId};
 
-use super::admission::Gate;
+use super::admission::{AdmissionControl, AdmissionRule};
 use super::decisions::{Attempt, Decisions};
 use super::load::RecentFees;
 use super::outlink::Outlink;
@@ -12,14 +12,14 @@ use crate::entry::{Header, PairUpdate};
 use crate::ledger::Ledger;
 use crate::message::Feedback;
 use crate::planted_bugs::{PlantedBug, is_planted};
-use crate::policy::Policy;
+use crate::policy::AdmissionMode;
 
 /// The `send_limit` that a source gives itself under a policy without windows.
 const UNLIMITED_WINDOW: u64 = 1 << 48;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug)]
 pub struct Sender {
-    policy: Policy,
+    rule: AdmissionRule,
     waiting_count_max: usize,
     nonce: u64,
     /// Indexed by destination.
@@ -41,7 +41,10 @@ pub struct Sender {
 impl Sender {
     pub fn new(ledger: &Ledger, options: &LeaderOptions, nonce: u64) -> Self {
         let mut sender = Self {
-            policy: options.policy,
+            rule: AdmissionRule {
+                policy: options.policy,
+                mode: options.policy.get_admission_mode(),
+            },
             waiting_count_max: options.waiting_transfers_max,
             nonce,
             links: ledger.outgoing.iter().map(Outlink::new).collect(),
@@ -86,11 +89,11 @@ impl Sender {
     /// Probes `peer`, and returns the number to pass to [`Self::is_confirmed`].
     pub fn send_probe(&mut self, peer: ShardId) -> u64 {
         self.due.insert(peer);
-        self.links[peer as usize].require_confirmation()
+        self.links[peer as usize].retransmitter.require_confirmation()
     }
 
     pub fn is_confirmed(&self, peer: ShardId, probe_number: u64) -> bool {
-        self.links[peer as usize].confirmed_number >= probe_number
+        self.links[peer as usize].retransmitter.is_confirmed(probe_number)
     }
 
     /// Follows a change that reconciliation has applied to the pair.
@@ -136,16 +139,16 @@ impl Sender {
     pub fn offer(&mut self, decisions: &mut Decisions, peer: ShardId, attempt: &Attempt) {
         self.changed.insert(peer);
         let link = &mut self.links[peer as usize];
-        if !self.policy.has_window() || is_planted(PlantedBug::WindowIgnored) {
+        if self.rule.mode == AdmissionMode::Windowless || is_planted(PlantedBug::WindowIgnored) {
             link.window.send_limit = UNLIMITED_WINDOW;
         }
-        let waiting_count = link.get_waiting_count();
-        Gate::new(link, peer, self.policy, decisions.ledger).offer(decisions, attempt);
-        if link.get_waiting_count() > waiting_count {
+        let waiting_count = link.queue.get_length();
+        AdmissionControl::new(link, peer, self.rule, decisions.ledger).offer(decisions, attempt);
+        if link.queue.get_length() > waiting_count {
             self.waiting_count += 1;
             // A congested destination hears of the demand at the seal.
             if link.get_base_fee(decisions.ledger.get_height()).is_none()
-                || !link.unverified.is_empty()
+                || !link.queue.unverified.is_empty()
             {
                 self.due.insert(peer);
             }
@@ -166,13 +169,16 @@ impl Sender {
         for peer in self.changed.iter() {
             let link = &mut self.links[peer as usize];
             if is_seal {
-                link.losing_bids = Default::default();
-                link.clearing_fee = 0;
+                link.queue.clear_auction_result();
             }
-            if link.get_waiting_count() > 0 {
-                self.waiting_count -= link.get_waiting_count();
-                Gate::new(link, peer, self.policy, ledger).serve(decisions, is_seal, is_disk_full);
-                self.waiting_count += link.get_waiting_count();
+            if link.queue.get_length() > 0 {
+                self.waiting_count -= link.queue.get_length();
+                AdmissionControl::new(link, peer, self.rule, ledger).serve(
+                    decisions,
+                    is_seal,
+                    is_disk_full,
+                );
+                self.waiting_count += link.queue.get_length();
             }
         }
         self.shed_waiting(decisions);
@@ -190,11 +196,11 @@ impl Sender {
         while self.waiting_count > self.waiting_count_max {
             let links = (0..).zip(&mut self.links);
             let (peer, link) = links
-                .max_by_key(|(_, link)| link.get_waiting_count())
+                .max_by_key(|(_, link)| link.queue.get_length())
                 .expect("a shard has at least one link");
-            self.waiting_count -= link.get_waiting_count();
-            Gate::new(link, peer, self.policy, decisions.ledger).shed_half(decisions);
-            self.waiting_count += link.get_waiting_count();
+            self.waiting_count -= link.queue.get_length();
+            AdmissionControl::new(link, peer, self.rule, decisions.ledger).shed_half(decisions);
+            self.waiting_count += link.queue.get_length();
         }
     }
 
@@ -204,10 +210,11 @@ impl Sender {
         if link.get_base_fee(height).is_some() {
             self.recent_fees.record_auction(ledger, peer, link.get_current_fee(height));
         }
-        link.update_offered_rate(height);
+        link.demand.seal_block(height);
         link.stop_timers();
-        if link.next_send - link.acknowledged <= ledger.limits.quota {
-            link.fee_factor.decrease();
+        if self.rule.mode == AdmissionMode::Windowless {
+            link.policy_state =
+                self.rule.policy.update_state_after_seal(&link.get_load(ledger, peer));
         }
         let can_release = link.window.send_limit < UNLIMITED_WINDOW && !link.is_halted;
         if (can_release && link.release_surplus(&ledger.limits)) || link.is_due(height) {
@@ -235,18 +242,15 @@ impl Sender {
     pub fn complete_entry(&mut self, ledger: &Ledger, output: &mut Output) {
         for peer in self.sending.take() {
             let link = &mut self.links[peer as usize];
-            let receipt_limit = get_forward_limit(self.policy, link, ledger, peer);
+            let receipt_limit = match self.rule.mode {
+                AdmissionMode::Windowless => {
+                    let is_seal = ledger.get_stamp().height < ledger.get_height();
+                    self.rule.policy.get_forward_limit(&link.get_load(ledger, peer), is_seal)
+                }
+                AdmissionMode::Auction | AdmissionMode::WindowOnly => u64::MAX,
+            };
             link.transmit(ledger, peer, self.nonce, receipt_limit, output);
             self.active.insert(peer);
         }
     }
-}
-
-/// Only NEP-539 holds saved receipts back. It forwards once per block when saturated.
-fn get_forward_limit(policy: Policy, link: &Outlink, ledger: &Ledger, peer: ShardId) -> u64 {
-    let Some(thresholds) = policy.get_near_thresholds() else { return u64::MAX };
-    let is_seal = ledger.get_stamp().height < ledger.get_height();
-    let turn = (ledger.get_height() + u64::from(peer)) % u64::from(ledger.config.shard_count);
-    let allowed_source = if is_seal { turn as ShardId } else { peer };
-    thresholds.get_forward_limit(link.backlog, ledger.limits.quota, ledger.shard, allowed_source)
 }

@@ -270,15 +270,19 @@ impl Ledger {
     /// Returns the committed, unacknowledged receipts with their destinations. A replica without
     /// a leader sends them, so that a source that has lost its majority still delivers.
     pub fn get_undelivered_messages(&self) -> Vec<(ShardId, PairMessage)> {
-        let mut messages = Vec::new();
-        for (peer, pair) in (0..).zip(&self.outgoing) {
-            if pair.halt.is_none() && !pair.outbox.is_empty() {
-                let range = pair.acknowledged.sequence..pair.get_next_send();
-                let deliveries = Delivery::split_outbox(pair, range).map(Body::Delivery);
-                messages.extend(deliveries.map(|body| (peer, self.create_message(body))));
-            }
-        }
-        messages
+        self.get_peers().flat_map(|peer| self.get_undelivered_messages_to(peer)).collect()
+    }
+
+    pub(crate) fn get_undelivered_messages_to(
+        &self,
+        peer: ShardId,
+    ) -> impl Iterator<Item = (ShardId, PairMessage)> {
+        let pair = self.outgoing.get(peer as usize);
+        let pair = pair.filter(|pair| pair.halt.is_none() && !pair.outbox.is_empty());
+        let deliveries = pair.into_iter().flat_map(|pair| {
+            Delivery::split_outbox(pair, pair.acknowledged.sequence..pair.get_next_send())
+        });
+        deliveries.map(move |delivery| (peer, self.create_message(Body::Delivery(delivery))))
     }
 
     pub(crate) fn create_message(&self, body: Body) -> PairMessage {

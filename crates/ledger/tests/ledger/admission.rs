@@ -1,6 +1,6 @@
 //! Windows, auctions and the order of credits.
 
-use bursa_ledger::{LeaderOptions, Limits, Policy};
+use bursa_ledger::{LeaderOptions, Limits};
 use bursa_protocol::*;
 
 use crate::harness::*;
@@ -132,12 +132,4 @@ fn no_window_is_granted_while_the_disk_is_full() {
         count_outcome(&results, "credited") as u64,
         Limits::new(&cluster.config).base_window
     );
-}
-
-#[test]
-fn policy_names_round_trip() {
-    for policy in Policy::ALL {
-        assert_eq!(policy.to_string().parse(), Ok(policy));
-    }
-    assert!("fifo".parse::<Policy>().unwrap_err().contains("window-and-price"));
 }

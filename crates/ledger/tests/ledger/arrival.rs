@@ -1,6 +1,6 @@
 //! A waiting receipt keeps its position and age through elections at the destination.
 
-use bursa_ledger::{LeaderOptions, Limits};
+use bursa_ledger::{LeaderOptions, Limits, Output};
 use bursa_protocol::*;
 
 use crate::harness::*;
@@ -79,6 +79,20 @@ fn a_new_leader_keeps_an_unused_block_open_until_its_sources_report_or_time_out(
         });
         assert_eq!(seal_counts, expected_seal_counts);
     }
+}
+
+#[test]
+fn a_source_sends_its_receipts_to_a_new_leader_without_waiting_for_an_entry() {
+    let mut cluster = create_backlog(LeaderOptions::default());
+    let Shard { ledger, leader: Some(leader), .. } = &mut cluster.shards[1] else { panic!() };
+    let mut output = Output::default();
+    leader.handle_peer_leader_change(ledger, 0, &mut output);
+    let counts: Vec<_> = output
+        .messages
+        .iter()
+        .map(|(peer, message)| (*peer, message.get_receipt_count()))
+        .collect();
+    assert_eq!(counts, [(0, 20)]);
 }
 
 /// Eight sources flood shard 0, whose leader changes every `term_ticks`.

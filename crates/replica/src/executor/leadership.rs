@@ -289,10 +289,18 @@ impl ShardExecutor {
 
     pub(super) fn handle_peer_leader_change(&mut self, peer: ShardId) {
         self.standby.next_delivery = Duration::ZERO;
-        if peer != self.shard
-            && let Some(leader) = self.get_leader_mut()
+        if let (Some(leadership), Some(machine)) = (&mut self.leadership, &self.machine)
+            && let LeaderState::Serving { leader, .. } = &mut leadership.state
         {
-            leader.handle_peer_leader_change(peer);
+            let mut output = Output::default();
+            leader.handle_peer_leader_change(&machine.ledger, peer, &mut output);
+            for (destination, message) in output.messages {
+                self.output.push(Action::SendPairMessage {
+                    term: leadership.term,
+                    destination,
+                    message,
+                });
+            }
         }
     }
 

@@ -1,0 +1,57 @@
+//! Measures how many funded transfers a pair is offered per block, admitted or not.
+
+/// The fixed-point scale of `rate`.
+const RATE_SCALE: u64 = 256;
+
+#[derive(Clone, Debug, Default)]
+pub struct DemandEstimator {
+    /// The last block that had an offer, and its offers so far.
+    pub height: u64,
+    pub count: u64,
+    /// A moving average of `count`, times `RATE_SCALE`.
+    rate: u64,
+}
+
+impl DemandEstimator {
+    #[inline]
+    pub fn count_offer(&mut self, height: u64) {
+        if self.height != height {
+            (self.height, self.count) = (height, 0);
+        }
+        self.count += 1;
+    }
+
+    pub fn seal_block(&mut self, height: u64) {
+        let sample = if self.height == height { self.count * RATE_SCALE } else { 0 };
+        // A sharp drop is the end of a burst. Averaging it would keep requesting unused window.
+        let has_ended =
+            4 * (sample + RATE_SCALE) < self.rate || sample + self.rate < RATE_SCALE / 16;
+        self.rate = if has_ended { sample } else { (3 * self.rate + sample) / 4 };
+    }
+
+    /// Returns the offers that are expected in the next `block_count` blocks.
+    pub fn predict_offers(&self, block_count: u64) -> u64 {
+        self.rate * block_count / RATE_SCALE
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.rate == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_prediction_follows_steady_demand_and_ends_with_it() {
+        let mut estimator = DemandEstimator::default();
+        for height in 0..30 {
+            (0..100).for_each(|_| estimator.count_offer(height));
+            estimator.seal_block(height);
+        }
+        assert_eq!(estimator.predict_offers(3), 299);
+        estimator.seal_block(30);
+        assert!(estimator.is_idle());
+    }
+}
