@@ -88,7 +88,7 @@ impl ShardExecutor {
         for lane in [Lane::Disk, Lane::Archive] {
             while prefetch.can_start_job(lane) && history.is_id_index_loaded() {
                 let (mut searcher, mut class, mut permit) =
-                    (history.get_id_searcher(), JobClass::Read, None);
+                    (history.get_id_searcher(), JobClass::Prefetch, None);
                 if let Some(archive) = context.archive.clone().filter(|_| lane == Lane::Archive) {
                     let Some(acquired) = context.limits.archive_reads.try_acquire() else { break };
                     (searcher, class, permit) =
