@@ -11,4 +11,5 @@ mod rewinds;
 mod routing;
 mod scenario;
 mod seeds;
+mod tokens;
 mod workloads;

@@ -9,7 +9,7 @@ use bursa_storage::Disk;
 
 use crate::scenario::{Scenario, TIMEOUT, create_options};
 
-fn update_map(scenario: &mut Scenario, change: impl FnOnce(&mut ClusterMap)) {
+pub fn update_map(scenario: &mut Scenario, change: impl FnOnce(&mut ClusterMap)) {
     let mut map = ClusterMap::clone(scenario.cluster.get_map());
     map.version += 1;
     change(&mut map);

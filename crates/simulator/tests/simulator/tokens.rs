@@ -1,0 +1,84 @@
+//! A shard refuses a revoked token by itself, whatever its nodes have cached.
+
+use std::time::Duration;
+
+use bursa_protocol::{
+    CLUSTER_MAP_SHARD, Caller, LedgerOperation, NodeId, Operation, Request, RequestError, Response,
+    Scope, TokenInfo, Wait,
+};
+use bursa_simulator::{Stop, create_transfer_operation};
+use bursa_storage::Disk;
+
+use crate::membership::update_map;
+use crate::scenario::{Scenario, is_committed};
+
+/// The token of the first map, which every node falls back to.
+const CALLER: Caller = Caller { token_digest: [0; 32], map_version: 1, connection_id: 0 };
+
+fn revoke_first_token(scenario: &mut Scenario) {
+    update_map(scenario, |map| {
+        map.tokens[0].is_revoked = true;
+        map.tokens.push(TokenInfo::new("successor".into(), Scope::Admin, [1; 32]));
+    });
+}
+
+fn send_as_caller(scenario: &mut Scenario, node: NodeId, operation: Operation) -> Response {
+    scenario.request_node(node, Request::Forwarded { shard: 1, caller: CALLER, operation }).unwrap()
+}
+
+#[test]
+fn a_shard_that_was_down_commits_a_revocation_and_keeps_it_without_any_cache() {
+    let mut scenario = Scenario::new(2, 6);
+    let read = || Operation::Ledger(LedgerOperation::GetAccounts { accounts: vec![1] });
+    let nodes = scenario.get_replica_nodes(1);
+    assert!(matches!(send_as_caller(&mut scenario, nodes[0], read()), Response::Accounts(_)));
+    nodes.iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::Kill));
+    revoke_first_token(&mut scenario);
+    nodes.iter().for_each(|&node| scenario.cluster.start_node(node));
+    scenario.advance(Duration::from_secs(10));
+
+    for node in scenario.cluster.get_node_ids() {
+        scenario.cluster.stop_node(node, Stop::Kill);
+    }
+    for node in nodes {
+        scenario.cluster.get_disk(node).remove_file("cluster-map").unwrap();
+        scenario.cluster.start_node(node);
+    }
+    // The request reaches the new leader before it has applied its log.
+    scenario.step_until(|harness| harness.cluster.find_leader(1).is_some());
+    let leader = scenario.cluster.find_leader(1).unwrap();
+    assert_eq!(
+        send_as_caller(&mut scenario, leader, read()),
+        Response::Failed(RequestError::Unauthorized)
+    );
+}
+
+#[test]
+fn no_transfer_of_a_token_is_saved_after_its_revocation_is_confirmed() {
+    let mut scenario = Scenario::new(3, 9);
+    let (leader, destination_nodes) =
+        (scenario.get_replica_nodes(1)[0], scenario.get_replica_nodes(2));
+    assert!(!destination_nodes.contains(&scenario.get_replica_nodes(CLUSTER_MAP_SHARD)[0]));
+    destination_nodes.iter().for_each(|&node| scenario.cluster.set_paused(node, true));
+    // More than the window, so that the rest waits, unsaved, for the destination.
+    let transfers = scenario.create_transfers(1, 2, 100);
+    let operation = create_transfer_operation(transfers.clone(), Wait::Saved);
+    let request = Request::Forwarded { shard: 1, caller: CALLER, operation: operation.clone() };
+    let request = scenario.cluster.send_request(leader, request);
+    scenario.checker.record_request(request, 1, operation);
+    scenario.advance(Duration::from_millis(50));
+    revoke_first_token(&mut scenario);
+    scenario.wait_until(|harness| harness.cluster.get_node(leader).unwrap().get_map().version >= 2);
+    let count_saved =
+        |scenario: &Scenario| transfers.iter().filter(|it| is_committed(scenario, it)).count();
+    assert!((1..transfers.len()).contains(&count_saved(&scenario)));
+
+    let confirmation =
+        Request::Shard { shard: 1, operation: Operation::CommitTokens { map_version: 2 } };
+    assert_eq!(scenario.request_node(leader, confirmation).unwrap(), Response::TokensCommitted);
+    let saved_count = count_saved(&scenario);
+    destination_nodes.iter().for_each(|&node| scenario.cluster.set_paused(node, false));
+    scenario.advance(Duration::from_secs(5));
+    assert_eq!(count_saved(&scenario), saved_count);
+    scenario.assert_convergence();
+}
