@@ -129,6 +129,20 @@ def test_shows_load_audit_and_failures(page: Page, cluster: LocalCluster, client
     assert all(url.startswith(cluster.endpoints[0]) for url in urls)
 
 
+def test_limited_tokens_are_told_why_they_get_no_status(
+    page: Page, cluster: LocalCluster, client: Client
+) -> None:
+    page.goto(f"{cluster.endpoints[0]}/#token={client.create_token('minter', 'mint')}")
+    expect(page.get_by_text("That token cannot read the status")).to_be_visible()
+    page.get_by_label("Access token").fill(client.create_token("reader", "read"))
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("status")).to_have_text("All shards serving")
+    cluster.kill_node(1)
+    cluster.kill_node(2)
+    expect(page.get_by_role("status")).to_contain_text("Payments are stopped here")
+    assert get_green_texts(page) == []
+
+
 def test_frozen_or_dead_node_shows_age_and_other_nodes(page: Page, cluster: LocalCluster) -> None:
     open_dashboard(page, cluster)
     cluster.pause_node(0)
@@ -265,6 +279,13 @@ def test_stopped_shard_is_named(
     expect(page.get_by_role("status")).to_have_text("Payments are stopped on 1 of 4 shards")
     expect(page.locator("#problems")).to_contain_text(expected_problem)
     expect(page.locator("#audit")).to_have_text("Unknown")
+
+
+def test_damaged_shard_is_named(page: Page, cluster: LocalCluster) -> None:
+    open_dashboard(page, cluster)
+    edit_statuses(page, lambda status: status["shards"][1].update(health="damaged"))
+    expect(page.get_by_role("status")).to_have_text("Damaged files")
+    expect(page.locator("#problems")).to_contain_text("Damaged: shard 1.")
 
 
 def test_down_node_of_a_large_cluster_is_named(page: Page, data_directory: Path) -> None:

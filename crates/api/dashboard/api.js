@@ -19,11 +19,14 @@ export function storeFragmentToken() {
   document.getElementById("login").close();
 }
 
-export async function promptForToken() {
+function describeRefusal({ status, message }) {
+  if (!sessionStorage.getItem(TOKEN_KEY)) return "The read scope is enough. client.toml has a token.";
+  return status === 401 ? "That token is unknown or revoked." : `That token cannot read the status: ${message}.`;
+}
+
+export async function promptForToken(error) {
   const [dialog, input] = [document.getElementById("login"), document.getElementById("token")];
-  document.getElementById("login-note").textContent = sessionStorage.getItem(TOKEN_KEY)
-    ? "That token is unknown or revoked."
-    : "The read scope is enough. client.toml has a token.";
+  document.getElementById("login-note").textContent = describeRefusal(error);
   dialog.showModal();
   await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
   if (input.value) sessionStorage.setItem(TOKEN_KEY, input.value.trim());

@@ -59,6 +59,13 @@ const SHARD_CONDITIONS = [
     advice: "Transfers between the pair's shards are refused until the rewound one has reconciled.",
   },
   {
+    name: "damaged",
+    label: "Damaged files",
+    severity: "warning",
+    isPresent: (shard) => shard.health === "damaged",
+    advice: "A history file or an archived object is not repaired yet. Erase no node until it is.",
+  },
+  {
     name: "congested",
     label: "Congested",
     severity: "warning",

@@ -31,6 +31,18 @@ async function refreshDashboard() {
   renderPage();
 }
 
+function isTokenError({ status }) {
+  return status === 401 || status === 403;
+}
+
+/** A node that reaches no shard cannot know whether a token is revoked, so it refuses most. */
+function describeFailure(error) {
+  if (isTokenError(error)) return "Token required";
+  if (error.status == null) return "This node does not answer";
+  const isIsolated = error.message.includes("contact with no shard");
+  return `${isIsolated ? "Payments are stopped here" : "No status"}: ${error.message}`;
+}
+
 function getStaleReason() {
   return failure ?? (Date.now() - receivedMs > STALE_MS ? "No update from this node" : undefined);
 }
@@ -64,10 +76,10 @@ for (;;) {
   try {
     if (!document.hidden) await refreshDashboard();
   } catch (error) {
-    failure = error.status === 401 ? "Token required" : "This node does not answer";
+    failure = describeFailure(error);
     renderAge();
-    if (error.status === 401) {
-      await promptForToken();
+    if (isTokenError(error)) {
+      await promptForToken(error);
       continue;
     }
     console.error(error);

@@ -43,6 +43,8 @@ pub(crate) fn complete_document(mut document: OpenApi) -> Value {
     for (name, schema) in create_schemas() {
         document["components"]["schemas"][name] = schema;
     }
+    document["components"]["schemas"]["Token"]["not"] =
+        json!({"required": ["accounts"], "properties": {"scope": {"enum": ["admin", "metrics"]}}});
     add_integer_bounds(&mut document);
     document
 }

@@ -31,3 +31,19 @@ fn cancel_that_names_the_payee_reports_the_payer() {
     assert_eq!(cluster.run_json(&format!("cancel 1 {unused}"), 0)["reason"], "cancelled");
     assert_eq!(cluster.run_json(&format!("cancel 6 {mint}"), 0)["reason"], "cancelled");
 }
+
+#[test]
+fn limited_tokens_cancel_without_reading_other_accounts() {
+    let cluster = TestCluster::start("--shards 4 --accounts 8 --initial-balance 1000");
+    let [mint, unused] = [(); 2].map(|()| create_transfer_id());
+    cluster.run_json(&format!("mint --to 1 --amount 5 --id {mint}"), 0);
+    let config = cluster.nodes.get_client_config();
+    for (name, flags) in [("employer", "transfer --account 1"), ("minter", "mint")] {
+        let created = cluster.run_json(&format!("token create {name} --scope {flags}"), 0);
+        let text = format!("endpoints = {:?}\ntoken = {}\n", config.endpoints, created["token"]);
+        cluster.directory.write_file(name, text);
+    }
+    cluster.run_json(&format!("cancel 1 {unused} --config employer"), 0);
+    cluster.run_json(&format!("cancel 1 {mint} --config employer"), 1);
+    cluster.run_json(&format!("cancel issuer {unused} --config minter"), 0);
+}

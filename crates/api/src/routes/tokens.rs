@@ -3,14 +3,15 @@
 use axum::http::StatusCode;
 use bursa_client::Revocation;
 use bursa_protocol::{AccountId, Scope};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::transfers::validate_ordinary_account;
 use crate::Problem;
 use crate::auth::AdminAccess;
 use crate::extract::{Json, Path};
 use crate::json::Batch;
-use crate::schemas::TokenScope;
+use crate::schemas::{OrdinaryAccount, TokenScope};
 
 #[derive(Deserialize, Serialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -20,9 +21,20 @@ pub(super) struct Token {
     #[schema(value_type = TokenScope)]
     scope: Scope,
     /// The only accounts that the token may debit, read or mint to. Absent for all.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Vec<u64>>, nullable = false, min_items = 1, max_items = 16384)]
+    #[serde(
+        default,
+        deserialize_with = "deserialize_present",
+        skip_serializing_if = "Option::is_none"
+    )]
+    #[schema(value_type = Option<Vec<OrdinaryAccount>>, nullable = false, min_items = 1, max_items = 16384)]
     accounts: Option<Batch<AccountId>>,
+}
+
+/// Refuses `null`, which would turn a caller's unset variable into a token for all accounts.
+fn deserialize_present<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Batch<AccountId>>, D::Error> {
+    Batch::deserialize(deserializer).map(Some)
 }
 
 #[derive(Serialize, ToSchema)]
@@ -68,10 +80,35 @@ pub(super) async fn create_token(
 ) -> Result<axum::Json<CreatedToken>, Problem> {
     let token = match accounts {
         None => access.client.create_token(&name, scope).await,
-        Some(Batch(accounts)) => access.client.create_account_token(&name, scope, accounts).await,
+        Some(Batch(accounts)) => {
+            validate_accounts(&access, scope, &accounts).await?;
+            access.client.create_account_token(&name, scope, accounts).await
+        }
     };
     let token = token.map_err(|error| Problem::from_client_error("name", error))?;
     Ok(axum::Json(CreatedToken { name, scope, token }))
+}
+
+/// The cluster checks this too, but its errors do not name the field.
+async fn validate_accounts(
+    access: &AdminAccess,
+    scope: Scope,
+    accounts: &[AccountId],
+) -> Result<(), Problem> {
+    if accounts.is_empty() {
+        return Err(Problem::invalid("accounts", "is empty; omit it to allow all accounts"));
+    }
+    if matches!(scope, Scope::Admin | Scope::Metrics) {
+        return Err(Problem::invalid("accounts", format!("is not possible with scope {scope}")));
+    }
+    for (index, &account) in accounts.iter().enumerate() {
+        validate_ordinary_account(format_args!("accounts[{index}]"), account)?;
+    }
+    let found = access.client.get_accounts(accounts.to_vec()).await?;
+    found.iter().position(Option::is_none).map_or(Ok(()), |index| {
+        let detail = format!("account {} does not exist", accounts[index]);
+        Err(Problem::not_found(format_args!("accounts[{index}]"), detail))
+    })
 }
 
 /// Revoke a token, unless it is the last one with the admin scope

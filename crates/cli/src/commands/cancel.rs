@@ -30,9 +30,7 @@ pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result
     let from = account.resolve_id(&context.client).await?;
     let result = context.client.cancel(from, id).await?;
     // Ids are scoped to the payer, so a cancel that names the payee always succeeds.
-    if let TransferResult::Rejected { reason: RejectReason::Cancelled, .. } = result
-        && from != ISSUER_ACCOUNT
-    {
+    if let TransferResult::Rejected { reason: RejectReason::Cancelled, .. } = result {
         let search = find_incoming_transfer(&context.client, from, id).await.with_context(|| {
             let name = format_account(from);
             format!("account {name} will never pay {id}, but may be its payee; repeat the command")
@@ -58,17 +56,14 @@ async fn find_incoming_transfer(
     let is_match = |record: &Record| {
         (record.id, record.to) == (id, payee) && !matches!(record.kind, RecordKind::Rejected(_))
     };
-    let mint = match client.get_transfer(ISSUER_ACCOUNT, id).await {
-        // The token is limited to its accounts, whose statements show a mint once it is credited.
-        Err(ClientError::Request(RequestError::AccountForbidden(_))) => None,
-        result => result?,
-    };
+    let mint = allow_forbidden(client.get_transfer(ISSUER_ACCOUNT, id).await)?.flatten();
     if let Some(record) = mint.map(|status| status.event.record).filter(is_match) {
         return Ok(Some(record));
     }
 
     // A statement reads forward only, so the search steps back in ranges that double.
-    let mut end_index = client.get_shard_status(client.get_shard(payee)).await?.event_count;
+    let status = allow_forbidden(client.get_shard_status(client.get_shard(payee)).await)?;
+    let mut end_index = status.map_or(0, |status| status.event_count);
     let (mut range_length, mut line_count) = (u64::from(PAGE_LENGTH_MAX), 0);
     while end_index > 0 && line_count < SEARCHED_LINE_COUNT_MAX {
         let start_index = end_index.saturating_sub(range_length);
@@ -90,6 +85,15 @@ async fn find_incoming_transfer(
         (end_index, range_length) = (start_index, range_length * 2);
     }
     Ok(None)
+}
+
+/// A token that is limited to some accounts or to minting may cancel, but not read everything.
+fn allow_forbidden<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
+    use RequestError::{AccountForbidden, Forbidden};
+    match result {
+        Err(ClientError::Request(Forbidden { .. } | AccountForbidden(_))) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 fn report_incoming_transfer(
