@@ -281,11 +281,17 @@ def test_stopped_shard_is_named(
     expect(page.locator("#audit")).to_have_text("Unknown")
 
 
-def test_damaged_shard_is_named(page: Page, cluster: LocalCluster) -> None:
+def test_damage_and_archive_errors_are_named(page: Page, cluster: LocalCluster) -> None:
+    def add_faults(status: dict[str, Any]) -> None:
+        status["shards"][1]["health"] = "damaged"
+        assert status["nodes"][2]["archive_error"] is None
+        status["nodes"][2]["archive_error"] = "<b>timeout</b>"
+
     open_dashboard(page, cluster)
-    edit_statuses(page, lambda status: status["shards"][1].update(health="damaged"))
-    expect(page.get_by_role("status")).to_have_text("Damaged files")
-    expect(page.locator("#problems")).to_contain_text("Damaged: shard 1.")
+    edit_statuses(page, add_faults)
+    expect(page.get_by_role("status")).to_have_text("Damaged files · Archive unavailable")
+    problems = ["Damaged: shard 1.", "node 2. History stays on local disk. <b>timeout</b>"]
+    expect(page.locator("#problems li")).to_contain_text(problems)
 
 
 def test_down_node_of_a_large_cluster_is_named(page: Page, data_directory: Path) -> None:

@@ -117,6 +117,7 @@ export function findProblems(cluster, status) {
     ...findStoppedPayments(status),
     ...findNodeProblems(cluster, status),
     ...findShardProblems(status),
+    ...findArchiveProblems(status),
     ...findRefusals(status),
   ];
   return problems.toSorted((first, second) => SEVERITIES.indexOf(second.severity) - SEVERITIES.indexOf(first.severity));
@@ -157,6 +158,14 @@ function findShardProblems({ shards }) {
     const subject = indexes.length === shards.length ? "every shard" : `shard${indexes.length > 1 ? "s" : ""} ${formatList(indexes)}`;
     return [{ label, severity, text: `${capitalizeText(name)}: ${subject}. ${advice}` }];
   });
+}
+
+function findArchiveProblems({ nodes }) {
+  const failingNodes = nodes.filter((node) => node.archive_error != null);
+  if (failingNodes.length === 0) return [];
+  const names = formatList(failingNodes.map(({ index }) => `node ${index}`));
+  const text = `Archive unavailable: ${names}. History stays on local disk. ${failingNodes[0].archive_error}`;
+  return [{ label: "Archive unavailable", severity: "warning", text }];
 }
 
 /** Congestion has its own label, but a burst between two polls shows only in the refusals. */

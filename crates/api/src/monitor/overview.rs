@@ -70,6 +70,8 @@ pub(crate) struct NodeOverview {
     disk_bytes: u64,
     disk_free_bytes: u64,
     uptime_ms: u64,
+    /// Why the node currently cannot use the archive.
+    archive_error: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
@@ -87,7 +89,7 @@ pub(crate) enum Health {
 pub(crate) struct ShardOverview {
     index: ShardId,
     pub leader: Option<NodeId>,
-    /// `healthy`, `degraded`, `leaderless` or `diverged`.
+    /// `healthy`, `degraded`, `damaged`, `leaderless` or `diverged`.
     #[schema(value_type = String)]
     health: ShardHealth,
     /// The leader has loaded its state and answers requests.
@@ -200,6 +202,7 @@ impl NodeOverview {
             disk_bytes: status.process.disk_bytes,
             disk_free_bytes: status.disk_free_bytes,
             uptime_ms: status.process.uptime_ms,
+            archive_error: status.history.archive_error.clone(),
         }
     }
 }
