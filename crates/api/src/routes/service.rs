@@ -17,7 +17,7 @@ pub(super) async fn check_health() -> &'static str {
     "ok\n"
 }
 
-/// Check that every replica of this node is caught up and has a leader
+/// Check that every replica of this node is a committed, caught-up voter
 #[utoipa::path(get, path = "/readyz", tag = "service",
     responses((status = OK, description = "The node is ready.", body = String)))]
 pub(super) async fn check_readiness(
