@@ -44,7 +44,8 @@ spellings of the name; and the payer's statement, for version 8 debits before it
 
 The statement is what catches retyped references. It cannot tell batches apart, and refusing every other debit of that day would
 stop an unfinished run from being resumed after another batch. So a pending payee is refused only if it got more such debits
-than the least-paid of the batch's known payees.
+than the least-paid of the batch's known payees. A trial with the real 0.1.0 binary showed the hole in that: a second batch that
+paid only the known payees hid a retyped row. The same comparison is now also made for debits of the row's exact amount.
 
 ## Left open
 

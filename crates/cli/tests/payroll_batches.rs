@@ -200,7 +200,9 @@ fn a_batch_of_version_0_1_0_is_guarded_and_adopted() {
         "2027-01",
         &[("E-1", 1, 10_000), ("E-2", 2, 20_000), ("E-3", 3, 30_000)],
     );
+    pay_unrecorded(&cluster, "bonus", &[("a", 1, 1), ("b", 2, 1)]);
     let cases = [
+        ("2027-01", "E-1,1,100\nE-2,2,200\nE3,3,300\n", "may have already paid account 3"),
         ("2027-1", JANUARY, "same name as batch \"2027-01\""),
         ("salaries", JANUARY, "same payees and amounts as an unrecorded batch"),
         ("2027-01", JANUARY_RETYPED, "may have already paid account 1"),
@@ -216,7 +218,7 @@ fn a_batch_of_version_0_1_0_is_guarded_and_adopted() {
     run_payroll(&cluster, "run", "2027-01", "x,1,5\n")
         .assert_code(1)
         .assert_contains("has already paid");
-    assert_eq!(get_balances(&cluster), JANUARY_BALANCES);
+    assert_eq!(get_balances(&cluster), [10_001, 20_001, 30_000, 0]);
 }
 
 #[test]

@@ -8,6 +8,7 @@ use bursa_protocol::{
     AccountId, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, PayrollConflict, PayrollOpening,
 };
 use foldhash::{HashMap, HashMapExt, HashSet};
+use rayon::slice::ParallelSliceMut;
 
 use crate::lookalikes::find_lookalikes;
 use crate::normalize::normalize_batch_name;
@@ -180,6 +181,14 @@ impl Payroll {
 
     /// Finds the pending rows whose payee another row of the file pays or has paid.
     fn find_repeated_payees(&self) -> Vec<Problem> {
+        // Sorting the accounts is much faster than hashing the entries, and rules out most files.
+        let earlier = self.entries.iter().filter_map(|entry| Some(entry.get_earlier_payment()?.0));
+        let mut accounts =
+            Vec::from_iter(earlier.chain(self.get_pending_entries().map(|(account, _)| account)));
+        accounts.par_sort_unstable();
+        if accounts.is_sorted_by(|first, second| first < second) {
+            return Vec::new();
+        }
         let mut first_entries = HashMap::<AccountId, &Entry>::with_capacity(self.entries.len());
         first_entries.extend(
             self.entries.iter().filter_map(|entry| Some((entry.get_earlier_payment()?.0, entry))),

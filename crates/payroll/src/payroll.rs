@@ -7,6 +7,7 @@ use bursa_protocol::{
     Account, AccountId, Amount, PayrollBatch, PayrollContent, PayrollPayments, TransferId,
     TransferResult, TransferStatus,
 };
+use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use ring::digest::{Context, SHA256};
 
@@ -15,6 +16,9 @@ use crate::{Problem, Row};
 
 /// Rows per lookup call, so that the client's timeout does not limit the size of a file.
 pub(crate) const LOOKUP_ROW_COUNT: usize = 1 << 17;
+
+/// One lookup at a time would leave both sides idle for most of each round trip.
+const CONCURRENT_LOOKUP_COUNT: usize = 4;
 
 pub struct Payroll {
     pub(crate) client: Client,
@@ -102,13 +106,14 @@ impl Payroll {
         is_selected: impl Fn(&Entry) -> bool,
     ) -> Result<(), ClientError> {
         let batch_name = self.batch_client.get_batch_name();
-        for entries in self.entries.chunks_mut(LOOKUP_ROW_COUNT) {
+        let (client, payer) = (&self.client, self.payer.id);
+        let load_chunk = async |entries: &mut [Entry]| {
             let entries = entries.iter_mut().filter(|entry| is_selected(entry));
             let mut lookups: Vec<_> =
                 entries.map(|entry| (entry.id, entry.generation, entry)).collect();
             while !lookups.is_empty() {
                 let ids = lookups.iter().map(|&(id, ..)| id).collect();
-                let statuses = self.client.get_transfers(self.payer.id, ids).await?;
+                let statuses = client.get_transfers(payer, ids).await?;
                 let mut next_lookups = Vec::new();
                 for ((id, generation, entry), status) in lookups.into_iter().zip(statuses) {
                     let Some(status) = status else { continue };
@@ -122,8 +127,10 @@ impl Payroll {
                 }
                 lookups = next_lookups;
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        let chunks = stream::iter(self.entries.chunks_mut(LOOKUP_ROW_COUNT)).map(Ok);
+        chunks.try_for_each_concurrent(CONCURRENT_LOOKUP_COUNT, |entries| load_chunk(entries)).await
     }
 
     pub fn get_entries(&self) -> &[Entry] {

@@ -51,15 +51,26 @@ impl Payroll {
         let Some((first, last)) = times().min().zip(times().max()) else { return Ok(Vec::new()) };
         let period = first.saturating_sub(PAYROLL_REPEAT_INTERVAL_MS)
             ..last.saturating_add(PAYROLL_REPEAT_INTERVAL_MS);
+        // Each debit counts for its payee, and for its payee and amount.
+        let create_keys = |account, amount| [(account, None), (account, Some(amount))];
         let mut counts = HashMap::<_, usize>::default();
-        for event in self.read_unrecorded_debits(period).await? {
-            *counts.entry(event.record.to).or_default() += 1;
+        for Event { record, .. } in self.read_unrecorded_debits(period).await? {
+            for key in create_keys(record.to, record.amount) {
+                *counts.entry(key).or_default() += 1;
+            }
         }
-        let get_count = |account| counts.get(&account).copied().unwrap_or(0);
-        let other_batch_count = payments.iter().map(|&(account, ..)| get_count(account)).min();
-        let entries = self
-            .get_pending_entries()
-            .filter(|&(account, _)| Some(get_count(account)) > other_batch_count);
+        let get_counts = |account, amount| {
+            create_keys(account, amount).map(|key| counts.get(&key).copied().unwrap_or(0))
+        };
+        let known_counts =
+            || payments.iter().map(|&(account, amount, _)| get_counts(account, amount));
+        let other_batch_counts =
+            [0, 1].map(|index| known_counts().map(|counts| counts[index]).min());
+        let entries = self.get_pending_entries().filter(|&(account, entry)| {
+            let mut pairs =
+                get_counts(account, entry.row.amount).into_iter().zip(other_batch_counts);
+            pairs.any(|(count, other_batch_count)| Some(count) > other_batch_count)
+        });
         let problems = entries.map(|(account, entry)| {
             let message = format!(
                 "batch {:?} may have already paid {}: version 0.1.0 paid it under another \
