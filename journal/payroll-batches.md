@@ -47,6 +47,26 @@ stop an unfinished run from being resumed after another batch. So a pending paye
 than the least-paid of the batch's known payees. A trial with the real 0.1.0 binary showed the hole in that: a second batch that
 paid only the known payees hid a retyped row. The same comparison is now also made for debits of the row's exact amount.
 
+## Cost
+
+Seconds for 1 million rows on 3 nodes and 64 shards, alternating with 0.1.0, each on a fresh cluster. The 32-core machine had a
+load average of 34 to 54 from other work, so differences of a second are noise. No run was on an idle machine.
+
+| Version | First `run` | `run` again |
+|---|---|---|
+| 0.1.0 | 4.2, 2.5, 3.7 | 3.2, 2.6, 3.4 |
+| With batches | 3.4, 4.7, 5.5 | 3.4, 3.2, 3.3 |
+| 0.1.0 | 3.1, 3.6, 4.7, 4.0 | 3.3, 4.2, 3.9, 3.3 |
+| Also four lookups at a time, and repeated payees found by sorting | 4.6, 4.4, 4.8, 2.6 | 2.7, 2.9, 2.6, 1.7 |
+
+The two changes were not timed apart. Before them the client used about 0.7 s more CPU than 0.1.0, spread over the new checks of
+each row, the digest and the table of payees. A third of its profile was the kernel clearing fresh pages.
+
+Plain transfers in the ledger's `throughput` example took 268, 329 and 276 ns to build before the change, and 293, 269 and 314 ns
+after it. Their entries have the same 18.6 bytes per record.
+
+Removing the check against the claims of the entry being built fails two of the ledger's tests, one of them the failover test.
+
 ## Left open
 
 - Content that differs in one row, under a new name, is another payout.

@@ -130,7 +130,7 @@ impl Payroll {
             Ok(())
         };
         let chunks = stream::iter(self.entries.chunks_mut(LOOKUP_ROW_COUNT)).map(Ok);
-        chunks.try_for_each_concurrent(CONCURRENT_LOOKUP_COUNT, |entries| load_chunk(entries)).await
+        chunks.try_for_each_concurrent(CONCURRENT_LOOKUP_COUNT, &load_chunk).await
     }
 
     pub fn get_entries(&self) -> &[Entry] {
