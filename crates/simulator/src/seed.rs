@@ -4,6 +4,7 @@
 //! progress. Last, every node returns, and all replicas must converge. Some runs add a disaster.
 
 mod config;
+mod damage;
 mod disaster;
 mod faults;
 mod load;
@@ -21,6 +22,7 @@ use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 use serde::Serialize;
 
+use self::damage::DamageState;
 use self::faults::FaultState;
 pub use self::faults::get_fault_names;
 use self::load::Load;
@@ -65,6 +67,7 @@ struct SeedRun {
     load: Load,
     faults: FaultState,
     loss: StateLoss,
+    damage: DamageState,
     backups: Backups,
     rng: StdRng,
 }
@@ -94,6 +97,7 @@ pub fn run_seed_with(seed: u64, overrides: SeedOverrides) -> SeedReport {
         load: Load::new(ledger, rng.random()),
         faults: FaultState::new(&mut rng),
         loss: StateLoss::new(node_count, overrides.is_healthy.unwrap_or(Harness::is_healthy)),
+        damage: DamageState::default(),
         backups: Backups::default(),
         rng,
     };

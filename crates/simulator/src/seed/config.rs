@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bursa_ledger::LeaderOptions;
 use bursa_protocol::LedgerConfig;
-use bursa_replica::{NodeOptions, Routing};
+use bursa_replica::{NodeOptions, Routing, ScrubOptions};
 use bursa_storage::{HistoryOptions, WalOptions};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -27,6 +27,7 @@ pub fn draw_cluster_options(rng: &mut StdRng) -> ClusterOptions {
         network_latency,
         wal_latency: draw_latency(rng, &[200, 2_000, 2_000, 20_000]),
         job_latency,
+        local_history_mib: pick(rng, &[None, None, None, Some(0), Some(0), Some(1)]),
         encodes_packets: rng.random_ratio(1, 8),
         ..ClusterOptions::new(ledger, node_count, rng.random())
     }
@@ -72,6 +73,10 @@ fn draw_node_options(
         log_cache_bytes: pick(rng, &[2 << 10, 8 << 10, 1 << 20]),
         disk_reserve_bytes: DISK_RESERVE_BYTES,
         entry_interval: rng.random_bool(0.5).then_some(entry_interval),
+        scrub: ScrubOptions {
+            pass_interval: Duration::from_secs(pick(rng, &[2, 15])),
+            ..defaults.scrub
+        },
         routing: pick(rng, &[Routing::Direct, Routing::Relay]),
         dead_node_timeout: pick(rng, &[Duration::from_secs(3), defaults.dead_node_timeout]),
         ..defaults

@@ -44,6 +44,9 @@ const FAULTS: &[(&str, Fault)] = &[
     ("faults/old files copied into place", SeedRun::restore_backup),
     ("faults/block-level rollback", SeedRun::roll_back_disk),
     ("faults/bit flip", SeedRun::flip_bit),
+    ("faults/damage on all replicas", SeedRun::damage_all_replicas),
+    ("faults/archive set", SeedRun::set_archive),
+    ("faults/failing, slow or damaged archive", SeedRun::disturb_archive),
     ("faults/state loss after a minority commit", SeedRun::lose_state_after_minority_commit),
     ("faults/start with --recover", SeedRun::restart_with_recover),
     ("faults/added node", SeedRun::add_node),
@@ -72,6 +75,7 @@ enum Repair {
     UnblockLinks(Vec<(NodeId, NodeId)>),
     StopPacketFaults,
     DeliverPairMessages,
+    RestoreArchive,
     FreeDisk(NodeId),
     UnstallDisk(NodeId),
     RestoreDiskSpeed(NodeId),
@@ -168,6 +172,7 @@ impl SeedRun {
             }
             Repair::StopPacketFaults => cluster.network.faults = PacketFaults::default(),
             Repair::DeliverPairMessages => cluster.network.drops_pair_messages = false,
+            Repair::RestoreArchive => self.restore_archive(),
             Repair::FreeDisk(node) => {
                 cluster.get_disk(node).set_capacity(None);
                 cluster.start_node(node);
@@ -176,6 +181,10 @@ impl SeedRun {
             Repair::RestoreReadSpeed(node) => cluster.set_read_delay(node, Duration::ZERO),
             Repair::UnstallDisk(node) => cluster.set_disk_stalled(node, false),
         }
+    }
+
+    pub(super) fn schedule_archive_repair(&mut self) -> bool {
+        self.schedule_repair(Repair::RestoreArchive)
     }
 
     fn schedule_repair(&mut self, repair: Repair) -> bool {
@@ -359,7 +368,10 @@ impl SeedRun {
     }
 
     /// Proposes the changed map if `change` returns true.
-    fn update_map(&mut self, change: impl FnOnce(&mut ClusterMap, &mut StdRng) -> bool) -> bool {
+    pub(super) fn update_map(
+        &mut self,
+        change: impl FnOnce(&mut ClusterMap, &mut StdRng) -> bool,
+    ) -> bool {
         let mut map = ClusterMap::clone(self.harness.cluster.get_map());
         map.version += 1;
         let is_valid = change(&mut map, &mut self.rng);

@@ -1,0 +1,108 @@
+//! Damage to the segments of all replicas at once, and faults of the archive.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bursa_protocol::NodeId;
+use bursa_storage::{Disk, StoreFault};
+use bytes::Bytes;
+use rand::Rng;
+use rand::seq::{IteratorRandom, SliceRandom};
+
+use super::{SeedRun, pick};
+use crate::cluster::create_archive_config;
+use crate::violation::Verdict;
+
+#[derive(Default)]
+pub struct DamageState {
+    /// Each is damaged once, so that a page loses at most one copy besides the target node's.
+    files: BTreeSet<String>,
+    /// The intact contents of damaged objects, as a backup would have them.
+    objects: Vec<(String, Bytes)>,
+}
+
+impl SeedRun {
+    /// Damages a different page of one segment on each replica, and may then erase one of them.
+    pub(super) fn damage_all_replicas(&mut self, _: NodeId) -> Verdict<bool> {
+        let (cluster, rng) = (&self.harness.cluster, &mut self.rng);
+        let shard = rng.random_range(0..cluster.get_map().ledger.shard_count);
+        let nodes = cluster.get_map().get_replica_nodes(shard).to_vec();
+        let history = nodes.iter().find_map(|&node| cluster.get_history(node, shard));
+        let segment = history.iter().flat_map(|history| history.get_local_segments()).choose(rng);
+        let Some(segment) = segment.filter(|_| self.loss.is_allowed) else { return Ok(false) };
+        let file = segment.info.get_file_name();
+        let copies = nodes.iter().map(|&node| segment.read_payload(cluster.get_disk(node)).ok());
+        let copies: Option<Vec<_>> = copies.collect();
+        let Some(copies) = copies.filter(|_| self.damage.files.insert(file.clone())) else {
+            return Ok(false);
+        };
+        let mut pages = segment.locate_pages(&copies[0]);
+        // Favors the blocks, which come first. An index page can be rebuilt without a peer.
+        pages.truncate(nodes.len().max(pages.len().saturating_sub(pick(rng, &[0, 3]))));
+        pages.shuffle(rng);
+        for (&node, [page, entry]) in nodes.iter().zip(pages) {
+            let extent = [page.clone(), page, entry, 0..24].into_iter().choose(rng);
+            let offset = rng.random_range(extent.expect("there are choices"));
+            tracing::info!(node, file, offset, "flipping a bit");
+            let flip = |bytes: &mut [u8]| bytes[offset] ^= 1 << rng.random_range(0..8);
+            cluster.get_disk(node).corrupt_file(&file, flip).expect("the file was read");
+        }
+        self.harness.checker.record_damaged_file(file.clone());
+        let target = pick(&mut self.rng, &nodes);
+        match self.rng.random_range(0..4) {
+            0 => drop(self.wipe_disk(target)?),
+            1 if self.loss.choose_target_node(target) == Some(target) => {
+                // It fails only on a disk with an injected write error.
+                let _ = self.harness.cluster.get_disk(target).remove_file(&file);
+                self.loss.damaged_files.push(file);
+            }
+            _ => {}
+        }
+        Ok(true)
+    }
+
+    pub(super) fn set_archive(&mut self, _: NodeId) -> Verdict<bool> {
+        Ok(self.update_map(|map, rng| {
+            map.archive = Some(create_archive_config(pick(rng, &[0, 0, 1])));
+            true
+        }))
+    }
+
+    /// Makes the archive fail, delay its answers, or lose or corrupt an object.
+    pub(super) fn disturb_archive(&mut self, _: NodeId) -> Verdict<bool> {
+        let (cluster, rng) = (&mut self.harness.cluster, &mut self.rng);
+        if cluster.get_map().archive.is_none() {
+            return Ok(false);
+        }
+        match rng.random_range(0..3) {
+            0 => {
+                let faults = [StoreFault::Down, StoreFault::Full, StoreFault::LostReplies];
+                cluster.store.set_fault(Some(pick(rng, &faults)));
+            }
+            1 => cluster.archive_delay = Duration::from_millis(pick(rng, &[200, 4000])),
+            _ => cluster.store.edit_objects(|objects| {
+                let is_intact =
+                    |name: &&String| self.damage.objects.iter().all(|old| old.0 != **name);
+                let names = objects.keys().filter(|name| !name.starts_with("markers/"));
+                let Some(name) = names.filter(is_intact).choose(rng).cloned() else { return };
+                let intact = objects.remove(&name).expect("it was listed");
+                if rng.random_ratio(2, 3) {
+                    let mut bytes = intact.to_vec();
+                    bytes[rng.random_range(0..intact.len())] ^= 1;
+                    objects.insert(name.clone(), bytes.into());
+                }
+                self.harness.checker.record_damaged_file(name.clone());
+                self.damage.objects.push((name, intact));
+            }),
+        }
+        Ok(self.schedule_archive_repair())
+    }
+
+    /// Ends every fault of the archive, as an operator with a backup would.
+    pub(super) fn restore_archive(&mut self) {
+        let cluster = &mut self.harness.cluster;
+        cluster.archive_delay = Duration::ZERO;
+        cluster.store.set_fault(None);
+        cluster.store.edit_objects(|objects| objects.extend(self.damage.objects.drain(..)));
+    }
+}
