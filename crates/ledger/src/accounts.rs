@@ -160,6 +160,22 @@ impl Accounts {
         self.table.get_offset(index).is_none().then(|| self.insert_account(index, None))
     }
 
+    /// Removes the external ids of all but the first `kept_count` accounts, and returns the accounts
+    /// that had one.
+    pub fn remove_external_ids(&mut self, kept_count: u64) -> Vec<AccountId> {
+        let removed_count = (self.get_count() - kept_count) as usize;
+        if removed_count == 0 {
+            return Vec::new();
+        }
+        let created = Arc::make_mut(&mut self.created);
+        let removed = created.external_ids.iter_mut().rev().take(removed_count);
+        let removed = removed.rev().filter_map(|key| created.by_external_id.remove(&key.take()?));
+        let accounts = removed.collect();
+        let keys = created.by_external_id.keys();
+        created.id_paddings = keys.filter_map(|key| IdPadding::from_external_id(key)).collect();
+        accounts
+    }
+
     fn insert_account(&mut self, index: u64, external_id: Option<&str>) -> AccountId {
         let account = index * u64::from(self.shard_count) + u64::from(self.shard);
         self.table.insert(index, self.balances.len());

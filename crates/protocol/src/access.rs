@@ -154,6 +154,7 @@ impl TokenInfo {
             // What a payer needs to know of a payee.
             GetQuote { .. }
             | GetIdPaddings
+            | GetRecoveryDetails
             | ResolveAccounts { .. }
             | ResolveExternalIds { .. } => {
                 self.require_scope(Scope::Mint).or(self.require_scope(Scope::Read))

@@ -1,8 +1,10 @@
 //! The state of a shard that has lost committed entries.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, ShardId, Stamp, Time};
+use crate::{AccountId, Amount, ShardId, Stamp, Time};
 
 /// 2025-01-01T00:00:00Z.
 const RECOVERY_CLOCK_ORIGIN_UNIX_MS: u64 = 1_735_689_600_000;
@@ -58,10 +60,17 @@ pub struct RecoverySummary {
     pub last_intact_entry: Option<Stamp>,
     pub replayed_credit_count: u64,
     pub restored_debit_count: u64,
-    /// Lost accounts that a peer knew of. They are back without their external ids.
-    pub recreated_account_count: u64,
     /// What the recovery account paid for the payers that could not fund their restored debits.
     pub shortfall: Amount,
+}
+
+/// The accounts that need an operator's attention after a shard's latest recovery.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RecoveryDetails {
+    /// By payer, what the recovery account paid for it.
+    pub shortfalls: BTreeMap<AccountId, Amount>,
+    /// Lost accounts that a peer knew of. They exist again, without their external ids.
+    pub recreated_accounts: Vec<AccountId>,
 }
 
 impl Time {

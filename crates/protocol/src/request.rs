@@ -78,7 +78,8 @@ pub enum LedgerOperation {
     },
     /// Answered with one element in `Accounts`.
     SetFrozen { account: AccountId, frozen: bool },
-    /// Resumes both halted directions between the shard and `peer`. Answered with `PairResumed`.
+    /// Starts the recovery of a rewound shard, and waits until both directions between the shard
+    /// and `peer` run. Answered with `PairResumed`.
     ResumePair { peer: ShardId },
     /// Answered with `Accounts`, in request order.
     GetAccounts {
@@ -90,7 +91,8 @@ pub enum LedgerOperation {
         #[serde(deserialize_with = "decode_batch")]
         external_ids: Vec<String>,
     },
-    /// Reads the shard's accounts by `id / shard_count`. Answered with `Balances`.
+    /// Reads the shard's accounts in order of creation, which is by `id / shard_count` until a
+    /// recovery. Answered with `Balances`.
     GetBalances { first_index: u64, limit: u32 },
     /// Answered with `Quote`.
     GetQuote { destination: ShardId },
@@ -102,6 +104,8 @@ pub enum LedgerOperation {
     Payroll(Box<PayrollRequest>),
     /// Answered with `IdPaddings`: the forms of the shard's padded numeric external ids.
     GetIdPaddings,
+    /// Answered with `RecoveryDetails`.
+    GetRecoveryDetails,
     /// Like `GetAccounts`, but answered with `AccountIds`, which reveal no balance.
     ResolveAccounts {
         #[serde(deserialize_with = "decode_batch")]
@@ -157,6 +161,7 @@ pub enum Response {
     NodeStatus(Box<NodeStatus>),
     ClusterMap(Arc<ClusterMap>),
     ShardRecovered(RecoveryReport),
+    RecoveryDetails(RecoveryDetails),
     TokensCommitted,
     Payroll(PayrollResponse),
     IdPaddings(Vec<IdPadding>),

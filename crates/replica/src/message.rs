@@ -186,7 +186,7 @@ pub struct SnapshotOffer {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Part {
     /// A segment of the offered snapshot: its description, and then a copy.
-    Segment { number: u64, generation: u64 },
+    Segment { number: u64, epoch: u64 },
     /// Whatever the peer can read of a segment. The receiver verifies each page.
     Copy { number: u64 },
     /// A chunk of the state that `leader` offered at log index `index`.

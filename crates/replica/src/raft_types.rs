@@ -37,7 +37,7 @@ const _: () = assert!(RECOVERY_CLOCK_MS_MAX / EPOCH_CLOCK_STEP_MS <= 1 << (63 - 
 
 /// Each recovery starts a new epoch of terms. A log of an older epoch may have diverged, so it is
 /// never merged with a newer one.
-pub const fn get_generation(term: u64) -> u64 {
+pub const fn get_recovery_epoch(term: u64) -> u64 {
     term >> ELECTION_BITS
 }
 
@@ -47,7 +47,7 @@ pub const fn get_generation(term: u64) -> u64 {
 /// later one fence the earlier. If the clock is behind, a random step still makes them differ.
 pub fn draw_epoch_start(known_term: u64, now: Time, rng: &mut impl Rng) -> u64 {
     let (known_epoch, clock_epoch) =
-        (get_generation(known_term), now.get_recovery_clock_ms() / EPOCH_CLOCK_STEP_MS);
+        (get_recovery_epoch(known_term), now.get_recovery_clock_ms() / EPOCH_CLOCK_STEP_MS);
     let epoch = match clock_epoch > known_epoch {
         true => clock_epoch,
         false => known_epoch + rng.random_range(1..=1 << 20),

@@ -174,6 +174,12 @@ impl Cluster {
         &self.options
     }
 
+    /// Returns to `map` after a restore has erased the later ones. A node that still holds one
+    /// passes it on.
+    pub fn rewind_map(&mut self, map: Arc<ClusterMap>) {
+        self.map = map;
+    }
+
     pub fn get_map(&self) -> &Arc<ClusterMap> {
         &self.map
     }

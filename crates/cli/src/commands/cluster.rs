@@ -3,6 +3,7 @@
 mod archive;
 mod membership;
 mod recovery;
+mod recovery_report;
 
 use std::path::Path;
 
@@ -49,9 +50,11 @@ enum Action {
     SetArchive(archive::SetArguments),
     /// Replace damaged or missing objects of the archive with those of a backup
     RepairArchive(archive::RepairArguments),
-    /// Rebuild a shard from one replica after the permanent loss of the others
+    /// Rebuild a shard that has lost its majority, or was rewound, from one replica
     RecoverShard(recovery::RecoverArguments),
-    /// Resume receipts between two shards that halted after a recovery
+    /// Show what the latest recovery or restore of a shard could and could not restore
+    RecoveryReport(recovery_report::ReportArguments),
+    /// Wait until receipts flow between two shards again
     ResumePair(recovery::ResumeArguments),
 }
 
@@ -62,6 +65,16 @@ struct Refusal(String);
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let context = &arguments.client.connect().await?;
+    match run_action(context, arguments).await {
+        Err(error) if error.is::<Refusal>() => {
+            eprintln!("refused: {error}");
+            Ok(Exit::Failed)
+        }
+        result => result,
+    }
+}
+
+async fn run_action(context: &Context, arguments: Arguments) -> anyhow::Result<Exit> {
     let result = match arguments.action {
         Action::AddNode { host, port } => {
             let parent = arguments.client.config.parent().filter(|path| *path != Path::new(""));
@@ -78,16 +91,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         }
         Action::SetArchive(arguments) => archive::set_archive(context, arguments).await,
         Action::RepairArchive(arguments) => archive::repair_archive(context, arguments).await,
-        Action::RecoverShard(arguments) => recovery::recover_shards(context, arguments).await,
+        Action::RecoverShard(arguments) => {
+            return recovery::recover_shards(context, arguments).await;
+        }
+        Action::RecoveryReport(arguments) => {
+            return recovery_report::print_report(context, arguments).await;
+        }
         Action::ResumePair(arguments) => recovery::resume_pairs(context, arguments).await,
     };
-    match result {
-        Err(error) if error.is::<Refusal>() => {
-            eprintln!("refused: {error}");
-            Ok(Exit::Failed)
-        }
-        result => result.map(|()| Exit::Done),
-    }
+    result.map(|()| Exit::Done)
 }
 
 /// Returns the state of the cluster under the latest committed map.

@@ -101,6 +101,10 @@ fn list_notes(overview: &Overview) -> Vec<String> {
         )
     }));
     notes.extend(list_history_notes(overview));
+    let closures = overview
+        .get_shards()
+        .filter_map(|(shard, leader)| leader?.summary.recovery.phase.describe_closure(shard));
+    notes.extend(closures.map(|closure| format!("Closed: {closure}.")));
     if overview.nodes.len() < REPLICA_COUNT {
         notes.push(format!(
             "With fewer than {REPLICA_COUNT} nodes, the cluster survives no node's failure."
@@ -121,6 +125,7 @@ fn create_shard_json(
         "shard": shard,
         "health": health,
         "leader": node,
+        "state": summary.recovery.phase.get_name(),
         "height": summary.height,
         "account_count": summary.account_count,
         "backlog": summary.backlog,

@@ -43,6 +43,7 @@ pub enum Query {
     },
     Payroll(PayrollResponse),
     GetIdPaddings,
+    GetRecoveryDetails,
     /// Waits for the feedback to `probe_number`.
     GetQuote {
         destination: ShardId,
@@ -117,7 +118,7 @@ pub fn validate(
                 .map(|limit| limit / 16)
         }
         GetBlocks { first_height: u64::MAX } => Ok(1),
-        GetBlocks { .. } | Audit { .. } => Ok(256),
+        GetBlocks { .. } | Audit { .. } | GetRecoveryDetails => Ok(256),
     }
 }
 
@@ -154,6 +155,7 @@ impl Planner<'_, '_> {
                 }
             }
             LedgerOperation::GetIdPaddings => Query::GetIdPaddings,
+            LedgerOperation::GetRecoveryDetails => Query::GetRecoveryDetails,
             LedgerOperation::GetAccounts { accounts } => Query::GetAccounts(accounts),
             LedgerOperation::FindAccounts { external_ids } => Query::FindAccounts(external_ids),
             LedgerOperation::ResolveAccounts { accounts } => Query::ResolveAccounts(accounts),
@@ -228,6 +230,9 @@ impl Query {
                 ])
             }
             Self::Payroll(ref response) => Response::Payroll(response.clone()),
+            Self::GetRecoveryDetails => {
+                Response::RecoveryDetails(ledger.get_recovery_details().clone())
+            }
             Self::GetIdPaddings => Response::IdPaddings(ledger.accounts.get_id_paddings()),
             Self::GetAccounts(ref ids) => {
                 Response::Accounts(ids.iter().map(|&id| ledger.get_account(id)).collect())

@@ -21,6 +21,7 @@ pub const ENTRY_COPIES_MAX: usize = 1 << 15;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RecoveryState {
     pub summary: RecoverySummary,
+    details: RecoveryDetails,
     /// The account indexes that recoveries of the peers have skipped.
     peer_gaps: BTreeMap<ShardId, Gaps>,
 }
@@ -86,6 +87,9 @@ impl Ledger {
     /// has reconciled with every peer. Every replica must start from the result.
     pub fn mark_recovered(&mut self) {
         let (previous, stamp) = (self.recovery.summary, self.get_stamp());
+        if !matches!(previous.phase, RecoveryPhase::Copying | RecoveryPhase::Resuming) {
+            self.recovery.details = RecoveryDetails::default();
+        }
         let unfinished = match previous.phase {
             RecoveryPhase::Open => {
                 RecoverySummary { last_intact_entry: Some(stamp), ..Default::default() }
@@ -98,6 +102,15 @@ impl Ledger {
         if !is_planted(PlantedBug::RecoveryWithoutReconciliation) {
             self.close(RecoveryPhase::Copying);
         }
+    }
+
+    /// Removes the external ids of the accounts after the first `kept_count`, which an entry created
+    /// that may never have been committed. Another leader may have given their ids to other customers.
+    pub fn remove_uncertain_external_ids(&mut self, kept_count: u64) {
+        self.recovery
+            .details
+            .recreated_accounts
+            .extend(self.accounts.remove_external_ids(kept_count));
     }
 
     /// Advances the time and the event count of `report` past `entry`, without applying it. The
@@ -113,6 +126,10 @@ impl Ledger {
             last_entry: Stamp { unix_ms: header.unix_ms, ..report.last_entry },
             event_count: report.event_count + added_count as u64,
         }
+    }
+
+    pub(crate) fn get_recovery_details(&self) -> &RecoveryDetails {
+        &self.recovery.details
     }
 
     pub fn get_recovery_phase(&self) -> RecoveryPhase {
@@ -245,7 +262,7 @@ impl Ledger {
     fn recreate_account(&mut self, index: u64, records: &mut Vec<Record>) -> Result {
         self.check_account_index(index)?;
         if let Some(account) = self.accounts.recreate_account(index) {
-            self.recovery.summary.recreated_account_count += 1;
+            self.recovery.details.recreated_accounts.push(account);
             records.push(Record::new(RecordKind::AccountCreated, 0, account));
         }
         Ok(())
@@ -304,6 +321,8 @@ impl Ledger {
         if shortfall > 0 {
             let summary = &mut self.recovery.summary;
             summary.shortfall = summary.shortfall.saturating_add(shortfall);
+            let total = self.recovery.details.shortfalls.entry(receipt.from).or_default();
+            *total = total.saturating_add(shortfall);
             self.audit.recovery_adjustment += i128::from(shortfall);
             let payment =
                 Receipt { from: RECOVERY_ACCOUNT, to: receipt.from, amount: shortfall, ..*receipt };

@@ -10,7 +10,7 @@ use crate::JobClass;
 use crate::context::NodeContext;
 use crate::message::{Part, ShardMessage, SnapshotOffer};
 use crate::permits::Permit;
-use crate::raft_types::{LogPosition, ReplicaId, get_generation, get_node};
+use crate::raft_types::{LogPosition, ReplicaId, get_node, get_recovery_epoch};
 use crate::snapshot::{
     ReceiverStep, SnapshotHeader, SnapshotReceiver, SnapshotSender, write_snapshot,
 };
@@ -89,9 +89,9 @@ impl ShardExecutor {
                     self.output.send(peer, ShardMessage::Fetched { part, data });
                 }
             }
-            Part::Segment { number, generation } => {
+            Part::Segment { number, epoch } => {
                 let sender = self.snapshot_sender.as_ref();
-                let sender = sender.filter(|_| generation == self.get_generation());
+                let sender = sender.filter(|_| epoch == self.get_recovery_epoch());
                 if let Some(segment) = sender.and_then(|sender| sender.get_segment(number)) {
                     let mut description = Vec::new();
                     encode_value(segment, &mut description);
@@ -178,7 +178,7 @@ impl ShardExecutor {
                 return false;
             }
             ReceiverStep::WriteSegment { data, permit } => {
-                return self.start_download_write(data, get_generation(term), permit, context);
+                return self.start_download_write(data, get_recovery_epoch(term), permit, context);
             }
             ReceiverStep::Install { state } => {
                 let membership = receiver.offer.membership.clone();
@@ -193,7 +193,7 @@ impl ShardExecutor {
     fn start_download_write(
         &mut self,
         data: Bytes,
-        generation: u64,
+        epoch: u64,
         permit: Permit,
         context: &NodeContext,
     ) -> bool {
@@ -205,7 +205,7 @@ impl ShardExecutor {
         let (disk, copy) = (context.store.disk.clone(), data.slice_ref(rest));
         self.run_file_job(move || {
             let _permit = permit;
-            FileOutcome::Download { result: segment.repair(&*disk, &[copy]), segment, generation }
+            FileOutcome::Download { result: segment.repair(&*disk, &[copy]), segment, epoch }
         });
         true
     }
@@ -214,12 +214,12 @@ impl ShardExecutor {
     pub(super) fn complete_download(
         &mut self,
         segment: Segment,
-        generation: u64,
+        epoch: u64,
         report: RepairReport,
         context: &NodeContext,
     ) {
         if let Some(receiver) = &mut self.snapshot_receiver {
-            receiver.record_written_segment(segment.info.get_number(), generation);
+            receiver.record_written_segment(segment.info.get_number(), epoch);
         }
         if report.damaged_page_count > 0 {
             self.record_damage(segment, &"the leader's copy is damaged", context);

@@ -34,6 +34,8 @@ pub struct Election {
     leaderless_term_count: u32,
     /// Ranks can tie, since nodes differ on which peers are down, and then every vote is split.
     jitter: Duration,
+    /// The highest term of a later recovery epoch that has reached this replica.
+    pub fencing_term: u64,
 }
 
 struct EarlyCampaign {

@@ -35,7 +35,7 @@ pub enum FileOutcome {
     /// A segment of an offered snapshot.
     Download {
         segment: Segment,
-        generation: u64,
+        epoch: u64,
         result: Result<RepairReport, StorageError>,
     },
     Eviction(Result<(), StorageError>),
@@ -154,8 +154,8 @@ impl ShardExecutor {
                 self.complete_repair(&segment, result.as_ref().ok().copied());
                 result.map(drop)
             }
-            FileOutcome::Download { segment, generation, result } => {
-                result.map(|report| self.complete_download(segment, generation, report, context))
+            FileOutcome::Download { segment, epoch, result } => {
+                result.map(|report| self.complete_download(segment, epoch, report, context))
             }
             FileOutcome::Eviction(result) => {
                 result.inspect_err(|_| self.archiver.has_no_orphans = false)

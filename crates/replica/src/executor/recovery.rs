@@ -41,7 +41,17 @@ impl ShardExecutor {
         self.update_leadership(context);
         self.snapshot_receiver = None;
         let entries: Vec<_> = self.raft.get_unapplied_entries().cloned().collect();
+        // A leader builds a ledger entry only once the one before it is committed.
+        let uncertain_index = (entries.iter().skip(self.raft.get_applicable_count() as usize))
+            .rfind(|entry| entry.kind == EntryKind::Ledger && !entry.data.is_empty())
+            .map(|entry| entry.position.index);
+        let mut committed_account_count = None;
         for entry in &entries {
+            if let Some(machine) =
+                self.machine.as_ref().filter(|_| Some(entry.position.index) == uncertain_index)
+            {
+                committed_account_count = Some(machine.ledger.get_summary().account_count);
+            }
             self.apply_entry(entry)?;
         }
         let map = self.get_map(context).clone();
@@ -53,6 +63,9 @@ impl ShardExecutor {
         }
         if let Some(machine) = &mut self.machine {
             machine.ledger.mark_recovered();
+            if let Some(count) = committed_account_count {
+                machine.ledger.remove_uncertain_external_ids(count);
+            }
         }
         self.files.recovery_request = Some(cause);
         Ok(())
@@ -81,7 +94,8 @@ impl ShardExecutor {
     pub(super) fn start_recovery(&mut self, context: &NodeContext) {
         let last_index =
             self.raft.get_log().get_last().index.max(self.files.snapshot_position.index);
-        let known_term = self.raft.get_term().max(context.router.get_highest_term(self.shard));
+        let own_term = self.raft.get_term().max(self.election.fencing_term);
+        let known_term = own_term.max(context.router.get_highest_term(self.shard));
         let last_entry = LogPosition {
             term: draw_epoch_start(known_term, context.now, &mut self.rng),
             index: last_index + 1,

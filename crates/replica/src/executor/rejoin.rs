@@ -8,7 +8,7 @@ use bursa_protocol::NodeId;
 use super::{ShardExecutor, StoredReplica};
 use crate::context::NodeContext;
 use crate::message::{MembershipQuery, MembershipReply, ShardMessage};
-use crate::raft_types::{EntryKind, ReplicaId, draw_replica_id, get_generation, get_node};
+use crate::raft_types::{EntryKind, ReplicaId, draw_replica_id, get_node, get_recovery_epoch};
 use crate::replica_state::ReplicaState;
 use crate::wal_record::Trust;
 
@@ -30,20 +30,21 @@ impl ShardExecutor {
         self.check_generation(term, context) && to == self.raft.get_id() && self.state.is_active()
     }
 
-    pub(super) fn get_generation(&self) -> u64 {
-        get_generation(self.raft.get_log().get_last().term)
+    pub(super) fn get_recovery_epoch(&self) -> u64 {
+        get_recovery_epoch(self.raft.get_log().get_last().term)
     }
 
-    /// Returns whether `term` is of the generation of this replica's log.
+    /// Returns whether `term` is of the epoch of this replica's log.
     pub(super) fn check_generation(&mut self, term: u64, context: &NodeContext) -> bool {
-        let generation = self.get_generation();
+        let epoch = self.get_recovery_epoch();
         if self.machine.is_none() {
             return true;
         }
-        if get_generation(term) > generation {
+        if get_recovery_epoch(term) > epoch {
+            self.election.fencing_term = self.election.fencing_term.max(term);
             self.mark_state_lost("the shard was recovered from another replica", context);
         }
-        get_generation(term) == generation
+        get_recovery_epoch(term) == epoch
     }
 
     pub(super) fn handle_rollback(&mut self, context: &NodeContext) {
@@ -158,8 +159,8 @@ impl ShardExecutor {
         if reply.nonce != self.query_nonce || self.machine.is_none() || self.state.is_stopped() {
             return;
         }
-        let is_same_generation = self.check_generation(reply.last_entry.term, context);
-        let is_newer = match is_same_generation {
+        let is_same_epoch = self.check_generation(reply.last_entry.term, context);
+        let is_newer = match is_same_epoch {
             true => reply.applied_index >= self.raft.get_applied_index(),
             false => reply.last_entry > self.raft.get_log().get_last(),
         };
@@ -170,7 +171,7 @@ impl ShardExecutor {
                 self.deactivate(ReplicaState::Removed, context);
             }
         } else if let ReplicaState::Suspect { replies, .. } = &mut self.state
-            && is_same_generation
+            && is_same_epoch
             && reply.is_comparable
         {
             replies.insert(reply.replica, reply);

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::context::SharedLimits;
 use crate::message::{Part, SnapshotOffer};
 use crate::permits::Permit;
-use crate::raft_types::get_generation;
+use crate::raft_types::get_recovery_epoch;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const FETCH_ATTEMPTS_MAX: u32 = 3;
@@ -59,7 +59,8 @@ impl SnapshotReceiver {
 
     /// Returns the first segment to fetch, unless `offer` is of a history that may have diverged.
     pub fn get_next_segment_for(&self, offer: &SnapshotOffer) -> Option<u64> {
-        (get_generation(self.offer.term) == get_generation(offer.term)).then_some(self.next_segment)
+        (get_recovery_epoch(self.offer.term) == get_recovery_epoch(offer.term))
+            .then_some(self.next_segment)
     }
 
     /// Returns the part to request again, if its request has timed out.
@@ -123,7 +124,7 @@ impl SnapshotReceiver {
         if self.next_segment < segments.end {
             return Some(Part::Segment {
                 number: self.next_segment,
-                generation: get_generation(*term),
+                epoch: get_recovery_epoch(*term),
             });
         }
         (offset < *state_length).then_some(Part::State {
@@ -146,8 +147,8 @@ impl SnapshotReceiver {
         };
     }
 
-    pub fn record_written_segment(&mut self, number: u64, generation: u64) {
-        if (number, generation) == (self.next_segment, get_generation(self.offer.term)) {
+    pub fn record_written_segment(&mut self, number: u64, epoch: u64) {
+        if (number, epoch) == (self.next_segment, get_recovery_epoch(self.offer.term)) {
             self.next_segment += 1;
         }
     }
@@ -185,7 +186,7 @@ mod tests {
     fn missing_segments_come_before_the_state_and_duplicates_are_ignored() {
         let (mut receiver, limits) = (create_receiver(), SharedLimits::default());
         let part = start_fetch(&mut receiver, &limits);
-        assert_eq!(part, Part::Segment { number: 1, generation: 0 });
+        assert_eq!(part, Part::Segment { number: 1, epoch: 0 });
         receiver.receive_part(part, Bytes::new());
         assert!(matches!(
             receiver.advance(true, true, &limits, NOW),

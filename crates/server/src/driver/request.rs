@@ -164,7 +164,7 @@ impl RequestCost {
                 64 * size_of::<Amount>(),
             ),
             GetBlocks { .. } => Self::for_page(4096, 48),
-            Audit { .. } | GetIdPaddings => Self::for_status(),
+            Audit { .. } | GetIdPaddings | GetRecoveryDetails => Self::for_status(),
             Payroll(request) => match request.action {
                 PayrollAction::Pay { .. } => Self::for_write(
                     request.get_length(),

@@ -3,9 +3,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, ShardId};
+use bursa_protocol::{ClusterMap, NodeId, ShardId};
 use bursa_storage::DiskImage;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -21,7 +22,7 @@ const OPERATOR_DELAY: Duration = Duration::from_millis(2500);
 
 /// Every node's disk at one moment.
 struct ClusterImage {
-    map_version: u64,
+    map: Arc<ClusterMap>,
     disks: BTreeMap<NodeId, DiskImage>,
 }
 
@@ -50,7 +51,7 @@ impl SeedRun {
         }
 
         // Every promise holds again, for the transfers that survived and for new ones.
-        self.load.skip_audit_epochs(self.harness.checker.get_unused_audit_epoch());
+        self.load.forget_positions(self.harness.checker.get_unused_audit_epoch());
         self.run_with_load(Duration::from_millis(500))?;
         let mut operations = self.load.create_replays(&self.harness);
         operations.extend(self.load.create_probes());
@@ -70,7 +71,7 @@ impl SeedRun {
     fn take_cluster_image(&self) -> ClusterImage {
         let cluster = &self.harness.cluster;
         let disks = cluster.get_node_ids().map(|node| (node, cluster.get_disk(node).get_image()));
-        ClusterImage { map_version: cluster.get_map().version, disks: disks.collect() }
+        ClusterImage { map: cluster.get_map().clone(), disks: disks.collect() }
     }
 
     /// Returns the nodes of one shard, in random order.
@@ -100,6 +101,9 @@ impl SeedRun {
         self.expect_loss_on(&nodes, 1, Loss::Noticed)?;
         let cluster = &mut self.harness.cluster;
         cluster.counters.add("faults/old files on a majority", 1);
+        if nodes.len() == image.disks.len() {
+            cluster.rewind_map(image.map.clone());
+        }
         nodes.iter().for_each(|&node| cluster.stop_node(node, Stop::Kill));
         for node in nodes {
             cluster.get_disk(node).copy_image(image.disks[&node].clone());
@@ -112,7 +116,7 @@ impl SeedRun {
     /// before any other shard can contradict it.
     fn roll_back_disks(&mut self, image: &ClusterImage) -> Verdict {
         // No record of a later map could be told from one of the maps that follow.
-        if self.harness.cluster.get_map().version != image.map_version {
+        if self.harness.cluster.get_map().version != image.map.version {
             return Ok(());
         }
         let nodes = self.draw_replica_nodes();

@@ -55,9 +55,12 @@ impl Load {
         self.next_operation.min(self.scheduled.get_next_time().unwrap_or(Duration::MAX))
     }
 
-    /// Makes the next audit use `epoch` or a later one.
-    pub fn skip_audit_epochs(&mut self, epoch: u64) {
-        self.next_audit_epoch = self.next_audit_epoch.max(epoch);
+    /// Drops the statement cursors and audit epochs from before a recovery.
+    pub fn forget_positions(&mut self, unused_audit_epoch: u64) {
+        self.next_audit_epoch = self.next_audit_epoch.max(unused_audit_epoch);
+        self.scheduled.retain(|(_, operation)| {
+            !matches!(operation, Operation::History(HistoryQuery::GetStatement { .. }))
+        });
     }
 
     /// From now on, new customers keep arriving, and pay and are paid.

@@ -47,12 +47,16 @@ fn restore_images(
     }
 }
 
-fn create_account(scenario: &mut Scenario, shard: ShardId, prefix: &str) -> AccountId {
+fn create_account_operation(scenario: &Scenario, shard: ShardId, prefix: &str) -> Operation {
     let shard_count = scenario.cluster.get_map().ledger.shard_count;
     let keys = (0..).map(|index: u32| format!("{prefix}-{index}"));
     let external_ids = keys.filter(|key| get_external_id_shard(key, shard_count) == shard).take(1);
-    let operation = LedgerOperation::CreateAccounts { external_ids: external_ids.collect() };
-    match scenario.execute(shard, Operation::Ledger(operation)) {
+    Operation::Ledger(LedgerOperation::CreateAccounts { external_ids: external_ids.collect() })
+}
+
+fn create_account(scenario: &mut Scenario, shard: ShardId, prefix: &str) -> AccountId {
+    let operation = create_account_operation(scenario, shard, prefix);
+    match scenario.execute(shard, operation) {
         Response::AccountsCreated(accounts) => accounts[0].id,
         response => panic!("expected an account, but got {response:?}"),
     }
@@ -114,6 +118,24 @@ fn a_payment_to_a_lost_account_reaches_no_other_customer() {
     scenario.cluster.network.drops_pair_messages = false;
     let second = create_account(&mut scenario, 1, "second");
     assert_eq!([lost, second].map(|account| scenario.get_balance(account)), [10, 0]);
+    assert_recovery(&mut scenario);
+}
+
+#[test]
+fn the_uncommitted_entry_of_a_cut_off_leader_takes_no_other_customers_account_id() {
+    let mut scenario = Scenario::new(2, 6);
+    let [survivor, follower, other_follower] = scenario.get_replica_nodes(1);
+    // No entry is in flight just after an answer.
+    scenario.get_balance(1);
+    scenario.cluster.set_isolated(survivor, true);
+    let operation = create_account_operation(&scenario, 1, "unanswered");
+    scenario.send_to_node(survivor, 1, operation);
+    scenario.advance(Duration::from_secs(3));
+    let lost = create_account(&mut scenario, 1, "first");
+    scenario.pay(0, lost, 1);
+    recover_from_survivor(&mut scenario, 1, survivor, [follower, other_follower]);
+    assert_ne!(create_account(&mut scenario, 1, "unanswered"), lost);
+    assert_eq!(scenario.get_balance(lost), 1);
     assert_recovery(&mut scenario);
 }
 

@@ -2,27 +2,31 @@
 
 use anyhow::{bail, ensure};
 use bursa_protocol::{
-    LedgerOperation, NodeId, Operation, RecoveryReport, ReplicaStatus, Request, Response, ShardId,
+    LedgerOperation, NodeId, Operation, RecoveryPhase, ReplicaStatus, Request, Response, Role,
+    ShardId,
 };
 use futures::future::try_join_all;
 use serde_json::json;
 
 use super::Refusal;
+use super::recovery_report::{RecoveredShard, report_recoveries};
 use crate::context::{Context, format_time};
+use crate::exit::Exit;
 use crate::overview::Overview;
 
-const LOSS_WARNING: &str = "Whatever only the lost replicas held is gone: saved transfers, their \
-    ids, credits and new accounts, and for shard 0 changes to nodes and tokens. If a lost node can \
-    come back with its disk, start it instead.";
+const LOSS_WARNING: &str = "The shard gets back every transfer that another shard still holds. \
+    What else only the lost replicas held is gone: transfers within the shard, debits that were not \
+    credited yet, rejections, freezes, the external ids of new accounts, and for shard 0 changes to \
+    nodes and tokens. If a lost node can come back with its disk, start it instead.";
 
 #[derive(clap::Args)]
 pub struct RecoverArguments {
     #[arg(required_unless_present = "all")]
     shard: Option<ShardId>,
-    /// Recover every shard that has no leader
+    /// Recover every shard that has no leader, or has stopped because it was rewound
     #[arg(long, conflicts_with = "shard")]
     all: bool,
-    /// The node to rebuild from, if several have state
+    /// The node to rebuild from. By default, the one with the newest log
     #[arg(long)]
     node: Option<NodeId>,
     /// Without this, the command only describes what it would do
@@ -40,87 +44,111 @@ pub struct ResumeArguments {
     all: bool,
 }
 
+/// A shard's replicas that have state, best first, and the node to rebuild from.
+struct Plan<'a> {
+    shard: ShardId,
+    copies: Vec<(NodeId, &'a ReplicaStatus)>,
+    node: NodeId,
+}
+
 /// Uses cached maps only, since the map's own shard may be the one to recover.
-pub async fn recover_shards(context: &Context, arguments: RecoverArguments) -> anyhow::Result<()> {
+pub async fn recover_shards(
+    context: &Context,
+    arguments: RecoverArguments,
+) -> anyhow::Result<Exit> {
     let overview = Overview::fetch(&context.client).await?;
     let shards = select_shards(&overview, arguments.shard)?;
-    let survivors = shards.into_iter().map(|shard| find_survivor(&overview, shard, arguments.node));
-    let survivors = survivors.collect::<Result<Vec<_>, _>>()?;
+    let plans = shards.into_iter().map(|shard| plan_recovery(&overview, shard, arguments.node));
+    let plans = plans.collect::<Result<Vec<_>, _>>()?;
     if !arguments.accept_data_loss {
-        let plan: String = survivors.iter().map(describe_survivor).collect();
+        let text: String = plans.iter().map(describe_plan).collect();
         bail!(Refusal(format!(
-            "recovery needs --accept-data-loss. It would rebuild from:\n{plan}{LOSS_WARNING}"
+            "recovery needs --accept-data-loss. It would rebuild from the copy marked *:\n\
+             {text}{LOSS_WARNING}"
         )));
     }
 
-    let recoveries = survivors.iter().map(|&(node, &ReplicaStatus { shard, .. })| async move {
+    let recoveries = plans.iter().map(|&Plan { shard, node, .. }| async move {
         match context.client.request_node(node, Request::RecoverShard { shard }).await? {
-            Response::ShardRecovered(report) => Ok((shard, node, report)),
+            Response::ShardRecovered(report) => Ok(RecoveredShard { shard, node, report }),
             _ => bail!("node {node} sent no recovery report for shard {shard}"),
         }
     });
-    print_recoveries(context, &try_join_all(recoveries).await?)
+    report_recoveries(context, try_join_all(recoveries).await?).await
 }
 
 fn select_shards(overview: &Overview, shard: Option<ShardId>) -> anyhow::Result<Vec<ShardId>> {
+    let find_working_leader = |shard: ShardId| {
+        overview.leaders[shard as usize].as_ref().filter(|leader| {
+            !matches!(leader.summary.recovery.phase, RecoveryPhase::Rewound { .. })
+        })
+    };
+    let shard_count = overview.leaders.len() as ShardId;
     let Some(shard) = shard else {
-        let leaderless = overview.get_shards().filter(|(_, leader)| leader.is_none());
-        let shards: Vec<_> = leaderless.map(|(shard, _)| shard).collect();
-        ensure!(!shards.is_empty(), Refusal("every shard has a leader".into()));
+        let shards =
+            Vec::from_iter((0..shard_count).filter(|&shard| find_working_leader(shard).is_none()));
+        ensure!(
+            !shards.is_empty(),
+            Refusal("every shard has a leader, and none is rewound".into())
+        );
         return Ok(shards);
     };
-    match overview.leaders.get(shard as usize) {
-        None => bail!("shard {shard} does not exist: there are {}", overview.leaders.len()),
-        Some(Some(leader)) => bail!(Refusal(format!("node {} leads shard {shard}", leader.node))),
-        Some(None) => Ok(vec![shard]),
+    ensure!(shard < shard_count, "shard {shard} does not exist: there are {shard_count}");
+    if let Some(leader) = find_working_leader(shard) {
+        let (node, state) = (leader.node, leader.summary.recovery.phase.get_name());
+        bail!(Refusal(format!("node {node} leads shard {shard}, which is {state}")));
     }
+    Ok(vec![shard])
 }
 
-fn find_survivor(
+fn plan_recovery(
     overview: &Overview,
     shard: ShardId,
     chosen_node: Option<NodeId>,
-) -> Result<(NodeId, &ReplicaStatus), Refusal> {
-    let survivors: Vec<_> = (overview.nodes.iter())
-        .filter(|node| chosen_node.is_none_or(|chosen| chosen == node.id))
+) -> Result<Plan<'_>, Refusal> {
+    let mut copies: Vec<_> = (overview.nodes.iter())
         .flat_map(|node| node.get_replicas().iter().map(|replica| (node.id, replica)))
-        .filter(|(_, replica)| replica.shard == shard && replica.summary.is_some())
+        .filter(|(_, replica)| replica.shard == shard && replica.log_end.is_some())
         .collect();
-    match survivors[..] {
-        [survivor] => Ok(survivor),
-        [] => Err(Refusal(format!("found no reachable replica of shard {shard} with state"))),
-        _ => Err(Refusal(format!(
-            "several replicas of shard {shard} have state and may yet elect a leader. If they do \
-             not, choose the newest with --node:\n{}",
-            survivors.iter().map(describe_survivor).collect::<String>().trim_end()
-        ))),
+    copies.sort_by_key(|(_, replica)| std::cmp::Reverse(replica.get_recovery_rank()));
+    let mut nodes = copies.iter().map(|&(node, _)| node);
+    let Some(node) = nodes.find(|&node| chosen_node.is_none_or(|chosen| chosen == node)) else {
+        let location =
+            chosen_node.map_or("any reachable node".into(), |node| format!("node {node}"));
+        return Err(Refusal(format!("found no state of shard {shard} on {location}")));
+    };
+    let is_voting = |(_, replica): &&(_, &ReplicaStatus)| {
+        matches!(replica.role, Role::Follower | Role::Candidate)
+    };
+    let may_elect =
+        overview.leaders[shard as usize].is_none() && copies.iter().filter(is_voting).count() > 1;
+    let plan = Plan { shard, copies, node };
+    if may_elect && chosen_node.is_none() {
+        return Err(Refusal(format!(
+            "several replicas of shard {shard} are intact and may yet elect a leader. If they do \
+             not, choose the newest, marked *, with --node:\n{}",
+            describe_plan(&plan).trim_end()
+        )));
     }
+    Ok(plan)
 }
 
-fn describe_survivor(&(node, replica): &(NodeId, &ReplicaStatus)) -> String {
-    let ReplicaStatus { shard, event_count, applied_index, .. } = replica;
-    format!("  shard {shard} on node {node}: log index {applied_index}, {event_count} events\n")
+fn describe_plan(plan: &Plan) -> String {
+    let describe_copy = |&(node, replica): &(NodeId, &ReplicaStatus)| {
+        let (end, marker) = (replica.log_end?, if node == plan.node { '*' } else { ' ' });
+        Some(format!(
+            "{marker} shard {} on node {node}: log index {}, {} events, last written {}\n",
+            plan.shard,
+            end.index,
+            end.state.event_count,
+            format_time(end.state.last_entry.unix_ms)
+        ))
+    };
+    plan.copies.iter().filter_map(describe_copy).collect()
 }
 
-fn print_recoveries(
-    context: &Context,
-    recoveries: &[(ShardId, NodeId, RecoveryReport)],
-) -> anyhow::Result<()> {
-    let (mut items, mut text) = (Vec::new(), String::new());
-    for &(shard, node, RecoveryReport { last_entry, event_count }) in recoveries {
-        let (height, time) = (last_entry.height, format_time(last_entry.unix_ms));
-        items.push(json!({"shard": shard, "node": node, "height": height, "time": time,
-            "event_count": event_count}));
-        text += &format!(
-            "recovered shard {shard} from node {node} at height {height} with {event_count} \
-             events. Anything it committed after {time} is lost.\n"
-        );
-    }
-    text += "Next, wipe or remove the lost nodes, and run `bursa cluster resume-pair SHARD --all`.";
-    Ok(context.print_result(&json!({"recovered": items}), || text)?)
-}
-
-/// Resuming a pair that is not halted only verifies it.
+/// Pairs resume by themselves, so this waits for that. It also starts the recovery of a shard that
+/// has stopped because it was rewound.
 pub async fn resume_pairs(context: &Context, arguments: ResumeArguments) -> anyhow::Result<()> {
     let (client, shard) = (&context.client, arguments.shard);
     let peers = match arguments.peer {

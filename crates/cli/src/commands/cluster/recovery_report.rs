@@ -1,0 +1,203 @@
+//! What a recovery has restored, and what it could not.
+
+use std::fmt::Write;
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use bursa_protocol::{
+    CLUSTER_MAP_SHARD, LedgerOperation, NodeId, Operation, RecoveryDetails, RecoveryPhase,
+    RecoveryReport, RecoverySummary, Response, ShardId, format_account,
+};
+use futures::future::try_join_all;
+use serde_json::{Value, json};
+
+use crate::context::{Context, format_time};
+use crate::exit::Exit;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Longer lists are complete only with `--json`.
+const LISTED_COUNT_MAX: usize = 20;
+
+#[derive(clap::Args)]
+pub struct ReportArguments {
+    /// By default, every shard that was ever recovered
+    shard: Option<ShardId>,
+}
+
+pub struct RecoveredShard {
+    pub shard: ShardId,
+    pub node: NodeId,
+    pub report: RecoveryReport,
+}
+
+struct Outcome {
+    shard: ShardId,
+    summary: RecoverySummary,
+    /// Absent while the shard is closed.
+    details: Option<RecoveryDetails>,
+    /// The peers that the shard has not resumed with.
+    halted_peers: Vec<ShardId>,
+    /// For the shard of the cluster map: the tokens that are valid now.
+    token_names: Option<Vec<String>>,
+}
+
+/// Waits for the reconciliation of `shards`, for up to the client's timeout.
+pub async fn report_recoveries(
+    context: &Context,
+    shards: Vec<RecoveredShard>,
+) -> anyhow::Result<Exit> {
+    let deadline = Instant::now() + context.client.get_timeout();
+    let outcomes = shards.iter().map(|recovered| fetch_outcome(context, recovered.shard, deadline));
+    let outcomes = try_join_all(outcomes).await?;
+    let (mut items, mut text) = (Vec::new(), String::new());
+    for (RecoveredShard { shard, node, report }, outcome) in shards.iter().zip(&outcomes) {
+        let RecoveryReport { last_entry, event_count } = report;
+        let mut item = create_json(outcome);
+        (item["node"], item["event_count"]) = (json!(node), json!(event_count));
+        (item["height"], item["time"]) =
+            (json!(last_entry.height), json!(format_time(last_entry.unix_ms)));
+        items.push(item);
+        writeln!(text, "recovered shard {shard} from node {node}, with {event_count} events")?;
+        writeln!(text, "{}", format_outcome(context, outcome)?)?;
+    }
+    text += "Next, wipe or remove the lost nodes, and run `bursa audit`.";
+    context.print_result(&json!({"recovered": items}), || text)?;
+    Ok(get_exit(&outcomes))
+}
+
+pub async fn print_report(context: &Context, arguments: ReportArguments) -> anyhow::Result<Exit> {
+    let shard_count = context.client.get_shard_count();
+    let shards = arguments.shard.map_or(0..shard_count, |shard| shard..shard.saturating_add(1));
+    ensure!(
+        shards.start < shard_count,
+        "shard {} does not exist: there are {shard_count}",
+        shards.start
+    );
+    let outcomes = shards.map(|shard| fetch_outcome(context, shard, Instant::now()));
+    let mut outcomes = try_join_all(outcomes).await?;
+    outcomes.retain(|outcome| outcome.summary != RecoverySummary::default());
+    let texts = outcomes.iter().map(|outcome| format_outcome(context, outcome));
+    let text = texts.collect::<Result<Vec<_>, _>>()?.join("\n");
+    let items: Vec<_> = outcomes.iter().map(create_json).collect();
+    context.print_result(&json!({"recovered": items}), || match text.is_empty() {
+        true => "no recovery to report".into(),
+        false => text,
+    })?;
+    Ok(get_exit(&outcomes))
+}
+
+fn get_exit(outcomes: &[Outcome]) -> Exit {
+    let is_finished = outcomes.iter().all(|outcome| outcome.details.is_some());
+    if is_finished { Exit::Done } else { Exit::RetryLater }
+}
+
+async fn fetch_outcome(
+    context: &Context,
+    shard: ShardId,
+    deadline: Instant,
+) -> anyhow::Result<Outcome> {
+    let client = &context.client;
+    let status = loop {
+        let status = client.get_shard_status(shard).await?;
+        if status.summary.recovery.phase == RecoveryPhase::Open || Instant::now() >= deadline {
+            break status;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    let summary = status.summary.recovery;
+    let halted_pairs = status.pairs.iter().filter(|pair| pair.halted);
+    let halted_peers = halted_pairs.map(|pair| pair.peer).collect();
+    let mut outcome = Outcome { shard, summary, details: None, halted_peers, token_names: None };
+    if summary.phase == RecoveryPhase::Open {
+        match client.execute(shard, Operation::Ledger(LedgerOperation::GetRecoveryDetails)).await? {
+            Response::RecoveryDetails(details) => outcome.details = Some(details),
+            _ => bail!("shard {shard} sent no details of its recovery"),
+        }
+    }
+    if shard == CLUSTER_MAP_SHARD {
+        let map = client.fetch_map().await?;
+        let tokens = map.tokens.iter().filter(|token| !token.is_revoked);
+        outcome.token_names = Some(tokens.map(|token| token.name.clone()).collect());
+    }
+    Ok(outcome)
+}
+
+fn create_json(Outcome { shard, summary, details, halted_peers, token_names }: &Outcome) -> Value {
+    let shortfalls = details.as_ref().map(|details| {
+        let shortfalls = details.shortfalls.iter();
+        Vec::from_iter(
+            shortfalls
+                .map(|(account, amount)| json!({"account": account, "amount": amount.to_string()})),
+        )
+    });
+    json!({
+        "shard": shard,
+        "state": summary.phase.get_name(),
+        "halted_peers": halted_peers,
+        "intact_until": summary.last_intact_entry.map(|stamp| format_time(stamp.unix_ms)),
+        "replayed_credit_count": summary.replayed_credit_count,
+        "restored_debit_count": summary.restored_debit_count,
+        "shortfall": summary.shortfall.to_string(),
+        "shortfalls": shortfalls,
+        "recreated_accounts": details.as_ref().map(|details| &details.recreated_accounts),
+        "valid_tokens": token_names,
+    })
+}
+
+fn format_outcome(context: &Context, outcome: &Outcome) -> Result<String, std::fmt::Error> {
+    let Outcome { shard, summary, .. } = outcome;
+    let mut text = String::new();
+    let Some(details) = &outcome.details else {
+        let closure = summary.phase.describe_closure(*shard).unwrap_or_default();
+        let peers = format_list(outcome.halted_peers.iter().map(ShardId::to_string));
+        writeln!(text, "{closure}.\n  Not resumed yet with shards: {peers}")?;
+        writeln!(text, "  `bursa cluster recovery-report {shard}` shows the outcome.")?;
+        return Ok(text);
+    };
+    let RecoverySummary { replayed_credit_count, restored_debit_count, .. } = summary;
+    writeln!(text, "shard {shard} is open. From the other shards' histories, it has replayed")?;
+    writeln!(
+        text,
+        "{replayed_credit_count} credits and restored {restored_debit_count} debits with their ids. Not restored:"
+    )?;
+    let since = match summary.last_intact_entry {
+        Some(stamp) => format!("after {}", format_time(stamp.unix_ms)),
+        None => "after its old copy was taken".into(),
+    };
+    writeln!(
+        text,
+        "  - What it committed {since} and no other shard holds: transfers within the shard, debits \
+         that were not credited, rejections, cancels, freezes, new accounts and fees."
+    )?;
+    if summary.shortfall > 0 {
+        let shortfalls = details.shortfalls.iter().map(|(&account, &amount)| {
+            format!("{} for account {}", context.format_amount(amount), format_account(account))
+        });
+        writeln!(
+            text,
+            "  - The funds of some restored debits. The recovery account paid {}: {}.",
+            context.format_amount(summary.shortfall),
+            format_list(shortfalls)
+        )?;
+    }
+    if !details.recreated_accounts.is_empty() {
+        let accounts = format_list(details.recreated_accounts.iter().map(u64::to_string));
+        writeln!(text, "  - The external ids of these accounts, which exist again: {accounts}.")?;
+    }
+    if let Some(names) = &outcome.token_names {
+        let names = format_list(names.iter().map(|name| format!("{name:?}")));
+        writeln!(
+            text,
+            "  - Changes to nodes and tokens. If one of these tokens was revoked {since}, it is \
+             valid again and must be revoked again: {names}."
+        )?;
+    }
+    Ok(text)
+}
+
+fn format_list(items: impl ExactSizeIterator<Item = String>) -> String {
+    let hidden_count = items.len().saturating_sub(LISTED_COUNT_MAX);
+    let note = (hidden_count > 0).then(|| format!("and {hidden_count} more, which --json lists"));
+    Vec::from_iter(items.take(LISTED_COUNT_MAX).chain(note)).join(", ")
+}

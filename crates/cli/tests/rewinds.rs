@@ -1,0 +1,336 @@
+//! Shards on real nodes that lose committed entries. With 6 nodes, the two shards share no node.
+//! Account K is on shard K modulo 2.
+
+mod support;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bursa_client::create_transfer_id;
+use bursa_protocol::{
+    AccountId, Amount, NodeId, Role, ShardId, Transfer, TransferResult, Wait, get_external_id_shard,
+};
+use serde_json::json;
+use support::{TestCluster, TestDirectory, wait_until};
+
+const BALANCE: Amount = 100_000;
+const RECOVER: &str = "cluster recover-shard 1 --accept-data-loss --timeout 60s";
+
+/// Returns the cluster and the nodes of shard 1.
+fn start_cluster(node_count: usize) -> (TestCluster, [NodeId; 3]) {
+    let flags =
+        format!("--shards 2 --accounts 4 --initial-balance {BALANCE} --block-interval-ms 100");
+    let cluster = TestCluster::launch(TestDirectory::init_cluster(node_count, &flags));
+    let nodes = cluster.client.get_map().get_replica_nodes(1).try_into().unwrap();
+    (cluster, nodes)
+}
+
+fn create_transfers(from: AccountId, to: AccountId, amount: Amount, count: usize) -> Vec<Transfer> {
+    (0..count)
+        .map(|_| Transfer { id: create_transfer_id(), from, to, amount, max_fee: 0 })
+        .collect()
+}
+
+#[track_caller]
+fn settle(cluster: &TestCluster, transfers: &[Transfer]) -> Vec<TransferResult> {
+    let results =
+        cluster.block_on(cluster.client.transfer(transfers.to_vec(), Wait::Credited)).unwrap();
+    let unpaid = results.iter().find(|result| !matches!(result, TransferResult::Credited { .. }));
+    assert_eq!(unpaid, None);
+    results
+}
+
+#[track_caller]
+fn pay(cluster: &TestCluster, from: AccountId, to: AccountId, amount: Amount) -> Vec<Transfer> {
+    let transfers = create_transfers(from, to, amount, 1);
+    settle(cluster, &transfers);
+    transfers
+}
+
+#[track_caller]
+fn assert_replayed(cluster: &TestCluster, transfers: &[Transfer]) {
+    for result in settle(cluster, transfers) {
+        assert!(matches!(result, TransferResult::Credited { replayed: true, .. }), "{result:?}");
+    }
+}
+
+#[track_caller]
+fn assert_adjustment(cluster: &TestCluster, expected: i128) {
+    let audit = cluster.block_on(cluster.client.audit()).unwrap();
+    assert_eq!((audit.is_ok(), audit.recovery_adjustment), (true, expected), "{audit:?}");
+}
+
+/// Creates an account on shard 1.
+fn create_account(cluster: &TestCluster, prefix: &str) -> AccountId {
+    let keys = (0..).map(|index: u32| format!("{prefix}-{index}"));
+    let keys = keys.filter(|key| get_external_id_shard(key, 2) == 1).take(1).collect();
+    cluster.block_on(cluster.client.create_accounts(keys)).unwrap()[0].id
+}
+
+fn get_node_path(cluster: &TestCluster, node: NodeId, name: &str) -> PathBuf {
+    cluster.directory.get_data_directory().join(format!("node-{node}")).join(name)
+}
+
+fn copy_files(source: &Path, destination: &Path) {
+    fs::create_dir(destination).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
+    }
+}
+
+fn stop_nodes(cluster: &mut TestCluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
+}
+
+fn start_nodes(cluster: &mut TestCluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
+}
+
+/// Stops `nodes`, copies each one's `state` to `copy`, and starts them again.
+fn take_copies(cluster: &mut TestCluster, nodes: &[NodeId]) {
+    stop_nodes(cluster, nodes);
+    for &node in nodes {
+        copy_files(&get_node_path(cluster, node, "state"), &get_node_path(cluster, node, "copy"));
+    }
+    start_nodes(cluster, nodes);
+    wait_until_healthy(cluster);
+}
+
+/// Replaces each node's `state` with a copy of its `copy`.
+fn restore_copies(cluster: &mut TestCluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
+    for &node in nodes {
+        copy_files(&get_node_path(cluster, node, "copy"), &get_node_path(cluster, node, "state"));
+    }
+    start_nodes(cluster, nodes);
+}
+
+fn wait_until_healthy(cluster: &TestCluster) {
+    cluster.run_command("status --wait 60s").assert_code(0);
+}
+
+fn get_role(cluster: &TestCluster, node: NodeId, shard: ShardId) -> Option<Role> {
+    let status = cluster.block_on(cluster.client.get_node_status(node)).ok()?;
+    status.replicas.iter().find(|replica| replica.shard == shard).map(|replica| replica.role)
+}
+
+fn start_candidate(cluster: &mut TestCluster, node: NodeId) {
+    cluster.nodes.start_node(node).unwrap();
+    wait_until("the node campaigns", || get_role(cluster, node, 1) == Some(Role::Candidate));
+}
+
+/// Runs `work` without the last of `nodes`, which then is all that is left of shard 1.
+fn lose_work<T>(
+    cluster: &mut TestCluster,
+    nodes: [NodeId; 3],
+    work: impl FnOnce(&TestCluster) -> T,
+) -> T {
+    cluster.nodes.kill_node(nodes[2]).unwrap();
+    let result = work(cluster);
+    nodes[..2].iter().for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
+    start_candidate(cluster, nodes[2]);
+    result
+}
+
+#[test]
+fn a_payment_to_a_lost_account_reaches_no_other_customer() {
+    let (mut cluster, nodes) = start_cluster(6);
+    let lost = lose_work(&mut cluster, nodes, |cluster| {
+        let lost = create_account(cluster, "first");
+        pay(cluster, 0, lost, 1);
+        lost
+    });
+    let transfers = create_transfers(0, lost, 9, 1);
+    let results =
+        cluster.block_on(cluster.client.transfer(transfers.clone(), Wait::Saved)).unwrap();
+    assert!(matches!(results[..], [TransferResult::Saved { .. }]), "{results:?}");
+
+    assert_eq!(cluster.run_json(RECOVER, 0)["recovered"][0]["recreated_accounts"], json!([lost]));
+    let second = create_account(&cluster, "second");
+    cluster.run_json("cluster resume-pair 1 --all", 0);
+    assert_replayed(&cluster, &transfers);
+    pay(&cluster, 0, second, 5);
+    assert_eq!([lost, second].map(|account| cluster.get_balance(account)), [10, 5]);
+    assert_adjustment(&cluster, 0);
+}
+
+#[test]
+fn repeated_recoveries_keep_what_the_other_shard_holds_and_list_what_they_cannot() {
+    let (mut cluster, mut nodes) = start_cluster(6);
+    let mut transfers = lose_work(&mut cluster, nodes, |cluster| {
+        [pay(cluster, 1, 0, 700), pay(cluster, 0, 1, 30)].concat()
+    });
+    let report = &cluster.run_json(RECOVER, 0)["recovered"][0];
+    assert_eq!([&report["restored_debit_count"], &report["replayed_credit_count"]], [1, 1]);
+    assert_replayed(&cluster, &transfers);
+    start_nodes(&mut cluster, &nodes[..2]);
+    wait_until_healthy(&cluster);
+
+    nodes.rotate_left(1);
+    transfers.extend(lose_work(&mut cluster, nodes, |cluster| {
+        pay(cluster, 1, 3, 250);
+        pay(cluster, 3, 2, BALANCE + 250)
+    }));
+    cluster.run_command(RECOVER).assert_code(0).assert_contains("paid 2.50: 2.50 for account 3");
+    assert_replayed(&cluster, &transfers);
+    let balances = [0, 1, 2, 3].map(|account| cluster.get_balance(account));
+    assert_eq!(balances, [BALANCE + 670, BALANCE - 670, 2 * BALANCE + 250, 0]);
+    assert_adjustment(&cluster, 250);
+    let report = cluster.run_json("cluster recovery-report", 0);
+    assert_eq!(report["recovered"][0]["shortfalls"], json!([{"account": 3, "amount": "250"}]));
+    cluster.run_command("statement 3").assert_code(0).assert_contains("recovery");
+}
+
+#[test]
+fn a_restored_shard_saves_nothing_until_its_peers_are_back() {
+    let (mut cluster, nodes) = start_cluster(6);
+    let other_nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
+    take_copies(&mut cluster, &nodes);
+    let mut transfers = create_transfers(1, 0, 1, 5);
+    settle(&cluster, &transfers);
+    stop_nodes(&mut cluster, &other_nodes);
+    restore_copies(&mut cluster, &nodes);
+    wait_until("status explains the shard", || {
+        cluster.run_command("status").stdout.contains("shard 1 was recovered, and opens once")
+    });
+    transfers.extend(create_transfers(1, 0, 1, 20));
+    let client = cluster.client.with_timeout(Duration::from_millis(500));
+    let results = cluster.block_on(client.transfer(transfers.clone(), Wait::Saved)).unwrap();
+    assert!(
+        results.iter().all(|result| matches!(result, TransferResult::Unknown { .. })),
+        "{results:?}"
+    );
+
+    start_nodes(&mut cluster, &other_nodes);
+    settle(&cluster, &transfers);
+    assert_eq!([0, 1].map(|account| cluster.get_balance(account)), [BALANCE + 25, BALANCE - 25]);
+    assert_adjustment(&cluster, 0);
+
+    // The other shard must find the restored one's next leader too.
+    wait_until_healthy(&cluster);
+    let leader = cluster.get_leader(1);
+    cluster.nodes.kill_node(leader).unwrap();
+    pay(&cluster, 0, 1, 7);
+}
+
+/// Moving the original directories back leaves the files as they were, like a block-level rollback.
+#[test]
+fn a_rolled_back_shard_stops_at_first_contact_and_pays_everything_after_its_recovery() {
+    let (mut cluster, nodes) = start_cluster(6);
+    let other_nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
+    stop_nodes(&mut cluster, &nodes);
+    for node in nodes {
+        let [state, original] =
+            ["state", "original"].map(|name| get_node_path(&cluster, node, name));
+        fs::rename(&state, &original).unwrap();
+        copy_files(&original, &state);
+    }
+    start_nodes(&mut cluster, &nodes);
+    let mut transfers = create_transfers(1, 0, 1, 5);
+    settle(&cluster, &transfers);
+
+    stop_nodes(&mut cluster, &other_nodes);
+    for node in nodes {
+        cluster.nodes.wipe_node(node).unwrap();
+        let [state, original] =
+            ["state", "original"].map(|name| get_node_path(&cluster, node, name));
+        fs::rename(original, state).unwrap();
+    }
+    start_nodes(&mut cluster, &nodes);
+    transfers.extend(create_transfers(1, 0, 1, 20));
+    let results =
+        cluster.block_on(cluster.client.transfer(transfers[3..].to_vec(), Wait::Saved)).unwrap();
+    assert!(
+        results.iter().all(|result| matches!(result, TransferResult::Saved { .. })),
+        "{results:?}"
+    );
+    start_nodes(&mut cluster, &other_nodes);
+    wait_until("status explains the shard", || {
+        cluster.run_command("status").stdout.contains("shard 0 has seen it further ahead")
+    });
+    assert_eq!(cluster.run_json("status", 1)["shards"][1]["state"], "rewound");
+
+    cluster.run_json("cluster recover-shard --all --accept-data-loss --timeout 60s", 0);
+    assert_replayed(&cluster, &transfers);
+    assert_eq!([0, 1].map(|account| cluster.get_balance(account)), [BALANCE + 25, BALANCE - 25]);
+    assert_adjustment(&cluster, 0);
+    wait_until_healthy(&cluster);
+}
+
+#[test]
+fn a_restore_of_all_nodes_reuses_no_account_id_and_refuses_later_cursors() {
+    let (mut cluster, nodes) = start_cluster(3);
+    let get_cursor = |cluster: &TestCluster, cursor: &str| {
+        cluster.block_on(cluster.client.get_event_page(1, cursor, 100)).map(|page| page.next_cursor)
+    };
+    pay(&cluster, 1, 3, 1);
+    let early_cursor = get_cursor(&cluster, "").unwrap();
+    cluster.run_json("token create leaked --scope transfer", 0);
+    take_copies(&mut cluster, &nodes);
+    cluster.run_command("token revoke leaked").assert_code(0);
+    let mut ids = vec![create_account(&cluster, "first")];
+    for prefix in ["second", "third"] {
+        let late_cursor = get_cursor(&cluster, "").unwrap();
+        restore_copies(&mut cluster, &nodes);
+        ids.push(create_account(&cluster, prefix));
+        settle(&cluster, &create_transfers(1, 3, 1, 10));
+        let error = get_cursor(&cluster, &late_cursor).unwrap_err();
+        assert!(error.to_string().contains("does not match the history"), "{error}");
+        get_cursor(&cluster, &early_cursor).unwrap();
+    }
+    assert!(ids.is_sorted_by(|earlier, later| earlier < later), "{ids:?}");
+    wait_until_healthy(&cluster);
+    cluster.run_command("cluster recovery-report 0").assert_code(0).assert_contains("\"leaked\"");
+}
+
+#[test]
+fn the_later_of_two_recoveries_replaces_the_earlier() {
+    let (mut cluster, [first, second, third]) = start_cluster(6);
+    pay(&cluster, 1, 0, 1);
+    stop_nodes(&mut cluster, &[first, second, third]);
+    start_candidate(&mut cluster, first);
+    cluster.run_json(RECOVER, 0);
+    let mut transfers = pay(&cluster, 1, 0, 20);
+    stop_nodes(&mut cluster, &[first]);
+    cluster.nodes.start_node(second).unwrap();
+    wait_until("the second node has started", || {
+        cluster.run_command("cluster recover-shard 1").stderr.contains(&format!("on node {second}"))
+    });
+    wait_until("the second recovery succeeds", || cluster.run_command(RECOVER).code == 0);
+    transfers.extend(pay(&cluster, 1, 3, 300));
+
+    start_nodes(&mut cluster, &[first, third]);
+    wait_until_healthy(&cluster);
+    let roles = [first, second, third].map(|node| get_role(&cluster, node, 1));
+    assert!(roles.iter().filter(|&&role| role == Some(Role::Leader)).count() <= 1, "{roles:?}");
+    assert_replayed(&cluster, &transfers);
+    assert_eq!(cluster.get_balance(1), BALANCE - 321);
+}
+
+#[test]
+fn recover_shard_ranks_the_copies_by_their_whole_logs() {
+    let (mut cluster, [newer, older, erased]) = start_cluster(6);
+    for node in [older, newer] {
+        settle(&cluster, &create_transfers(1, 3, 1, 16_000));
+        wait_until_healthy(&cluster);
+        let event_count = cluster.block_on(cluster.client.get_shard_status(1)).unwrap().event_count;
+        wait_until("the node has every transfer", || {
+            let status = cluster.block_on(cluster.client.get_node_status(node)).unwrap();
+            status.replicas[0].event_count == event_count
+        });
+        take_copies(&mut cluster, &[node]);
+    }
+    cluster.nodes.wipe_node(erased).unwrap();
+    restore_copies(&mut cluster, &[newer, older]);
+    let mut plan = String::new();
+    wait_until("both copies are listed", || {
+        plan = cluster.run_command("cluster recover-shard 1").stderr;
+        plan.matches("shard 1 on node").count() == 2
+    });
+    let lines: Vec<_> = plan.lines().filter(|line| line.contains("shard 1 on node")).collect();
+    assert!(lines[0].starts_with(&format!("* shard 1 on node {newer}:")), "{plan}");
+    assert!(lines[0].contains(" 32000 events") && lines[1].contains(" 16000 events"), "{plan}");
+    wait_until("the recovery succeeds", || cluster.run_command(RECOVER).code == 0);
+    assert_eq!(cluster.get_balance(3), BALANCE + 32_000);
+}
