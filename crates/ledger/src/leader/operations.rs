@@ -1,6 +1,7 @@
 //! Every operation except transfers: validation, the writes that it needs, and its answer.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use bursa_protocol::*;
 
@@ -72,11 +73,6 @@ pub fn validate(
     };
     let check_account =
         |field, id: &AccountId| check_owner(field, id, get_shard(*id, config.shard_count));
-    let check_range = |field: &str, value: usize, range: std::ops::RangeInclusive<usize>| {
-        let (min, max) = (range.start(), range.end());
-        let error = || format!("{field} is {value}, but must be from {min} to {max}");
-        range.contains(&value).then_some(value).ok_or_else(error)
-    };
     let check_batch = |length| check_range("the batch length", length, 0..=BATCH_LENGTH_MAX);
     let last_shard = config.shard_count as usize - 1;
     match operation {
@@ -120,6 +116,17 @@ pub fn validate(
         GetBlocks { first_height: u64::MAX } => Ok(1),
         GetBlocks { .. } | Audit { .. } | GetRecoveryDetails => Ok(256),
     }
+}
+
+/// Returns `value` if it is in `range`.
+pub fn check_range(
+    field: &str,
+    value: usize,
+    range: RangeInclusive<usize>,
+) -> Result<usize, String> {
+    let (min, max) = (range.start(), range.end());
+    let error = || format!("{field} is {value}, but must be from {min} to {max}");
+    range.contains(&value).then_some(value).ok_or_else(error)
 }
 
 /// Adds the writes of operations to the entry that is being built.

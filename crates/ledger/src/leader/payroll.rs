@@ -2,6 +2,7 @@
 
 use bursa_protocol::*;
 
+use super::operations::check_range;
 use crate::entry::{AccountUpdate, Header};
 use crate::ledger::Ledger;
 use crate::payroll::{BatchKey, BatchRecord, BatchUpdate};
@@ -11,17 +12,13 @@ const EXPIRY_INTERVAL_BLOCKS: u64 = 64;
 
 /// Returns the request's weight against the intake limits. The caller checks the payer's shard.
 pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
-    let check_range = |field: &str, value: usize, min: usize, max: usize| {
-        let error = || format!("{field} is {value}, but must be from {min} to {max}");
-        (min..=max).contains(&value).then_some(value).ok_or_else(error)
-    };
     let check_name =
-        |field, name: &str, min| check_range(field, name.len(), min, PAYROLL_NAME_BYTES_MAX);
+        |field, name: &str, min| check_range(field, name.len(), min..=PAYROLL_NAME_BYTES_MAX);
     let is_list = matches!(request.action, PayrollAction::List { .. });
     check_name("the byte length of the batch name", &request.batch_name, usize::from(!is_list))?;
     match &request.action {
         PayrollAction::List { limit } => {
-            check_range("limit", *limit as usize, 1, PAYROLL_PAGE_LENGTH_MAX as usize)
+            check_range("limit", *limit as usize, 1..=PAYROLL_PAGE_LENGTH_MAX as usize)
         }
         PayrollAction::Check(opening) | PayrollAction::Open(opening) => {
             check_name("the byte length of normalized_name", &opening.normalized_name, 0)
@@ -32,7 +29,7 @@ pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
         {
             Err(format!("every transfer must be from the batch's payer, {}", request.payer))
         }
-        _ => check_range("the batch length", request.get_length(), 0, BATCH_LENGTH_MAX),
+        _ => check_range("the batch length", request.get_length(), 0..=BATCH_LENGTH_MAX),
     }
 }
 
