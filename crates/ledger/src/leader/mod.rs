@@ -348,11 +348,6 @@ impl Leader {
         }
     }
 
-    /// Returns [`Ledger::get_pairs`] with each source's backlog.
-    pub fn get_pairs(&self, ledger: &Ledger) -> Vec<PairStatus> {
-        ledger.get_pairs()
-    }
-
     /// Builds the next entry, which covers every message and read so far. No entry may be in
     /// flight.
     pub fn build_entry(&mut self, ledger: &Ledger, ids: &mut dyn IdIndex, now: Time) -> Vec<u8> {

@@ -137,7 +137,9 @@ impl Receiver {
     pub fn receive_delivery(&mut self, ledger: &Ledger, peer: ShardId, delivery: &Delivery) {
         self.due.insert(peer);
         let (link, pair) = (&mut self.links[peer as usize], &ledger.incoming[peer as usize]);
-        if link.is_unsynchronized && (link.is_contiguous(delivery) || pair.is_halted) {
+        // Only a leader's delivery is sure to cover everything that the source has committed.
+        let is_complete = delivery.demand.is_some() && link.is_contiguous(delivery);
+        if link.is_unsynchronized && (is_complete || pair.is_halted) {
             link.is_unsynchronized = false;
             self.unsynchronized_count -= 1;
         }
@@ -256,6 +258,12 @@ impl Receiver {
                 |link: &Inlink| link.shared_window > surplus_max && !is_demand_live(link, ledger);
             self.due
                 .extend(ledger.get_peers().filter(|&peer| has_surplus(&self.links[peer as usize])));
+        }
+        if self.unsynchronized_count > 0 {
+            // An idle source would otherwise never show that this shard has lost its credits.
+            let links = &self.links;
+            self.due
+                .extend(ledger.get_peers().filter(|&peer| links[peer as usize].is_unsynchronized));
         }
         Seal { base_fee: self.congestion.base_fee.unwrap_or(0) }
     }

@@ -95,6 +95,26 @@ fn a_source_sends_its_receipts_to_a_new_leader_without_waiting_for_an_entry() {
     assert_eq!(counts, [(0, 20)]);
 }
 
+#[test]
+fn a_new_leader_repeats_its_feedback_until_an_idle_source_reveals_a_lost_credit() {
+    for blocked_direction in [(0, 1), (1, 0)] {
+        let mut cluster = Cluster::new(2, QUOTA);
+        cluster.run_blocks(2);
+        let old_state = cluster.shards[0].clone();
+        cluster.execute_transfers(&[create_transfer(1, 1, 0, 1)], Wait::Credited);
+        cluster.run_blocks(2);
+        cluster.shards[0] = old_state;
+        cluster.network.blocked.insert(blocked_direction);
+        cluster.start_leader(0);
+        cluster.run_blocks(3);
+        cluster.network.blocked.clear();
+        cluster.run_blocks(10);
+        let is_halted = cluster.get_ledger(0).get_summary().halted_pair_count > 0;
+        let is_noticed = is_halted || cluster.get_balance(0) == BALANCE + 1;
+        assert!(is_noticed, "{blocked_direction:?}");
+    }
+}
+
 /// Eight sources flood shard 0, whose leader changes every `term_ticks`.
 #[test]
 fn the_bound_holds_from_the_save_through_any_number_of_elections() {

@@ -66,7 +66,7 @@ impl ShardExecutor {
             event_count: machine.history.get_event_count(),
             summary: machine.ledger.get_summary(),
             members: self.get_member_statuses(),
-            pairs: self.get_leader().expect("a read was confirmed").get_pairs(&machine.ledger),
+            pairs: machine.ledger.get_pairs(),
         }
     }
 
