@@ -35,9 +35,11 @@ impl Harness {
     }
 
     /// Recovers `shard` from its best running replica, as `recover-shard` does. Returns that node.
+    /// The command reaches only the members of the newest map.
     pub fn recover_shard(&mut self, shard: ShardId) -> Verdict<NodeId> {
         let replicas = self.get_replicas(shard).into_iter();
         let Some((node, _)) = replicas
+            .filter(|&(node, _)| self.cluster.get_map().is_member(node))
             .filter_map(|(node, replica)| Some((node, replica.get_recovery_rank()?)))
             .max_by_key(|&(_, rank)| rank)
         else {
