@@ -29,7 +29,7 @@ const CONFIG_METRICS: &[Metric<ClusterMap>] = &[
 
 #[rustfmt::skip]
 const NODE_METRICS: &[Metric<NodeStatus>] = &[
-    ("node_ready", Gauge, "Every local replica is caught up and has a leader.", |node| node.ready.into()),
+    ("node_ready", Gauge, "Every local replica is a committed, caught-up voter.", |node| node.ready.into()),
     ("disk_free_bytes", Gauge, "Free space on the state directory's file system.", |node| node.disk_free_bytes as f64),
     ("disk_used_bytes", Gauge, "Size of the state directory.", |node| node.process.disk_bytes as f64),
     ("disk_full", Gauge, "Free space is below the reserve.", |node| node.disk_full.into()),

@@ -3,10 +3,12 @@
 mod arrival;
 mod disks;
 mod failover;
+mod health;
 mod history;
 mod membership;
 mod planted_bugs;
 mod recovery;
+mod restores;
 mod rewinds;
 mod routing;
 mod scenario;
