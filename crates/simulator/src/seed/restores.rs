@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bursa_protocol::NodeId;
-use bursa_storage::{CopyMode, DiskImage, parse_segment_name};
+use bursa_storage::{CopyMode, Disk, DiskImage, split_segment_name};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -52,16 +52,18 @@ impl SeedRun {
         self.stop_and_restart(node, Stop::Kill);
         let disk = self.harness.cluster.get_disk(node);
         if selected_fraction < 1.0 {
-            // A snapshot without its segments is damage, which another fault covers.
-            let is_segment = |file: &str| parse_segment_name(file).is_some();
-            disk.copy_files(&image, CopyMode { deletes_others: false, ..mode }, is_segment);
-            disk.copy_files(&image, mode, |file| {
-                !is_segment(file) && self.rng.random_bool(selected_fraction)
-            });
-            self.harness.cluster.counters.add("paths/partial restores", 1);
-        } else {
-            disk.copy_files(&image, mode, |_| true);
+            // A snapshot may end up without its segments, which is damage.
+            let files = disk.list_files().expect("a memory disk lists its files");
+            let files = files.iter().map(String::as_str).chain(image.list_files());
+            for file in files.filter(|file| split_segment_name(file).is_some()) {
+                self.harness.checker.record_damaged_file(file.into());
+            }
         }
+        disk.copy_files(&image, mode, |_| self.rng.random_bool(selected_fraction));
+        self.harness
+            .cluster
+            .counters
+            .add("paths/partial restores", (selected_fraction < 1.0).into());
         self.harness.cluster.counters.add("paths/restores in place", mode.is_in_place.into());
         Ok(true)
     }
