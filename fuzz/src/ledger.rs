@@ -1,10 +1,11 @@
 //! Two shards that exchange transfers, without replication.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use bursa_ledger::{IdIndex, Leader, LeaderOptions, Ledger, Output, PairMessage};
 use bursa_protocol::{
-    LedgerConfig, LedgerOperation, Record, ShardId, Time, Transfer, TransferId, Wait,
+    LedgerConfig, LedgerOperation, Record, RecoveryPhase, ShardId, Time, Transfer, TransferId, Wait,
 };
 
 pub const CONFIG: LedgerConfig = LedgerConfig {
@@ -19,6 +20,7 @@ pub struct Shard {
     pub ledger: Ledger,
     leader: Leader,
     records: Records,
+    messages: Vec<PairMessage>,
     now: Time,
     request_count: u64,
 }
@@ -54,7 +56,14 @@ impl Shard {
     fn new(shard: ShardId) -> Self {
         let (ledger, now) = (Ledger::new(CONFIG, shard), Time::default());
         let leader = Leader::new(&ledger, LeaderOptions::default(), 1, now);
-        Self { ledger, leader, records: Records::default(), now, request_count: 0 }
+        Self {
+            ledger,
+            leader,
+            records: Records::default(),
+            messages: Vec::new(),
+            now,
+            request_count: 0,
+        }
     }
 
     pub fn submit(&mut self, operation: LedgerOperation) {
@@ -63,7 +72,26 @@ impl Shard {
     }
 
     pub fn receive(&mut self, peer: ShardId, message: PairMessage) {
-        self.leader.receive(&self.ledger, peer, message, self.now, &mut Output::default());
+        let mut output = Output::default();
+        self.leader.receive(&self.ledger, peer, message, self.now, &mut output);
+        self.take_output(output);
+    }
+
+    /// Runs the history reads of `output`, and keeps its messages for the next entry.
+    fn take_output(&mut self, mut output: Output) {
+        while let Some(read) = output.stream_reads.pop() {
+            let records = &self.records.0;
+            let Ok(page) = read.run(records.len() as u64, |indexes| {
+                Ok::<_, Infallible>(records[indexes.start as usize..indexes.end as usize].to_vec())
+            });
+            self.leader.complete_stream_read(&self.ledger, &read, Some(page), &mut output);
+        }
+        self.messages.extend(output.messages.into_iter().map(|(_, message)| message));
+    }
+
+    fn recover(&mut self) {
+        self.ledger.mark_recovered();
+        self.leader = Leader::new(&self.ledger, LeaderOptions::default(), 2, self.now);
     }
 
     /// Builds and applies an entry, which must be valid. Returns it and the messages that follow.
@@ -75,13 +103,22 @@ impl Shard {
         self.records.0.append(&mut records);
         let mut output = Output::default();
         self.leader.complete_entry(&self.ledger, self.now, &mut output);
-        (entry, output.messages.into_iter().map(|(_, message)| message).collect())
+        self.take_output(output);
+        (entry, std::mem::take(&mut self.messages))
     }
 }
 
+/// Shard 0 is recovered halfway from an early state, so the later steps are of its reconciliation.
 fn create_steps() -> Vec<Step> {
     let mut shards = [0, 1].map(Shard::new);
+    let mut backup = shards[0].clone();
     let create_step = |round: u64| {
+        if round == 1 {
+            backup = shards[0].clone();
+        } else if round == 8 {
+            shards[0] = Shard { now: shards[0].now, ..backup.clone() };
+            shards[0].recover();
+        }
         for (from, shard) in (0..).zip(&mut shards) {
             let id = |to| TransferId::from_u64_pair(round, to);
             let transfers =
@@ -103,7 +140,13 @@ fn create_steps() -> Vec<Step> {
         messages.iter().for_each(|message| shards[0].receive(1, message.clone()));
         Step { shard, entry, messages }
     };
-    (0..8).map(create_step).collect()
+    let steps = (0..32).map(create_step).collect();
+    let summary = shards[0].ledger.get_summary().recovery;
+    assert!(
+        summary.phase == RecoveryPhase::Open && summary.restored_debit_count > 0,
+        "{summary:?}"
+    );
+    steps
 }
 
 /// Returns one of the steps, which are built once.

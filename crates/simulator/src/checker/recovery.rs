@@ -59,6 +59,10 @@ impl Checker {
         }
         let recovery = self.recovery.as_mut().expect("it was just created");
         recovery.durable_events.remove(&shard);
+        for trace in recovery.replicas.values_mut() {
+            let is_on_shard = |account| self.model.get_shard(account) == shard;
+            trace.owed_payments.retain(|&(from, _, to, _)| !is_on_shard(from) && !is_on_shard(to));
+        }
         let known = recovery.losses.entry(shard).or_insert(loss);
         *known = loss.max(*known);
         Ok(())
