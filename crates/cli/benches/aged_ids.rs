@@ -2,9 +2,12 @@
 //!
 //! `cargo bench -p bursa --bench aged_ids -- [NODES] [MULTIPLE]...` ages one shard to each multiple
 //! in turn. The default is one node, at 10 and 100, which takes up to 7 GB under `target/`.
+//! It needs `fio`.
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
@@ -18,7 +21,7 @@ use bursa_server::{
     Host, InitOptions, LocalCluster, Tuning, find_free_base_port, get_node_directory, init_cluster,
     write_tuning,
 };
-use bursa_storage::{BLOCK_BYTES, Disk, OpenMode, OsDisk, parse_id_index_name};
+use bursa_storage::{Disk, OsDisk, parse_id_index_name};
 use futures::{StreamExt, TryStreamExt, stream};
 
 const CACHE_MIB: u64 = 16;
@@ -130,7 +133,7 @@ impl Bench {
         let before = self.get_leader_status().await?;
         let state = get_node_directory(&self.directory, before.node).join("state");
         let read_limit = measure_random_reads(&state)?;
-        let is_evicting = std::sync::Arc::new(AtomicBool::new(true));
+        let is_evicting = Arc::new(AtomicBool::new(true));
         let evictor = std::thread::spawn({
             let is_evicting = is_evicting.clone();
             move || evict_index_pages(&state, &is_evicting)
@@ -150,10 +153,11 @@ impl Bench {
         let count = FLOOD_ID_COUNT as f64;
         let page_reads = (after.id_index.page_reads - before.id_index.page_reads) as f64;
         println!(
-            "  {:.0} ids/s, {:.1} us of CPU and {:.3} page reads per id, {:.0}% of {read_limit:.0} reads/s, {} elections",
+            "  {:.0} ids/s, {:.1} us of CPU and {:.3} page reads per id, {:.0} bytes merged per id, {:.0}% of {read_limit:.0} reads/s, {} elections",
             count / seconds,
             (after.process.cpu_ms - before.process.cpu_ms) as f64 * 1e3 / count,
             page_reads / count,
+            (after.id_index.merged_bytes - before.id_index.merged_bytes) as f64 / count,
             100.0 * page_reads / seconds / read_limit,
             after.replicas[0].term - before.replicas[0].term,
         );
@@ -236,7 +240,7 @@ async fn probe_during(
     config: &bursa_client::ClientConfig,
     work: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<[Vec<Duration>; 2]> {
-    let is_running = std::sync::Arc::new(AtomicBool::new(true));
+    let is_running = Arc::new(AtomicBool::new(true));
     let start_payer = |from, create_id: fn() -> TransferId| {
         let (config, is_running) = (config.clone(), is_running.clone());
         tokio::spawn(async move {
@@ -263,49 +267,33 @@ fn summarize(mut latencies: Vec<Duration>) -> String {
     format!("p50 {median:.1?}, p99 {tail:.1?}")
 }
 
-fn list_index_files(state: &Path) -> anyhow::Result<Vec<String>> {
+fn list_index_files(state: &Path) -> anyhow::Result<Vec<PathBuf>> {
     let mut files = OsDisk::open(state)?.list_files()?;
     files.retain(|file| parse_id_index_name(file).is_some());
-    Ok(files)
+    Ok(files.into_iter().map(|file| state.join(file)).collect())
 }
 
 /// Without this, the kernel's page cache would hold the whole index.
 fn evict_index_pages(state: &Path, is_evicting: &AtomicBool) -> anyhow::Result<()> {
     while is_evicting.load(Relaxed) {
-        for name in list_index_files(state)? {
-            // A merge may have removed the file.
-            #[cfg(target_os = "linux")]
-            if let Ok(file) = File::open(state.join(name)) {
-                rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
-            }
+        // A merge may have removed a file.
+        #[cfg(target_os = "linux")]
+        for file in list_index_files(state)?.iter().flat_map(fs::File::open) {
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
         }
         std::thread::sleep(Duration::from_millis(50));
     }
     Ok(())
 }
 
-/// Returns the direct random reads per second that 64 threads get from the largest run.
+/// Returns the direct random reads per second that `fio` gets from the largest run.
 fn measure_random_reads(state: &Path) -> anyhow::Result<f64> {
-    const DURATION: Duration = Duration::from_secs(3);
-    #[repr(align(4096))]
-    struct Page([u8; BLOCK_BYTES]);
-
-    let get_length = |name: &String| fs::metadata(state.join(name)).map_or(0, |file| file.len());
-    let name = list_index_files(state)?.into_iter().max_by_key(get_length).context("no index")?;
-    let file = OsDisk::open(state)?.open_file(&name, OpenMode::Direct)?;
-    let (page_count, start) = (file.get_length()? / BLOCK_BYTES as u64, Instant::now());
-    let read_count = AtomicU64::new(0);
-    std::thread::scope(|scope| {
-        for _ in 0..64 {
-            scope.spawn(|| {
-                let mut page = Page([0; BLOCK_BYTES]);
-                while start.elapsed() < DURATION {
-                    let offset = rand::random_range(0..page_count) * BLOCK_BYTES as u64;
-                    file.read_at(offset, &mut page.0).expect("the page is in the file");
-                    read_count.fetch_add(1, Relaxed);
-                }
-            });
-        }
-    });
-    Ok(read_count.into_inner() as f64 / DURATION.as_secs_f64())
+    let get_length = |file: &PathBuf| fs::metadata(file).map_or(0, |metadata| metadata.len());
+    let file = list_index_files(state)?.into_iter().max_by_key(get_length).context("no index")?;
+    let options = "--name=limit --readonly --rw=randread --bs=4k --direct=1 --ioengine=libaio \
+        --iodepth=64 --time_based --runtime=5 --output-format=json --filename";
+    let output = Command::new("fio").args(options.split_whitespace()).arg(file).output();
+    let report: serde_json::Value =
+        serde_json::from_slice(&output.context("cannot run fio")?.stdout)?;
+    report["jobs"][0]["read"]["iops"].as_f64().context("fio reported no rate")
 }

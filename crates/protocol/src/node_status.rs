@@ -84,6 +84,8 @@ pub struct IdIndexStatus {
     pub lookups: u64,
     /// Pages that those lookups have read.
     pub page_reads: u64,
+    /// What merges have written since the process started.
+    pub merged_bytes: u64,
 }
 
 /// Inclusive upper bounds of the buckets of a [`LatencyHistogram`].

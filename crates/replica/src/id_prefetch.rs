@@ -16,11 +16,13 @@ use bursa_storage::{IdMatches, IdSearcher, StorageError};
 
 use self::fair_queue::FairQueue;
 
-/// Per lane. Enough to keep a disk busy between completions, and few enough that a new request
-/// waits for little but its own reads.
+/// Per lane. Enough to keep a disk busy between completions.
 const JOBS_MAX: usize = 4;
 
-/// The most ids that wait for a job. More displace the requests that would be served last.
+/// The most ids of a request in [`Lane::Small`].
+const SMALL_REQUEST_IDS_MAX: usize = 16;
+
+/// The most ids that wait in a lane. More displace the requests that would be served last.
 const QUEUED_IDS_MAX: usize = 1 << 18;
 
 /// Ids that no job has answered by then are unreadable. This also bounds how long a request keeps
@@ -36,15 +38,21 @@ pub struct IdPrefetch {
     requests: BTreeMap<u64, PendingRequest>,
     next_ticket: u64,
     /// Indexed by [`Lane`].
-    lanes: [LaneState; 2],
+    lanes: [LaneState; Lane::ALL.len()],
     finished: Vec<FinishedRequest>,
 }
 
-/// Each has its own queue and jobs, so that a slow archive delays only the ids that need it.
+/// Each has its own queue and jobs. So a small request waits for no job of large ones, and a slow
+/// archive delays only the ids that need it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    Disk,
+    Small,
+    Large,
     Archive,
+}
+
+impl Lane {
+    pub const ALL: [Self; 3] = [Self::Small, Self::Large, Self::Archive];
 }
 
 #[derive(Default)]
@@ -93,6 +101,7 @@ impl IdPrefetch {
         let ticket = self.next_ticket;
         self.next_ticket += 1;
         let (sender, indexes) = (ids[0].0, (0..ids.len() as u32).collect());
+        let lane = if ids.len() <= SMALL_REQUEST_IDS_MAX { Lane::Small } else { Lane::Large };
         let request = PendingRequest {
             id,
             operation,
@@ -103,9 +112,9 @@ impl IdPrefetch {
             prefetched: PrefetchedIds { first_event: u64::MAX, found: Vec::new() },
         };
         self.requests.insert(ticket, request);
-        self.lanes[Lane::Disk as usize].queue.push(sender, ticket, indexes);
-        while self.lanes[Lane::Disk as usize].queue.get_length() > QUEUED_IDS_MAX
-            && let Some(ticket) = self.lanes[Lane::Disk as usize].queue.get_last_ticket()
+        self.lanes[lane as usize].queue.push(sender, ticket, indexes);
+        while self.lanes[lane as usize].queue.get_length() > QUEUED_IDS_MAX
+            && let Some(ticket) = self.lanes[lane as usize].queue.get_last_ticket()
         {
             let PendingRequest { id, operation, .. } = self.remove_request(ticket);
             self.finished.push(FinishedRequest { id, operation, prefetched: None });
@@ -143,7 +152,7 @@ impl IdPrefetch {
         let mut answers: BTreeMap<usize, Option<PrefetchedId>> = BTreeMap::new();
         let mut errors = Vec::new();
         for (error, positions) in matches.failures {
-            if error.is_archived() && lane == Lane::Disk {
+            if error.is_archived() && lane != Lane::Archive {
                 answers.extend(positions.into_iter().map(|position| (position, None)));
                 continue;
             }

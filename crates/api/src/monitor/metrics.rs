@@ -50,6 +50,7 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
     ("history_cache_used_bytes", Gauge, "Filters and recent segments in the history cache.", |node| node.id_index.cache_used_bytes as f64),
     ("history_cache_required_bytes", Gauge, "The cache size at which every indexed id has a filter.", |node| node.id_index.cache_required_bytes as f64),
     ("id_index_bytes", Gauge, "Size on disk of the index of ids that are not time-ordered.", |node| node.id_index.disk_bytes as f64),
+    ("id_index_merged_bytes", Counter, "Bytes that merges of that index have written.", |node| node.id_index.merged_bytes as f64),
     ("id_lookups", Counter, "Transfer ids that were looked up in written history.", |node| node.id_index.lookups as f64),
     ("id_page_reads", Counter, "Pages that those lookups read.", |node| node.id_index.page_reads as f64),
     ("transfers_refused", Counter, "Attempts answered with retry_later.", |node| node.counters.transfers_refused as f64),

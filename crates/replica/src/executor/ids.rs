@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bursa_ledger::{PrefetchedIds, RequestId, get_transfer_ids};
 use bursa_protocol::{LedgerOperation, RequestError, Response};
-use bursa_storage::IdIndexOutcome;
+use bursa_storage::{IdIndexOutcome, StorageError, parse_id_index_name};
 
 use super::{RETRY_INTERVAL, ShardExecutor, ShardOutcome};
 use crate::JobClass;
@@ -77,7 +77,14 @@ impl ShardExecutor {
                 .map_or(Vec::new(), |leadership| leadership.id_prefetch.complete_job(outcome)),
         };
         errors.dedup_by_key(|error| error.to_string());
-        errors.iter().for_each(|error| self.record_read_error(error, context));
+        for error in errors {
+            match &error {
+                StorageError::Damaged { file, .. } if parse_id_index_name(file).is_some() => {
+                    tracing::warn!(shard = self.shard, %error, "rebuilding a part of the id index");
+                }
+                _ => self.record_read_error(&error, context),
+            }
+        }
     }
 
     fn poll_id_prefetch(&mut self, context: &NodeContext) {
@@ -85,7 +92,7 @@ impl ShardExecutor {
             return;
         };
         let (prefetch, history) = (&mut leadership.id_prefetch, &mut machine.history);
-        for lane in [Lane::Disk, Lane::Archive] {
+        for lane in Lane::ALL {
             while prefetch.can_start_job(lane) && history.is_id_index_loaded() {
                 let (mut searcher, mut class, mut permit) =
                     (history.get_id_searcher(), JobClass::Prefetch, None);

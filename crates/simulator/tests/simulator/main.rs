@@ -5,6 +5,7 @@ mod disks;
 mod failover;
 mod health;
 mod history;
+mod ids;
 mod membership;
 mod planted_bugs;
 mod recovery;

@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::time::Duration;
 
 use bursa_protocol::{Record, Transfer};
 use bursa_storage::{History, HistoryCache, HistoryOptions};
@@ -19,6 +20,14 @@ struct Shard {
     samples: Vec<Record>,
     append_timer: Timer,
     write_timer: Timer,
+    index_timer: Timer,
+}
+
+/// The two parts of a leader's check of ids.
+#[derive(Default)]
+struct IdTimers {
+    thread: Timer,
+    jobs: Timer,
 }
 
 impl Shard {
@@ -26,16 +35,16 @@ impl Shard {
         let ((directory, disk), cache) = (create_disk(), Arc::new(HistoryCache::new(cache_bytes)));
         let history =
             History::open(disk, cache.clone(), 0, 64, HistoryOptions::default(), None).unwrap();
-        let (samples, append_timer, write_timer) = Default::default();
-        Self { directory, cache, history, traffic, samples, append_timer, write_timer }
+        let (samples, append_timer, write_timer, index_timer) = Default::default();
+        Self { directory, cache, history, traffic, samples, append_timer, write_timer, index_timer }
     }
 
     /// With `id_timer`, checks the ids of each batch first, as a leader does.
-    fn append_batches(&mut self, batch_count: usize, mut id_timer: Option<&mut Timer>) {
+    fn append_batches(&mut self, batch_count: usize, mut id_timer: Option<&mut IdTimers>) {
         for _ in 0..batch_count {
             let records = self.traffic.create_batch();
             if let Some(timer) = &mut id_timer {
-                assert_eq!(self.count_settled(&records, timer), 0);
+                self.check_new_ids(&records, timer);
             }
             let batch = records.iter().copied().collect();
             self.append_timer.measure(|| self.history.append(self.traffic.stamp, &batch));
@@ -45,26 +54,27 @@ impl Shard {
                 self.history.complete_segment(Some(segment));
                 self.history.trim_id_tables(None);
                 while let Some(job) = self.history.take_id_index_job(u64::MAX) {
-                    self.history.complete_id_index_job(job.run()).unwrap();
+                    let outcome = self.index_timer.measure(|| job.run());
+                    self.history.complete_id_index_job(outcome).unwrap();
                 }
             }
         }
     }
 
-    fn count_settled(&mut self, records: &[Record], timer: &mut Timer) -> usize {
+    fn check_new_ids(&mut self, records: &[Record], timers: &mut IdTimers) {
         let transfers: Vec<Transfer> = records.iter().map(get_transfer).collect();
-        let mut found = Vec::new();
-        timer.measure(|| {
-            let ids = transfers.iter().map(|transfer| transfer.id);
-            let first_event = self.history.find_first_candidate(ids).unwrap_or_else(|| {
-                let ids: Vec<_> = records.iter().map(|record| (record.from, record.id)).collect();
-                let searcher = self.history.get_id_searcher();
-                assert!(searcher.find_ids(&ids).events.is_empty());
-                searcher.get_end_event()
-            });
-            self.history.find_settled(&transfers, first_event, &mut found)
+        let ids = transfers.iter().map(|transfer| transfer.id);
+        let first_event = timers.thread.measure(|| self.history.find_first_candidate(ids));
+        let first_event = first_event.unwrap_or_else(|| {
+            let ids: Vec<_> = records.iter().map(|record| (record.from, record.id)).collect();
+            let searcher = timers.thread.measure(|| self.history.get_id_searcher());
+            let matches = timers.jobs.measure(|| searcher.find_ids(&ids));
+            assert!(matches.events.is_empty() && matches.failures.is_empty());
+            searcher.get_end_event()
         });
-        found.len()
+        let mut found = Vec::new();
+        timers.thread.measure(|| self.history.find_settled(&transfers, first_event, &mut found));
+        assert_eq!(found, []);
     }
 
     fn print_write_cost(&self) {
@@ -113,28 +123,34 @@ fn get_batches_per_segment() -> usize {
 }
 
 pub fn run_ids() {
-    for (random_id_ratio, cache_mb, segment_count) in
-        [(0.0, 256, 200), (0.001, 256, 200), (1.0, 256, 200), (1.0, 172, 200)]
-    {
-        let mut shard = Shard::new(Traffic::new(random_id_ratio, 0.0), cache_mb << 20);
-        let (mut growing, mut steady, mut election) = <(Timer, Timer, Timer)>::default();
-        shard.append_batches((segment_count - 4) * get_batches_per_segment(), Some(&mut growing));
-        shard.append_batches(4 * get_batches_per_segment(), Some(&mut steady));
-        println!("ids, {random_id_ratio} random, {segment_count} segments, {cache_mb} MiB cache:");
+    const MEASURED_SEGMENT_COUNT: usize = 64;
+    for (random_id_ratio, cache_mib) in [(0.0, 256), (0.001, 256), (1.0, 256), (1.0, 16)] {
+        let mut shard = Shard::new(Traffic::new(random_id_ratio, 0.0), cache_mib << 20);
+        shard.append_batches((200 - MEASURED_SEGMENT_COUNT) * get_batches_per_segment(), None);
+        // The last segment stays one batch short, which is the most work for a new leader.
+        let batch_count = MEASURED_SEGMENT_COUNT * get_batches_per_segment() - 1;
+        let (mut timers, mut election) = <(IdTimers, IdTimers)>::default();
+        shard.index_timer = Timer::default();
+        shard.append_batches(batch_count, Some(&mut timers));
+        let id_count = (batch_count * BATCH_LENGTH) as f64;
+        let get_ns = |total: Duration| total.as_nanos() as f64 / id_count;
+        let status = shard.cache.get_status();
+        println!("ids, {random_id_ratio} random, 200 segments, {cache_mib} MiB cache:");
         println!(
-            "  find_settled: {:.0} ns per id at the end, using {} MiB; batches: {}",
-            steady.get_total().as_nanos() as f64 / (steady.samples.len() * BATCH_LENGTH) as f64,
-            shard.cache.get_status().cache_used_bytes >> 20,
-            growing.format_latency(),
+            "  per id: {:.0} ns on the shard's thread, {:.0} ns of CPU in lookups, {:.0} in merges, {:.4} page reads, {:.2} bytes",
+            get_ns(timers.thread.get_total()),
+            get_ns(timers.jobs.get_cpu_total()),
+            get_ns(shard.index_timer.get_cpu_total()),
+            status.page_reads as f64 / id_count,
+            status.disk_bytes as f64 / shard.history.get_event_count() as f64,
         );
         shard.history.release_id_tables();
-        shard.evict_page_cache();
         let records = shard.traffic.create_batch();
-        assert_eq!(shard.count_settled(&records, &mut election), 0);
+        shard.check_new_ids(&records, &mut election);
+        let longest_job = shard.index_timer.samples.iter().max().copied().unwrap_or_default();
         println!(
-            "  new leader: {:.1?}; calls: {}",
-            election.get_total(),
-            election.format_latency()
+            "  new leader: {:.1?}; longest index job: {longest_job:.1?}",
+            election.thread.get_total()
         );
     }
 }

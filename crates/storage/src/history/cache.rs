@@ -18,6 +18,7 @@ pub struct HistoryCache {
     index_bytes: AtomicU64,
     lookup_count: AtomicU64,
     page_read_count: AtomicU64,
+    merged_bytes: AtomicU64,
 }
 
 /// Each has its own limit, so that neither displaces the other.
@@ -55,12 +56,17 @@ impl HistoryCache {
             disk_bytes: self.index_bytes.load(Relaxed),
             lookups: self.lookup_count.load(Relaxed),
             page_reads: self.page_read_count.load(Relaxed),
+            merged_bytes: self.merged_bytes.load(Relaxed),
         }
     }
 
     pub(super) fn record_lookups(&self, id_count: usize, page_read_count: usize) {
         self.lookup_count.fetch_add(id_count as u64, Relaxed);
         self.page_read_count.fetch_add(page_read_count as u64, Relaxed);
+    }
+
+    pub(super) fn record_merge(&self, written_bytes: u64) {
+        self.merged_bytes.fetch_add(written_bytes, Relaxed);
     }
 
     /// Takes `bytes` of `pool` until the result is dropped, if they are free.

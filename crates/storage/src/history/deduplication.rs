@@ -74,7 +74,7 @@ impl History {
     pub fn trim_id_tables(&mut self, first_pinned_event: Option<u64>) {
         if let Some(tables) = &mut self.id_tables {
             let get_segment = |event| self.view.layout.locate_event(event).0;
-            let first_unindexed = self.merged.get_view().get_first_unindexed();
+            let first_unindexed = self.merged.get_view().get_newest_gap_start();
             tables.trim(
                 first_pinned_event.map_or(u64::MAX, get_segment),
                 first_unindexed.unwrap_or(u64::MAX),
@@ -90,6 +90,11 @@ impl History {
     /// Whether the first job has found the index on disk. Until then, a search reads every segment.
     pub fn is_id_index_loaded(&self) -> bool {
         self.merged.is_loaded()
+    }
+
+    /// Whether so many segments are not indexed that ids which are not ordered are slow to check.
+    pub fn is_id_index_behind(&self) -> bool {
+        self.merged.get_view().is_behind()
     }
 
     /// Returns the next job of the id index, unless one is outstanding. No job of a history that

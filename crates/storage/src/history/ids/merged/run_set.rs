@@ -185,6 +185,7 @@ impl RunSet {
             Progress::Unfinished(merge) => self.merges.push(*merge),
             Progress::Finished { inputs, output } => {
                 let is_new = !has_run(&inputs, &output);
+                self.cache.record_merge(if is_new { output.get_file_bytes() } else { 0 });
                 self.update_runs(|runs| {
                     runs.retain(|run| !has_run(&inputs, run));
                     runs.push(output);

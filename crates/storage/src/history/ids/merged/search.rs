@@ -13,8 +13,8 @@ use crate::history::segment::IndexKind;
 /// The ids that need a damaged page are searched segment by segment, in up to this many.
 const FALLBACK_SEGMENT_COUNT_MAX: u64 = 1024;
 
-/// With more segments in gaps, a lookup mostly reads their indexes, which a large batch shares.
-const GAP_SEGMENT_COUNT_MAX: u64 = 16;
+/// More than a busy shard writes while one index job runs.
+const GAP_SEGMENT_COUNT_MAX: u64 = 32;
 
 /// A merged index at one moment, in the order of [`IdClass::ALL`]. Cheap to clone.
 #[derive(Clone)]
@@ -31,17 +31,24 @@ impl MergedView {
         })
     }
 
-    /// Returns the first segment of the newest gaps.
     pub fn get_first_unindexed(&self) -> Option<u64> {
+        self.0.iter().flat_map(|set| &set.gaps).map(|gap| gap.segments.start).min()
+    }
+
+    /// Like `get_first_unindexed`, but ignores older gaps, such as those of a rebuild.
+    pub fn get_newest_gap_start(&self) -> Option<u64> {
         self.0.iter().filter_map(|set| set.gaps.iter().map(|gap| gap.segments.start).max()).min()
     }
 
-    /// Whether each id costs a page read of its own.
-    pub fn is_disk_bound(&self) -> bool {
+    /// Whether a lookup mostly reads the indexes of single segments.
+    pub fn is_behind(&self) -> bool {
         let gaps = self.0.iter().flat_map(|set| &set.gaps).filter(|gap| gap.damaged_run.is_none());
-        let gap_length: u64 = gaps.map(|gap| gap.segments.end - gap.segments.start).sum();
-        gap_length <= GAP_SEGMENT_COUNT_MAX
-            && self.0.iter().flat_map(|set| &set.runs).any(|run| run.filter.is_none())
+        gaps.map(|gap| gap.segments.end - gap.segments.start).sum::<u64>() > GAP_SEGMENT_COUNT_MAX
+    }
+
+    /// Whether each id costs a page read of its own. The indexes of gaps are read once per batch.
+    pub fn is_disk_bound(&self) -> bool {
+        !self.is_behind() && self.0.iter().flat_map(|set| &set.runs).any(|run| run.filter.is_none())
     }
 
     pub fn find_candidates(&self, probes: &[Probe], search: &mut Search) {

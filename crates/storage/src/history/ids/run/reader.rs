@@ -7,8 +7,9 @@ use super::{Run, RunFile, RunInfo};
 use crate::history::key::Probe;
 use crate::{BLOCK_BYTES, Disk, DiskFile, OpenMode, StorageError};
 
-/// The most reads that a search has in flight.
-const QUEUE_DEPTH: usize = 64;
+/// The most reads that a search has in flight. A few searches together nearly saturate a disk, and
+/// a deeper queue only delays the WAL's writes (journal/id-deduplication.md).
+const QUEUE_DEPTH: usize = 12;
 
 /// The most pages that a scan reads at once.
 const SCAN_PAGE_COUNT: u64 = 64;

@@ -1,0 +1,162 @@
+//! Requests whose ids only the disk can decide. The scenario's ids have no time, so all do.
+
+use std::time::Duration;
+
+use bursa_protocol::{
+    LedgerOperation, NodeId, Operation, RejectReason, Request, RequestError, Response, Transfer,
+    TransferId, TransferResult, UnknownReason, Wait,
+};
+use bursa_simulator::{Stop, create_transfer_operation};
+use bursa_storage::{Disk, parse_id_index_name, parse_segment_name};
+
+use crate::scenario::{INITIAL_BALANCE, Scenario, create_options};
+
+const SLOW_READ: Duration = Duration::from_millis(1500);
+
+/// Returns one shard without a cache, its leader, and settled transfers that fill many segments.
+fn create_aged_scenario() -> (Scenario, NodeId, Vec<Transfer>) {
+    let mut options = create_options(1, 3);
+    options.node.history_cache_bytes = 0;
+    let mut scenario = Scenario::with_options(options);
+    let settled = scenario.pay(0, 1, 400);
+    scenario.advance(Duration::from_secs(1));
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    (scenario, leader, settled)
+}
+
+fn create_ordered_transfer(scenario: &mut Scenario) -> Transfer {
+    let transfer = scenario.create_transfer(0, 1, 1);
+    let unix_ms = scenario.checker.model.get_settling_event((0, TransferId::from_u64_pair(1, 0)));
+    let unix_ms = unix_ms.unwrap().stamp.unix_ms + scenario.get_time().as_millis() as u64;
+    let id = TransferId::from_u64_pair(unix_ms << 16 | 0x7000, transfer.id.as_u64_pair().0);
+    Transfer { id, ..transfer }
+}
+
+fn wait_for_results(scenario: &mut Scenario, call: u64) -> Vec<TransferResult> {
+    scenario.wait_for_call(call).unwrap().get_results().into_iter().map(Option::unwrap).collect()
+}
+
+fn is_credited(result: &TransferResult, is_replayed: bool) -> bool {
+    matches!(*result, TransferResult::Credited { replayed, .. } if replayed == is_replayed)
+}
+
+#[test]
+fn a_slow_disk_delays_only_the_requests_that_need_it() {
+    let (mut scenario, leader, settled) = create_aged_scenario();
+    let term = scenario.get_replica(leader, 0).term;
+    scenario.cluster.set_read_delay(leader, SLOW_READ);
+    let (start, slow_call) =
+        (scenario.get_time(), scenario.send_transfers(&settled[..8], Wait::Saved));
+    for _ in 0..10 {
+        let transfer = create_ordered_transfer(&mut scenario);
+        assert!(is_credited(&scenario.submit_transfers(&[transfer])[0], false));
+    }
+    assert!(scenario.get_time() - start < SLOW_READ / 4);
+
+    assert!(
+        wait_for_results(&mut scenario, slow_call).iter().all(|result| is_credited(result, true))
+    );
+    assert!(scenario.get_time() - start >= SLOW_READ);
+    assert_eq!(scenario.get_replica(leader, 0).term, term);
+}
+
+#[test]
+fn the_transfers_of_a_prefetched_request_stay_in_order() {
+    let (mut scenario, ..) = create_aged_scenario();
+    let funding = scenario.create_transfer(3, 2, INITIAL_BALANCE);
+    let spending =
+        Transfer { from: 2, amount: 2 * INITIAL_BALANCE, ..create_ordered_transfer(&mut scenario) };
+    let results = scenario.submit_transfers(&[funding, spending]);
+    assert!(results.iter().all(|result| is_credited(result, false)), "{results:?}");
+}
+
+#[test]
+fn a_prefetch_does_not_hide_what_is_settled_before_its_use() {
+    let (mut scenario, leader, _) = create_aged_scenario();
+    let transfers = scenario.create_transfers(0, 1, 3);
+    scenario.cluster.set_read_delay(leader, SLOW_READ);
+    let (start, slow_call) =
+        (scenario.get_time(), scenario.send_transfers(&transfers, Wait::Saved));
+    scenario.advance(Duration::from_millis(10));
+    scenario.cluster.set_read_delay(leader, Duration::ZERO);
+
+    scenario.settle_transfers(&transfers[..1]);
+    let cancel = LedgerOperation::Cancel { from: 0, id: transfers[1].id };
+    scenario.execute(0, Operation::Ledger(cancel));
+    scenario.pay(0, 1, 400);
+    assert!(scenario.get_time() - start < SLOW_READ);
+
+    let results = wait_for_results(&mut scenario, slow_call);
+    let cancelled = TransferResult::Rejected { reason: RejectReason::Cancelled, replayed: true };
+    assert!(
+        is_credited(&results[0], true)
+            && results[1] == cancelled
+            && is_credited(&results[2], false)
+    );
+    scenario.assert_convergence();
+}
+
+#[test]
+fn a_page_that_no_replica_can_read_makes_only_its_transfers_unknown() {
+    let (mut scenario, leader, settled) = create_aged_scenario();
+    let term = scenario.get_replica(leader, 0).term;
+    for node in scenario.get_replica_nodes(0) {
+        let disk = scenario.cluster.get_disk(node).clone();
+        let mut files = disk.list_files().unwrap().into_iter();
+        let segment = files.find(|file| parse_segment_name(file).is_some()).unwrap();
+        // In the first block, which has the first 16 events.
+        disk.corrupt_file(&segment, |bytes| bytes[30] ^= 1).unwrap();
+        scenario.checker.record_damaged_file(segment);
+    }
+    let new = scenario.create_transfer(0, 1, 1);
+    let results = scenario.submit_transfers(&[settled[0], settled[20], new]);
+    assert!(matches!(results[0], TransferResult::Unknown { .. }), "{results:?}");
+    assert!(is_credited(&results[1], true) && is_credited(&results[2], false), "{results:?}");
+
+    let cancel = LedgerOperation::Cancel { from: 0, id: settled[0].id };
+    let call = scenario.send(0, Operation::Ledger(cancel));
+    let responses = scenario.wait_for_call(call).unwrap().responses;
+    assert!(
+        matches!(responses[..], [Response::Failed(RequestError::Unavailable(_))]),
+        "{responses:?}"
+    );
+    scenario.pay(0, 1, 100);
+    assert_eq!(scenario.get_replica(leader, 0).term, term);
+}
+
+#[test]
+fn a_disk_that_never_answers_makes_its_transfers_unknown_and_settles_none() {
+    let (mut scenario, leader, settled) = create_aged_scenario();
+    scenario.cluster.set_read_delay(leader, Duration::from_secs(3600));
+    let event_count = scenario.get_replica(leader, 0).event_count;
+    let transfers = vec![settled[0], scenario.create_transfer(0, 1, 1)];
+    // The scenario's client would give up before the leader does.
+    let operation = create_transfer_operation(transfers, Wait::Saved);
+    let response = scenario.request_node(leader, Request::Shard { shard: 0, operation }).unwrap();
+    let Response::Transfers(updates) = response else { panic!("the response is {response:?}") };
+    let unknown = TransferResult::Unknown { reason: UnknownReason::Timeout };
+    assert_eq!(updates.results, [(0, unknown), (1, unknown)]);
+    assert_eq!(scenario.get_replica(leader, 0).event_count, event_count);
+}
+
+#[test]
+fn every_replica_rebuilds_a_lost_index_and_a_new_leader_knows_every_id() {
+    let (mut scenario, leader, settled) = create_aged_scenario();
+    let nodes = scenario.get_replica_nodes(0);
+    for node in nodes {
+        scenario.cluster.stop_node(node, Stop::Kill);
+        let disk = scenario.cluster.get_disk(node);
+        let mut files = disk.list_files().unwrap();
+        files.retain(|file| parse_id_index_name(file).is_some());
+        assert!(files.len() >= 2, "node {node} has {files:?}");
+        files.iter().for_each(|file| disk.remove_file(file).unwrap());
+    }
+    nodes.into_iter().for_each(|node| scenario.cluster.start_node(node));
+    scenario.assert_replayed(&settled);
+    scenario.wait_until(|harness| {
+        let statuses = harness.get_node_statuses().into_iter().flatten();
+        statuses.filter(|status| status.ready && status.id_index.disk_bytes > 0).count() == 3
+    });
+    scenario.cluster.stop_node(leader, Stop::Kill);
+    scenario.assert_replayed(&settled);
+}
