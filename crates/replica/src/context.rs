@@ -30,6 +30,7 @@ const REPAIRS_MAX: usize = 2;
 
 /// Only the node changes it, so it does not reflect a replica's output until the node has taken
 /// that.
+#[derive(Clone)]
 pub struct NodeContext {
     pub node: NodeId,
     pub now: Time,
@@ -88,6 +89,11 @@ impl NodeContext {
 
     pub fn is_assigned(&self, shard: ShardId) -> bool {
         self.map.get_replica_nodes(shard).contains(&self.node)
+    }
+
+    /// Whether building or applying `entry_bytes` is worth a job.
+    pub fn is_large_step(&self, entry_bytes: usize) -> bool {
+        self.options.large_step_bytes.is_some_and(|bytes_min| entry_bytes >= bytes_min)
     }
 
     pub fn is_disk_full(&self) -> bool {

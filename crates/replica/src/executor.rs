@@ -21,6 +21,7 @@ mod repair;
 mod scrub;
 mod standby;
 mod status;
+mod summary;
 mod tokens;
 
 use std::mem;
@@ -47,6 +48,7 @@ use self::recovery::RecoveryCause;
 pub use self::scrub::ScrubTarget;
 use self::scrub::{ScrubCursor, ScrubOutcome};
 use self::standby::Standby;
+pub use self::summary::ExecutorSummary;
 use crate::context::NodeContext;
 use crate::file_scheduler::FileScheduler;
 use crate::message::{Report, ShardMessage};
@@ -167,9 +169,21 @@ pub enum ShardOutcome {
     StreamRead { read: StreamRead, result: Result<StreamPage, StorageError> },
 }
 
-impl ShardOutcome {
-    /// Returns the request that waits for this outcome.
+impl ShardInput {
+    /// Returns the request that waits for this input to be handled.
     pub fn get_request(&self) -> Option<RequestId> {
+        match self {
+            Self::Request { id, .. } | Self::CallerRequest { id, .. } | Self::Recover { id } => {
+                Some(*id)
+            }
+            Self::Completion(outcome) => outcome.get_request(),
+            _ => None,
+        }
+    }
+}
+
+impl ShardOutcome {
+    fn get_request(&self) -> Option<RequestId> {
         match self {
             Self::HistoryRead { request, .. } => Some(*request),
             Self::ArchiveNeeded(read) => read.request,
@@ -354,12 +368,16 @@ impl ShardExecutor {
         self.prune_repairs();
     }
 
-    /// Does what the inputs since the last call have made possible, except proposing an entry.
-    pub fn poll(&mut self, context: &NodeContext) {
+    /// The first part of a poll, which takes little time.
+    pub fn poll_consensus(&mut self, context: &NodeContext) {
         if self.state.is_active() {
             self.poll_early_campaign(context);
             self.process_ready(context);
         }
+    }
+
+    /// Does the rest of what the inputs have made possible, except proposing an entry.
+    pub fn poll_state(&mut self, context: &NodeContext) {
         self.apply_committed_entries(context);
         if self.state.is_active() {
             self.poll_leader_check(context);

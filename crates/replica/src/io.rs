@@ -8,7 +8,7 @@ use bursa_protocol::{ClusterMap, NodeId, Request, Response, ShardId};
 use bursa_storage::{StorageError, Wal, WalRecord};
 
 use crate::Packet;
-use crate::executor::ShardOutcome;
+use crate::executor::{ShardExecutor, ShardOutcome};
 
 #[derive(Debug)]
 pub enum Input {
@@ -25,10 +25,16 @@ pub enum Input {
         request: Request,
     },
     Completion(Completion),
-    /// The share of recent time in which the driver was not waiting.
-    Load {
-        busy_percent: u8,
-    },
+    Load(Load),
+}
+
+/// The shares of recent time in which the node's threads were busy.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    /// Of the thread that calls the node.
+    pub core_permille: u32,
+    /// Summed over the threads that run jobs of [`JobClass::Shard`].
+    pub worker_permille: u32,
 }
 
 /// Effects carry no ordering duties: the node emits one only once what it reveals is durable.
@@ -60,6 +66,8 @@ pub enum Lane {
 pub enum JobClass {
     /// On the commit path. At most one is outstanding.
     Wal,
+    /// A large step of one shard, which blocks on nothing. At most one per shard is outstanding.
+    Shard,
     Background,
     Read,
     /// A search for the ids of transfers, which wait for it.
@@ -103,6 +111,10 @@ pub(crate) enum Outcome {
     MapFileWritten {
         version: u64,
         result: Result<(), StorageError>,
+    },
+    StepDone {
+        shard: ShardId,
+        executor: Box<ShardExecutor>,
     },
     Answer {
         request: RequestId,

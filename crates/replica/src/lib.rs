@@ -27,15 +27,15 @@ mod repairer;
 mod replica_state;
 mod router;
 mod scrub_pacer;
+mod slot;
 mod snapshot;
 mod state_machine;
 mod stored_map;
 mod wal_queue;
 mod wal_record;
 mod wal_writer;
-mod workers;
 
-pub use io::{Completion, Effect, Input, Job, JobClass, Lane};
+pub use io::{Completion, Effect, Input, Job, JobClass, Lane, Load};
 pub use message::{PACKET_BYTES_MAX, PEER_PROTOCOL_VERSION, Packet};
 pub use node::{Node, create_state};
 pub use options::{NodeConfig, NodeOptions, OpenStore, Routing, ScrubOptions};

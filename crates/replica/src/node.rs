@@ -4,9 +4,10 @@ mod history;
 mod maintenance;
 mod messages;
 mod open;
+mod scheduler;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,28 +16,21 @@ use bursa_protocol::{
     ClusterMap, NodeId, NodeStatus, ProcessUsage, Request, RequestError, Response, ShardId, Time,
 };
 use bursa_storage::{HistoryView, StorageError};
-use rand::Rng;
-use rayon::ThreadPool;
 
 use self::history::HistoryState;
 pub use self::open::create_state;
 use crate::boot::Boot;
-use crate::executor::{ShardExecutor, ShardInput, StoredReplica};
+use crate::executor::{ExecutorSummary, ShardInput};
 use crate::host::Host;
 use crate::io::Outcome;
 use crate::pacer::Pacer;
-use crate::raft_types::draw_replica_id;
-use crate::workers::run_steps;
+
+use crate::slot::ExecutorSlot;
 use crate::{Effect, Input};
-
-/// Bounds the time of one poll, and so the delay of heartbeats, under overload.
-const PROPOSED_BYTES_PER_POLL: usize = 1 << 20;
-
-const PARALLEL_BUILDS_MAX: usize = 12;
 
 pub struct Node {
     host: Host,
-    replicas: BTreeMap<ShardId, ShardExecutor>,
+    replicas: BTreeMap<ShardId, ExecutorSlot>,
     boot: Boot,
     pacer: Pacer,
     history: HistoryState,
@@ -50,6 +44,8 @@ pub struct Node {
     stored_map_version: u64,
     /// The version of the map that was last pushed to the Raft peers.
     pushed_map_version: u64,
+    /// A peer has proven a rollback, which a replica has yet to be told of.
+    is_rolling_back: bool,
     is_writing_map: bool,
     is_measuring_disk: bool,
     fatal_error: Option<StorageError>,
@@ -67,7 +63,7 @@ impl Node {
                 }
             }
             Input::Completion(completion) => self.complete_job(*completion.0),
-            Input::Load { busy_percent } => self.pacer.record_load(busy_percent),
+            Input::Load(load) => self.pacer.record_load(load),
         }
     }
 
@@ -95,7 +91,7 @@ impl Node {
         let get_needed_position = || {
             self.replicas
                 .values()
-                .map(ShardExecutor::get_needed_wal_position)
+                .map(ExecutorSlot::get_needed_wal_position)
                 .min()
                 .unwrap_or(u64::MAX)
         };
@@ -114,106 +110,19 @@ impl Node {
         Ok(())
     }
 
-    fn poll_replicas(&mut self, now: Duration) {
-        let workers = self.get_active_workers();
-        let context = &self.host.context;
-        run_steps(
-            workers.as_deref(),
-            &mut self.replicas.values_mut().collect::<Vec<_>>(),
-            |replica| replica.estimate_applicable_bytes(),
-            |replica| replica.poll(context),
-        );
-        for (&shard, replica) in &mut self.replicas {
-            self.host.take_output(shard, &mut replica.output);
-        }
-        while !self.host.loopback.is_empty() {
-            for message in mem::take(&mut self.host.loopback) {
-                self.receive_routed_message(self.host.context.node, message);
-            }
-        }
-        for shard in mem::take(&mut self.host.leader_changes) {
-            self.broadcast(|| ShardInput::LeaderChange(shard));
-        }
-        self.propose_entries(now);
-    }
-
-    /// Workers cost more CPU in total, so they run only while the core thread cannot keep up.
-    fn get_active_workers(&self) -> Option<Arc<ThreadPool>> {
-        self.host.context.options.workers.clone().filter(|_| self.pacer.is_core_saturated())
-    }
-
-    /// Passes `input` to the replica of `shard`, if the node has one.
-    fn dispatch(&mut self, shard: ShardId, input: ShardInput) {
-        if let Some(replica) = self.replicas.get_mut(&shard) {
-            replica.handle(input, &self.host.context);
-            self.host.take_output(shard, &mut replica.output);
-            if replica.is_deleted() {
-                self.replicas.remove(&shard);
-            }
-        }
-    }
-
-    fn broadcast(&mut self, create_input: impl Fn() -> ShardInput) {
-        for shard in self.replicas.keys().copied().collect::<Vec<_>>() {
-            self.dispatch(shard, create_input());
-        }
-    }
-
-    /// Without `stored`, the replica starts empty.
-    fn add_replica(&mut self, shard: ShardId, stored: Option<StoredReplica>) {
-        let Host { context, rng, .. } = &mut self.host;
-        let stored = stored.unwrap_or_else(|| {
-            StoredReplica::create_empty(draw_replica_id(context.node, rng), context)
-        });
-        let mut replica = ShardExecutor::new(shard, stored, rng.random(), context);
-        self.host.take_output(shard, &mut replica.output);
-        self.replicas.insert(shard, replica);
-    }
-
-    /// Lets each leader propose an entry. A large round takes several polls.
-    fn propose_entries(&mut self, now: Duration) {
-        let workers = self.get_active_workers();
-        let (host, next_round, mut proposed_bytes) = (&mut self.host, self.pacer.next_round, 0);
-        let mut leaders: Vec<_> = (self.replicas.range_mut(self.round_cursor.unwrap_or(0)..))
-            .filter(|(_, replica)| {
-                replica
-                    .get_next_entry_time(next_round, &host.context)
-                    .is_some_and(|time| time <= now)
-            })
-            .collect();
-        let group_length = if workers.is_some() { PARALLEL_BUILDS_MAX } else { 1 };
-        for group in leaders.chunks_mut(group_length) {
-            if proposed_bytes >= PROPOSED_BYTES_PER_POLL {
-                self.round_cursor = Some(*group[0].0);
-                return;
-            }
-            let entry_sizes = run_steps(
-                workers.as_deref(),
-                group,
-                |(_, replica)| replica.get_last_entry_bytes(),
-                |(_, replica)| replica.propose_entry(&host.context),
-            );
-            proposed_bytes += entry_sizes.iter().sum::<usize>();
-            for (shard, replica) in group {
-                host.take_output(**shard, &mut replica.output);
-            }
-        }
-        if (self.round_cursor.take().is_some() || proposed_bytes > 0) && now >= next_round {
-            self.pacer.record_round(now);
-        }
-    }
-
     /// Returns the monotonic time at which to call [`Self::poll`] if no input arrives.
     pub fn get_deadline(&self) -> Duration {
-        let host = &self.host;
-        let replicas = self.replicas.values().filter(|_| self.boot.is_running());
-        let replica_deadlines = replicas.flat_map(|replica| {
-            let entry_time = replica.get_next_entry_time(self.pacer.next_round, &host.context);
-            entry_time.into_iter().chain(replica.get_deadline(&host.context))
-        });
-        let flush_time = (!host.outbox.is_empty()).then_some(self.pacer.next_flush);
-        let round_time = self.round_cursor.map(|_| Duration::ZERO);
-        replica_deadlines.chain(flush_time).chain(round_time).fold(self.next_tick, Duration::min)
+        let flush_time = (!self.host.outbox.is_empty()).then_some(self.pacer.next_flush);
+        self.get_replica_deadlines().chain(flush_time).fold(self.next_tick, Duration::min)
+    }
+
+    /// Returns the monotonic time before which only a full entry is built.
+    pub fn get_next_round(&self) -> Duration {
+        self.pacer.next_round
+    }
+
+    fn get_summaries(&self) -> Vec<ExecutorSummary> {
+        self.replicas.values().map(|slot| slot.get_summary(&self.host.context)).collect()
     }
 
     fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), RequestError> {
@@ -228,12 +137,6 @@ impl Node {
             )));
         }
         match request {
-            Request::Shard { shard, .. } | Request::Forwarded { shard, .. }
-                if !self.replicas.contains_key(&shard) =>
-            {
-                let leader = Some(self.host.context.router.get_leader(shard).node);
-                return Err(RequestError::NotLeader { leader });
-            }
             Request::Shard { shard, operation } => {
                 self.dispatch(shard, ShardInput::Request { id, operation })
             }
@@ -299,21 +202,19 @@ impl Node {
                     .inspect_err(|error| tracing::warn!(%error, "measuring free space failed"))
                     .ok();
             }
-            Outcome::Shard { shard, outcome } if self.replicas.contains_key(&shard) => {
+            Outcome::Shard { shard, outcome } => {
                 self.dispatch(shard, ShardInput::Completion(outcome))
             }
-            // The replica was deleted while the job ran.
-            Outcome::Shard { outcome, .. } => {
-                if let Some(id) = outcome.get_request() {
-                    host.fail_request(id, RequestError::NotLeader { leader: None });
-                }
-            }
+            Outcome::StepDone { shard, executor } => self.complete_step(shard, executor),
         }
     }
 
     pub fn get_status(&self, now: Time) -> NodeStatus {
         let host = &self.host;
-        let is_ready = |shard| self.replicas.get(&shard).is_some_and(ShardExecutor::is_ready);
+        let summaries = self.get_summaries();
+        let is_ready = |shard| {
+            summaries.iter().any(|summary| summary.status.shard == shard && summary.is_ready)
+        };
         NodeStatus {
             node: host.context.node,
             ready: self.boot.is_running()
@@ -328,9 +229,9 @@ impl Node {
             save_latency: host.save_latency,
             credit_latency: host.credit_latency,
             process: ProcessUsage::default(),
-            history: self.get_history_status(),
+            history: self.get_history_status(&summaries),
             id_index: host.context.store.cache.get_status(),
-            replicas: self.replicas.values().map(ShardExecutor::get_status).collect(),
+            replicas: summaries.into_iter().map(|summary| summary.status).collect(),
         }
     }
 
@@ -339,7 +240,7 @@ impl Node {
     pub fn is_in_contact(&self) -> bool {
         let context = &self.host.context;
         let is_reachable = |(node, _)| context.peers.get(node).is_reachable(context.get_time());
-        self.replicas.values().any(ShardExecutor::is_ready)
+        self.replicas.values().any(ExecutorSlot::is_ready)
             || self.replicas.is_empty() && context.map.get_members().any(is_reachable)
     }
 
@@ -352,14 +253,19 @@ impl Node {
         !self.host.is_map_unverified
     }
 
+    /// Whether a job has the replica of `shard`, whose ledger and history are then unavailable.
+    pub fn is_running_step(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).is_some_and(|slot| slot.get_executor().is_none())
+    }
+
     /// Returns the local replica's applied state, which may be stale.
     pub fn get_ledger(&self, shard: ShardId) -> Option<&Ledger> {
-        Some(&self.replicas.get(&shard)?.get_machine()?.ledger)
+        Some(&self.replicas.get(&shard)?.get_executor()?.get_machine()?.ledger)
     }
 
     /// Returns the local replica's applied history, which may be stale.
     pub fn get_history(&self, shard: ShardId) -> Option<HistoryView> {
-        Some(self.replicas.get(&shard)?.get_machine()?.history.get_view())
+        Some(self.replicas.get(&shard)?.get_executor()?.get_machine()?.history.get_view())
     }
 
     /// Starts handing the leaderships over. That is done when [`Self::is_leading`] is false.
@@ -370,6 +276,6 @@ impl Node {
 
     /// Whether the node leads a shard that another node could lead.
     pub fn is_leading(&self) -> bool {
-        self.replicas.values().any(ShardExecutor::can_hand_over)
+        self.get_summaries().iter().any(|summary| summary.can_hand_over)
     }
 }

@@ -7,7 +7,7 @@ use std::{fmt, io};
 use bursa_ledger::LeaderOptions;
 use bursa_protocol::{ClusterMap, NodeId};
 use bursa_storage::{HistoryOptions, ObjectStore, WalOptions};
-use rayon::ThreadPool;
+
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug)]
@@ -40,9 +40,9 @@ pub struct NodeOptions {
     /// The time between rounds of log entries. `None` adapts it to load and cluster size.
     pub entry_interval: Option<Duration>,
     pub routing: Routing,
-    /// Threads on which the replicas build and apply large entries side by side, while the core
-    /// thread is saturated. See journal/performance.md.
-    pub workers: Option<Arc<ThreadPool>>,
+    /// Entries of at least this size are built and applied by jobs of `JobClass::Shard`. Absent if
+    /// the driver has no core for such jobs.
+    pub large_step_bytes: Option<usize>,
     /// Messages between two shards that this node leads leave as packets to itself. Only for the
     /// simulator, which can then delay them like those of every other pair.
     pub sends_to_self: bool,
@@ -96,7 +96,7 @@ impl Default for NodeOptions {
             entry_interval: None,
             sends_to_self: false,
             routing: Routing::Automatic,
-            workers: None,
+            large_step_bytes: None,
             dead_node_timeout: Duration::from_secs(300),
             scrub: ScrubOptions::default(),
             open_store: OpenStore(Arc::new(|_| Err(io::ErrorKind::Unsupported.into()))),

@@ -1,49 +1,34 @@
 //! Decides when the node's leaders build entries.
 //!
 //! They all do so together, in a round, so that one WAL write and one packet per peer carry the
-//! entries of every shard. Frequent rounds cut latency; rare ones cut the cost per transfer.
+//! entries of every shard. Frequent rounds cut latency; rare ones cut the cost per transfer. The
+//! interval follows the time that the node's threads are measured to be busy, so it suits fast and
+//! slow machines alike. See journal/pacing.md.
 
 use std::time::Duration;
 
-use crate::executor::TICK_INTERVAL;
+use crate::Load;
 
-const INTERVAL_MIN: Duration = Duration::from_millis(3);
+/// A round costs packets to and from every peer.
+const INTERVAL_PER_PEER: Duration = Duration::from_micros(400);
+const INTERVAL_MIN: Duration = Duration::from_millis(1);
 
-/// Up to this many peers, packets are too few to be worth delaying.
-const SMALL_PEER_COUNT: u32 = 8;
-
-/// On larger clusters a round costs packets to and from every peer, at up to 150 µs each.
-const INTERVAL_PER_PEER: Duration = Duration::from_millis(6);
+/// What each core that the shards keep busy adds to the interval.
+const INTERVAL_PER_BUSY_CORE: Duration = Duration::from_millis(5);
 
 /// A cross-shard transfer takes three rounds and up to four flushes, which must fit in 4 blocks.
 const ROUNDS_PER_BLOCK_MIN: u32 = 5;
 
-/// Above this load the interval grows. On a small cluster, the short rounds of light traffic keep
-/// the core a third busy by themselves.
-const BUSY_PERCENT_THRESHOLD: u32 = 20;
-const SMALL_BUSY_PERCENT_THRESHOLD: u32 = 45;
-
-/// What full load adds to the interval, in multiples of its idle length.
-const GROWTH_AT_FULL_LOAD: u32 = 20;
-
-/// From this load on, the node uses its worker threads.
-const SATURATED_PERCENT: u32 = 65;
-
-/// A round's wake-ups and pair messages mostly cost other threads and nodes, so the core's own load
-/// understates them. The interval therefore also follows the records that the node applies.
-const RECORDS_PER_SECOND_LOW: f64 = 400_000.0;
-const RECORDS_PER_SECOND_HIGH: f64 = 2_800_000.0;
-const INTERVAL_AT_HIGH_RATE: Duration = Duration::from_millis(40);
+/// Up to this many peers, packets are too few to be worth delaying.
+const SMALL_PEER_COUNT: u32 = 8;
 
 pub struct Pacer {
     fixed_interval: Option<Duration>,
     interval_max: Duration,
     /// A moving average.
-    busy_percent: u32,
-    /// A moving average, with the time and the total of its last sample.
-    records_per_second: f64,
-    last_sample: (Duration, u64),
+    load: Load,
     peer_count: u32,
+    pub last_round: Duration,
     pub next_round: Duration,
     pub next_flush: Duration,
 }
@@ -53,10 +38,9 @@ impl Pacer {
         Self {
             fixed_interval,
             interval_max: (block_interval / ROUNDS_PER_BLOCK_MIN).max(INTERVAL_MIN),
-            busy_percent: 0,
-            records_per_second: 0.0,
-            last_sample: (Duration::ZERO, 0),
+            load: Load::default(),
             peer_count: 0,
+            last_round: Duration::ZERO,
             next_round: Duration::ZERO,
             next_flush: Duration::ZERO,
         }
@@ -66,41 +50,24 @@ impl Pacer {
         self.peer_count = peer_count;
     }
 
-    pub fn record_load(&mut self, busy_percent: u8) {
-        self.busy_percent = (3 * self.busy_percent + u32::from(busy_percent)) / 4;
+    pub fn record_load(&mut self, load: Load) {
+        let update = |average: &mut u32, sample: u32| *average = (3 * *average + sample) / 4;
+        update(&mut self.load.core_permille, load.core_permille.min(1000));
+        update(&mut self.load.worker_permille, load.worker_permille);
     }
 
-    /// Takes the total of the node's replicas, which jumps when one is installed or removed.
-    pub fn record_event_count(&mut self, event_count: u64, now: Duration) {
-        let (last_time, last_count) = std::mem::replace(&mut self.last_sample, (now, event_count));
-        let elapsed = (now - last_time).max(TICK_INTERVAL);
-        let rate = event_count.saturating_sub(last_count) as f64 / elapsed.as_secs_f64();
-        let average = (3.0 * self.records_per_second + rate) / 4.0;
-        self.records_per_second = average.min(RECORDS_PER_SECOND_HIGH);
-    }
-
-    pub fn is_core_saturated(&self) -> bool {
-        self.busy_percent >= SATURATED_PERCENT
-    }
-
-    fn get_rate_interval(&self) -> Duration {
-        let excess = (self.records_per_second - RECORDS_PER_SECOND_LOW).max(0.0);
-        INTERVAL_AT_HIGH_RATE.mul_f64(excess / (RECORDS_PER_SECOND_HIGH - RECORDS_PER_SECOND_LOW))
-    }
-
+    /// Grows with the busy cores, and without bound as the core thread runs out of idle time.
     pub fn get_interval(&self) -> Duration {
-        let (idle_interval, threshold) = match self.peer_count {
-            ..=SMALL_PEER_COUNT => (INTERVAL_MIN, SMALL_BUSY_PERCENT_THRESHOLD),
-            count => (INTERVAL_PER_PEER * count, BUSY_PERCENT_THRESHOLD),
-        };
-        let excess_percent = self.busy_percent.saturating_sub(threshold);
-        let interval = idle_interval
-            + idle_interval * GROWTH_AT_FULL_LOAD * excess_percent / (100 - threshold);
-        self.fixed_interval.unwrap_or(interval.max(self.get_rate_interval()).min(self.interval_max))
+        let Load { core_permille, worker_permille } = self.load;
+        let unloaded = (INTERVAL_PER_PEER * self.peer_count).max(INTERVAL_MIN)
+            + INTERVAL_PER_BUSY_CORE * (core_permille + worker_permille) / 1000;
+        let idle_permille = (1000 - core_permille).max(1);
+        let interval = unloaded * 1_000_000 / idle_permille.pow(2);
+        self.fixed_interval.unwrap_or(interval.min(self.interval_max))
     }
 
     pub fn record_round(&mut self, now: Duration) {
-        self.next_round = now + self.get_interval();
+        (self.last_round, self.next_round) = (now, now + self.get_interval());
     }
 
     pub fn record_flush(&mut self, now: Duration) {
@@ -114,15 +81,20 @@ impl Pacer {
 mod tests {
     use super::*;
 
+    fn get_interval(peer_count: u32, core_permille: u32, worker_permille: u32) -> Duration {
+        let mut pacer = Pacer::new(None, Duration::from_millis(500));
+        pacer.set_peer_count(peer_count);
+        (0..100).for_each(|_| pacer.record_load(Load { core_permille, worker_permille }));
+        pacer.get_interval()
+    }
+
     #[test]
-    fn only_a_high_record_rate_lengthens_the_interval() {
-        let get_interval_ms = |records_per_tick: u64| {
-            let mut pacer = Pacer::new(None, Duration::from_millis(500));
-            for tick in 1..100 {
-                pacer.record_event_count(records_per_tick * u64::from(tick), TICK_INTERVAL * tick);
-            }
-            pacer.get_interval().as_millis()
-        };
-        assert_eq!([0, 40_000, 161_000, 900_000].map(get_interval_ms), [3, 3, 20, 40]);
+    fn the_interval_grows_with_each_cost_up_to_a_fifth_of_a_block() {
+        let base = get_interval(5, 200, 0);
+        assert_eq!(get_interval(0, 0, 0), INTERVAL_MIN);
+        assert!(get_interval(14, 200, 0) > base);
+        assert!(get_interval(5, 400, 0) > base);
+        assert!(get_interval(5, 200, 1000) > base);
+        assert_eq!(get_interval(5, 1000, 0), Duration::from_millis(100));
     }
 }

@@ -12,7 +12,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Packets that a dead peer left on its other lane may arrive for this long.
 const DRAIN_TIME: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Peers {
     /// Indexed by node, and grown on demand.
     peers: Vec<Peer>,

@@ -17,6 +17,7 @@ use crate::message::LeaderHint;
 const DIRECT_ANSWER_TIMEOUT: Duration = Duration::from_millis(900);
 const RELAYED_ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 
+#[derive(Clone)]
 pub struct Router {
     node: NodeId,
     routing: Routing,

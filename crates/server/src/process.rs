@@ -39,7 +39,10 @@ const ENCODER_COUNT_MAX: usize = 3;
 const FAILURE_EXIT_CODE: i32 = 2;
 
 /// A node rarely has large entries of more shards than this at once.
-const WORKER_COUNT_DEFAULT_MAX: u64 = 4;
+const WORKER_COUNT_DEFAULT_MAX: usize = 6;
+
+/// Applying this much takes several times as long as passing it to a worker and back.
+const LARGE_STEP_BYTES: usize = 32 << 10;
 
 /// Lets the last replies and handover messages leave before the process exits.
 const EXIT_DELAY: Duration = Duration::from_millis(50);
@@ -78,7 +81,7 @@ fn serve_node(
     let client_threads = tuning
         .client_threads
         .unwrap_or(get_client_thread_count(core_count, host_node_count) as u64);
-    let peers = Port::open("peer", peer_threads, &directory, info.peer_port)?;
+    let peers = Port::open("core", peer_threads, &directory, info.peer_port)?;
     let clients = Port::open("client", client_threads, &directory, info.client_port)?;
     let client_runtime = clients.runtime;
     let usage = Arc::new(UsageMonitor::new(get_state_directory(node_directory)));
@@ -141,7 +144,7 @@ impl Process {
         let node = self.directory.settings.node;
         prefault_heap(estimate_working_bytes(&self.directory.initial_map, node), self.core_count);
         let clock = Clock::start();
-        let core = self.open_core(clock, recover)?;
+        let (core, worker_count) = (self.open_core(clock, recover)?, self.get_worker_count());
         let client_tls =
             self.directory.settings.client_tls.then(|| self.tls.client_acceptor.clone());
         let (map_sender, map) = watch::channel(Arc::clone(core.get_map()));
@@ -154,7 +157,7 @@ impl Process {
         let usage = Arc::clone(&self.usage);
         spawn_thread("usage", move || usage.run_scans())?;
 
-        let jobs = JobPools::start(self.core_count, &inbox)?;
+        let jobs = JobPools::start(self.core_count, worker_count, &inbox)?;
         let links = Links::new(network.clone(), peers.runtime.handle().clone());
         let (confirmation_sender, map_confirmation) = oneshot::channel();
         let driver =
@@ -169,7 +172,7 @@ impl Process {
             encoders.clone(),
         ));
         let (failure_sender, failure) = oneshot::channel();
-        spawn_thread("core", move || drop(failure_sender.send(driver.run())))?;
+        peers.runtime.spawn(async move { drop(failure_sender.send(driver.run().await)) });
 
         tracing::info!(
             node,
@@ -204,13 +207,10 @@ impl Process {
         Ok(RunningNode { inbox, http, failure })
     }
 
-    fn start_workers(&self) -> anyhow::Result<Option<Arc<rayon::ThreadPool>>> {
-        let default_count = (self.core_count as u64 / 2).min(WORKER_COUNT_DEFAULT_MAX);
-        let count = self.directory.settings.tuning.worker_threads.unwrap_or(default_count);
-        let builder = rayon::ThreadPoolBuilder::new()
-            .num_threads(count as usize)
-            .thread_name(|_| "worker".into());
-        Ok((count > 1).then(|| builder.build()).transpose()?.map(Arc::new))
+    /// One core cannot run a step any sooner on another thread.
+    fn get_worker_count(&self) -> usize {
+        let default_count = (self.core_count * 3 / 4).min(WORKER_COUNT_DEFAULT_MAX);
+        self.directory.settings.tuning.worker_threads.map_or(default_count, |count| count as usize)
     }
 
     fn open_core(&self, clock: Clock, recover: bool) -> anyhow::Result<Node> {
@@ -222,7 +222,7 @@ impl Process {
             recover,
             seed: rand::random(),
             options: NodeOptions {
-                workers: self.start_workers()?,
+                large_step_bytes: (self.get_worker_count() > 0).then_some(LARGE_STEP_BYTES),
                 ..self.directory.settings.tuning.get_node_options(memory_bytes)
             },
         };

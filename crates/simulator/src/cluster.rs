@@ -41,6 +41,8 @@ const OVERDUE_POLLS_MAX: u32 = 1000;
 
 const ARCHIVE_ID: Uuid = Uuid::from_u128(1);
 
+const STEP_LATENCY: RangeInclusive<Duration> = Duration::from_micros(20)..=Duration::from_millis(3);
+
 /// Gives a starting node its disk. Tests plant bugs by replacing it.
 pub type MountDisk = fn(&MemoryDisk, NodeId, &ClusterMap) -> Arc<dyn Disk>;
 
@@ -243,6 +245,13 @@ impl Cluster {
         let (event, current_boot) = (machine.defer_if_blocked(event)?, machine.boot_count);
         match event {
             Event::Input { boot, input, .. } => self.deliver_input(node, boot, input),
+            Event::Job { boot, job, .. }
+                if boot == current_boot && job.get_class() == JobClass::Shard =>
+            {
+                // Observers must see the state before the next poll reveals it or starts another step.
+                self.deliver_input(node, boot, Input::Completion(job.run()));
+                return Some(Step::Polled(node));
+            }
             Event::Job { boot, job, .. } if boot == current_boot => self.run_job(node, job),
             Event::Poll { .. } => return self.poll_node(node),
             _ => {}
@@ -331,10 +340,13 @@ impl Cluster {
             Effect::Run(job) => {
                 let latency = match job.get_class() {
                     JobClass::Wal => &self.options.wal_latency,
+                    JobClass::Shard => &STEP_LATENCY,
                     _ => &self.options.job_latency,
                 };
-                let mut time =
-                    self.now + self.rng.random_range(latency.clone()) + self.draw_disk_delay(node);
+                let mut time = self.now + self.rng.random_range(latency.clone());
+                if job.get_class() != JobClass::Shard {
+                    time += self.draw_disk_delay(node);
+                }
                 if matches!(job.get_class(), JobClass::Read | JobClass::Prefetch) {
                     time += self.machines[node as usize].read_delay;
                 }

@@ -11,6 +11,8 @@ use crate::wal_writer::RecordSequence;
 /// Bounds the time of one poll, and so the delay of heartbeats, while a replica catches up.
 const APPLY_BYTES_PER_POLL: usize = 512 << 10;
 
+const ESTIMATED_ENTRIES_MAX: u64 = 64;
+
 /// Applying pauses while this many segments wait for the disk. They take about 80 MB, and let the
 /// busiest shard continue through a slowdown of several seconds.
 const UNWRITTEN_SEGMENTS_MAX: u64 = 32;
@@ -101,14 +103,30 @@ impl ShardExecutor {
         self.state.can_apply()
             && self.raft.get_applicable_count() > 0
             && !self.is_history_congested(context)
+            && !self.should_acknowledge_first(context)
     }
 
-    /// Returns about how many bytes of entries the next poll applies.
-    pub fn estimate_applicable_bytes(&self) -> usize {
-        let commit_index = self.raft.get_commit_index();
-        let entries = self.raft.get_unapplied_entries().take(4);
-        let committed = entries.take_while(|entry| entry.position.index <= commit_index);
-        committed.map(|entry| entry.data.len()).sum()
+    /// A follower learns of a commit from the next entry. Applying a large entry at once would
+    /// delay the acknowledgement that the leader waits for.
+    fn should_acknowledge_first(&self, context: &NodeContext) -> bool {
+        let is_large = |entry: &LogEntry| context.is_large_step(entry.data.len());
+        self.raft.is_persisting()
+            && self.raft.get_applicable_count() == 1
+            && self.raft.get_unapplied_entries().next().is_some_and(is_large)
+            && self.state.is_active()
+            && !self.raft.is_leader()
+            && !context.wal.is_congested()
+            && !context.wal.is_stalled(context.get_time())
+    }
+
+    /// Returns about how many bytes of entries [`Self::poll_state`] would apply.
+    pub fn estimate_applicable_bytes(&self, context: &NodeContext) -> usize {
+        if !self.can_apply(context) {
+            return 0;
+        }
+        let entry_count = self.raft.get_applicable_count().min(ESTIMATED_ENTRIES_MAX);
+        let entries = self.raft.get_unapplied_entries().take(entry_count as usize);
+        entries.map(|entry| entry.data.len()).sum()
     }
 
     pub(super) fn apply_committed_entries(&mut self, context: &NodeContext) {

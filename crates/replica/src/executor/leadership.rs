@@ -23,7 +23,7 @@ use crate::controller::Controller;
 use crate::id_prefetch::IdPrefetch;
 use crate::message::{LeaderHint, Report};
 use crate::output::{Action, ReplicaOutput, TransferSample};
-use crate::raft_types::{ReplicaId, get_node};
+use crate::raft_types::{EntryKind, ReplicaId, get_node};
 use crate::state_machine::RecentIds;
 
 const WAITING_READS_MAX: usize = 16_384;
@@ -342,14 +342,16 @@ impl ShardExecutor {
         }
     }
 
-    /// Returns the size of the last entry, which predicts that of the next.
+    /// Returns the size of the last ledger entry, which predicts that of the next.
     pub fn get_last_entry_bytes(&self) -> usize {
         let log = self.raft.get_log();
-        log.get(log.get_last().index).map_or(0, |stored| stored.entry.data.len())
+        let entries = (0..=log.get_last().index).rev().map_while(|index| log.get(index));
+        let mut entries = entries.map(|stored| &stored.entry);
+        entries.find(|entry| entry.kind == EntryKind::Ledger).map_or(0, |entry| entry.data.len())
     }
 
-    /// Builds and proposes the entry that is due, and returns its size.
-    pub fn propose_entry(&mut self, context: &NodeContext) -> usize {
+    /// Builds and proposes the entry that is due.
+    pub fn propose_entry(&mut self, context: &NodeContext) {
         let (
             Some(Leadership {
                 state: LeaderState::Serving { leader, in_flight },
@@ -363,12 +365,11 @@ impl ShardExecutor {
         };
         let data =
             leader.build_entry(&machine.ledger, &mut RecentIds(&mut machine.history), context.now);
-        let size_bytes = data.len();
+
         let index = self.raft.propose_ledger_entry(data).expect("the leader is not handing over");
         *in_flight = Some(EntryInFlight { index, reads: mem::take(waiting_reads) });
         self.output.count(|counters| counters.entries_proposed += 1);
         self.process_ready(context);
-        size_bytes
     }
 
     /// Releases what waited for the entry that was just applied.

@@ -10,7 +10,7 @@ use bursa_protocol::{ArchiveConfig, HistoryStatus, RequestError, Response, Shard
 use bursa_storage::{Archive, StorageError};
 
 use super::Node;
-use crate::executor::{ScrubTarget, ShardExecutor, ShardInput};
+use crate::executor::{ExecutorSummary, ScrubTarget, ShardInput};
 use crate::io::Outcome;
 use crate::scrub_pacer::ScrubPacer;
 use crate::{JobClass, OpenStore};
@@ -77,20 +77,18 @@ impl Node {
         }
     }
 
-    pub(super) fn tick_history(&mut self) {
+    pub(super) fn tick_history(&mut self, summaries: &[ExecutorSummary]) {
         self.start_scrub(ScrubTarget::Disk);
         if self.host.context.archive.is_some() {
             self.start_scrub(ScrubTarget::Archive);
-            self.start_eviction();
+            self.start_eviction(summaries);
         }
     }
 
     /// Leaves out the replicas that are catching up, whose growth says nothing about the load.
-    pub(super) fn measure_growth(&mut self) {
-        let ready = self.replicas.iter().filter(|(_, replica)| replica.is_ready());
-        let event_counts = ready.filter_map(|(&shard, replica)| {
-            Some((shard, replica.get_machine()?.history.get_event_count()))
-        });
+    pub(super) fn measure_growth(&mut self, summaries: &[ExecutorSummary]) {
+        let ready = summaries.iter().filter(|summary| summary.is_ready);
+        let event_counts = ready.map(|summary| (summary.status.shard, summary.status.event_count));
         self.history.growth.record_sample(event_counts.collect(), self.host.get_time());
     }
 
@@ -114,6 +112,7 @@ impl Node {
         }
         let turns =
             self.replicas.range(pacer.next_shard..).chain(self.replicas.range(..pacer.next_shard));
+        let turns = turns.filter(|(_, slot)| slot.get_executor().is_some());
         for shard in turns.map(|(&shard, _)| shard).collect::<Vec<_>>() {
             if permits.try_acquire().is_none() {
                 break;
@@ -124,15 +123,16 @@ impl Node {
     }
 
     /// Has the replica with the most local history delete what exceeds the limit.
-    fn start_eviction(&mut self) {
+    fn start_eviction(&mut self, summaries: &[ExecutorSummary]) {
         let context = &self.host.context;
-        let over_limit = self.get_local_history_bytes().saturating_sub(self.get_local_limit());
+        let over_limit = get_local_history_bytes(summaries).saturating_sub(self.get_local_limit());
         let free_bytes_min = EVICTION_RESERVE_FACTOR * context.options.disk_reserve_bytes;
         let shortage =
             context.disk_free_bytes.map_or(0, |free| free_bytes_min.saturating_sub(free));
         let size_bytes = over_limit.max(shortage) as usize;
-        let candidates = (self.replicas.iter())
-            .filter_map(|(&shard, replica)| Some((replica.get_eviction_priority(context)?, shard)));
+        let candidates = summaries
+            .iter()
+            .filter_map(|summary| Some((summary.eviction_priority?, summary.status.shard)));
         if let Some(((has_orphans, _), shard)) = candidates.max()
             && (has_orphans || size_bytes > 0)
         {
@@ -140,37 +140,29 @@ impl Node {
         }
     }
 
-    fn get_local_history_bytes(&self) -> u64 {
-        let machines = self.replicas.values().filter_map(ShardExecutor::get_machine);
-        machines.map(|machine| machine.history.get_local_bytes() as u64).sum()
-    }
-
     fn get_local_limit(&self) -> u64 {
         let archive = self.host.context.map.archive.as_ref();
         archive.map_or(u64::MAX, |archive| archive.local_history_mib.saturating_mul(1 << 20))
     }
 
-    pub(super) fn get_history_status(&self) -> HistoryStatus {
+    pub(super) fn get_history_status(&self, summaries: &[ExecutorSummary]) -> HistoryStatus {
         let context = &self.host.context;
-        let task_error =
-            self.replicas.values().find_map(|replica| replica.get_archive_error(context));
+        let task_error = summaries.iter().find_map(|summary| summary.archive_error.as_ref());
         let archive_error = self.history.open_error.as_ref().or(task_error).cloned();
         let is_bounded = context.archive.is_some() && archive_error.is_none();
         let usable_bytes = (context.disk_free_bytes.filter(|_| !is_bounded))
             .map(|free_bytes| free_bytes.saturating_sub(context.options.disk_reserve_bytes));
         let mut status = HistoryStatus {
-            local_bytes: self.get_local_history_bytes(),
+            local_bytes: get_local_history_bytes(summaries),
             disk_seconds_left: usable_bytes
                 .and_then(|bytes| self.history.growth.estimate_seconds_left(bytes)),
             archive_error,
             ..HistoryStatus::default()
         };
-        for machine in self.replicas.values().filter_map(ShardExecutor::get_machine) {
-            let manifest = machine.history.get_manifest();
-            let archived_count = manifest.get_archived_count();
-            status.archived_segment_count += archived_count;
+        for ExecutorSummary { history, .. } in summaries {
+            status.archived_segment_count += history.archived_segment_count;
             status.unarchived_segment_count +=
-                manifest.get_segment_count().saturating_sub(archived_count);
+                history.segment_count.saturating_sub(history.archived_segment_count);
         }
         status
     }
@@ -202,6 +194,10 @@ impl Node {
 
 fn open_archive(open_store: &OpenStore, config: &ArchiveConfig) -> io::Result<Archive> {
     Ok(Archive::new(open_store.0(&config.url)?, config.id.as_u128()))
+}
+
+fn get_local_history_bytes(summaries: &[ExecutorSummary]) -> u64 {
+    summaries.iter().map(|summary| summary.history.local_bytes).sum()
 }
 
 #[cfg(test)]

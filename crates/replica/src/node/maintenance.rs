@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use bursa_protocol::wire::encode_value;
-use bursa_protocol::{CLUSTER_MAP_SHARD, NodeId};
+use bursa_protocol::{CLUSTER_MAP_SHARD, NodeId, ReplicaStatus};
 use bursa_storage::{adjust_ballast, write_file};
 use rand::seq::IteratorRandom;
 
 use super::Node;
 use super::open::MAP_FILE;
 use crate::JobClass;
-use crate::executor::{ShardExecutor, ShardInput, TICK_INTERVAL};
+use crate::executor::{ExecutorSummary, ShardInput, TICK_INTERVAL};
 use crate::io::Outcome;
 use crate::message::{Health, Message, Report, RoutedMessage};
 
@@ -36,26 +36,25 @@ impl Node {
         self.next_tick = self.host.get_time() + TICK_INTERVAL;
         self.tick_count += 1;
         self.update_replica_set();
+        let summaries = &self.get_summaries();
+        self.raft_peers = summaries.iter().flat_map(|summary| summary.peer_nodes.clone()).collect();
         self.update_archive();
         self.pacer.set_peer_count(self.host.context.router.get_peer_count(&self.host.context.map));
-        let machines = self.replicas.values().filter_map(ShardExecutor::get_machine);
-        let event_count = machines.map(|machine| machine.history.get_event_count()).sum();
-        self.pacer.record_event_count(event_count, self.host.get_time());
-        self.send_health();
+        self.send_health(summaries);
         self.store_map();
         if self.tick_count % TICKS_PER_DISK_CHECK == 1 {
-            self.measure_free_space();
+            self.measure_free_space(summaries);
         }
         if !self.boot.is_running() {
             return;
         }
         self.broadcast(|| ShardInput::Tick);
-        self.trim_logs();
-        self.request_checkpoints();
-        self.tick_history();
+        self.trim_logs(summaries);
+        self.request_checkpoints(summaries);
+        self.tick_history(summaries);
         if self.tick_count.is_multiple_of(TICKS_PER_REPORT) {
-            self.send_report();
-            self.measure_growth();
+            self.send_report(summaries);
+            self.measure_growth(summaries);
         }
     }
 
@@ -73,12 +72,9 @@ impl Node {
                 self.add_replica(shard, None);
             }
         }
-        let context = &self.host.context;
-        self.raft_peers =
-            self.replicas.values().flat_map(|replica| replica.get_peer_nodes(context)).collect();
     }
 
-    fn send_health(&mut self) {
+    fn send_health(&mut self, summaries: &[ExecutorSummary]) {
         let host = &mut self.host;
         let health = Health {
             watermark: None,
@@ -86,7 +82,7 @@ impl Node {
             disk_full: host.context.is_disk_full(),
             can_lead: self.boot.is_running()
                 && host.context.can_lead()
-                && !self.replicas.values().any(ShardExecutor::is_catching_up),
+                && !summaries.iter().any(|summary| summary.is_catching_up),
         };
         for &peer in &self.raft_peers {
             self.boot.send_query(peer, host);
@@ -122,13 +118,9 @@ impl Node {
         }
     }
 
-    fn send_report(&mut self) {
+    fn send_report(&mut self, summaries: &[ExecutorSummary]) {
         let host = &mut self.host;
-        let shards = self
-            .replicas
-            .values()
-            .filter_map(|replica| replica.get_report(&host.context))
-            .collect();
+        let shards = summaries.iter().filter_map(|summary| summary.report).collect();
         let report =
             Report { node: host.context.node, map_version: host.context.map.version, shards };
         host.send_to_leader(CLUSTER_MAP_SHARD, true, RoutedMessage::Report(report));
@@ -136,30 +128,27 @@ impl Node {
     }
 
     /// Trims every log by the same fraction, so that all cover about the same time.
-    fn trim_logs(&mut self) {
-        let total_bytes: usize = self.replicas.values().map(ShardExecutor::get_log_bytes).sum();
+    fn trim_logs(&mut self, summaries: &[ExecutorSummary]) {
+        let total_bytes: usize = summaries.iter().map(|summary| summary.log_bytes).sum();
         let budget_bytes = self.host.context.options.log_cache_bytes;
         if total_bytes > budget_bytes {
-            let log_sizes =
-                self.replicas.iter().map(|(&shard, replica)| (shard, replica.get_log_bytes()));
-            for (shard, log_bytes) in log_sizes.collect::<Vec<_>>() {
+            for &ExecutorSummary { log_bytes, status: ReplicaStatus { shard, .. }, .. } in summaries
+            {
                 let share_bytes = log_bytes as u128 * budget_bytes as u128 / total_bytes as u128;
                 self.dispatch(shard, ShardInput::TrimLog { size_bytes: share_bytes as usize });
             }
         }
     }
 
-    fn request_checkpoints(&mut self) {
+    fn request_checkpoints(&mut self, summaries: &[ExecutorSummary]) {
         let context = &self.host.context;
         let oldest_allowed = context.wal.position.saturating_sub(context.get_wal_bytes_max());
-        let (requested, mut overdue): (Vec<_>, Vec<_>) = (self.replicas.iter())
-            .map(|(&shard, replica)| (replica.get_needed_wal_position(), shard))
-            .filter(|&(position, _)| position < oldest_allowed)
-            .partition(|(_, shard)| self.replicas[shard].is_checkpoint_requested());
-        overdue.sort_unstable();
-        for (_, shard) in overdue.into_iter().take(CHECKPOINTS_MAX.saturating_sub(requested.len()))
-        {
-            self.dispatch(shard, ShardInput::Checkpoint);
+        let (requested, mut overdue): (Vec<_>, Vec<_>) = (summaries.iter())
+            .filter(|summary| summary.needed_wal_position < oldest_allowed)
+            .partition(|summary| summary.is_checkpoint_requested);
+        overdue.sort_by_key(|summary| summary.needed_wal_position);
+        for summary in overdue.into_iter().take(CHECKPOINTS_MAX.saturating_sub(requested.len())) {
+            self.dispatch(summary.status.shard, ShardInput::Checkpoint);
         }
     }
 
@@ -178,11 +167,11 @@ impl Node {
         }
     }
 
-    fn measure_free_space(&mut self) {
+    fn measure_free_space(&mut self, summaries: &[ExecutorSummary]) {
         if !self.is_measuring_disk {
             self.is_measuring_disk = true;
             let (disk, ballast_bytes) =
-                (self.host.context.store.disk.clone(), self.get_ballast_bytes());
+                (self.host.context.store.disk.clone(), get_ballast_bytes(summaries));
             self.host.run_job(JobClass::Read, move || {
                 if let Err(error) = adjust_ballast(&*disk, ballast_bytes) {
                     tracing::warn!(%error, ballast_bytes, "adjusting the ballast failed");
@@ -191,16 +180,17 @@ impl Node {
             });
         }
     }
+}
 
-    /// Returns the space for a new snapshot of every replica, generously estimated.
-    fn get_ballast_bytes(&self) -> u64 {
-        let machines = self.replicas.values().filter_map(ShardExecutor::get_machine);
-        let snapshot_bytes = machines.map(|machine| {
+/// Returns the space for a new snapshot of every replica, generously estimated.
+fn get_ballast_bytes(summaries: &[ExecutorSummary]) -> u64 {
+    let snapshot_bytes = summaries.iter().filter_map(|summary| {
+        Some(
             SNAPSHOT_BASE_BYTES
-                + SNAPSHOT_BYTES_PER_ACCOUNT * machine.ledger.get_summary().account_count
-                + SNAPSHOT_BYTES_PER_EVENT * machine.history.get_unwritten_count()
-        });
-        let size_bytes = BALLAST_STEP_BYTES + snapshot_bytes.sum::<u64>();
-        size_bytes.next_multiple_of(BALLAST_STEP_BYTES).min(BALLAST_BYTES_MAX)
-    }
+                + SNAPSHOT_BYTES_PER_ACCOUNT * summary.status.summary?.account_count
+                + SNAPSHOT_BYTES_PER_EVENT * summary.history.unwritten_event_count,
+        )
+    });
+    let size_bytes = BALLAST_STEP_BYTES + snapshot_bytes.sum::<u64>();
+    size_bytes.next_multiple_of(BALLAST_STEP_BYTES).min(BALLAST_BYTES_MAX)
 }

@@ -7,8 +7,9 @@ use bursa_protocol::{CLUSTER_MAP_SHARD, NodeId, ShardId};
 use super::Node;
 use crate::Packet;
 use crate::context::NodeContext;
-use crate::executor::{ShardExecutor, ShardInput};
+use crate::executor::ShardInput;
 use crate::message::{Health, Message, PairEnvelope, Report, RoutedMessage};
+use crate::slot::ExecutorSlot;
 
 const MAP_SEND_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -51,8 +52,7 @@ impl Node {
             }
             Message::WatermarkReply { nonce, watermark } => {
                 if self.boot.receive_reply(peer, nonce, watermark) {
-                    self.broadcast(|| ShardInput::Rollback);
-                    self.boot.start_new_disk_incarnation(&mut self.host);
+                    self.begin_rollback();
                 }
             }
             Message::WatermarkPersisted { disk_incarnation, epoch } => {
@@ -142,7 +142,7 @@ impl Node {
         if envelope.message.is_answer() {
             host.context.router.record_answer(source);
         }
-        if self.replicas.get(&destination).is_some_and(ShardExecutor::is_leading) {
+        if self.replicas.get(&destination).is_some_and(ExecutorSlot::is_leading) {
             let input = ShardInput::PairMessage { source, message: envelope.message };
             return self.dispatch(destination, input);
         }
@@ -155,7 +155,7 @@ impl Node {
     }
 
     fn receive_report(&mut self, report: Report) {
-        if self.replicas.get(&CLUSTER_MAP_SHARD).is_some_and(ShardExecutor::is_leading) {
+        if self.replicas.get(&CLUSTER_MAP_SHARD).is_some_and(ExecutorSlot::is_leading) {
             self.host.send_routed(report.node, RoutedMessage::ReportReceived);
             self.dispatch(CLUSTER_MAP_SHARD, ShardInput::Report(report));
         }

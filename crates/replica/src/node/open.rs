@@ -143,6 +143,7 @@ impl Node {
             raft_peers: BTreeSet::new(),
             next_tick: Duration::ZERO,
             tick_count: 0,
+            is_rolling_back: false,
             is_writing_map: false,
             is_measuring_disk: false,
             fatal_error: None,

@@ -30,6 +30,11 @@ impl RaftGroup {
         self.node.has_ready()
     }
 
+    /// Whether messages wait for records to become durable.
+    pub fn is_persisting(&self) -> bool {
+        !self.pending_readies.is_empty()
+    }
+
     /// Writes what is new to `wal`, and returns the messages that may leave. `get_trust` takes the
     /// last entry that was written.
     pub fn process_ready(

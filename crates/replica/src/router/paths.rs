@@ -29,6 +29,7 @@ const NEW_BYPASS_INTERVAL: Duration = Duration::from_millis(200);
 /// A bypass that was used this recently still has its connection.
 const BYPASS_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
+#[derive(Clone)]
 pub struct Paths {
     node: NodeId,
     /// Absent when every node is a neighbor.

@@ -12,8 +12,10 @@ use std::time::{Duration, Instant};
 use bursa_budget::FairQueue;
 use bursa_protocol::{Operation, RequestError, Response};
 use bursa_replica::Input;
-use parking_lot::{Condvar, Mutex, MutexGuard};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
+use tokio::task::yield_now;
+use tokio::time::timeout_at;
 
 use self::budget::TransferBudget;
 pub use self::budget::TransferPermit;
@@ -33,14 +35,11 @@ const LIGHT_READ_WORK_MAX: u32 = 1 << 8;
 const READ_PACE: Duration = Duration::from_micros(1);
 const READ_PACING_DURATION: Duration = Duration::from_millis(100);
 
-/// A request does not wake the thread if it will wake by itself this soon.
-const WAKE_DELAY_MAX: Duration = Duration::from_millis(1);
-
 const OVERLOADED: Response = Response::Failed(RequestError::Overloaded);
 
 pub struct Inbox {
     queues: Mutex<Queues>,
-    wake: Condvar,
+    wake: Notify,
     transfer_budget: Arc<TransferBudget>,
 }
 
@@ -68,6 +67,7 @@ struct Queues {
     pace_reads_until: Instant,
     /// Set while the thread waits and has not been notified.
     waiting_until: Option<Instant>,
+    next_round: Instant,
 }
 
 struct ReadQueue {
@@ -90,14 +90,15 @@ impl Inbox {
             }),
             pace_reads_until: now,
             waiting_until: None,
+            next_round: now,
         };
-        Self { queues: Mutex::new(queues), wake: Condvar::new(), transfer_budget: Arc::default() }
+        Self { queues: Mutex::new(queues), wake: Notify::new(), transfer_budget: Arc::default() }
     }
 
     pub fn push_event(&self, event: Event) {
         let mut queues = self.queues.lock();
         queues.events.push(event);
-        self.wake_thread(queues, |_| true);
+        self.wake_driver(queues);
     }
 
     /// If false, `push_request` would refuse transfers, so they need not be decoded.
@@ -120,33 +121,45 @@ impl Inbox {
             drop(queues);
             return refused.responder.send_last(OVERLOADED);
         }
-        self.wake_thread(queues, |wake_time| wake_time > Instant::now() + WAKE_DELAY_MAX);
+        // No entry is built before the next round, so an earlier wake-up would only cost CPU time.
+        if queues.waiting_until.is_some_and(|wake_time| wake_time > queues.next_round) {
+            self.wake_driver(queues);
+        }
     }
 
-    fn wake_thread(&self, mut queues: MutexGuard<Queues>, is_late: impl FnOnce(Instant) -> bool) {
-        if queues.waiting_until.take_if(|wake_time| is_late(*wake_time)).is_some() {
+    fn wake_driver(&self, mut queues: MutexGuard<Queues>) {
+        if queues.waiting_until.take().is_some() {
             drop(queues);
             self.wake.notify_one();
         }
     }
 
     /// Waits for input or until `deadline`, and moves the input into the empty `batch`.
-    pub fn take_batch(&self, deadline: Instant, batch: &mut Batch) {
-        let mut queues = self.queues.lock();
-        if queues.events.is_empty() && queues.writes.is_empty() {
-            let waiting_reads = queues.reads.iter().filter(|queue| !queue.requests.is_empty());
-            let wake_time = waiting_reads.map(|queue| queue.next_read).fold(deadline, Instant::min);
-            if wake_time > Instant::now() {
-                queues.waiting_until = Some(wake_time);
-                self.wake.wait_until(&mut queues, wake_time);
-                queues.waiting_until = None;
-            }
+    pub async fn take_batch(&self, deadline: Instant, next_round: Instant, batch: &mut Batch) {
+        let wake_time = self.queues.lock().begin_wait(deadline, next_round);
+        if let Some(wake_time) = wake_time {
+            // Waking without input is harmless.
+            let _ = timeout_at(wake_time.into(), self.wake.notified()).await;
         }
+        // Lets every ready socket of this thread add its packets to the batch, or send its own.
+        yield_now().await;
+        let mut queues = self.queues.lock();
+        queues.waiting_until = None;
         queues.fill_batch(batch, Instant::now());
     }
 }
 
 impl Queues {
+    /// Returns until when the driver must wait, unless it has work now.
+    fn begin_wait(&mut self, deadline: Instant, next_round: Instant) -> Option<Instant> {
+        self.next_round = next_round;
+        let waiting_reads = self.reads.iter().filter(|queue| !queue.requests.is_empty());
+        let wake_time = waiting_reads.map(|queue| queue.next_read).fold(deadline, Instant::min);
+        let is_empty = self.events.is_empty() && self.writes.is_empty();
+        self.waiting_until = (is_empty && wake_time > Instant::now()).then_some(wake_time);
+        self.waiting_until
+    }
+
     /// Returns the request if its queue is full.
     fn push_request(&mut self, request: QueuedRequest) -> Option<QueuedRequest> {
         let work = request.cost.work;
@@ -273,7 +286,7 @@ mod tests {
         assert_eq!(receiver.try_recv().unwrap().frame.response, OVERLOADED);
 
         let mut batch = Batch::default();
-        inbox.take_batch(Instant::now(), &mut batch);
+        inbox.queues.lock().fill_batch(&mut batch, Instant::now());
         assert!(!inbox.has_transfer_capacity(Flow::default()));
         batch.requests[0].responder.send_update(Response::Transfers(TransferUpdates::default()));
         assert!(inbox.has_transfer_capacity(Flow::default()));

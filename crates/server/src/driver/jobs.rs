@@ -1,7 +1,9 @@
-//! The threads that run the core's blocking disk jobs.
+//! The threads that run the core's jobs.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use bursa_replica::{Input, Job, JobClass};
 use crossbeam_channel::Sender;
@@ -16,18 +18,20 @@ const ARCHIVE_THREAD_COUNT: usize = 12;
 /// Each class has its own threads, so that no job delays one of another class. The core bounds
 /// the WAL, background and archive queues, and the memory budget for reads bounds the others.
 pub struct JobPools {
-    wal: Sender<Job>,
-    background: Sender<Job>,
-    read: Sender<Job>,
-    archive: Sender<Job>,
-    prefetch: Sender<Job>,
+    wal: Pool,
+    workers: Pool,
+    background: Pool,
+    read: Pool,
+    archive: Pool,
+    prefetch: Pool,
     scans: Arc<ScanPool>,
 }
 
 impl JobPools {
-    pub fn start(core_count: usize, inbox: &Arc<Inbox>) -> io::Result<Self> {
+    pub fn start(core_count: usize, worker_count: usize, inbox: &Arc<Inbox>) -> io::Result<Self> {
         Ok(Self {
             wal: start_pool("wal", 1, inbox)?,
+            workers: start_pool("worker", worker_count, inbox)?,
             background: start_pool("background", (core_count / 8).clamp(3, 4), inbox)?,
             read: start_pool("read", (core_count / 4).clamp(1, 8), inbox)?,
             // These mostly wait for the disk, so even one core has several.
@@ -37,28 +41,43 @@ impl JobPools {
         })
     }
 
+    /// Returns the total duration of the jobs of `JobClass::Shard`.
+    pub fn get_worker_time(&self) -> Duration {
+        Duration::from_nanos(self.workers.busy_ns.load(Ordering::Relaxed))
+    }
+
     pub fn submit_job(&self, job: Job, get_flow: impl FnOnce(u64) -> Flow) {
         let pool = match job.get_class() {
             JobClass::Wal => &self.wal,
+            JobClass::Shard => &self.workers,
             JobClass::Background => &self.background,
             JobClass::Read => &self.read,
             JobClass::Archive => &self.archive,
             JobClass::Prefetch => &self.prefetch,
             JobClass::Scan(request) => return self.scans.submit_scan(get_flow(request), job),
         };
-        pool.send(job).expect("job threads outlive their pool");
+        pool.jobs.send(job).expect("job threads outlive their pool");
     }
 }
 
-fn start_pool(name: &str, thread_count: usize, inbox: &Arc<Inbox>) -> io::Result<Sender<Job>> {
+struct Pool {
+    jobs: Sender<Job>,
+    busy_ns: Arc<AtomicU64>,
+}
+
+fn start_pool(name: &str, thread_count: usize, inbox: &Arc<Inbox>) -> io::Result<Pool> {
     let (sender, jobs) = crossbeam_channel::unbounded::<Job>();
+    let busy_ns = Arc::<AtomicU64>::default();
     for _ in 0..thread_count {
-        let (jobs, inbox) = (jobs.clone(), Arc::clone(inbox));
+        let (jobs, inbox, busy_ns) = (jobs.clone(), Arc::clone(inbox), Arc::clone(&busy_ns));
         spawn_thread(name, move || {
             for job in jobs {
-                inbox.push_event(Event::Input(Input::Completion(job.run())));
+                let started_at = Instant::now();
+                let completion = job.run();
+                busy_ns.fetch_add(started_at.elapsed().as_nanos() as u64, Ordering::Relaxed);
+                inbox.push_event(Event::Input(Input::Completion(completion)));
             }
         })?;
     }
-    Ok(sender)
+    Ok(Pool { jobs: sender, busy_ns })
 }

@@ -1,7 +1,10 @@
-//! The thread that drives the node's core, with its input queues and its disk threads.
+//! The task that drives the node's core, with its input queues and its job threads.
+//!
+//! It shares a thread with the peer connections, so a packet wakes one thread instead of two.
 
 mod inbox;
 mod jobs;
+mod load;
 mod request;
 mod scans;
 
@@ -18,12 +21,11 @@ use tokio::sync::{oneshot, watch};
 use self::inbox::Batch;
 pub use self::inbox::{Event, Inbox};
 pub use self::jobs::JobPools;
+use self::load::LoadMeter;
 pub use self::request::{
     Flow, QueuedRequest, REQUEST_BYTES, Reply, RequestCost, RequestPermit, Responder, measure_page,
 };
 use crate::peer::Links;
-
-const LOAD_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// At shutdown, leaderships that are not handed over by then are left to elections.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -80,10 +82,10 @@ impl Driver {
     }
 
     /// Returns only after a fatal disk error.
-    pub fn run(mut self) -> StorageError {
+    pub async fn run(mut self) -> StorageError {
         let mut batch = Batch::default();
         let mut effects = Vec::new();
-        let mut load = LoadMeter::new();
+        let mut load = LoadMeter::new(&self.jobs);
         loop {
             let now = self.clock.get_time();
             if let Err(error) = self.node.poll(now, &mut effects) {
@@ -101,11 +103,12 @@ impl Driver {
 
             self.map_confirmation.take_if(|_| self.node.is_map_confirmed());
             let deadline = self.clock.origin + self.node.get_deadline();
-            load.measure_wait(|| self.inbox.take_batch(deadline, &mut batch));
+            let next_round = self.clock.origin + self.node.get_next_round();
+            self.inbox.take_batch(deadline, next_round, &mut batch).await;
             let now = self.clock.get_time();
             self.handle_batch(&mut batch, now);
-            if let Some(busy_percent) = load.take_report() {
-                self.node.handle(Input::Load { busy_percent }, now);
+            if let Some(load) = load.take_report(&self.jobs) {
+                self.node.handle(Input::Load(load), now);
             }
         }
     }
@@ -173,33 +176,5 @@ impl Clock {
     pub fn get_time(&self) -> Time {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Time { monotonic: self.origin.elapsed(), unix_ms: unix_time.as_millis() as u64 }
-    }
-}
-
-/// Measures the share of time in which the thread is not waiting for input.
-struct LoadMeter {
-    started_at: Instant,
-    wait_time: Duration,
-}
-
-impl LoadMeter {
-    fn new() -> Self {
-        Self { started_at: Instant::now(), wait_time: Duration::ZERO }
-    }
-
-    fn measure_wait(&mut self, wait: impl FnOnce()) {
-        let started_at = Instant::now();
-        wait();
-        self.wait_time += started_at.elapsed();
-    }
-
-    /// Returns the busy percentage, once per interval.
-    fn take_report(&mut self) -> Option<u8> {
-        let elapsed = self.started_at.elapsed();
-        (elapsed >= LOAD_REPORT_INTERVAL).then(|| {
-            let wait_share =
-                std::mem::replace(self, Self::new()).wait_time.div_duration_f32(elapsed);
-            (100.0 * (1.0 - wait_share)) as u8
-        })
     }
 }

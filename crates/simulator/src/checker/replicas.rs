@@ -52,7 +52,7 @@ impl Checker {
             return self.observe_timelines(cluster, node);
         }
         let mut status = None;
-        for shard in 0..shard_count {
+        for shard in (0..shard_count).filter(|&shard| !process.is_running_step(shard)) {
             let (ledger, cursor) =
                 (process.get_ledger(shard), &mut self.cursors[node as usize][shard as usize]);
             let digest = ledger.map(Ledger::get_digest);

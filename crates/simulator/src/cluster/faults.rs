@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use bursa_protocol::{NodeId, Role, ShardId};
-use bursa_replica::{Input, Node, NodeConfig};
+use bursa_replica::{Input, Load, Node, NodeConfig};
 use bursa_storage::StorageError;
 use rand::Rng;
 
@@ -123,7 +123,8 @@ impl Cluster {
 
     /// Tells the node how busy its core is, which changes its pace of entries.
     pub fn report_load(&mut self, node: NodeId, busy_percent: u8) {
-        self.schedule_input(self.now, node, Input::Load { busy_percent });
+        let load = Load { core_permille: 10 * u32::from(busy_percent), worker_permille: 0 };
+        self.schedule_input(self.now, node, Input::Load(load));
     }
 
     fn release_deferred_events(&mut self, node: NodeId) {
@@ -165,7 +166,8 @@ impl Cluster {
     /// Returns the running node that leads `shard` in the highest term.
     pub fn find_leader(&self, shard: ShardId) -> Option<NodeId> {
         let hosts = self.get_node_ids().filter(|&node| {
-            self.get_node(node).is_some_and(|node| node.get_ledger(shard).is_some())
+            self.get_node(node)
+                .is_some_and(|node| node.get_ledger(shard).is_some() || node.is_running_step(shard))
         });
         let terms = hosts.filter_map(|node| {
             let mut replicas = self.get_node_status(node)?.replicas.into_iter();

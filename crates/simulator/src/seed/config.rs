@@ -78,6 +78,8 @@ fn draw_node_options(
             ..defaults.scrub
         },
         routing: pick(rng, &[Routing::Direct, Routing::Relay]),
+        // The entries of an idle shard are smaller, so the final checks find every replica idle.
+        large_step_bytes: pick(rng, &[None, Some(150), Some(400)]),
         dead_node_timeout: pick(rng, &[Duration::from_secs(3), defaults.dead_node_timeout]),
         ..defaults
     }

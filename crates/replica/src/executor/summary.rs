@@ -1,0 +1,58 @@
+//! What the node needs to know about an executor, in a form that outlasts a borrow of it.
+
+use bursa_protocol::{NodeId, ReplicaStatus};
+
+use super::ShardExecutor;
+use crate::context::NodeContext;
+use crate::message::ShardReport;
+
+#[derive(Clone)]
+pub struct ExecutorSummary {
+    pub status: ReplicaStatus,
+    /// Present on a leader.
+    pub report: Option<ShardReport>,
+    /// With repetitions.
+    pub peer_nodes: Vec<NodeId>,
+    pub is_ready: bool,
+    pub is_catching_up: bool,
+    pub can_hand_over: bool,
+    pub log_bytes: usize,
+    pub needed_wal_position: u64,
+    pub is_checkpoint_requested: bool,
+    pub history: HistorySummary,
+    pub eviction_priority: Option<(bool, usize)>,
+    pub archive_error: Option<String>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct HistorySummary {
+    pub unwritten_event_count: u64,
+    pub local_bytes: u64,
+    pub segment_count: u64,
+    pub archived_segment_count: u64,
+}
+
+impl ShardExecutor {
+    pub fn summarize(&self, context: &NodeContext) -> ExecutorSummary {
+        let history = self.machine.as_ref().map(|machine| HistorySummary {
+            unwritten_event_count: machine.history.get_unwritten_count(),
+            local_bytes: machine.history.get_local_bytes() as u64,
+            segment_count: machine.history.get_manifest().get_segment_count(),
+            archived_segment_count: machine.history.get_manifest().get_archived_count(),
+        });
+        ExecutorSummary {
+            status: self.get_status(),
+            report: self.get_report(context),
+            peer_nodes: self.get_peer_nodes(context).collect(),
+            is_ready: self.is_ready(),
+            is_catching_up: self.is_catching_up(),
+            can_hand_over: self.can_hand_over(),
+            log_bytes: self.get_log_bytes(),
+            needed_wal_position: self.get_needed_wal_position(),
+            is_checkpoint_requested: self.is_checkpoint_requested(),
+            history: history.unwrap_or_default(),
+            eviction_priority: self.get_eviction_priority(context),
+            archive_error: self.get_archive_error(context).cloned(),
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Runs the executors: small steps at once, and large ones as jobs, so that a hot shard has a core
+//! to itself and delays no other. See journal/shard-threads.md.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::ShardId;
+use rand::Rng;
+
+use super::Node;
+use crate::Effect;
+use crate::context::NodeContext;
+use crate::executor::{ShardExecutor, ShardInput, StoredReplica};
+use crate::host::Host;
+use crate::pacer::Pacer;
+use crate::raft_types::draw_replica_id;
+use crate::slot::ExecutorSlot;
+
+/// Bounds the time of one poll, and so the delay of heartbeats, under overload.
+const PROPOSED_BYTES_PER_POLL: usize = 1 << 20;
+
+/// The copy of the context that the jobs of one poll share.
+type SharedContext = Option<Arc<NodeContext>>;
+
+impl Node {
+    /// Without `stored`, the replica starts empty.
+    pub(super) fn add_replica(&mut self, shard: ShardId, stored: Option<StoredReplica>) {
+        let Host { context, rng, .. } = &mut self.host;
+        let stored = stored.unwrap_or_else(|| {
+            StoredReplica::create_empty(draw_replica_id(context.node, rng), context)
+        });
+        let mut executor = ShardExecutor::new(shard, stored, rng.random(), context);
+        self.host.take_output(shard, &mut executor.output);
+        self.replicas.insert(shard, ExecutorSlot::new(executor));
+    }
+
+    /// Passes `input` to the replica of `shard`, if the node has one.
+    pub(super) fn dispatch(&mut self, shard: ShardId, input: ShardInput) {
+        let Some(slot) = self.replicas.get_mut(&shard) else {
+            // The replica was deleted while the input waited, or while its job ran.
+            return self.refuse_input(shard, input);
+        };
+        if let Some(executor) = slot.handle(input, &self.host.context) {
+            self.host.take_output(shard, &mut executor.output);
+            if executor.is_deleted() {
+                self.replicas.remove(&shard);
+            }
+        }
+    }
+
+    fn refuse_input(&mut self, shard: ShardId, input: ShardInput) {
+        if let Some(id) = input.get_request() {
+            let leader = Some(self.host.context.router.get_leader(shard).node);
+            self.host.fail_request(id, bursa_protocol::RequestError::NotLeader { leader });
+        }
+    }
+
+    pub(super) fn broadcast(&mut self, create_input: impl Fn() -> ShardInput) {
+        for shard in self.replicas.keys().copied().collect::<Vec<_>>() {
+            self.dispatch(shard, create_input());
+        }
+    }
+
+    pub(super) fn complete_step(&mut self, shard: ShardId, mut executor: Box<ShardExecutor>) {
+        self.host.take_output(shard, &mut executor.output);
+        let slot = self.replicas.get_mut(&shard).expect("only an idle executor is deleted");
+        for input in slot.complete_job(executor) {
+            self.dispatch(shard, input);
+        }
+        self.finish_rollback();
+    }
+
+    pub(super) fn begin_rollback(&mut self) {
+        self.is_rolling_back = true;
+        self.broadcast(|| ShardInput::Rollback);
+        self.finish_rollback();
+    }
+
+    /// The new disk incarnation erases the evidence, so every replica must have acted on it.
+    fn finish_rollback(&mut self) {
+        if self.is_rolling_back && !self.replicas.values().any(ExecutorSlot::has_queued_rollback) {
+            self.is_rolling_back = false;
+            self.boot.start_new_disk_incarnation(&mut self.host);
+        }
+    }
+
+    pub(super) fn poll_replicas(&mut self, now: Duration) {
+        let (host, mut shared) = (&mut self.host, None);
+        for (&shard, slot) in &mut self.replicas {
+            let Some(executor) = slot.get_executor_mut() else { continue };
+            executor.poll_consensus(&host.context);
+            if host.context.is_large_step(executor.estimate_applicable_bytes(&host.context)) {
+                host.take_output(shard, &mut executor.output);
+                start_job(shard, slot, ShardExecutor::poll_state, &mut shared, host);
+            } else {
+                executor.poll_state(&host.context);
+                host.take_output(shard, &mut executor.output);
+            }
+        }
+        while !self.host.loopback.is_empty() {
+            for message in mem::take(&mut self.host.loopback) {
+                self.receive_routed_message(self.host.context.node, message);
+            }
+        }
+        for shard in mem::take(&mut self.host.leader_changes) {
+            self.broadcast(|| ShardInput::LeaderChange(shard));
+        }
+        self.propose_entries(now, &mut shared);
+    }
+
+    /// Lets each leader propose an entry. A large round takes several polls.
+    fn propose_entries(&mut self, now: Duration, shared: &mut SharedContext) {
+        let (host, pacer, mut proposed_bytes) = (&mut self.host, &mut self.pacer, 0);
+        let mut has_proposed = self.round_cursor.is_some();
+        for (&shard, slot) in self.replicas.range_mut(self.round_cursor.take().unwrap_or(0)..) {
+            if get_next_entry_time(slot, pacer, &host.context).is_none_or(|time| time > now) {
+                continue;
+            }
+            if proposed_bytes >= PROPOSED_BYTES_PER_POLL {
+                self.round_cursor = Some(shard);
+                return;
+            }
+            (slot.last_proposal, has_proposed) = (now, true);
+            let executor = slot.get_executor_mut().expect("only an idle executor is due");
+            if host.context.is_large_step(executor.get_last_entry_bytes()) {
+                start_job(shard, slot, ShardExecutor::propose_entry, shared, host);
+            } else {
+                executor.propose_entry(&host.context);
+                proposed_bytes += executor.get_last_entry_bytes();
+                host.take_output(shard, &mut executor.output);
+            }
+        }
+        if has_proposed && now >= pacer.next_round {
+            pacer.record_round(now);
+        }
+    }
+
+    pub(super) fn get_replica_deadlines(&self) -> impl Iterator<Item = Duration> {
+        let context = &self.host.context;
+        let slots = self.replicas.values().filter(|_| self.boot.is_running());
+        let deadlines = slots.flat_map(move |slot| {
+            let poll_time = slot.get_executor().and_then(|executor| executor.get_deadline(context));
+            get_next_entry_time(slot, &self.pacer, context).into_iter().chain(poll_time)
+        });
+        deadlines.chain(self.round_cursor.map(|_| Duration::ZERO))
+    }
+}
+
+/// A leader whose large entry outlasted the round does not wait for the next one as well.
+fn get_next_entry_time(
+    slot: &ExecutorSlot,
+    pacer: &Pacer,
+    context: &NodeContext,
+) -> Option<Duration> {
+    let executor = slot.get_executor().filter(|executor| executor.is_leading())?;
+    let is_late = slot.last_proposal < pacer.last_round
+        && context.is_large_step(executor.get_last_entry_bytes());
+    let round = if is_late { pacer.last_round } else { pacer.next_round };
+    executor.get_next_entry_time(round, context)
+}
+
+fn start_job(
+    shard: ShardId,
+    slot: &mut ExecutorSlot,
+    step: fn(&mut ShardExecutor, &NodeContext),
+    shared: &mut SharedContext,
+    host: &mut Host,
+) {
+    let context = shared.get_or_insert_with(|| Arc::new(host.context.clone())).clone();
+    host.effects.push(Effect::Run(slot.start_job(shard, context, step)));
+}
