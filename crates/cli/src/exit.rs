@@ -64,6 +64,7 @@ impl Exit {
                 Invalid(_) | Unauthorized | Forbidden { .. } | AccountForbidden(_),
             ) => Self::BadInput,
             ClientError::Request(UnknownAccount(_)) => Self::Failed,
+            ClientError::Request(RequestError::HistoryUnavailable(_)) => Self::Unknown,
             ClientError::Request(_) => Self::RetryLater,
             ClientError::ClusterUnreachable(_)
             | ClientError::NodeUnreachable { .. }

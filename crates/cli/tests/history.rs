@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bursa_archive::{open_store, open_store_with};
-use bursa_client::create_transfer_id;
+use bursa_client::{ClientError, create_transfer_id};
 use bursa_protocol::{
-    AccountId, Event, NodeId, NodeStatus, Transfer, TransferId, TransferResult, Wait,
+    AccountId, Event, NodeId, NodeStatus, RequestError, Transfer, TransferId, TransferResult, Wait,
 };
 use bursa_server::{LocalCluster, Tuning, get_node_directory, write_tuning};
 use bursa_storage::{ObjectStore, copy_object};
@@ -71,8 +71,18 @@ fn assert_unknown(cluster: &TestCluster, transfer: Transfer) {
     let client = cluster.client.with_timeout(SHORT_TIMEOUT);
     let results = cluster.block_on(client.transfer(vec![transfer], Wait::Saved)).unwrap();
     assert!(matches!(results[..], [TransferResult::Unknown { .. }]), "{results:?}");
-    let trace = cluster.block_on(client.get_transfer(transfer.from, transfer.id));
-    assert!(trace.is_err(), "{trace:?}");
+    let trace = cluster.block_on(cluster.client.get_transfer(transfer.from, transfer.id));
+    let is_unknown =
+        matches!(trace, Err(ClientError::Request(RequestError::HistoryUnavailable(_))));
+    assert!(is_unknown, "{trace:?}");
+    cluster.run_command(&format!("trace {} {}", transfer.from, transfer.id)).assert_code(4);
+
+    let config = cluster.nodes.get_client_config();
+    let url =
+        format!("{}/v1/accounts/{}/transfers/{}", config.endpoints[0], transfer.from, transfer.id);
+    let response =
+        ureq::get(url).header("authorization", format!("Bearer {}", config.token)).call();
+    assert!(matches!(response, Err(ureq::Error::StatusCode(503))), "{response:?}");
 }
 
 fn get_status(cluster: &TestCluster, node: NodeId) -> NodeStatus {

@@ -29,6 +29,7 @@ pub use ledger::{InvariantViolation, Ledger};
 pub use limits::Limits;
 pub use message::{LosingBids, PairMessage};
 #[cfg(feature = "planted-bugs")]
-pub use planted_bugs::{PlantedBug, set_planted_bug};
+pub use planted_bugs::set_planted_bug;
+pub use planted_bugs::{PlantedBug, is_planted};
 pub use policy::{AdmissionMode, CongestionPolicy, DestinationLoad, PairLoad, WindowAndPrice};
 pub use stream::{StreamPage, StreamRead};

@@ -19,6 +19,8 @@ pub enum PlantedBug {
     ResumeWithoutComparison,
     /// A recovered shard continues with the next account id that any shard knows to be unused.
     AccountIdReissued,
+    /// A replica gives its peers a segment only if the whole file is intact.
+    RepairByFile,
 }
 
 #[cfg(feature = "planted-bugs")]

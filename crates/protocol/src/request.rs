@@ -214,6 +214,10 @@ pub enum RequestError {
     /// A resend may succeed.
     #[error("{0}")]
     Unavailable(String),
+    /// The answer is unknown until the archive returns or damage is repaired. No other node could
+    /// answer either, so a client does not resend by itself.
+    #[error("the history cannot be read now: {0}")]
+    HistoryUnavailable(String),
 }
 
 impl LedgerOperation {

@@ -33,6 +33,8 @@ const DAMAGED_OBJECTS_MAX: usize = 64;
 pub struct Archiver {
     /// Indexed by [`Task`].
     tasks: [TaskState; 3],
+    /// When the store last failed a request, and how.
+    last_outage: Option<(Duration, String)>,
     /// The term and log index of an update that is not applied yet.
     proposal: Option<(u64, u64)>,
     scrub_cursor: ScrubCursor,
@@ -77,7 +79,13 @@ pub struct TaskReport {
 impl Archiver {
     fn get_error(&self, now: Duration) -> Option<&String> {
         let is_recent = |task: &&TaskState| task.is_running || now < task.retry_at + ERROR_LIFETIME;
-        self.tasks.iter().filter(is_recent).find_map(|task| task.error.as_ref())
+        let outage = self.last_outage.as_ref().filter(|(time, _)| now < *time + ERROR_LIFETIME / 2);
+        let task_error = self.tasks.iter().filter(is_recent).find_map(|task| task.error.as_ref());
+        task_error.or(outage.map(|(_, error)| error))
+    }
+
+    pub fn record_outage(&mut self, error: &StorageError, now: Duration) {
+        self.last_outage = Some((now, error.to_string()));
     }
 
     fn can_start(&self, task: Task, now: Duration) -> bool {

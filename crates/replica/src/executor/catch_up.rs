@@ -1,8 +1,11 @@
 //! Connects the two ends of a snapshot transfer to Raft, the peers and the disk.
 
+use bursa_ledger::{PlantedBug, is_planted};
 use bursa_protocol::NodeId;
 use bursa_protocol::wire::{encode_value, take_value};
-use bursa_storage::{RepairReport, Segment, StorageError, read_segment_copy};
+use bursa_storage::{
+    RepairReport, Segment, StorageError, get_segment_name, read_file, read_segment_copy,
+};
 use bytes::Bytes;
 
 use super::{FileOutcome, ShardExecutor, ShardOutcome};
@@ -115,7 +118,12 @@ impl ShardExecutor {
     ) {
         let (disk, shard) = (context.store.disk.clone(), self.shard);
         self.output.run_job(JobClass::Read, move || {
-            let copy = read_segment_copy(&*disk, shard, number);
+            let mut copy = read_segment_copy(&*disk, shard, number);
+            if is_planted(PlantedBug::RepairByFile) {
+                copy = read_file(&*disk, &get_segment_name(shard, number))
+                    .map_err(Into::into)
+                    .and(copy);
+            }
             let result = copy.map(|copy| [&prefix[..], &copy].concat().into());
             ShardOutcome::SegmentRead(SegmentRead { peer, part, result })
         });

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use bursa_ledger::RequestId;
+use bursa_protocol::RequestError;
 use bursa_storage::{Archive, HistoryView, StorageError};
 
 use super::{ShardExecutor, ShardOutcome};
@@ -47,6 +48,25 @@ impl ShardExecutor {
             }
             result => to_outcome(result),
         });
+    }
+
+    /// A client resends only if the error is likely to pass within moments. Otherwise its request
+    /// would hold a gateway's memory for the whole outage.
+    pub(super) fn classify_read_error(
+        &self,
+        error: &StorageError,
+        context: &NodeContext,
+    ) -> RequestError {
+        let is_archive_working =
+            context.archive.is_some() && self.get_archive_error(context).is_none();
+        match error {
+            StorageError::Archived if is_archive_working => RequestError::Overloaded,
+            StorageError::Damaged { .. } if self.repairer.has_untried_segment() => {
+                RequestError::Unavailable(error.to_string())
+            }
+            StorageError::Io(_) => RequestError::Unavailable(error.to_string()),
+            _ => RequestError::HistoryUnavailable(error.to_string()),
+        }
     }
 
     /// Fails at once if too many reads are waiting for the archive.

@@ -106,7 +106,7 @@ impl ShardExecutor {
             (Ok(_), None) => Response::Failed(RequestError::NotLeader { leader: None }),
             (Err(error), _) => {
                 self.record_read_error(&error, context);
-                Response::Failed(RequestError::Unavailable(error.to_string()))
+                Response::Failed(self.classify_read_error(&error, context))
             }
         };
         self.output.respond(request, response);

@@ -32,7 +32,10 @@ impl ShardExecutor {
                 tracing::error!(shard = self.shard, %error, "a read failed");
             }
             StorageError::DamagedObject { object, .. } => self.record_damaged_object(object, error),
-            StorageError::Archived | StorageError::StoreUnavailable(_) => {}
+            StorageError::StoreUnavailable(_) => {
+                self.archiver.record_outage(error, context.get_time())
+            }
+            StorageError::Archived => {}
         }
     }
 

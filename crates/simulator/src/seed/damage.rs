@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::{SeedRun, pick};
-use crate::cluster::create_archive_config;
+use crate::cluster::{Stop, create_archive_config};
 use crate::violation::Verdict;
 
 #[derive(Default)]
@@ -52,9 +52,10 @@ impl SeedRun {
         match self.rng.random_range(0..4) {
             0 => drop(self.wipe_disk(target)?),
             1 if self.loss.choose_target_node(target) == Some(target) => {
+                // The restart finds it missing, so the cluster is not healthy until it is back.
+                self.stop_and_restart(target, Stop::Kill);
                 // It fails only on a disk with an injected write error.
                 let _ = self.harness.cluster.get_disk(target).remove_file(&file);
-                self.loss.damaged_files.push(file);
             }
             _ => {}
         }

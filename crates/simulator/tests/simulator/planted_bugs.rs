@@ -54,6 +54,11 @@ fn an_accepted_duplicate_id() {
 }
 
 #[test]
+fn a_repair_that_needs_a_whole_intact_file() {
+    assert_detected(Some(PlantedBug::RepairByFile), None, &["liveness"]);
+}
+
+#[test]
 fn an_overdraft() {
     assert_detected(Some(PlantedBug::Overdraft), None, &["P3"]);
 }
