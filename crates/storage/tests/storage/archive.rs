@@ -240,3 +240,34 @@ fn a_copy_is_incremental_and_restores_the_history_without_the_archive() {
     let restored = view.download_segments().unwrap();
     assert_eq!(restored.get_events(0, 1000).unwrap(), archived.model.events);
 }
+
+#[test]
+fn a_replica_without_segments_builds_its_id_index_and_then_needs_the_archive_only_for_resends() {
+    const SEGMENT_COUNT: u64 = 64;
+    let mut archived = ArchivedModel::new(0, 100);
+    let get_id = |number| TransferId::from_u64_pair(number << 16, 0);
+    (0..100 * SEGMENT_COUNT).for_each(|number| archived.model.append_record(1, get_id(number)));
+    archived.upload_all();
+    archived.evict_segments(SEGMENT_COUNT);
+
+    let archive = Arc::new(Archive::new(Arc::new(archived.store.clone()), 7));
+    let (history, request_count) =
+        (&mut archived.model.history, archived.store.get_request_count());
+    assert!(history.is_id_index_behind());
+    while let Some(job) = history.take_id_index_job(u64::MAX) {
+        let job = if job.needs_archive() { job.with_archive(archive.clone()) } else { job };
+        history.complete_id_index_job(job.run()).unwrap();
+    }
+    // Two ranges of each segment, and the nodes of the manifest.
+    assert!(archived.store.get_request_count() - request_count <= 2 * SEGMENT_COUNT + 16);
+    assert!(!history.is_id_index_behind());
+
+    let (ids, searcher) = ([(1, get_id(1 << 20)), (1, get_id(250))], history.get_id_searcher());
+    let matches = searcher.find_ids(&ids);
+    assert!(matches.events.is_empty());
+    assert!(
+        matches!(&matches.failures[..], [(StorageError::Archived, indexes)] if indexes == &[1])
+    );
+    let matches = searcher.with_archive(archive).find_ids(&ids);
+    assert_eq!(matches.events, [(1, archived.model.events[250])]);
+}
