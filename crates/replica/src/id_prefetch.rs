@@ -42,17 +42,25 @@ pub struct IdPrefetch {
     finished: Vec<FinishedRequest>,
 }
 
-/// Each has its own queue and jobs. So a small request waits for no job of large ones, and a slow
-/// archive delays only the ids that need it.
+/// Each has its own queue and jobs, so that no request waits for the jobs of a slower kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     Small,
     Large,
+    /// Ids that a job deferred because they needed too many reads.
+    Deferred,
     Archive,
 }
 
 impl Lane {
-    pub const ALL: [Self; 3] = [Self::Small, Self::Large, Self::Archive];
+    pub const ALL: [Self; 4] = [Self::Small, Self::Large, Self::Deferred, Self::Archive];
+}
+
+/// What a job found for an id, unless it is new.
+#[derive(Clone, Copy)]
+enum Answer {
+    Final(PrefetchedId),
+    Requeue(Lane),
 }
 
 #[derive(Default)]
@@ -131,7 +139,11 @@ impl IdPrefetch {
         let LaneState { queue, job_count } = &mut self.lanes[lane as usize];
         *job_count += 1;
         let (mut slots, mut ids) = (Vec::new(), Vec::new());
-        queue.pop(searcher.get_batch_length(), |ticket, indexes| {
+        let length = match lane {
+            Lane::Small | Lane::Large => searcher.get_batch_length(),
+            Lane::Deferred | Lane::Archive => searcher.get_short_batch_length(),
+        };
+        queue.pop(length, |ticket, indexes| {
             let request = self.requests.get_mut(&ticket).expect("a queued request is pending");
             let first_event = &mut request.prefetched.first_event;
             *first_event = searcher.get_end_event().min(*first_event);
@@ -149,51 +161,38 @@ impl IdPrefetch {
             return Vec::new();
         }
         self.lanes[lane as usize].job_count -= 1;
-        let mut answers: BTreeMap<usize, Option<PrefetchedId>> = BTreeMap::new();
-        let mut errors = Vec::new();
-        for (error, positions) in matches.failures {
-            if error.is_archived() && lane != Lane::Archive {
-                answers.extend(positions.into_iter().map(|position| (position, None)));
-                continue;
-            }
-            for position in positions {
-                answers.entry(position).or_insert(Some(PrefetchedId::Unreadable));
-            }
-            errors.push(error);
-        }
-        let events = matches.events.into_iter();
-        answers.extend(
-            events.map(|(position, event)| (position, Some(PrefetchedId::Settled(event.record)))),
-        );
-
-        let (mut answers, mut position) = (answers.into_iter().peekable(), 0);
+        let (answers, errors) = collect_answers(matches, lane);
+        let mut answers = (0..).map(|position| answers.get(&position).copied());
         for slots in slots.chunk_by(|left, right| left.0 == right.0) {
-            let ticket = slots[0].0;
-            // The request may have timed out.
-            let mut request = self.requests.get_mut(&ticket);
-            let mut archived = Vec::new();
-            for &(_, index) in slots {
-                let answer = answers.next_if(|answer| answer.0 == position).map(|answer| answer.1);
-                position += 1;
-                match (&mut request, answer) {
-                    (None, _) => {}
-                    (Some(_), Some(None)) => archived.push(index),
-                    (Some(request), answer) => request.record_answer(index, answer.flatten()),
-                }
-            }
-            match request {
-                Some(request) if !archived.is_empty() => {
-                    self.lanes[Lane::Archive as usize].queue.push(
-                        request.ids[0].0,
-                        ticket,
-                        archived,
-                    );
-                }
-                Some(request) if request.unanswered_count == 0 => self.finish_request(ticket),
-                _ => {}
-            }
+            let indexes = slots.iter().map(|&(_, index)| index);
+            self.record_answers(slots[0].0, indexes.zip(answers.by_ref()));
         }
         errors
+    }
+
+    fn record_answers(
+        &mut self,
+        ticket: u64,
+        answers: impl Iterator<Item = (u32, Option<Answer>)>,
+    ) {
+        let Some(request) = self.requests.get_mut(&ticket) else {
+            // It has timed out or was displaced.
+            return answers.for_each(drop);
+        };
+        let mut requeued: [Vec<u32>; Lane::ALL.len()] = Default::default();
+        for (index, answer) in answers {
+            match answer {
+                Some(Answer::Requeue(lane)) => requeued[lane as usize].push(index),
+                Some(Answer::Final(found)) => request.record_answer(index, Some(found)),
+                None => request.record_answer(index, None),
+            }
+        }
+        for (lane, indexes) in self.lanes.iter_mut().zip(requeued) {
+            lane.queue.push(request.ids[0].0, ticket, indexes);
+        }
+        if request.unanswered_count == 0 {
+            self.finish_request(ticket);
+        }
     }
 
     /// Finishes the requests that have timed out. `event_count` is the history's.
@@ -237,6 +236,30 @@ impl IdPrefetch {
     }
 }
 
+/// Returns the answers by position in the job, and the errors that no other lane can overcome.
+fn collect_answers(matches: IdMatches, lane: Lane) -> (BTreeMap<usize, Answer>, Vec<StorageError>) {
+    let (mut answers, mut errors) = (BTreeMap::new(), Vec::new());
+    for (error, positions) in matches.failures {
+        if error.is_archived() && lane != Lane::Archive {
+            answers.extend(
+                positions.into_iter().map(|position| (position, Answer::Requeue(Lane::Archive))),
+            );
+            continue;
+        }
+        for position in positions {
+            answers.entry(position).or_insert(Answer::Final(PrefetchedId::Unreadable));
+        }
+        errors.push(error);
+    }
+    for position in matches.deferred {
+        answers.insert(position, Answer::Requeue(Lane::Deferred));
+    }
+    for (position, event) in matches.events {
+        answers.insert(position, Answer::Final(PrefetchedId::Settled(event.record)));
+    }
+    (answers, errors)
+}
+
 impl PendingRequest {
     /// No `answer` means that the id is not settled in the searched segments.
     fn record_answer(&mut self, index: u32, answer: Option<PrefetchedId>) {
@@ -248,6 +271,6 @@ impl PendingRequest {
 
 impl PrefetchBatch {
     pub fn run(self, searcher: &IdSearcher) -> PrefetchOutcome {
-        PrefetchOutcome { matches: searcher.find_ids(&self.ids), batch: self }
+        PrefetchOutcome { matches: searcher.find_batch(&self.ids), batch: self }
     }
 }

@@ -7,7 +7,7 @@ use bursa_protocol::{
     TransferId, TransferResult, UnknownReason, Wait,
 };
 use bursa_simulator::{Stop, create_transfer_operation};
-use bursa_storage::{Disk, parse_id_index_name, parse_segment_name};
+use bursa_storage::{Disk, HistoryOptions, parse_id_index_name, parse_segment_name};
 
 use crate::scenario::{INITIAL_BALANCE, Scenario, create_options};
 
@@ -159,4 +159,21 @@ fn every_replica_rebuilds_a_lost_index_and_a_new_leader_knows_every_id() {
     });
     scenario.cluster.stop_node(leader, Stop::Kill);
     scenario.assert_replayed(&settled);
+}
+
+#[test]
+fn a_large_request_of_old_ids_is_answered_in_several_passes() {
+    let mut options = create_options(1, 3);
+    options.node.history = HistoryOptions { segment_length: 2048 };
+    let mut scenario = Scenario::with_options(options);
+    let transfers = scenario.create_transfers(0, 1, 40_000);
+    transfers.chunks(1000).for_each(|batch| drop(scenario.settle_transfers(batch)));
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    let get_lookup_count =
+        |scenario: &Scenario| scenario.cluster.get_node_status(leader).unwrap().id_index.lookups;
+
+    let (resends, before) =
+        (Vec::from_iter(transfers.into_iter().step_by(100)), get_lookup_count(&scenario));
+    scenario.assert_replayed(&resends);
+    assert!(get_lookup_count(&scenario) - before > resends.len() as u64);
 }

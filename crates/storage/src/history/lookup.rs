@@ -14,6 +14,9 @@ use super::selector::Selector;
 use super::{HistoryCache, HistoryView};
 use crate::{Archive, StorageError};
 
+/// A long batch defers its remaining ids after this many page reads for each id of a short one.
+const PAGE_READS_PER_ID_MAX: usize = 8;
+
 /// The written segments of a history at one moment, with their id indexes. Usable on any thread.
 #[derive(Clone)]
 pub struct IdSearcher {
@@ -24,13 +27,15 @@ pub struct IdSearcher {
     pub(super) cache: Arc<HistoryCache>,
 }
 
-/// An id that is in neither list is not settled in the segments that were searched.
+/// An id that is in none of the lists is not settled in the segments that were searched.
 #[derive(Default)]
 pub struct IdMatches {
     /// The index and the first event of each settled id, in index order.
     pub events: Vec<(usize, Event)>,
     /// Each error, with the indexes of the ids that it left undecided. There may be none.
     pub failures: Vec<(StorageError, Vec<usize>)>,
+    /// The indexes of the ids that [`IdSearcher::find_batch`] left for a short batch.
+    pub deferred: Vec<usize>,
 }
 
 /// A planned lookup of one payer's ids in a whole history.
@@ -46,6 +51,7 @@ pub struct IdLookup {
 pub struct Search<'a> {
     pub view: &'a HistoryView,
     pub page_read_count: usize,
+    page_read_limit: usize,
     ids: &'a [(AccountId, TransferId)],
     /// The probes to look up in each index of each segment.
     candidates: BTreeMap<(u64, IndexKind), Vec<Probe>>,
@@ -58,13 +64,18 @@ impl IdSearcher {
         self.view.layout.get_first_index(self.view.get_segment_count(), 0)
     }
 
-    /// Returns how many ids one call should search, to take a few milliseconds.
+    /// Returns how many ids [`Self::find_batch`] should get, to take a few milliseconds if they
+    /// are new.
     pub fn get_batch_length(&self) -> usize {
-        let layout = self.view.layout;
         match self.merged.is_disk_bound() {
-            true => layout.block_length,
-            false => layout.block_length.max(layout.segment_length / 8),
+            true => self.get_short_batch_length(),
+            false => self.get_short_batch_length().max(self.view.layout.segment_length / 8),
         }
+    }
+
+    /// Returns the same for ids that each need the disk.
+    pub fn get_short_batch_length(&self) -> usize {
+        self.view.layout.block_length
     }
 
     /// Returns a searcher that reads through to `archive`, and so can block for seconds.
@@ -74,9 +85,24 @@ impl IdSearcher {
 
     /// Looks up each pair `(from, id)`. Reads each page at most once, unless one is damaged.
     pub fn find_ids(&self, ids: &[(AccountId, TransferId)]) -> IdMatches {
+        self.search(ids, usize::MAX)
+    }
+
+    /// Like `find_ids`, but defers ids of a long batch rather than take long, as resends from all
+    /// over the history would. In an index that is behind, short batches would only repeat reads.
+    pub fn find_batch(&self, ids: &[(AccountId, TransferId)]) -> IdMatches {
+        let short_length = self.get_short_batch_length();
+        match ids.len() > short_length && !self.merged.is_behind() {
+            true => self.search(ids, PAGE_READS_PER_ID_MAX * short_length),
+            false => self.find_ids(ids),
+        }
+    }
+
+    fn search(&self, ids: &[(AccountId, TransferId)], page_read_limit: usize) -> IdMatches {
         let view = &self.view;
         let (candidates, matches) = Default::default();
-        let mut search = Search { view, page_read_count: 0, ids, candidates, matches };
+        let mut search =
+            Search { view, page_read_count: 0, page_read_limit, ids, candidates, matches };
         let probes = Probe::create_batch(ids.iter().copied());
         let ordered = self.ordered_range.select(&probes);
         search.add_segments(0..view.get_segment_count(), IndexKind::OrderedIds, ordered);
@@ -92,6 +118,9 @@ impl IdSearcher {
                 });
                 probes = listed;
             }
+            if search.page_read_count >= page_read_limit {
+                search.defer_excess(&mut probes);
+            }
             if !probes.is_empty()
                 && let Err(error) = search.search_segment(number, kind, &mut probes)
             {
@@ -100,13 +129,14 @@ impl IdSearcher {
         }
         self.cache.record_lookups(ids.len(), search.page_read_count);
 
-        let IdMatches { mut events, mut failures } = search.matches;
+        let mut matches = search.matches;
+        let IdMatches { events, failures, deferred } = &mut matches;
         events.extend(search_blocks(in_memory, |index| ids[index]));
-        keep_first_events(&mut events);
-        for (_, indexes) in &mut failures {
+        keep_first_events(events);
+        for indexes in failures.iter_mut().map(|(_, indexes)| indexes).chain([deferred]) {
             indexes.retain(|index| events.binary_search_by_key(index, |found| found.0).is_err());
         }
-        IdMatches { events, failures }
+        matches
     }
 }
 
@@ -118,7 +148,7 @@ impl IdLookup {
     /// Returns the event that settled each id, as of the time of planning.
     pub fn run(self) -> Result<Vec<Option<Event>>, StorageError> {
         let Self { searcher, ids, unwritten } = self;
-        let IdMatches { events: written, failures } = searcher.find_ids(&ids);
+        let IdMatches { events: written, failures, .. } = searcher.find_ids(&ids);
         let mut events = vec![None; ids.len()];
         for (index, event) in
             search_blocks(unwritten, |index| ids[index]).into_iter().chain(written)
@@ -168,6 +198,12 @@ impl Search<'_> {
             }
             Err(error) => self.record_failure(error, probes),
         }
+    }
+
+    /// Keeps as many `probes` as there are page reads left.
+    pub fn defer_excess(&mut self, probes: &mut Vec<Probe>) {
+        let count = self.page_read_limit.saturating_sub(self.page_read_count).min(probes.len());
+        self.matches.deferred.extend(probes.drain(count..).map(|probe| probe.index));
     }
 
     pub fn record_failure(&mut self, error: StorageError, probes: &[Probe]) {

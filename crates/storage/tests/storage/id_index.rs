@@ -272,6 +272,22 @@ fn an_id_that_repeats_in_thousands_of_segments_overflows_into_later_pages() {
 }
 
 #[test]
+fn a_long_batch_of_scattered_resends_defers_what_exceeds_its_page_reads() {
+    let mut model = create_indexed_model(1000, LARGE_CACHE_BYTES, 100_000);
+    let searcher = model.history.get_id_searcher();
+    let resends: Vec<_> =
+        model.events.iter().step_by(800).map(|event| (1, event.record.id)).collect();
+    assert_eq!(resends.len(), searcher.get_batch_length());
+    let matches = searcher.find_batch(&resends);
+    assert!(model.cache.get_status().page_reads < 140 && !matches.deferred.is_empty());
+    let answered = matches.events.iter().map(|(index, _)| *index).chain(matches.deferred);
+    assert_eq!(BTreeSet::from_iter(answered), BTreeSet::from_iter(0..resends.len()));
+
+    let matches = searcher.find_batch(&resends[..searcher.get_short_batch_length()]);
+    assert_eq!(matches.events.len(), searcher.get_short_batch_length());
+}
+
+#[test]
 fn a_merge_waits_for_disk_space() {
     let mut model = HistoryModel::new(0, 100, LARGE_CACHE_BYTES);
     for _ in 0..1600 {

@@ -77,6 +77,7 @@ fn find_in_run(run: &Run, segments: &Range<u64>, probes: &[Probe], search: &mut 
     if let Some(filter) = &run.filter {
         probes = filter.select(&probes);
     }
+    search.defer_excess(&mut probes);
     if probes.is_empty() {
         return;
     }
