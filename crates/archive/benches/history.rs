@@ -11,8 +11,12 @@ use std::time::{Duration, Instant};
 
 use bursa_protocol::{AccountId, Record, RecordKind};
 use bursa_storage::{Archive, History, HistoryCache, HistoryOptions, MemoryDisk};
+use rustix::time::{ClockId, clock_gettime};
 
 use self::traffic::Traffic;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// These accounts get one credit each time the history has grown by a half.
 const QUIET_ACCOUNTS: [AccountId; 9] = [1, 2, 3, 4, 5, 6, 7, 8, 9];
@@ -48,13 +52,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         // One less than a power of two has the most roots in the manifest.
         let is_measured = count >= 15 && (count + 1).is_power_of_two();
         if is_measured || count % 16 == 0 {
-            let start = Instant::now();
+            let start = get_cpu_time();
             while let Some(update) =
                 history.get_view().with_archive(archive.clone()).upload_next()?
             {
                 history.apply_manifest_update(&update);
             }
-            upload_time += start.elapsed();
+            upload_time += get_cpu_time() - start;
             history.release_local_segments(count);
             disk.wipe();
         }
@@ -67,13 +71,17 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 assert!(view.find_event(record.from, record.id).unwrap().is_some());
             });
             println!(
-                "{count} segments: statement of {} lines {statements}, id {lookups}, upload {} ns per event",
+                "{count} segments: statement of {} lines {statements}, id {lookups}, upload {} ns of CPU per event",
                 samples.len(),
                 upload_time.as_nanos() / u128::from(history.get_event_count()),
             );
         }
     }
     Ok(())
+}
+
+fn get_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
 }
 
 fn measure_ms<T>(inputs: &[T], run: impl Fn(&T)) -> String {

@@ -76,6 +76,10 @@ impl OpenBlock {
         Self { shard_count, records: RecordBatch::default(), positions }
     }
 
+    pub fn get_shard_count(&self) -> u32 {
+        self.shard_count
+    }
+
     pub fn get_length(&self) -> usize {
         self.records.get_length()
     }

@@ -18,6 +18,7 @@ use crate::{Disk, OpenMode, StorageError};
 
 /// The most segments that a query has open, and the most blocks that it reads at once.
 const WINDOW_LENGTH_MAX: usize = 64;
+const WINDOW_LENGTH_MIN: usize = 4;
 
 /// The full blocks of a segment in memory. Copied on write while a view shares them.
 pub type SegmentBlocks = Arc<Vec<SealedBlock>>;
@@ -104,7 +105,10 @@ impl HistoryView {
             let segment = self.get_segment(number)?;
             let reader = self.open_segment(&segment)?;
             let blocks = std::mem::take(&mut first_block)..self.layout.get_block_count();
-            query.add_stored_blocks(&blocks.map(|block| (&reader, block)).collect::<Vec<_>>())?;
+            query.add_stored_blocks(
+                &blocks.map(|block| (&reader, block)).collect::<Vec<_>>(),
+                WINDOW_LENGTH_MIN,
+            )?;
         }
         Ok(query.finish(self))
     }
@@ -157,7 +161,7 @@ impl HistoryView {
         let mut first_segment = self.layout.locate_event(query.first_index).0;
         // A query that needs the archive anyway uses the tree for the local segments too.
         if first_segment < self.segments.get_first_resident() {
-            let end = self.segments.get_folded_count().min(self.get_segment_count());
+            let end = self.segments.get_archived_count().min(self.get_segment_count());
             let mut search = self.search_tree(first_segment..end, account, is_match);
             while !query.is_complete()
                 && let Some(batch) = search.read_batch()?
@@ -170,7 +174,7 @@ impl HistoryView {
             .skip((first_segment - self.segments.get_first_resident()) as usize)
             .filter(|segment| IndexKind::ALL.iter().any(|&kind| get_hash(segment, kind).is_some()))
             .collect();
-        for window in split_windows(&segments) {
+        for window in split_windows(&segments, self.get_first_window_length()) {
             if query.is_complete() {
                 break;
             }
@@ -191,7 +195,12 @@ impl HistoryView {
         blocks.retain(|(reader, block)| {
             self.layout.get_first_index(reader.info.number, block + 1) > query.first_index
         });
-        query.add_stored_blocks(&blocks)
+        query.add_stored_blocks(&blocks, self.get_first_window_length())
+    }
+
+    /// A round trip to the archive costs more than the reads that a long window may waste.
+    fn get_first_window_length(&self) -> usize {
+        if self.archive.is_some() { WINDOW_LENGTH_MAX } else { WINDOW_LENGTH_MIN }
     }
 
     pub(super) fn new(
@@ -313,8 +322,9 @@ impl Query {
     fn add_stored_blocks(
         &mut self,
         blocks: &[(&SegmentReader, usize)],
+        first_window_length: usize,
     ) -> Result<(), StorageError> {
-        for window in split_windows(blocks) {
+        for window in split_windows(blocks, first_window_length) {
             if self.is_complete() {
                 break;
             }
@@ -338,10 +348,10 @@ impl Query {
 
 /// Splits `items` into growing windows. The reads of a window overlap in time, and a query that
 /// completes early wastes few of them.
-fn split_windows<T>(mut items: &[T]) -> impl Iterator<Item = &[T]> {
-    let mut length = 1;
+fn split_windows<T>(mut items: &[T], mut length: usize) -> impl Iterator<Item = &[T]> {
     std::iter::from_fn(move || {
+        let window = items.split_off(..length.min(items.len()));
         length = WINDOW_LENGTH_MAX.min(length * 4);
-        items.split_off(..length.min(items.len())).filter(|window| !window.is_empty())
+        window.filter(|window| !window.is_empty())
     })
 }

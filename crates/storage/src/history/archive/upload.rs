@@ -4,7 +4,7 @@ use bursa_protocol::{AccountId, RecordBatch};
 
 use crate::history::HistoryView;
 use crate::history::key::get_changed_accounts;
-use crate::history::manifest::{Child, ManifestUpdate, Node, NodeInfo, Upload, merge_entries};
+use crate::history::manifest::{AccountCollector, Child, ManifestUpdate, Node, NodeInfo, Upload};
 use crate::history::segment::visit_blocks;
 use crate::{ObjectDigest, ObjectStore, StorageError, get_object, put_object};
 
@@ -43,18 +43,21 @@ impl HistoryView {
 
     /// The same children always give the same object.
     pub(super) fn upload_node(&self, children: Vec<Child>) -> Result<NodeInfo, StorageError> {
-        let mut entries = Vec::new();
+        let mut accounts = AccountCollector::new(self.shard, self.open_block.get_shard_count());
         for (index, child) in children.iter().enumerate() {
-            merge_entries(&mut entries, index, &self.read_accounts(child)?);
+            self.visit_accounts(child, |account| accounts.add_account(account, index))?;
         }
-        let (info, contents) = Node::encode(self.shard, children, &entries);
+        let (info, contents) = Node::encode(self.shard, children, &accounts.into_entries());
         put_object(self.get_archive()?.get_store(), &info.get_directory(), contents.into())?;
         Ok(info)
     }
 
-    /// Returns the accounts whose balance `child` changed, sorted.
-    fn read_accounts(&self, child: &Child) -> Result<Vec<AccountId>, StorageError> {
-        let mut accounts = Vec::new();
+    /// Visits each account whose balance `child` changed, at least once.
+    fn visit_accounts(
+        &self,
+        child: &Child,
+        mut visit: impl FnMut(AccountId),
+    ) -> Result<(), StorageError> {
         match child {
             Child::Segment(segment, _) => {
                 let (reader, mut records) = (self.open_segment(segment)?, RecordBatch::default());
@@ -62,10 +65,8 @@ impl HistoryView {
                 visit_blocks(&blocks.collect::<Vec<_>>(), |block| {
                     block.decode_keys(&mut records);
                     let changes = records.iter().flat_map(|r| get_changed_accounts(&r, self.shard));
-                    accounts.extend(changes.filter(|change| change.1).map(|change| change.0));
+                    changes.filter(|change| change.1).for_each(|change| visit(change.0));
                 })?;
-                accounts.sort_unstable();
-                accounts.dedup();
             }
             Child::Node(info) => {
                 let name = info.get_object_name();
@@ -74,10 +75,10 @@ impl HistoryView {
                     let bytes = contents.get(page.extent.start as usize..page.extent.end as usize);
                     let entries = (page.decode(bytes.unwrap_or_default()))
                         .map_err(|error| StorageError::damaged_object(&name, error))?;
-                    accounts.extend(entries.map(|(account, _)| account));
+                    entries.for_each(|(account, _)| visit(account));
                 }
             }
         }
-        Ok(accounts)
+        Ok(())
     }
 }

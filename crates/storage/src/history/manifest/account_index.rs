@@ -1,11 +1,13 @@
 //! A node's exact index from each account to the children that changed its balance. With it, a
 //! statement reads only the segments that hold its lines.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
-use bursa_protocol::AccountId;
 use bursa_protocol::columns::{Column, ColumnWriter};
 use bursa_protocol::wire::DecodeError;
+use bursa_protocol::{AccountId, ShardId};
+use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::compute_checksum;
@@ -14,6 +16,9 @@ const PAGE_LENGTH_MIN: usize = 512;
 
 /// Bounds the size of a node's header.
 const PAGE_COUNT_MAX: usize = 1024;
+
+/// Bounds the array of an [`AccountCollector`] at 128 MiB.
+const DENSE_LENGTH_MAX: u64 = 1 << 26;
 
 /// An account, and a bit for each child that has it.
 pub type AccountEntry = (AccountId, u16);
@@ -74,14 +79,38 @@ impl AccountPage {
     }
 }
 
-/// Adds the sorted, distinct `accounts` of child number `child` to the sorted `entries`.
-pub fn merge_entries(entries: &mut Vec<AccountEntry>, child: usize, accounts: &[AccountId]) {
-    entries.extend(accounts.iter().map(|&account| (account, 1 << child)));
-    // The stable sort detects the two runs and merges them in linear time.
-    entries.sort_by_key(|&(account, _)| account);
-    entries.dedup_by(|(account, children), (kept_account, kept_children)| {
-        let is_duplicate = account == kept_account;
-        *kept_children |= if is_duplicate { *children } else { 0 };
-        is_duplicate
-    });
+/// Collects the entries of a node. A shard's accounts are mostly consecutive multiples of the shard
+/// count, and an array of them stays in the CPU's cache where a hash table does not.
+pub struct AccountCollector {
+    shard: u64,
+    shard_count: u64,
+    dense: Vec<u16>,
+    sparse: HashMap<AccountId, u16, FixedState>,
+}
+
+impl AccountCollector {
+    pub fn new(shard: ShardId, shard_count: u32) -> Self {
+        let (dense, sparse) = Default::default();
+        Self { shard: shard.into(), shard_count: shard_count.into(), dense, sparse }
+    }
+
+    #[inline]
+    pub fn add_account(&mut self, account: AccountId, child: usize) {
+        let index = account / self.shard_count;
+        if account % self.shard_count != self.shard || index >= DENSE_LENGTH_MAX {
+            *self.sparse.entry(account).or_default() |= 1 << child;
+            return;
+        }
+        self.dense.resize(self.dense.len().max(index as usize + 1), 0);
+        self.dense[index as usize] |= 1 << child;
+    }
+
+    /// Returns the entries, sorted.
+    pub fn into_entries(self) -> Vec<AccountEntry> {
+        let accounts = (self.shard..).step_by(self.shard_count as usize);
+        let dense = accounts.zip(self.dense).filter(|&(_, children)| children != 0);
+        let mut entries: Vec<_> = dense.chain(self.sparse).collect();
+        entries.sort_by_key(|&(account, _)| account);
+        entries
+    }
 }

@@ -14,7 +14,7 @@ use bursa_protocol::ShardId;
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use serde::{Deserialize, Serialize};
 
-pub use self::account_index::merge_entries;
+pub use self::account_index::AccountCollector;
 pub use self::node::{Child, FAN_OUT, Node, NodeInfo};
 use super::key::IdRange;
 use super::segment::IndexKind;
@@ -90,6 +90,15 @@ impl SegmentManifest {
         &self.roots
     }
 
+    /// Returns the roots, and then the archived segments that are written and not folded.
+    pub(super) fn get_top_level(&self) -> impl Iterator<Item = Child> {
+        let objects = (self.get_folded_count()..).zip(self.objects.iter());
+        let segments = objects.map_while(|(number, &object)| {
+            Some(Child::Segment(self.find_resident(number)?.clone(), object))
+        });
+        self.roots.iter().cloned().map(Child::Node).chain(segments)
+    }
+
     /// Returns the object of an archived segment that is not folded.
     pub(super) fn find_unfolded_object(&self, number: u64) -> Option<ObjectDigest> {
         self.objects.get(number.checked_sub(self.get_folded_count())? as usize).copied()
@@ -111,10 +120,8 @@ impl SegmentManifest {
         if let Some(roots) = self.get_foldable_roots() {
             Some(Upload::Node(roots.iter().cloned().map(Child::Node).collect()))
         } else if self.objects.len() == FAN_OUT {
-            let children = (folded_count..).zip(self.objects.iter()).map(|(number, &object)| {
-                Some(Child::Segment(self.find_resident(number)?.clone(), object))
-            });
-            children.collect::<Option<_>>().map(Upload::Node)
+            let children: Vec<_> = self.get_top_level().skip(self.roots.len()).collect();
+            (children.len() == FAN_OUT).then_some(Upload::Node(children))
         } else {
             let end = self.get_segment_count().min(folded_count + FAN_OUT as u64);
             (archived_count < end).then_some(Upload::Segments(archived_count..end))

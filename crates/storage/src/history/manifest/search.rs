@@ -16,7 +16,7 @@ use crate::object_store::read_ranges;
 /// The most nodes that are read at once, and the most segments in a batch.
 const BATCH_LENGTH_MAX: usize = 64;
 
-/// Yields the folded segments that match, oldest first. It reads only as far as it is advanced.
+/// Yields the archived segments that match, oldest first. It reads only as far as it is advanced.
 pub struct TreeSearch<'a, F> {
     view: &'a HistoryView,
     numbers: Range<u64>,
@@ -67,22 +67,17 @@ impl HistoryView {
     ) -> TreeSearch<'_, F> {
         let mut search =
             TreeSearch { view: self, numbers, pending: VecDeque::new(), is_match, account };
-        let roots = self.segments.get_roots().iter().cloned().map(Child::Node);
-        search.pending = roots.filter(|root| search.is_candidate(root)).collect();
+        let children = self.segments.get_top_level();
+        search.pending = children.filter(|child| search.is_candidate(child)).collect();
         search
     }
 
     /// Returns the nodes above the archived segment `number`, from the root down, and then the
     /// segment. Returns nothing if it is not archived.
     pub(in crate::history) fn get_path(&self, number: u64) -> Result<Vec<Child>, StorageError> {
-        let manifest = &self.segments;
-        if let Some((segment, object)) =
-            manifest.find_resident(number).zip(manifest.find_unfolded_object(number))
-        {
-            return Ok(vec![Child::Segment(segment.clone(), object)]);
-        }
-        let root = manifest.get_roots().iter().find(|root| root.segments.contains(&number));
-        let mut path = Vec::from_iter(root.cloned().map(Child::Node));
+        let top =
+            self.segments.get_top_level().find(|child| child.get_segments().contains(&number));
+        let mut path = Vec::from_iter(top);
         while let Some(Child::Node(info)) = path.last() {
             let node = self.load_nodes(&[info])?.remove(0);
             let child = node.children.iter().find(|child| child.get_segments().contains(&number));
