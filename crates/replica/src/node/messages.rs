@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{CLUSTER_MAP_SHARD, NodeId, ShardId};
+use bursa_protocol::{CLUSTER_MAP_SHARD, DIRECT_NODE_COUNT_MAX, NodeId, ShardId};
 
 use super::Node;
 use crate::Packet;
@@ -78,8 +78,14 @@ impl Node {
     pub(super) fn push_map(&mut self) {
         if self.pushed_map_version < self.host.context.map.version {
             self.pushed_map_version = self.host.context.map.version;
-            for &peer in &self.raft_peers {
-                self.host.send(peer, Message::ClusterMap(self.host.context.map.clone()));
+            let map = self.host.context.map.clone();
+            // A large cluster has its grid to reach the nodes that share no shard with this one.
+            let is_broadcast = self.replicas.contains_key(&CLUSTER_MAP_SHARD)
+                && map.get_members().count() <= DIRECT_NODE_COUNT_MAX;
+            for (peer, _) in map.get_members() {
+                if is_broadcast || self.raft_peers.contains(&peer) {
+                    self.host.send(peer, Message::ClusterMap(map.clone()));
+                }
             }
         }
     }

@@ -61,23 +61,25 @@ fn no_transfer_of_a_token_is_saved_after_its_revocation_is_confirmed() {
     assert!(!destination_nodes.contains(&scenario.get_replica_nodes(CLUSTER_MAP_SHARD)[0]));
     destination_nodes.iter().for_each(|&node| scenario.cluster.set_paused(node, true));
     // More than the window, so that the rest waits, unsaved, for the destination.
-    let transfers = scenario.create_transfers(1, 2, 100);
+    let transfers = scenario.create_transfers(1, 2, 200);
     let operation = create_transfer_operation(transfers.clone(), Wait::Saved);
     let request = Request::Forwarded { shard: 1, caller: CALLER, operation: operation.clone() };
     let request = scenario.cluster.send_request(leader, request);
     scenario.checker.record_request(request, 1, operation);
     scenario.advance(Duration::from_millis(50));
     revoke_first_token(&mut scenario);
-    scenario.wait_until(|harness| harness.cluster.get_node(leader).unwrap().get_map().version >= 2);
+    let delay = scenario
+        .wait_until(|harness| harness.cluster.get_node(leader).unwrap().get_map().version >= 2);
+    assert!(delay < Duration::from_millis(100), "the map took {delay:?}");
     let count_saved =
         |scenario: &Scenario| transfers.iter().filter(|it| is_committed(scenario, it)).count();
     assert!((1..transfers.len()).contains(&count_saved(&scenario)));
 
+    destination_nodes.iter().for_each(|&node| scenario.cluster.set_paused(node, false));
     let confirmation =
         Request::Shard { shard: 1, operation: Operation::CommitTokens { map_version: 2 } };
     assert_eq!(scenario.request_node(leader, confirmation).unwrap(), Response::TokensCommitted);
     let saved_count = count_saved(&scenario);
-    destination_nodes.iter().for_each(|&node| scenario.cluster.set_paused(node, false));
     scenario.advance(Duration::from_secs(5));
     assert_eq!(count_saved(&scenario), saved_count);
     scenario.assert_convergence();
