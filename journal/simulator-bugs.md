@@ -40,6 +40,8 @@ is flat apart from copying (15%) and allocation (8%), so it was not tuned.
 | 17 | Ranks still tied when two voters differed on whether the third was down. The fix of 12 had treated one cause of a tie, not ties. | 1 of 40,000 seeds. | Random jitter after a failed election. |
 | 18 | A refactoring of the apply loop stopped adopting the map in a loaded snapshot. After a crash before the map's cache was written, a node went back to an older map and committed a second one under the same version. | 100,000 seeds had just passed. The next 100,000, on that change, failed at seed 135,872. | A replica adopts its snapshot's map when it is created. Test: `a_map_that_only_the_snapshot_holds_survives_a_restart`. |
 | 19 | **One broken link blocked a pair's receipts** for as long as it lasted, if it led from a relay to the destination. Only a probe took the bypass, its answer sent the receipts back to the relay, and any delivery in the other direction counted as an answer. | No seed: they require progress only after the network has healed. Found by reading the router, and then scripted. | A path stays until it times out, and replies return on it (transport.md). Tests: `simulator/routing.rs`. |
+| 20 | **A second, partial restore was trusted,** since it held valid appends at the positions that the WAL had used again after the first. | 1 of 30,000 seeds, once they restored any subset of files. | The markers hold a fingerprint of the WAL (restores.md). |
+| 21 | A receipt was never credited while one link stayed broken, also among three nodes. | 5 of 1,000 seeds, once they demanded progress before the link healed. | In the router (transport.md). |
 
 Most showed as a shard that made no progress, so the liveness phase found more than the safety
 checks did, and it led to the one loss of data. No seed found a bug in the ledger's rules or in
@@ -65,6 +67,12 @@ the storage formats, but the seeds missed one, which the next section describes.
 - **Too cautious a fault model.** At first a disk was destroyed only when all replicas were caught
   up, which is when it matters least. Now it is allowed whenever no other replica lacks its state,
   and one fault arranges a commit on two replicas first.
+- **A definition of its own.** The seeds waited for a stricter `healthy` than the product reported,
+  so they could not find that the product's came too early (health.md). With the old definition
+  planted, seed 9 ended without a leader.
+- **Only one kind of copy.** A restore gave every file a new identity, which `rsync` does not. With
+  restores hidden from the node, the first lost commit came at seed 170, and only after the absent
+  peer was kept down for a whole election. Before that, 200 seeds found none.
 - **A planted bug that did no harm.** Recreating the state of a wiped node lost nothing in 600
   seeds, because the peers' marks exposed it as a rollback. Its test keeps the third replica from
   ever seeing the node.
