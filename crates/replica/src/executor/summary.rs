@@ -15,6 +15,8 @@ pub struct ExecutorSummary {
     pub peer_nodes: Vec<NodeId>,
     pub is_ready: bool,
     pub is_catching_up: bool,
+    /// As a leader, it would search segment by segment for ids that are not time-ordered.
+    pub is_id_index_behind: bool,
     pub can_hand_over: bool,
     pub log_bytes: usize,
     pub needed_wal_position: u64,
@@ -46,6 +48,10 @@ impl ShardExecutor {
             peer_nodes: self.get_peer_nodes(context).collect(),
             is_ready: self.is_ready(),
             is_catching_up: self.is_catching_up(),
+            is_id_index_behind: self
+                .machine
+                .as_ref()
+                .is_some_and(|machine| machine.history.is_id_index_behind()),
             can_hand_over: self.can_hand_over(),
             log_bytes: self.get_log_bytes(),
             needed_wal_position: self.get_needed_wal_position(),

@@ -82,7 +82,9 @@ impl Node {
             disk_full: host.context.is_disk_full(),
             can_lead: self.boot.is_running()
                 && host.context.can_lead()
-                && !summaries.iter().any(|summary| summary.is_catching_up),
+                && !summaries
+                    .iter()
+                    .any(|summary| summary.is_catching_up || summary.is_id_index_behind),
         };
         for &peer in &self.raft_peers {
             self.boot.send_query(peer, host);

@@ -186,6 +186,9 @@ impl Cluster {
             self.counters.add("paths/leader handovers", counters.leader_handovers);
             self.counters.add("paths/snapshots written", counters.snapshots_written);
             self.counters.add("paths/snapshots installed", counters.snapshots_installed);
+            self.counters.add("paths/ids prefetched", status.id_index.lookups);
+            self.counters.add("paths/id pages read", status.id_index.page_reads);
+            self.counters.add("paths/id index bytes merged", status.id_index.merged_bytes);
             self.counters.add("paths/pages repaired", counters.pages_repaired);
             self.counters.add("paths/objects repaired", counters.objects_repaired);
             self.counters.add("paths/segments evicted", counters.segments_evicted);

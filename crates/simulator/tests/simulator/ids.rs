@@ -6,8 +6,8 @@ use bursa_protocol::{
     LedgerOperation, NodeId, Operation, RejectReason, Request, RequestError, Response, Transfer,
     TransferId, TransferResult, UnknownReason, Wait,
 };
-use bursa_simulator::{Stop, create_transfer_operation};
-use bursa_storage::{Disk, HistoryOptions, parse_id_index_name, parse_segment_name};
+use bursa_simulator::{Harness, Stop, create_transfer_operation};
+use bursa_storage::{Disk, HistoryOptions, StoreFault, parse_id_index_name, parse_segment_name};
 
 use crate::scenario::{INITIAL_BALANCE, Scenario, create_options};
 
@@ -176,4 +176,26 @@ fn a_large_request_of_old_ids_is_answered_in_several_passes() {
         (Vec::from_iter(transfers.into_iter().step_by(100)), get_lookup_count(&scenario));
     scenario.assert_replayed(&resends);
     assert!(get_lookup_count(&scenario) - before > resends.len() as u64);
+}
+
+#[test]
+fn a_rebuilt_node_is_handed_no_leadership_until_it_has_its_id_index() {
+    let mut options = create_options(1, 3);
+    options.local_history_mib = Some(0);
+    let mut scenario = Scenario::with_options(options);
+    let settled = scenario.pay(0, 1, 2000);
+    scenario.advance(Duration::from_secs(5));
+    let preferred = scenario.cluster.get_map().get_replica_nodes(0)[0];
+    scenario.cluster.store.set_fault(Some(StoreFault::Down));
+    scenario.cluster.stop_node(preferred, Stop::Kill);
+    scenario.cluster.get_disk(preferred).wipe();
+    scenario.cluster.start_node(preferred);
+    scenario.wait_until(Harness::is_healthy);
+    scenario.advance(Duration::from_secs(10));
+    assert_ne!(scenario.cluster.find_leader(0), Some(preferred));
+    scenario.pay(0, 1, 100);
+
+    scenario.cluster.store.set_fault(None);
+    scenario.wait_until(|harness| harness.cluster.find_leader(0) == Some(preferred));
+    scenario.assert_replayed(&settled[..100]);
 }
