@@ -71,8 +71,11 @@ impl ShardExecutor {
         }
     }
 
+    /// The sender need not be the known leader: the close of its other connection may have overtaken
+    /// its last notice, which is the one that matters.
     pub(super) fn receive_commit_notice(&mut self, peer: NodeId, position: LogPosition) {
-        if self.get_leader_node() == Some(peer) && position.term == self.raft.get_term() {
+        let is_member = self.raft.get_membership().get_members().any(|id| get_node(id) == peer);
+        if is_member && self.state.is_active() && position.term == self.raft.get_term() {
             self.raft.commit_entry(position);
         }
     }

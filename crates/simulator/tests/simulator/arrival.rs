@@ -6,7 +6,7 @@ use bursa_ledger::Limits;
 use bursa_protocol::{NodeId, RecordKind, ShardId, Transfer, TransferResult, Wait};
 use bursa_simulator::{Harness, Stop};
 
-use crate::scenario::{BLOCK_INTERVAL, Scenario, create_options, is_credited};
+use crate::scenario::{BLOCK_INTERVAL, Scenario, create_options, is_committed, is_credited};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -127,6 +127,23 @@ fn any_one_source_replica_delivers_what_was_saved_an_instant_before() {
         scenario.cluster.network.heal();
         assert_credited_within_bound(&mut scenario, &transfers, save_height);
     }
+}
+
+#[test]
+fn a_commit_notice_counts_even_if_the_loss_of_its_leader_is_noticed_first() {
+    let mut scenario = Scenario::new(2, 6);
+    scenario.advance(3 * BLOCK_INTERVAL);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.network.drops_pair_messages = true;
+    let transfer = scenario.create_transfer(0, 1, 1);
+    scenario.send_transfers(&[transfer], Wait::Saved);
+    scenario.step_until(|harness| is_committed(harness, &transfer));
+    scenario.cluster.report_peer_down(survivor, leader);
+    scenario.cluster.stop_node(leader, Stop::Kill);
+    scenario.cluster.stop_node(follower, Stop::Kill);
+    scenario.advance(BLOCK_INTERVAL);
+    scenario.cluster.network.heal();
+    scenario.wait_until(|harness| is_credited(harness, &transfer));
 }
 
 #[test]
