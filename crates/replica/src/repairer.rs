@@ -14,6 +14,9 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const DOUBLINGS_MAX: u32 = 4;
 
+/// After this many rounds, a source that has not answered is taken to be gone.
+const INCOMPLETE_ROUNDS_MAX: u32 = 3;
+
 const COPIES_MAX: usize = 8;
 
 #[derive(Default)]
@@ -25,6 +28,8 @@ pub struct Repairer {
 struct Damage {
     segment: Segment,
     failed_round_count: u32,
+    /// In some round, every source answered.
+    has_complete_round: bool,
     retry_at: Duration,
 }
 
@@ -33,6 +38,8 @@ struct Damage {
 struct Round {
     number: u64,
     sources: Vec<CopySource>,
+    /// No source has timed out.
+    is_complete: bool,
     copies: Vec<Bytes>,
     phase: Phase,
     _permit: Permit,
@@ -62,6 +69,13 @@ impl Repairer {
         self.damaged.values().any(|damage| damage.failed_round_count == 0)
     }
 
+    /// Whether a source that has not answered yet may hold a missing page.
+    pub fn has_unasked_source(&self) -> bool {
+        self.damaged.values().any(|damage| {
+            !damage.has_complete_round && damage.failed_round_count < INCOMPLETE_ROUNDS_MAX
+        })
+    }
+
     /// Returns whether the damage is new. Known damage is retried sooner, since a reader needs it.
     pub fn record_damage(&mut self, segment: Segment, now: Duration) -> bool {
         let number = segment.info.get_number();
@@ -71,8 +85,15 @@ impl Repairer {
                 false
             }
             _ => {
-                self.damaged
-                    .insert(number, Damage { segment, failed_round_count: 0, retry_at: now });
+                self.damaged.insert(
+                    number,
+                    Damage {
+                        segment,
+                        failed_round_count: 0,
+                        has_complete_round: false,
+                        retry_at: now,
+                    },
+                );
                 true
             }
         }
@@ -85,6 +106,7 @@ impl Repairer {
     }
 
     /// Starts a round if one is due, and returns the request for a copy to send now, if any.
+    /// The last of `get_sources` is asked first.
     pub fn poll_fetch(
         &mut self,
         permits: &Permits,
@@ -96,19 +118,21 @@ impl Repairer {
             let (&number, _) = due.min_by_key(|(_, damage)| damage.retry_at)?;
             let _permit = permits.try_acquire()?;
             // The first merge has no copies. It repairs a header or an index without help.
-            let (sources, phase) = (get_sources(), Phase::ReadyToMerge);
-            self.round = Some(Round { number, sources, copies: Vec::new(), phase, _permit });
+            let (sources, is_complete, phase) = (get_sources(), true, Phase::ReadyToMerge);
+            self.round =
+                Some(Round { number, sources, is_complete, copies: Vec::new(), phase, _permit });
             return None;
         };
         match round.phase {
             Phase::ReadyToFetch => {}
-            Phase::Fetching { deadline } if now >= deadline => {}
+            Phase::Fetching { deadline } if now >= deadline => round.is_complete = false,
             _ => return None,
         }
         let damage = self.damaged.get_mut(&round.number).expect("a round has damage");
         let factor = 1 << damage.failed_round_count.min(DOUBLINGS_MAX);
         let Some(source) = round.sources.pop() else {
             damage.failed_round_count += 1;
+            damage.has_complete_round |= round.is_complete;
             damage.retry_at = now + RETRY_DELAY * factor;
             self.round = None;
             return None;

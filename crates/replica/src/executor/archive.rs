@@ -8,7 +8,7 @@ use bursa_protocol::ShardId;
 use bursa_protocol::wire::encode_value;
 use bursa_storage::{
     Disk, History, HistoryView, ManifestUpdate, Segment, StorageError, get_segment_name,
-    parse_object_name, split_segment_name,
+    parse_object_name, remove_file_if_present, split_segment_name,
 };
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
@@ -188,10 +188,8 @@ impl ShardExecutor {
         }
         let disk = context.store.disk.clone();
         self.run_file_job(move || {
-            FileOutcome::Eviction(files.iter().try_for_each(|file| match disk.remove_file(file) {
-                Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-                result => Ok(result?),
-            }))
+            let result = files.iter().try_for_each(|file| remove_file_if_present(&*disk, file));
+            FileOutcome::Eviction(result.map_err(Into::into))
         });
         true
     }

@@ -178,7 +178,7 @@ impl ShardExecutor {
         let SnapshotOffer { from, term, last_entry, .. } = receiver.offer;
         let has_leader = term == self.raft.get_term() && self.raft.get_leader() == Some(from);
         // Once this replica votes, the one that it replaces may delete the last copy of a page.
-        let can_install = !self.repairer.has_untried_segment();
+        let can_install = !self.repairer.has_unasked_source();
         match receiver.advance(has_leader, can_install, &context.limits, context.get_time()) {
             ReceiverStep::Wait => return false,
             ReceiverStep::Fetch(part) => {

@@ -2,7 +2,8 @@
 
 use bursa_protocol::ShardId;
 use bursa_storage::{
-    Disk, RepairReport, Segment, SegmentInfo, StorageError, parse_id_index_name, parse_segment_name,
+    Disk, RepairReport, Segment, SegmentInfo, StorageError, parse_id_index_name,
+    parse_segment_name, remove_file_if_present,
 };
 use bytes::Bytes;
 
@@ -228,7 +229,9 @@ fn delete_shard_files(disk: &dyn Disk, shard: ShardId) -> Result<(), StorageErro
     let (snapshot, files) = (get_snapshot_name(shard), disk.list_files()?);
     let get_shard = |file: &str| parse_segment_name(file).or_else(|| parse_id_index_name(file));
     let others = files.iter().filter(|file| get_shard(file) == Some(shard));
-    for file in files.iter().filter(|file| **file == snapshot).chain(others) {
+    remove_file_if_present(disk, &snapshot)?;
+    disk.sync_directory()?;
+    for file in others {
         disk.remove_file(file)?;
     }
     Ok(())

@@ -1,13 +1,13 @@
 //! Connects the [`Repairer`](crate::repairer::Repairer) to the history, the peers and the disk.
 //! Damage never affects elections: it fails only the reads that need a damaged page.
 
-use bursa_protocol::NodeId;
 use bursa_storage::{RepairReport, Segment, StorageError, split_segment_name};
 use rand::seq::SliceRandom;
 
 use super::{FileOutcome, ShardExecutor};
 use crate::context::NodeContext;
 use crate::message::{Part, ShardMessage};
+use crate::raft_types::get_node;
 use crate::repairer::CopySource;
 
 impl ShardExecutor {
@@ -86,10 +86,22 @@ impl ShardExecutor {
         }
         let (now, mut peers) = (context.get_time(), self.get_distinct_peer_nodes(context));
         let get_sources = || {
-            peers.retain(|&peer: &NodeId| context.peers.get(peer).is_reachable(now));
+            // A joining replica learns only from the offer whom it replaces.
+            let offers = self.snapshot_receiver.iter().map(|receiver| &receiver.offer);
+            let members = offers.flat_map(|offer| offer.membership.get_members().map(get_node));
+            peers.extend(
+                members.filter(|&node| node != context.node && context.map.is_member(node)),
+            );
+            peers.sort_unstable();
+            peers.dedup();
             peers.shuffle(&mut self.rng);
-            let archive = context.archive.as_ref().map(|_| CopySource::Archive);
-            archive.into_iter().chain(peers.into_iter().map(CopySource::Peer)).collect()
+            let mut sources = Vec::from_iter(context.archive.as_ref().map(|_| CopySource::Archive));
+            sources.extend(peers.into_iter().map(CopySource::Peer));
+            sources.sort_by_key(|&source| match source {
+                CopySource::Peer(peer) => context.peers.get(peer).is_reachable(now),
+                CopySource::Archive => true,
+            });
+            sources
         };
         match self.repairer.poll_fetch(&context.limits.repairs, now, get_sources) {
             Some((CopySource::Peer(peer), segment)) => {

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use bursa_protocol::{
     HistoryQuery, NodeCounters, NodeId, Operation, Response, ShardHealth, Transfer, TransferResult,
+    Wait,
 };
 use bursa_simulator::{ClusterOptions, Harness, Stop};
 use bursa_storage::{Disk, ObjectStore, StoreFault, get_segment_name, parse_segment_name};
 
+use crate::membership::update_map;
 use crate::scenario::{Scenario, create_options};
 
 /// Returns a shard of three nodes with 10 segments of two blocks each.
@@ -39,8 +41,8 @@ fn get_counters(harness: &Harness, node: NodeId) -> NodeCounters {
 
 /// Flips a bit, in the given block of the first segment of each node.
 fn flip_blocks(scenario: &mut Scenario, blocks: &[(NodeId, usize)]) {
-    let segment = scenario.cluster.get_history(0, 0).unwrap().find_local_segment(0).unwrap();
-    let pages = segment.locate_pages(&segment.read_payload(scenario.cluster.get_disk(0)).unwrap());
+    let segment = scenario.cluster.get_history(1, 0).unwrap().find_local_segment(0).unwrap();
+    let pages = segment.locate_pages(&segment.read_payload(scenario.cluster.get_disk(1)).unwrap());
     let file = segment.info.get_file_name();
     for &(node, block) in blocks {
         let flip = |bytes: &mut [u8]| bytes[pages[block][0].start] ^= 1;
@@ -64,6 +66,23 @@ fn a_wiped_node_is_rebuilt_although_no_peer_has_an_intact_file() {
     scenario.wait_until(Harness::is_healthy);
     let history = scenario.cluster.get_history(2, 0).unwrap();
     assert_eq!(history.get_events(0, 1000).unwrap().len(), transfers.len());
+    scenario.assert_replayed(&transfers);
+}
+
+#[test]
+fn a_moved_replica_hands_over_the_last_copy_of_a_page() {
+    let (mut scenario, transfers) = create_scenario(|options| {
+        options.node_count = 4;
+        options.node.scrub.disk_bytes_per_second = 0;
+    });
+    assert_eq!(scenario.cluster.get_map().placement, [[3, 1, 2]]);
+    flip_blocks(&mut scenario, &[(3, 0), (1, 0)]);
+    // The first request for the page is lost.
+    scenario.cluster.network.set_blocked(0, 2, true);
+    update_map(&mut scenario, |map| map.placement[0][2] = 0);
+    scenario.advance(Duration::from_secs(2));
+    scenario.cluster.network.heal();
+    scenario.wait_until(|harness| harness.find_lagging_replica().is_none() && harness.is_healthy());
     scenario.assert_replayed(&transfers);
 }
 
@@ -121,10 +140,7 @@ fn a_replica_deletes_nothing_that_it_has_not_read_back() {
     // The uploads are committed, but the store has lost them and takes no new ones.
     store.edit_objects(|objects| objects.retain(|name, _| name.starts_with("markers/")));
     store.set_fault(Some(StoreFault::Full));
-    let mut map = bursa_protocol::ClusterMap::clone(scenario.cluster.get_map());
-    map.version += 1;
-    map.archive.as_mut().unwrap().local_history_mib = 0;
-    scenario.execute(0, Operation::UpdateClusterMap(map.into()));
+    update_map(&mut scenario, |map| map.archive.as_mut().unwrap().local_history_mib = 0);
     scenario.advance(Duration::from_secs(10));
     assert_eq!(count_segment_files(&scenario), 30);
     assert!(!scenario.is_healthy());
@@ -148,7 +164,7 @@ fn a_failing_or_slow_archive_delays_only_the_requests_that_need_it() {
         for _ in 0..100 {
             let query = HistoryQuery::GetEvents { first_index: 0, limit: 10 };
             scenario.send(0, Operation::History(query));
-            scenario.send_transfers(&transfers[..1], bursa_protocol::Wait::Saved);
+            scenario.send_transfers(&transfers[..1], Wait::Saved);
         }
         let start = scenario.get_time();
         scenario.pay(0, 1, 320);
