@@ -130,11 +130,19 @@ impl SeedRun {
     pub(super) fn heal_majority(&mut self) {
         self.perform_all_repairs();
         let (cluster, rng) = (&mut self.harness.cluster, &mut self.rng);
-        let [other_node, _] = [(); 2].map(|()| rng.random_range(cluster.get_node_ids()));
+        let [other_node, peer] = [(); 2].map(|()| rng.random_range(cluster.get_node_ids()));
         let node = self.loss.target_node.unwrap_or(other_node);
         match rng.random_range(0..4) {
             _ if !self.loss.is_allowed => {}
             0 | 1 => cluster.stop_node(node, pick(rng, &[Stop::Kill, Stop::PowerLoss])),
+            2 if peer != node => {
+                let (is_outbound, is_inbound) =
+                    pick(rng, &[(true, true), (true, false), (false, true)]);
+                tracing::info!(node, peer, is_outbound, is_inbound, "a link stays broken");
+                cluster.network.set_blocked(node, peer, is_outbound);
+                cluster.network.set_blocked(peer, node, is_inbound);
+                cluster.counters.add("faults/link that stays broken", 1);
+            }
             _ => {}
         }
     }

@@ -10,6 +10,7 @@ const EXPECTED_COUNTERS: &[&str] = &[
     "checks/linearizable reads",
     "checks/responses",
     "faults/block-level rollback of a shard",
+    "faults/link that stays broken",
     "faults/loss of two nodes",
     "faults/old files on a majority",
     "network/duplicated packets",
