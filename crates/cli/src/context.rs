@@ -46,13 +46,7 @@ impl Context {
         json: &impl Serialize,
         format_text: impl FnOnce() -> String,
     ) -> io::Result<()> {
-        if !self.is_json {
-            return print_line(format_text().trim_end());
-        }
-        let mut stdout = BufWriter::new(io::stdout().lock());
-        serde_json::to_writer(&mut stdout, json)?;
-        writeln!(stdout)?;
-        stdout.flush()
+        print_result(self.is_json, json, format_text)
     }
 
     /// Parses the value of `flag`, which is in major units.
@@ -63,6 +57,21 @@ impl Context {
     pub fn format_amount(&self, amount: impl Into<u128>) -> String {
         self.currency.format_amount(amount)
     }
+}
+
+/// [`Context::print_result`] for a command that needs no cluster.
+pub fn print_result(
+    is_json: bool,
+    json: &impl Serialize,
+    format_text: impl FnOnce() -> String,
+) -> io::Result<()> {
+    if !is_json {
+        return print_line(format_text().trim_end());
+    }
+    let mut stdout = BufWriter::new(io::stdout().lock());
+    serde_json::to_writer(&mut stdout, json)?;
+    writeln!(stdout)?;
+    stdout.flush()
 }
 
 /// Unlike `println!`, returns an error if standard output is closed.

@@ -109,9 +109,9 @@ impl TokenInfo {
                 self.require_whole_cluster(Scope::Metrics)
             }
             Request::Delegate(Query::Audit { .. }) => self.require_whole_cluster(Scope::Read),
-            Request::RecoverShard { .. } | Request::ProbeArchive { .. } => {
-                self.require_scope(Scope::Admin)
-            }
+            Request::RecoverShard { .. }
+            | Request::Backup { .. }
+            | Request::ProbeArchive { .. } => self.require_scope(Scope::Admin),
         }
     }
 

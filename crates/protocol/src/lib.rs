@@ -3,6 +3,7 @@
 mod access;
 mod account;
 mod account_name;
+mod backup;
 mod bounded;
 mod cluster_map;
 pub mod columns;
@@ -22,6 +23,7 @@ pub mod wire;
 pub use access::*;
 pub use account::*;
 pub use account_name::*;
+pub use backup::*;
 pub use cluster_map::*;
 pub use config::*;
 pub use grid::*;

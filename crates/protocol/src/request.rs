@@ -29,6 +29,8 @@ pub enum Request {
     Delegate(Query),
     /// Tries the store from this node. Answered with `ArchiveProbed`.
     ProbeArchive { config: ArchiveConfig, creates_marker: bool },
+    /// For this node's replica of `shard`. Answered with `Backup`.
+    Backup { shard: ShardId, request: Box<BackupRequest> },
 }
 
 /// A read that is sent to every node or every shard at once.
@@ -162,6 +164,7 @@ pub enum Response {
     ClusterMap(Arc<ClusterMap>),
     ShardRecovered(RecoveryReport),
     RecoveryDetails(RecoveryDetails),
+    Backup(BackupProgress),
     TokensCommitted,
     Payroll(PayrollResponse),
     IdPaddings(Vec<IdPadding>),

@@ -24,6 +24,7 @@ const DOWNLOAD_WRITES_MAX: usize = 1;
 /// Further reads fail at once, so that a slow archive holds little of the node's memory.
 const ARCHIVE_READS_MAX: usize = 32;
 const UPLOADS_MAX: usize = 3;
+const BACKUP_UPLOADS_MAX: usize = 2;
 
 /// Each holds a copy of a segment per peer.
 const REPAIRS_MAX: usize = 2;
@@ -63,6 +64,7 @@ pub struct SharedLimits {
     pub archive_scrubs: Permits,
     pub uploads: Permits,
     pub evictions: Permits,
+    pub backups: Permits,
 }
 
 impl Default for SharedLimits {
@@ -78,6 +80,7 @@ impl Default for SharedLimits {
             archive_scrubs: Permits::new(1),
             uploads: Permits::new(UPLOADS_MAX),
             evictions: Permits::new(1),
+            backups: Permits::new(BACKUP_UPLOADS_MAX),
         }
     }
 }

@@ -2,6 +2,7 @@
 //! through a [`ReplicaOutput`], so any thread can run it. Each submodule adds one duty.
 
 mod archive;
+mod backup;
 mod catch_up;
 mod comparison;
 mod consensus;
@@ -28,12 +29,13 @@ use std::mem;
 use std::time::Duration;
 
 use bursa_ledger::{PairMessage, RequestId, StreamPage, StreamRead};
-use bursa_protocol::{Caller, NodeId, Operation, RequestError, ShardId};
+use bursa_protocol::{BackupRequest, Caller, NodeId, Operation, RequestError, ShardId};
 use bursa_storage::StorageError;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::archive::{ArchiveOutcome, Archiver};
+use self::backup::{Backup, BackupKey, BackupResult};
 use self::catch_up::SegmentRead;
 use self::comparison::Nominations;
 use self::divergence::{EventRead, LeaderCheck};
@@ -96,6 +98,7 @@ pub struct ShardExecutor {
     repairer: Repairer,
     scrub_cursor: ScrubCursor,
     archiver: Archiver,
+    backup: Option<Backup>,
     snapshot_sender: Option<SnapshotSender>,
     snapshot_receiver: Option<SnapshotReceiver>,
 }
@@ -134,6 +137,10 @@ pub enum ShardInput {
     Recover {
         id: RequestId,
     },
+    Backup {
+        id: RequestId,
+        request: Box<BackupRequest>,
+    },
     Completion(ShardOutcome),
     PeerDown(NodeId),
     /// The named shard has a new leader.
@@ -165,6 +172,7 @@ pub enum ShardOutcome {
     Scrub(ScrubOutcome),
     Archive(ArchiveOutcome),
     EventRead(EventRead),
+    Backup { key: BackupKey, result: BackupResult },
     HistoryRead { request: RequestId, result: Result<HistoryAnswer, StorageError> },
     StreamRead { read: StreamRead, result: Result<StreamPage, StorageError> },
 }
@@ -173,9 +181,10 @@ impl ShardInput {
     /// Returns the request that waits for this input to be handled.
     pub fn get_request(&self) -> Option<RequestId> {
         match self {
-            Self::Request { id, .. } | Self::CallerRequest { id, .. } | Self::Recover { id } => {
-                Some(*id)
-            }
+            Self::Request { id, .. }
+            | Self::CallerRequest { id, .. }
+            | Self::Recover { id }
+            | Self::Backup { id, .. } => Some(*id),
             Self::Completion(outcome) => outcome.get_request(),
             _ => None,
         }
@@ -188,6 +197,7 @@ impl ShardOutcome {
             Self::HistoryRead { request, .. } => Some(*request),
             Self::ArchiveNeeded(read) => read.request,
             Self::File(_)
+            | Self::Backup { .. }
             | Self::Ids(_)
             | Self::SegmentRead(_)
             | Self::Scrub(_)
@@ -255,6 +265,7 @@ impl ShardExecutor {
             repairer: Repairer::default(),
             scrub_cursor: ScrubCursor::default(),
             archiver: Archiver::default(),
+            backup: None,
             snapshot_sender: None,
             snapshot_receiver: None,
         };
@@ -293,6 +304,7 @@ impl ShardExecutor {
                     self.output.fail_request(id, RequestError::Invalid(message));
                 }
             }
+            ShardInput::Backup { id, request } => self.handle_backup(id, *request, context),
             ShardInput::Completion(outcome) => self.complete_job(outcome, context),
             ShardInput::PeerDown(peer) => self.handle_peer_down(peer, context),
             ShardInput::LeaderChange(shard) => self.handle_peer_leader_change(shard),
@@ -330,6 +342,7 @@ impl ShardExecutor {
     fn complete_job(&mut self, outcome: ShardOutcome, context: &NodeContext) {
         match outcome {
             ShardOutcome::Ids(outcome) => self.complete_id_job(outcome, context),
+            ShardOutcome::Backup { key, result } => self.complete_backup(key, result, context),
             ShardOutcome::File(outcome) => self.complete_file_job(outcome, context),
             ShardOutcome::SegmentRead(read) => self.complete_segment_read(read, context),
             ShardOutcome::ArchiveNeeded(read) => self.start_archive_read(read, context),
@@ -347,7 +360,7 @@ impl ShardExecutor {
 
     fn tick(&mut self, context: &NodeContext) {
         // Old replicas that return after `recover-shard` could form a majority of their own.
-        self.check_generation(context.router.get_leader(self.shard).term, context);
+        self.check_epoch(context.router.get_leader(self.shard).term, context);
         if self.state.is_active() {
             self.tick_raft(context);
             self.tick_leadership(context);
@@ -366,6 +379,7 @@ impl ShardExecutor {
         }
         self.tick_archiver(context);
         self.prune_repairs();
+        self.expire_backup(context);
     }
 
     /// The first part of a poll, which takes little time.

@@ -5,6 +5,7 @@
 //! server and the simulator are two such drivers.
 
 mod boot;
+mod checkpoint;
 mod context;
 mod controller;
 mod executor;
@@ -35,6 +36,7 @@ mod wal_queue;
 mod wal_record;
 mod wal_writer;
 
+pub use checkpoint::Checkpoint;
 pub use io::{Completion, Effect, Input, Job, JobClass, Lane, Load};
 pub use message::{PACKET_BYTES_MAX, PEER_PROTOCOL_VERSION, Packet};
 pub use node::{Node, create_state};

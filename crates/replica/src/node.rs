@@ -13,12 +13,13 @@ use std::time::Duration;
 
 use bursa_ledger::{Ledger, RequestId};
 use bursa_protocol::{
-    ClusterMap, NodeId, NodeStatus, ProcessUsage, Request, RequestError, Response, ShardId, Time,
+    BackupProgress, ClusterMap, NodeId, NodeStatus, ProcessUsage, Request, RequestError, Response,
+    ShardId, Time,
 };
 use bursa_storage::{HistoryView, StorageError};
 
 use self::history::HistoryState;
-pub use self::open::create_state;
+pub use self::open::{create_state, write_first_snapshot};
 use crate::boot::Boot;
 use crate::executor::{ExecutorSummary, ShardInput};
 use crate::host::Host;
@@ -128,6 +129,7 @@ impl Node {
     fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), RequestError> {
         if let Request::Shard { shard, .. }
         | Request::Forwarded { shard, .. }
+        | Request::Backup { shard, .. }
         | Request::RecoverShard { shard } = request
             && shard >= self.host.context.map.ledger.shard_count
         {
@@ -155,6 +157,13 @@ impl Node {
             }
             Request::Delegate(_) => {
                 return Err(RequestError::Invalid("only the server runs delegated queries".into()));
+            }
+            Request::Backup { shard, .. } if !self.replicas.contains_key(&shard) => {
+                let progress = BackupProgress::Failed("the node has no such replica".into());
+                self.host.respond(id, Response::Backup(progress));
+            }
+            Request::Backup { shard, request } => {
+                self.dispatch(shard, ShardInput::Backup { id, request })
             }
             Request::RecoverShard { .. } if !self.boot.is_running() => {
                 return Err(RequestError::Unavailable("the node is starting".into()));

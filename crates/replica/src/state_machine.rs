@@ -7,6 +7,7 @@ use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
 use bursa_protocol::{ClusterMap, LedgerConfig, Record, RecordBatch, ShardId, Transfer};
 use bursa_storage::{Disk, History, HistoryCache, HistoryOptions, HistoryView, StorageError};
 
+use crate::checkpoint::Checkpoint;
 use crate::raft_types::{EntryKind, LogEntry};
 use crate::stored_map::{SnapshotMap, decode_map};
 
@@ -15,6 +16,17 @@ pub struct StateMachine {
     pub history: History,
     /// The last map that the shard's log committed.
     pub map: Option<Arc<ClusterMap>>,
+    /// Not replicated. It goes with this state machine if a snapshot replaces it.
+    pub cut: Option<Cut>,
+}
+
+/// A backup's cut through the shard's log.
+pub enum Cut {
+    /// It lies before the first entry that reaches `audit_epoch`.
+    Armed {
+        audit_epoch: u64,
+    },
+    Taken(Box<Checkpoint>),
 }
 
 /// What opening a state machine needs, in a form that a job can own.
@@ -28,9 +40,9 @@ pub struct StateStore {
 
 /// A copy of the state that is encoded off the core thread.
 pub struct StateCopy {
-    ledger: Ledger,
+    pub ledger: Ledger,
     pub history: HistoryView,
-    map: Option<Arc<ClusterMap>>,
+    pub map: Option<Arc<ClusterMap>>,
 }
 
 impl StateMachine {
@@ -52,19 +64,25 @@ impl StateMachine {
         };
         if encoded.is_empty() {
             let ledger = Ledger::new(store.ledger_config, shard);
-            return Ok(Self { ledger, history: open_history(None)?, map: None });
+            return Ok(Self { ledger, history: open_history(None)?, map: None, cut: None });
         }
         let to_damage = |error: DecodeError| crate::snapshot::create_damage_error(shard, &error);
         let (map, history): (SnapshotMap, &[u8]) = take_value(&mut encoded).map_err(to_damage)?;
         let ledger =
             Ledger::decode_snapshot(store.ledger_config, shard, encoded).map_err(to_damage)?;
-        Ok(Self { ledger, history: open_history(Some(history))?, map: map.into_map() })
+        Ok(Self { ledger, history: open_history(Some(history))?, map: map.into_map(), cut: None })
     }
 
     /// Applies anything but a membership change.
     pub fn apply(&mut self, entry: &LogEntry) -> Result<(), String> {
         match entry.kind {
             EntryKind::Ledger if !entry.data.is_empty() => {
+                if let Some(Cut::Armed { audit_epoch }) = self.cut
+                    && Ledger::reaches_audit_epoch(&entry.data, audit_epoch)
+                {
+                    let StateCopy { ledger, history, .. } = self.copy_state();
+                    self.cut = Some(Cut::Taken(Box::new(Checkpoint { ledger, history })));
+                }
                 let mut append = |stamp, records: &RecordBatch| self.history.append(stamp, records);
                 self.ledger.apply(&entry.data, &mut append).map_err(|error| error.to_string())?;
             }

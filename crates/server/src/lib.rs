@@ -24,6 +24,7 @@ pub use local_cluster::{ClusterUsage, LocalCluster};
 pub use ports::find_free_base_port;
 pub use process::run_node;
 pub use setup::{
-    Host, InitOptions, NodeProvisioner, Tuning, get_client_config_path, get_node_directory,
-    holds_cluster, init_cluster, record_removed_nodes, write_tuning,
+    ADMIN_TOKEN_NAME, Host, InitOptions, NodeProvisioner, OpenNodeDisk, Tuning,
+    get_client_config_path, get_node_directory, holds_cluster, init_cluster, init_cluster_with,
+    record_removed_nodes, write_tuning,
 };

@@ -38,7 +38,7 @@ impl StorageError {
         matches!(self, Self::Archived)
     }
 
-    pub(crate) fn damaged_object(object: &str, detail: impl Display) -> Self {
+    pub fn damaged_object(object: &str, detail: impl Display) -> Self {
         Self::DamagedObject { object: object.to_owned(), detail: detail.to_string() }
     }
 

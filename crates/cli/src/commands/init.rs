@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context as _, anyhow, ensure};
-use bursa_protocol::{Amount, LedgerConfig};
+use bursa_protocol::{Amount, ArchiveConfig, LedgerConfig};
 use bursa_server::{Host, InitOptions, get_client_config_path, get_node_directory, init_cluster};
 
 use super::cluster::create_archive_config;
@@ -11,8 +11,9 @@ use crate::exit::Exit;
 const DEFAULT_NODE_COUNT: u16 = 3;
 const DEFAULTS: LedgerConfig = LedgerConfig::new(64, 500);
 
+/// The flags that `restore` shares.
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct NodeArguments {
     /// Where to write client.toml and one directory per node
     #[arg(long = "data-dir", value_name = "DIR", default_value = "bursa-data")]
     pub data_directory: PathBuf,
@@ -25,10 +26,10 @@ pub struct Arguments {
     hosts: Option<String>,
     /// The first port. Each node uses one for clients and one for its peers
     #[arg(long, value_name = "PORT", default_value_t = 7400)]
-    base_port: u16,
+    pub base_port: u16,
     /// Serve clients over TLS even if every host is a loopback address
     #[arg(long)]
-    tls: bool,
+    pub tls: bool,
     /// Archive sealed history to file:///DIRECTORY or s3://BUCKET/PREFIX, which this machine and
     /// all nodes must share
     #[arg(long, value_name = "URL")]
@@ -36,6 +37,12 @@ pub struct Arguments {
     /// The most archived history that each node keeps on its own disk [default: 4096]
     #[arg(long, value_name = "MIB", requires = "archive")]
     local_history_mib: Option<u64>,
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    pub nodes: NodeArguments,
     /// The number of shards, which cannot change later
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULTS.shard_count)]
     shards: u32,
@@ -65,7 +72,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     arguments.create_cluster()?;
-    let node_directory = get_node_directory(&arguments.data_directory, 0);
+    let node_directory = get_node_directory(&arguments.nodes.data_directory, 0);
     print_line(&format!(
         "Start each node as in: bursa node --data-dir {}",
         node_directory.display()
@@ -76,23 +83,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
 impl Arguments {
     pub fn create_cluster(&self) -> anyhow::Result<()> {
         let options = InitOptions {
-            data_directory: self.data_directory.clone(),
-            hosts: self.get_hosts()?,
-            base_port: self.base_port,
+            data_directory: self.nodes.data_directory.clone(),
+            hosts: self.nodes.get_hosts()?,
+            base_port: self.nodes.base_port,
             ledger: self.get_ledger_config(),
             currency_decimals: self.currency_decimals,
-            tls: self.tls,
-            archive: self
-                .archive
-                .clone()
-                .map(|url| create_archive_config(url, self.local_history_mib)),
+            tls: self.nodes.tls,
+            archive: self.nodes.get_archive(),
         };
         init_cluster(&options)?;
         Ok(print_line(&format!(
             "Created {} nodes with {} shards. The admin token is in {}",
             options.hosts.len(),
             self.shards,
-            get_client_config_path(&self.data_directory).display()
+            get_client_config_path(&self.nodes.data_directory).display()
         ))?)
     }
 
@@ -107,8 +111,14 @@ impl Arguments {
             ..defaults
         }
     }
+}
 
-    fn get_hosts(&self) -> anyhow::Result<Vec<Host>> {
+impl NodeArguments {
+    pub fn get_archive(&self) -> Option<ArchiveConfig> {
+        self.archive.clone().map(|url| create_archive_config(url, self.local_history_mib))
+    }
+
+    pub fn get_hosts(&self) -> anyhow::Result<Vec<Host>> {
         let Some(argument) = &self.hosts else {
             return Ok(vec![Host::loopback(); self.nodes.unwrap_or(DEFAULT_NODE_COUNT).into()]);
         };

@@ -2,6 +2,7 @@
 
 mod account;
 mod audit;
+mod backup;
 mod balance;
 mod bench;
 mod burn;
@@ -16,6 +17,7 @@ mod node;
 mod payroll;
 mod queues;
 mod quote;
+mod restore;
 mod simulate;
 mod statement;
 mod status;
@@ -65,6 +67,10 @@ pub enum Command {
     Queues(queues::Arguments),
     /// Check that balances, fees and receipts in flight sum to the supply
     Audit(audit::Arguments),
+    /// Create, list or verify backups
+    Backup(backup::Arguments),
+    /// Write a new cluster from a backup
+    Restore(restore::Arguments),
     /// Create, list or revoke API tokens
     Token(token::Arguments),
     /// Settle a payday on a temporary local cluster, with a node killed at the peak
@@ -99,6 +105,8 @@ impl Command {
             Self::Top(arguments) => run_async(top::run(arguments)),
             Self::Queues(arguments) => run_async(queues::run(arguments)),
             Self::Audit(arguments) => run_async(audit::run(arguments)),
+            Self::Backup(arguments) => run_async(backup::run(arguments)),
+            Self::Restore(arguments) => restore::run(arguments),
             Self::Token(arguments) => run_async(token::run(arguments)),
             Self::Demo(arguments) => demo::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),

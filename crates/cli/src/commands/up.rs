@@ -20,7 +20,7 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { init }: Arguments) -> anyhow::Result<Exit> {
-    let directory = &init.data_directory;
+    let directory = &init.nodes.data_directory;
     match holds_cluster(directory) {
         true => print_line(&format!("Starting the existing cluster in {}", directory.display()))?,
         false => init.create_cluster()?,

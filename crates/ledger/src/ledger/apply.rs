@@ -73,30 +73,6 @@ impl Ledger {
         Ok(())
     }
 
-    /// Sums the real balances and receipts, so that the audit cannot agree by construction.
-    fn enter_audit_epoch(&mut self, epoch: u64) {
-        let outboxes = (0..).zip(&self.outgoing).filter(|(_, pair)| !pair.outbox.is_empty());
-        self.audit.capture = Arc::new(AuditCapture {
-            balances: self.accounts.get_balances().iter().copied().map(u128::from).sum(),
-            fees: self.accounts.fee_balance,
-            supply: self.accounts.get_supply(),
-            recovery_adjustment: self.audit.recovery_adjustment,
-            next_expected: self.incoming.iter().map(|pair| pair.credited.sequence).collect(),
-            outboxes: outboxes
-                .map(|(destination, pair)| OutboxCapture {
-                    destination,
-                    first_sequence: pair.acknowledged.sequence,
-                    amounts: pair.outbox.iter().map(|saved| saved.receipt.amount).collect(),
-                })
-                .collect(),
-        });
-        self.audit.previous_epoch = std::mem::replace(&mut self.audit.epoch, epoch);
-        // The ends of a halted pair may disagree on what is in flight, so the capture fits no cut.
-        if self.has_halted_pair() {
-            self.audit.previous_epoch = epoch;
-        }
-    }
-
     fn apply_pair_update(
         &mut self,
         peer: ShardId,

@@ -1,6 +1,7 @@
 //! The replicated state of one shard, and reads of it.
 
 mod apply;
+mod audit;
 mod credits;
 mod recovery;
 

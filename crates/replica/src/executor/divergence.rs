@@ -194,7 +194,7 @@ impl ShardExecutor {
 
     pub(super) fn receive_divergence(&mut self, term: u64, context: &NodeContext) {
         if self.machine.is_some()
-            && self.check_generation(term, context)
+            && self.check_epoch(term, context)
             && self.state.get_trust() < Trust::Lost
             && !self.state.is_stopped()
         {

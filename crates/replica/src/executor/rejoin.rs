@@ -27,7 +27,7 @@ impl ShardExecutor {
         if self.state.get_new_id() == Some(to) {
             self.replace_replica(StoredReplica::create_empty(to, context), context);
         }
-        self.check_generation(term, context) && to == self.raft.get_id() && self.state.is_active()
+        self.check_epoch(term, context) && to == self.raft.get_id() && self.state.is_active()
     }
 
     pub(super) fn get_recovery_epoch(&self) -> u64 {
@@ -35,7 +35,7 @@ impl ShardExecutor {
     }
 
     /// Returns whether `term` is of the epoch of this replica's log.
-    pub(super) fn check_generation(&mut self, term: u64, context: &NodeContext) -> bool {
+    pub(super) fn check_epoch(&mut self, term: u64, context: &NodeContext) -> bool {
         let epoch = self.get_recovery_epoch();
         if self.machine.is_none() {
             return true;
@@ -159,7 +159,7 @@ impl ShardExecutor {
         if reply.nonce != self.query_nonce || self.machine.is_none() || self.state.is_stopped() {
             return;
         }
-        let is_same_epoch = self.check_generation(reply.last_entry.term, context);
+        let is_same_epoch = self.check_epoch(reply.last_entry.term, context);
         let is_newer = match is_same_epoch {
             true => reply.applied_index >= self.raft.get_applied_index(),
             false => reply.last_entry > self.raft.get_log().get_last(),

@@ -33,28 +33,23 @@ use crate::{Effect, NodeConfig};
 
 pub const MAP_FILE: &str = "cluster-map";
 
-/// Writes the state of a first voter of each shard that `map` places on `node`. Only `init` may
-/// call this: a node that recreated lost state would vote with an empty log.
+/// Writes the state of a first voter of each shard that `map` places on `node`: an empty shard,
+/// unless a restore has written its snapshot. Only `init` and `restore` may call this: a node that
+/// recreated lost state would vote with an empty log.
 pub fn create_state(
     disk: Arc<dyn Disk>,
     node: NodeId,
     map: &ClusterMap,
 ) -> Result<(), StorageError> {
-    let get_first_id = |&node: &NodeId| create_replica_id(node, FIRST_INCARNATION);
-    let replica = get_first_id(&node);
+    let replica = create_replica_id(node, FIRST_INCARNATION);
+    let restored_shards: BTreeSet<_> =
+        disk.list_files()?.iter().filter_map(|file| parse_snapshot_name(file)).collect();
     let mut wal = Wal::create(disk.clone(), WalOptions::default())?;
     let mut records = Vec::new();
     for shard in map.get_assigned_shards(node) {
-        let membership = Membership::from_voters(
-            map.get_replica_nodes(shard).iter().map(get_first_id).collect(),
-        );
-        let header = SnapshotHeader {
-            replica,
-            last_entry: GENESIS,
-            membership,
-            wal_position: wal.get_position(),
-        };
-        write_snapshot(&*disk, shard, &header, |_| {})?;
+        if !restored_shards.contains(&shard) {
+            write_first_snapshot(&*disk, node, map, shard, &[])?;
+        }
         let state = DurableState {
             replica,
             trust: Trust::Trusted,
@@ -68,6 +63,25 @@ pub fn create_state(
         wal.append(&records)?;
     }
     NodeFile::default().write(&*disk, wal.get_position())
+}
+
+/// `state` is an encoded state machine, or empty for the genesis state.
+pub fn write_first_snapshot(
+    disk: &dyn Disk,
+    node: NodeId,
+    map: &ClusterMap,
+    shard: ShardId,
+    state: &[u8],
+) -> Result<(), StorageError> {
+    let get_first_id = |&node: &NodeId| create_replica_id(node, FIRST_INCARNATION);
+    let voters = map.get_replica_nodes(shard).iter().map(get_first_id).collect();
+    let header = SnapshotHeader {
+        replica: get_first_id(&node),
+        last_entry: GENESIS,
+        membership: Membership::from_voters(voters),
+        wal_position: 0,
+    };
+    write_snapshot(disk, shard, &header, |output| output.extend_from_slice(state))
 }
 
 /// What the WAL holds of one shard.

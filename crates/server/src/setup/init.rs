@@ -9,7 +9,7 @@ use bursa_client::{ClientConfig, generate_token, get_token_digest};
 use bursa_protocol::{
     ArchiveConfig, ClusterMap, LedgerConfig, NODE_COUNT_MAX, NodeInfo, Scope, TokenInfo,
 };
-use bursa_storage::Archive;
+use bursa_storage::{Archive, Disk};
 use rayon::prelude::*;
 
 use super::certificates::Authority;
@@ -21,6 +21,12 @@ const CURRENCY_DECIMALS_MAX: u8 = 18;
 
 /// Node directories written at once. The work is mostly waiting for fsync.
 const WRITER_THREADS_MAX: usize = 32;
+
+/// The token that a new cluster's `client.toml` holds.
+pub const ADMIN_TOKEN_NAME: &str = "admin";
+
+/// Opens the state directory of a node of the new cluster.
+pub type OpenNodeDisk<'a> = &'a (dyn Fn(NodeId) -> anyhow::Result<Arc<dyn Disk>> + Sync);
 
 #[derive(Clone, Debug)]
 pub struct InitOptions {
@@ -48,9 +54,21 @@ pub fn holds_cluster(data_directory: &Path) -> bool {
 
 /// Writes the CA, the client configuration and one directory per node, or else nothing.
 pub fn init_cluster(options: &InitOptions) -> anyhow::Result<()> {
+    init_cluster_with(options, &[], |_, _| Ok(()))
+}
+
+/// Like [`init_cluster`], with further `tokens`, and with the shards that `write_shards` writes in
+/// place of empty ones. Until that has returned, no node can vote.
+pub fn init_cluster_with<T>(
+    options: &InitOptions,
+    tokens: &[TokenInfo],
+    write_shards: impl FnOnce(&ClusterMap, OpenNodeDisk) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
     let directory = &options.data_directory;
     let token = generate_token();
-    let map = Arc::new(create_map(options, &token)?);
+    let mut map = create_map(options, &token)?;
+    map.tokens.extend(tokens.iter().filter(|token| token.name != ADMIN_TOKEN_NAME).cloned());
+    let map = Arc::new(map);
     ensure!(!holds_cluster(directory), "{} already holds a cluster", directory.display());
     if let Some(ArchiveConfig { url, id, .. }) = &options.archive {
         let archive = Archive::new(bursa_archive::open_store(url)?, id.as_u128());
@@ -63,7 +81,7 @@ pub fn init_cluster(options: &InitOptions) -> anyhow::Result<()> {
     let authority = Authority::generate(map.cluster_id)?;
     create_file(&directory.join(CA_KEY_FILE), &authority.get_key_pem(), SECRET_MODE)?;
     let client_tls = options.tls || !is_loopback(&map.nodes[0].host);
-    write_cluster(directory, &map, &authority, token, client_tls)
+    write_cluster(directory, &map, &authority, token, client_tls, write_shards)
         .inspect_err(|_| remove_partial_cluster(directory, &map))
 }
 
@@ -83,7 +101,7 @@ fn create_map(options: &InitOptions, token: &str) -> anyhow::Result<ClusterMap> 
         currency_decimals,
         placement: bursa_placement::create_placement(ledger.shard_count, &nodes),
         nodes,
-        tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, digest)],
+        tokens: vec![TokenInfo::new(ADMIN_TOKEN_NAME.into(), Scope::Admin, digest)],
         archive: options.archive.clone(),
     })
 }
@@ -105,24 +123,34 @@ fn create_nodes(hosts: &[Host], base_port: u16) -> anyhow::Result<Vec<NodeInfo>>
     Ok(nodes)
 }
 
-fn write_cluster(
+fn write_cluster<T>(
     directory: &Path,
     map: &Arc<ClusterMap>,
     authority: &Authority,
     token: String,
     client_tls: bool,
-) -> anyhow::Result<()> {
+    write_shards: impl FnOnce(&ClusterMap, OpenNodeDisk) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
     create_file(&directory.join(CA_CERTIFICATE_FILE), &authority.certificate_pem, PUBLIC_MODE)?;
-    let write_node = |node| {
+    let writers = rayon::ThreadPoolBuilder::new()
+        .num_threads(map.nodes.len().min(WRITER_THREADS_MAX))
+        .build()?;
+    let nodes = || (0..map.nodes.len() as NodeId).into_par_iter();
+    let create_directory = |node| {
         let path = get_node_directory(directory, node);
-        let disk = NodeDirectory::create(path, node, map, authority, client_tls)?.open_disk()?;
-        bursa_replica::create_state(disk, node, map)
+        let created = NodeDirectory::create(path, node, map, authority, client_tls)?;
+        // The first call creates the state directory, so it must not race with another.
+        created.open_disk().map(|_| created)
+    };
+    let directories =
+        writers.install(|| nodes().map(create_directory).collect::<anyhow::Result<Vec<_>>>())?;
+    let open_disk = |node: NodeId| directories[node as usize].open_disk();
+    let result = write_shards(map, &open_disk)?;
+    let create_state = |node| {
+        bursa_replica::create_state(open_disk(node)?, node, map)
             .with_context(|| format!("cannot create the state of node {node}"))
     };
-    rayon::ThreadPoolBuilder::new()
-        .num_threads(map.nodes.len().min(WRITER_THREADS_MAX))
-        .build()?
-        .install(|| (0..map.nodes.len() as NodeId).into_par_iter().try_for_each(write_node))?;
+    writers.install(|| nodes().try_for_each(create_state))?;
 
     let config = ClientConfig {
         endpoints: map.nodes.iter().map(|info| format_endpoint(info, client_tls)).collect(),
@@ -131,7 +159,7 @@ fn write_cluster(
         removed_nodes: Vec::new(),
     };
     create_file(&get_client_config_path(directory), &toml::to_string(&config)?, SECRET_MODE)?;
-    sync_directory(directory)
+    sync_directory(directory).map(|()| result)
 }
 
 /// Best effort: the caller reports the error that made this necessary.

@@ -17,7 +17,9 @@ use bursa_protocol::NodeId;
 
 pub use certificates::Credentials;
 pub use host::Host;
-pub use init::{InitOptions, holds_cluster, init_cluster};
+pub use init::{
+    ADMIN_TOKEN_NAME, InitOptions, OpenNodeDisk, holds_cluster, init_cluster, init_cluster_with,
+};
 pub use node_directory::{NodeDirectory, get_state_directory};
 pub use provisioner::{NodeProvisioner, record_removed_nodes};
 pub use settings::{LogFormat, Tuning, write_tuning};

@@ -1,6 +1,7 @@
 //! Scripted scenarios, fixed seeds and planted bugs. The checker watches every step of each.
 
 mod arrival;
+mod backup;
 mod disks;
 mod failover;
 mod health;

@@ -24,7 +24,8 @@ impl HistoryView {
         self.get_unwritten_blocks().for_each(|block| output.extend_from_slice(&block.bytes));
     }
 
-    pub(super) fn decode_snapshot(
+    /// Reads nothing from `disk`.
+    pub fn decode_snapshot(
         disk: Arc<dyn Disk>,
         shard: ShardId,
         shard_count: u32,

@@ -1,0 +1,45 @@
+//! A shard's part of the consistent cuts that audits and backups are taken at.
+
+use std::sync::Arc;
+
+use bursa_protocol::{AuditCapture, OutboxCapture};
+
+use super::Ledger;
+use crate::entry::decode_entry;
+
+impl Ledger {
+    pub fn get_audit_epoch(&self) -> u64 {
+        self.audit.epoch
+    }
+
+    /// Whether applying `entry` leaves a ledger in `epoch` or a later one.
+    pub fn reaches_audit_epoch(entry: &[u8], epoch: u64) -> bool {
+        decode_entry(entry).is_ok_and(|(header, _)| header.audit_epoch >= epoch)
+    }
+
+    /// Sums the real balances and receipts, so that the audit cannot agree by construction. Returns
+    /// `None` while a pair is halted, since its ends may disagree on what is in flight.
+    pub fn capture_audit(&self) -> Option<AuditCapture> {
+        let outboxes = (0..).zip(&self.outgoing).filter(|(_, pair)| !pair.outbox.is_empty());
+        (!self.has_halted_pair()).then(|| AuditCapture {
+            balances: self.accounts.get_balances().iter().copied().map(u128::from).sum(),
+            fees: self.accounts.fee_balance,
+            supply: self.accounts.get_supply(),
+            recovery_adjustment: self.audit.recovery_adjustment,
+            next_expected: self.incoming.iter().map(|pair| pair.credited.sequence).collect(),
+            outboxes: outboxes
+                .map(|(destination, pair)| OutboxCapture {
+                    destination,
+                    first_sequence: pair.acknowledged.sequence,
+                    amounts: pair.outbox.iter().map(|saved| saved.receipt.amount).collect(),
+                })
+                .collect(),
+        })
+    }
+
+    pub(super) fn enter_audit_epoch(&mut self, epoch: u64) {
+        let capture = self.capture_audit();
+        self.audit.previous_epoch = if capture.is_some() { self.audit.epoch } else { epoch };
+        (self.audit.epoch, self.audit.capture) = (epoch, Arc::new(capture.unwrap_or_default()));
+    }
+}
