@@ -22,6 +22,8 @@ mod output;
 mod pacer;
 mod peers;
 mod permits;
+#[cfg(test)]
+mod protocol_tests;
 mod raft_group;
 mod raft_types;
 mod repairer;

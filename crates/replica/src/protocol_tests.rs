@@ -44,6 +44,7 @@ impl TestNode {
             nodes: vec![info; 4],
             placement: vec![vec![0, 1, 2]],
             tokens: Vec::new(),
+            archive: Default::default(),
         });
         let disk = Arc::new(MemoryDisk::new());
         create_state(disk.clone(), 0, &initial_map).unwrap();
