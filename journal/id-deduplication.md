@@ -76,3 +76,65 @@ address depends. Prefetching the headers in a pass of their own took that functi
 
 The cost: recent segments share the cache with the random id tables, so those overflow sooner. The
 benchmark's case with a 172 MiB cache lost about 10 MiB to them, and went from 2 to 13 µs per id.
+
+## Second design: prefetches and a merged index
+
+Everything above describes 0.1.0. Its limit was real: one shard fell from 804,000 random ids/s to 99/s
+once the cache was full, and the reads on the core thread caused elections. All figures below are from a
+32-core machine with a load average of 30 to 55, so they are only indicative.
+
+### Using a prefetch later
+
+A prefetch is stale when it returns, and an attempt may then wait seconds for a window.
+
+| Option | Verdict |
+|---|---|
+| Defer single transfers inside the leader | Not built. It reorders a request, so a funded transfer can be rejected for good |
+| A set of pending ids that every new record is checked against | Not built. Exact, but a hash lookup on every plain transfer |
+| Prefetch again when segments have been written meanwhile | Not built. Livelocks when segments are written faster than a job returns |
+| **Split the history at an event, and pin the tables after it** | Chosen. Removing the pin of waiting attempts makes the fixed seeds fail |
+
+### The index
+
+Pages are addressed by hash, since fence keys would be memory that grows with age. Filters are rebuilt from
+the runs instead of stored, which keeps the index at 4.98 bytes per id. Followers keep filters too: that
+triples their memory, but a failover reads nothing.
+
+One read per id and logarithmic write amplification exclude each other once only the small runs have filters.
+The largest run is rewritten whenever the others fill two thirds of their budget. At 10 times the cache,
+merges wrote 70 to 79 bytes per id. The cost grows with the index, so it is capped at a ratio of 256.
+
+Ids of random bytes have version 7 one time in 16, with times over 8,900 years. In one index their range would
+send every honest id to the disk. I considered interval sets per run, which lose precision with each merge, and
+chose a second set of runs for ids from the future.
+
+I first meant to put a header in each run and validate it against segment digests. That needs the archive at
+every start, so there is a manifest with the last digests instead.
+
+| Per id, alternating, three runs each | 0.1.0 | Now |
+|---|---|---|
+| Version 7, on the shard's thread | 14 to 20 ns | 17 to 20 ns |
+| Random, on the shard's thread | 99 to 140 ns | 17 ns, and about 200 ns each in lookups and merges |
+| Random, beyond the cache | 8.9 to 12 µs with 172 MiB | 2.3 to 2.8 µs with 16 MiB, from the page cache |
+| New leader, 200 segments of random ids | 0.7 to 1.2 s | 2 to 3 ms |
+
+### Queue depth
+
+I assumed that deeper is better, and began with 4 jobs of 64 reads. On three nodes at 10 times the cache that gave
+96,000 to 109,000 ids/s, but the p99 of a version 7 payer rose 2.1 to 4.1 times, and that of a light payer with random
+ids 4.4 to 8.8 times. `fio` beside a syncing writer showed why:
+
+| Reads in flight | 8 | 16 | 32 | 64 | 256 |
+|---|---|---|---|---|---|
+| Reads per second | 46,000 | 73,000 | 98,000 | 117,000 | 108,000 |
+| Median write and sync, µs | 437 | 609 | 668 | 819 | 3,760 |
+
+Jobs now keep 12 reads in flight, and small requests have jobs of their own. On one node the two payers rose 1.1 to 3.0
+and 1.0 to 3.7 times. I changed both at once, and the node count too. My first measure of the disk's limit, 64 threads, was
+a third too low on the busy machine, so the benchmark uses `fio`.
+
+**Still a miss:** at 100 times the cache, the one run raised their p99 from 10 ms to about 60 ms. I suspect the rewrite of
+the 1.6 GB run, which is not paced, but have not separated it from the machine's other load. That run also counted only
+10 merged bytes per id, so no rewrite finished within it, and its 24 µs per id may lack part of one.
+
+Across a handover on three nodes at 10 times the cache, no transfer waited longer than 33 ms.
