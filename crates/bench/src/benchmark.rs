@@ -17,14 +17,14 @@ use bursa_workload::{
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::task::{JoinSet, block_in_place};
+use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::check::{check_shard, collect_blocks, fetch_baseline, wait_until_settled};
 use crate::clock::{Clock, get_unix_time};
 use crate::faults::{FaultInjector, validate_targets};
 use crate::load::Sender;
 use crate::progress::{print_progress, print_status};
-use crate::usage::NodeSample;
+use crate::usage::{UsageMeter, find_replica_failures};
 use crate::{Cluster, Part, get_core_count, write_history_rows};
 
 /// The most transfers that one process logs, at 24 bytes each.
@@ -32,6 +32,9 @@ const TRANSFER_COUNT_MAX: u64 = 1 << 31;
 
 /// Shared by the shards in proportion to their load, at about 120 bytes each.
 const IN_FLIGHT_COUNT_MAX: u64 = 1 << 25;
+
+/// A shard gets a sending task for this many transfers per second, on average over the run.
+const LANE_RATE_MAX: f64 = 500_000.0;
 
 /// Without `start_unix_ms`, the time from the end of the preparation to the first transfer.
 const START_DELAY: Duration = Duration::from_millis(200);
@@ -90,7 +93,7 @@ struct ShardRun {
     shard: ShardId,
     baseline: Baseline,
     first_term: u64,
-    source: Arc<Mutex<Source>>,
+    lanes: Vec<Arc<Mutex<Source>>>,
     blocks: Vec<BlockSummary>,
 }
 
@@ -180,8 +183,12 @@ impl<'a> Benchmark<'a> {
         let clock = Clock::new(start_unix_ms);
         let plan = Arc::new(options.create_plan(workload, start_unix_ms)?);
         let create_run = |(shard, (baseline, first_term))| {
-            let source = Arc::new(Mutex::new(Source::new(Arc::clone(&plan), shard)));
-            ShardRun { shard, baseline, first_term, source, blocks: Vec::new() }
+            let rate =
+                plan.get_transfer_count(shard) as f64 / workload.get_duration().as_secs_f64();
+            let lane_count = ((rate / LANE_RATE_MAX).ceil() as usize).min(get_core_count());
+            let lanes = Source::create_lanes(&plan, shard, lane_count);
+            let lanes = lanes.into_iter().map(|source| Arc::new(Mutex::new(source))).collect();
+            ShardRun { shard, baseline, first_term, lanes, blocks: Vec::new() }
         };
         let shards = shards.into_iter().zip(baselines).map(create_run).collect();
         Ok(Self { cluster, reader, options, plan, clock, shards, history, violations: Vec::new() })
@@ -194,10 +201,12 @@ impl<'a> Benchmark<'a> {
             format_count(self.count_transfers()),
             self.plan.get_workload().get_duration().as_secs_f64()
         ));
-        let first_sample = NodeSample::fetch(self.cluster, self.options.part).await;
-        let windows = self.run_load().await?;
-        let last_sample = NodeSample::fetch(self.cluster, self.options.part).await;
-        let mut usage = last_sample.get_usage_since(&first_sample);
+        let mut meter = UsageMeter::start(self.cluster, self.options.part).await;
+        let windows = tokio::select! {
+            windows = self.run_load() => windows?,
+            never = meter.sample_nodes() => never,
+        };
+        let mut usage = meter.finish(self.cluster).await;
         usage.elections = self.count_elections().await?;
 
         print_status("Checking every transfer against the shards' histories");
@@ -222,7 +231,7 @@ impl<'a> Benchmark<'a> {
         let (workload, client) = (self.plan.get_workload(), &self.cluster.client);
         let nodes = self.cluster.nodes.as_mut();
         let injector = FaultInjector::new(client.clone(), self.clock, workload, nodes);
-        let sources: Vec<_> = self.shards.iter().map(|run| Arc::clone(&run.source)).collect();
+        let sources: Vec<_> = self.shards.iter().flat_map(|run| run.lanes.clone()).collect();
         let collect_all_blocks = async {
             loop {
                 tokio::time::sleep(workload.get_block_time(COLLECTION_INTERVAL_BLOCKS)).await;
@@ -242,18 +251,20 @@ impl<'a> Benchmark<'a> {
 
     fn spawn_senders(&self) -> JoinSet<Result<Option<String>, bursa_client::ClientError>> {
         let total_count = self.count_transfers().max(1);
-        let create_task = |run: &ShardRun| {
-            let share = IN_FLIGHT_COUNT_MAX * self.plan.get_transfer_count(run.shard);
+        let create_task = |(run, source): (&ShardRun, _)| {
+            let transfer_count = self.plan.get_transfer_count(run.shard);
+            let share = IN_FLIGHT_COUNT_MAX * transfer_count / run.lanes.len() as u64;
             let sender = Sender {
                 client: self.cluster.client.clone(),
                 clock: self.clock,
-                source: Arc::clone(&run.source),
+                source: Arc::clone(source),
                 send_interval: self.options.send_interval,
                 in_flight_count_max: share.div_ceil(total_count) as usize,
             };
             sender.run(self.get_deadline())
         };
-        self.shards.iter().map(create_task).collect()
+        let lanes = self.shards.iter().flat_map(|run| run.lanes.iter().map(move |it| (run, it)));
+        lanes.map(create_task).collect()
     }
 
     fn count_transfers(&self) -> u64 {
@@ -275,7 +286,8 @@ impl<'a> Benchmark<'a> {
 
     /// Waits until the histories of this part's shards are complete.
     async fn settle(&mut self) -> anyhow::Result<()> {
-        let mut is_drained = self.shards.iter().all(|run| run.source.lock().is_done());
+        let mut is_drained =
+            self.shards.iter().flat_map(|run| &run.lanes).all(|source| source.lock().is_done());
         if self.options.part != Part::WHOLE {
             // Parts cannot signal each other, so each assumes that the others used all their time.
             self.clock.sleep_until(self.get_deadline()).await;
@@ -291,28 +303,34 @@ impl<'a> Benchmark<'a> {
     }
 
     async fn check_shards(&mut self, windows: &[FaultWindow]) -> anyhow::Result<Tally> {
-        let mut shards = std::mem::take(&mut self.shards);
+        let merge_lanes = |mut run: ShardRun| {
+            let take_source = |lane: Arc<Mutex<_>>| {
+                Arc::into_inner(lane).expect("the sender has ended").into_inner()
+            };
+            (Arc::new(Source::merge_lanes(run.lanes.drain(..).map(take_source).collect())), run)
+        };
+        let mut shards: Vec<_> = self.shards.drain(..).map(merge_lanes).collect();
         if let Some(writer) = &mut self.history {
-            for run in &shards {
-                write_history_rows(writer, self.plan.get_workload(), &run.source.lock())
+            for (source, _) in &shards {
+                write_history_rows(writer, self.plan.get_workload(), source)
                     .context("cannot write the history")?;
                 // Lets a signal interrupt a long export.
                 tokio::task::yield_now().await;
             }
         }
         // The longest checks start first.
-        shards.sort_by_key(|run| Reverse(self.plan.get_transfer_count(run.shard)));
+        shards.sort_by_key(|(_, run)| Reverse(self.plan.get_transfer_count(run.shard)));
         let operations = Arc::new(OperationLog::new(self.reader.get_map().ledger));
-        let spawn_check = |run: ShardRun| {
+        let spawn_check = |(source, run): (Arc<Source>, ShardRun)| {
             let (client, operations) = (self.reader.clone(), Arc::clone(&operations));
             let windows = windows.to_vec();
             tokio::spawn(async move {
-                let source =
-                    Arc::into_inner(run.source).expect("the sender has ended").into_inner();
+                let tallied_source = Arc::clone(&source);
+                let tally = spawn_blocking(move || SourceTally::new(&tallied_source, &windows));
                 let check = check_shard(&client, &source, &operations, run.baseline, run.blocks)
                     .await
                     .with_context(|| format!("cannot check shard {}", run.shard))?;
-                anyhow::Ok((check, block_in_place(|| SourceTally::new(&source, &windows))))
+                anyhow::Ok((check, tally.await?))
             })
         };
         let checks = stream::iter(shards).map(spawn_check).buffer_unordered(get_core_count());
@@ -336,8 +354,7 @@ impl<'a> Benchmark<'a> {
         if let Some(nodes) = &mut self.cluster.nodes {
             nodes.check_nodes()?;
         }
-        let failures =
-            NodeSample::fetch(self.cluster, self.options.part).await.find_replica_failures();
+        let failures = find_replica_failures(&self.cluster.client, self.options.part).await;
         self.violations.extend(failures.into_iter().map(|evidence| (Promise::P1, evidence)));
         if !self.options.part.owns(0) {
             return Ok(None);

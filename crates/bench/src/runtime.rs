@@ -5,7 +5,7 @@ use std::num::NonZero;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// The nodes of a local cluster share the machine, so the load gets this fraction of its cores.
-const CORES_PER_WORKER: usize = 4;
+const LOCAL_CORES_PER_WORKER: usize = 4;
 
 pub fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
@@ -14,10 +14,12 @@ pub fn get_core_count() -> usize {
 /// Runs `task`, or drops it on `SIGINT`, `SIGTERM` or `SIGHUP` and returns `None`. Dropping a
 /// [`crate::Cluster`] stops its nodes and deletes their data.
 pub fn run_until_interrupted<T>(
+    is_cluster_local: bool,
     task: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<Option<T>> {
+    let cores_per_worker = if is_cluster_local { LOCAL_CORES_PER_WORKER } else { 1 };
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(get_core_count().div_ceil(CORES_PER_WORKER))
+        .worker_threads(get_core_count().div_ceil(cores_per_worker))
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {

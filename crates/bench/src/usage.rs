@@ -3,76 +3,152 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, NodeStatus, Role};
+use bursa_client::{Client, ClientError};
+use bursa_protocol::{NodeId, NodeStatus, ProcessUsage, RequestError, Role};
+use bursa_server::ClusterUsage;
 use bursa_workload::Usage;
 use futures::future::join_all;
 use rustix::time::{ClockId, clock_gettime};
+use tokio::time::{Instant, sleep};
 
 use crate::{Cluster, Part};
 
-/// Nodes that take longer to answer are left out.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The state of the nodes that one part is responsible for.
-pub struct NodeSample {
-    statuses: BTreeMap<NodeId, NodeStatus>,
-    /// For child processes. Unlike their statuses, it includes the ones that were killed.
-    local_usage: Option<bursa_server::ClusterUsage>,
-    generator_cpu_ms: u64,
+/// Outside the load, an overloaded node is asked again for this long.
+const STATUS_RETRY_DURATION: Duration = Duration::from_secs(30);
+const STATUS_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Of a process that is killed, at most the usage of this interval is missed.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Measures what the nodes of one part use during the load.
+pub struct UsageMeter {
+    client: Client,
+    nodes: Vec<NodeId>,
+    /// By node and boot epoch: the counters at the start of the load, and the latest ones.
+    processes: BTreeMap<(NodeId, u64), [ProcessUsage; 2]>,
+    /// Nodes that did not answer at the start. Their first answer becomes their start.
+    late_nodes: Vec<NodeId>,
+    /// For child processes, which are measured directly.
+    first_local_usage: Option<ClusterUsage>,
+    first_generator_cpu_ms: u64,
 }
 
-impl NodeSample {
-    pub async fn fetch(cluster: &Cluster, part: Part) -> Self {
-        let local_usage = cluster.nodes.as_ref().map(|nodes| nodes.get_usage());
-        let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
-        let client = cluster.client.with_timeout(STATUS_TIMEOUT);
-        let map = client.get_map();
-        let nodes = map.get_members().map(|(node, _)| node).filter(|&node| part.owns(node));
-        let statuses = join_all(nodes.map(|node| client.get_node_status(node))).await;
+impl UsageMeter {
+    pub async fn start(cluster: &Cluster, part: Part) -> Self {
+        let (client, nodes) = (cluster.client.clone(), get_nodes(&cluster.client, part));
+        let statuses = fetch_statuses(&client, &nodes, STATUS_RETRY_DURATION).await;
+        let get_start = |it: &NodeStatus| ((it.node, it.boot_epoch), [it.process; 2]);
+        let is_late = |node: &NodeId| statuses.iter().all(|status| status.node != *node);
         Self {
-            statuses: statuses.into_iter().flatten().map(|status| (status.node, status)).collect(),
-            local_usage,
-            generator_cpu_ms: (cpu_time.tv_sec * 1000 + cpu_time.tv_nsec / 1_000_000) as u64,
+            processes: statuses.iter().map(get_start).collect(),
+            late_nodes: nodes.iter().copied().filter(is_late).collect(),
+            first_local_usage: cluster.nodes.as_ref().map(|nodes| nodes.get_usage()),
+            first_generator_cpu_ms: get_generator_cpu_ms(),
+            client,
+            nodes,
         }
     }
 
-    /// Returns the CPU time since `earlier`, and the current footprint.
-    pub fn get_usage_since(&self, earlier: &Self) -> Usage {
-        let generator_cpu_ms = self.generator_cpu_ms - earlier.generator_cpu_ms;
+    /// Samples the nodes of an existing cluster until it is dropped.
+    pub async fn sample_nodes(&mut self) -> ! {
+        loop {
+            sleep(SAMPLE_INTERVAL).await;
+            if self.first_local_usage.is_none() {
+                let statuses = fetch_statuses(&self.client, &self.nodes, Duration::ZERO).await;
+                self.record_statuses(&statuses);
+            }
+        }
+    }
+
+    /// Returns the CPU time and the writes since the start, and the current footprint.
+    pub async fn finish(mut self, cluster: &Cluster) -> Usage {
+        let generator_cpu_ms = get_generator_cpu_ms() - self.first_generator_cpu_ms;
+        let local_usage = cluster.nodes.as_ref().map(|nodes| nodes.get_usage());
+        let statuses = fetch_statuses(&self.client, &self.nodes, STATUS_RETRY_DURATION).await;
+        self.record_statuses(&statuses);
         let mut usage = Usage { generator_cpu_ms, ..Usage::default() };
-        for (node, status) in &self.statuses {
-            let same_process =
-                earlier.statuses.get(node).filter(|it| it.boot_epoch == status.boot_epoch);
-            let earlier_cpu_ms = same_process.map_or(0, |status| status.process.cpu_ms);
-            usage.cpu_ms += status.process.cpu_ms.saturating_sub(earlier_cpu_ms);
+        for status in &statuses {
             usage.peak_rss_bytes += status.process.peak_rss_bytes;
             usage.disk_bytes += status.process.disk_bytes;
             usage.stored_records += status.replicas.iter().map(|it| it.event_count).sum::<u64>();
         }
-        if let (Some(current), Some(earlier)) = (&self.local_usage, &earlier.local_usage) {
-            usage.cpu_ms = ((current.cpu_seconds - earlier.cpu_seconds) * 1000.0) as u64;
-            usage.peak_rss_bytes = current.peak_rss_bytes;
-            usage.disk_bytes = current.disk_bytes;
+        if let (Some(last), Some(first)) = (local_usage, self.first_local_usage) {
+            return Usage {
+                cpu_ms: ((last.cpu_seconds - first.cpu_seconds) * 1000.0) as u64,
+                written_bytes: last.written_bytes - first.written_bytes,
+                peak_rss_bytes: last.peak_rss_bytes,
+                disk_bytes: last.disk_bytes,
+                ..usage
+            };
         }
+        for [first, last] in self.processes.values() {
+            usage.cpu_ms += last.cpu_ms.saturating_sub(first.cpu_ms);
+            usage.written_bytes += last.written_bytes.saturating_sub(first.written_bytes);
+        }
+        let measured = statuses.iter().filter(|status| !self.late_nodes.contains(&status.node));
+        usage.unmeasured_nodes = (self.nodes.len() - measured.count()) as u64;
         usage
     }
 
-    /// Describes each replica that has stopped, or that differs from another at the same index.
-    pub fn find_replica_failures(&self) -> Vec<String> {
-        let (mut failures, mut digests) = (Vec::new(), BTreeMap::new());
-        for (node, status) in &self.statuses {
-            for replica in &status.replicas {
-                let (shard, index) = (replica.shard, replica.applied_index);
-                if replica.role == Role::Stopped {
-                    failures.push(format!("node {node} stopped its replica of shard {shard}"));
-                } else if replica.summary.is_some()
-                    && *digests.entry((shard, index)).or_insert(replica.state_digest)
-                        != replica.state_digest
-                {
-                    failures.push(format!("the replicas of shard {shard} differ at index {index}"));
-                }
+    fn record_statuses(&mut self, statuses: &[NodeStatus]) {
+        for &NodeStatus { node, boot_epoch, process, .. } in statuses {
+            let is_restarted = self.processes.keys().any(|&(known, _)| known == node);
+            let first = if is_restarted { ProcessUsage::default() } else { process };
+            self.processes.entry((node, boot_epoch)).or_insert([first; 2])[1] = process;
+        }
+    }
+}
+
+/// Describes each replica on the nodes of `part` that has stopped, or that differs from another at
+/// the same index.
+pub async fn find_replica_failures(client: &Client, part: Part) -> Vec<String> {
+    let (mut failures, mut digests) = (Vec::new(), BTreeMap::new());
+    for status in fetch_statuses(client, &get_nodes(client, part), STATUS_RETRY_DURATION).await {
+        for replica in &status.replicas {
+            let (node, shard, index) = (status.node, replica.shard, replica.applied_index);
+            if replica.role == Role::Stopped {
+                failures.push(format!("node {node} stopped its replica of shard {shard}"));
+            } else if replica.summary.is_some()
+                && *digests.entry((shard, index)).or_insert(replica.state_digest)
+                    != replica.state_digest
+            {
+                failures.push(format!("the replicas of shard {shard} differ at index {index}"));
             }
         }
-        failures
     }
+    failures
+}
+
+fn get_nodes(client: &Client, part: Part) -> Vec<NodeId> {
+    client.get_map().get_members().map(|(node, _)| node).filter(|&node| part.owns(node)).collect()
+}
+
+/// Leaves out nodes that refuse connections, or give no status within `retry_duration`.
+async fn fetch_statuses(
+    client: &Client,
+    nodes: &[NodeId],
+    retry_duration: Duration,
+) -> Vec<NodeStatus> {
+    let (client, deadline) = (client.with_timeout(STATUS_TIMEOUT), Instant::now() + retry_duration);
+    let fetch_status = async |node: NodeId| loop {
+        let started_at = Instant::now();
+        let error = match client.get_node_status(node).await {
+            Ok(status) => return Some(status),
+            Err(error) => error,
+        };
+        let is_overloaded = error == ClientError::Request(RequestError::Overloaded)
+            || started_at.elapsed() >= STATUS_TIMEOUT;
+        if !is_overloaded || Instant::now() >= deadline {
+            return None;
+        }
+        sleep(STATUS_RETRY_DELAY).await;
+    };
+    join_all(nodes.iter().copied().map(&fetch_status)).await.into_iter().flatten().collect()
+}
+
+fn get_generator_cpu_ms() -> u64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    (time.tv_sec * 1000 + time.tv_nsec / 1_000_000) as u64
 }

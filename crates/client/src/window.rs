@@ -3,12 +3,11 @@
 //! Batches beyond the window wait here in order, where they cost the leader nothing and delay
 //! neither reads nor other shards on the same connection.
 
-use bursa_protocol::BATCH_LENGTH_MAX;
+use bursa_protocol::limits::{BATCH_LENGTH_MAX, CONNECTION_TRANSFERS_MAX};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// Two full log entries, and what a node admits from one connection for one shard.
-const WINDOW_MAX: usize = 1 << 18;
+const WINDOW_MAX: usize = CONNECTION_TRANSFERS_MAX;
 
 /// The window regains one transfer for this many that the leader accepts.
 const GROWTH_DIVISOR: usize = 16;

@@ -8,7 +8,8 @@ use serde::{Deserialize, Deserializer};
 
 use crate::BATCH_LENGTH_MAX;
 
-/// For `#[serde(deserialize_with)]`. Every list in a request needs this or [`decode_list`].
+/// For `#[serde(deserialize_with)]`. Every list in a request needs this, [`decode_list`] or
+/// `column_list`.
 pub(crate) fn decode_batch<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     deserializer: D,
 ) -> Result<Vec<T>, D::Error> {

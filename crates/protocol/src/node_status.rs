@@ -113,6 +113,8 @@ pub struct ProcessUsage {
     pub cpu_ms: u64,
     pub rss_bytes: u64,
     pub peak_rss_bytes: u64,
+    /// What the process has sent to block devices.
+    pub written_bytes: u64,
     /// Size of the node's state directory.
     pub disk_bytes: u64,
 }

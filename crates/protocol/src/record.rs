@@ -223,6 +223,7 @@ pub struct StatementCursor {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatementPage {
     pub opening_balance: Amount,
+    #[serde(with = "crate::column_list")]
     pub events: Vec<Event>,
     /// Its `balance` is the closing balance of this page.
     pub next_cursor: StatementCursor,

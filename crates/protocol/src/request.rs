@@ -7,12 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::bounded::decode_batch;
 use crate::*;
 
-/// The most transfers, accounts or external ids in one request.
-pub const BATCH_LENGTH_MAX: usize = 16_384;
-
-/// The most events or balances in one page.
-pub const PAGE_LENGTH_MAX: u32 = 65_536;
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// For the leader of `shard`. Every answer is linearizable.
@@ -66,7 +60,7 @@ pub enum Operation {
 pub enum LedgerOperation {
     /// Every payer must belong to the shard. Answered with one or more `Transfers`.
     Transfer {
-        #[serde(deserialize_with = "decode_batch")]
+        #[serde(with = "column_list")]
         transfers: Vec<Transfer>,
         wait: Wait,
     },
@@ -156,7 +150,7 @@ pub enum Response {
     },
     TransferStatus(Option<TransferStatus>),
     TransferStatuses(Vec<Option<TransferStatus>>),
-    Events(Vec<Event>),
+    Events(#[serde(with = "column_list")] Vec<Event>),
     /// Absent for an unknown account.
     Statement(Option<StatementPage>),
     ShardStatus(Box<ShardStatus>),
@@ -184,8 +178,10 @@ pub enum Response {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransferUpdates {
     /// The first result of each transfer, by its index in the request.
+    #[serde(with = "column_list")]
     pub results: Vec<(u32, TransferResult)>,
     /// With `Wait::Credited`: transfers that were reported as `Saved` and are now credited.
+    #[serde(with = "column_list")]
     pub credited: Vec<u32>,
     /// No further response follows. A transfer may be left at `Saved` if its credit is slow.
     pub is_last: bool,

@@ -3,6 +3,7 @@
 //! A frame is a little-endian `u32` payload length followed by a postcard payload. A client
 //! opens the stream with an HTTP upgrade to [`UPGRADE_PROTOCOL`], which names the format version.
 //! The payload of a large response is split into fragments, between which other frames may pass.
+//! Long lists of transfers, results and events are bit-packed columns within the payload.
 
 use postcard::ser_flavors::Flavor;
 use serde::de::DeserializeOwned;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Request, Response};
 
 pub const UPGRADE_PATH: &str = "/v1/binary";
-pub const UPGRADE_PROTOCOL: &str = "bursa/1";
+pub const UPGRADE_PROTOCOL: &str = "bursa/2";
 
 pub const REQUEST_FRAME_BYTES_MAX: usize = 4 << 20;
 pub const RESPONSE_FRAME_BYTES_MAX: usize = 256 << 20;

@@ -13,7 +13,7 @@ use crate::raft_types::{LogPosition, Membership, RaftMessage, RaftMessageKind, R
 use crate::router::Direction;
 
 /// Changes whenever the encoding of [`Packet`] does.
-pub const PEER_PROTOCOL_VERSION: u32 = 1;
+pub const PEER_PROTOCOL_VERSION: u32 = 2;
 
 pub const PACKET_BYTES_MAX: usize = 128 << 20;
 

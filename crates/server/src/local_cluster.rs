@@ -40,6 +40,7 @@ struct LocalNode {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ClusterUsage {
     pub cpu_seconds: f64,
+    pub written_bytes: u64,
     pub peak_rss_bytes: u64,
     pub disk_bytes: u64,
 }
@@ -192,6 +193,7 @@ impl LocalCluster {
             let usage = local.get_usage();
             let directory = get_node_directory(&self.data_directory, node);
             total.cpu_seconds += usage.cpu_ms as f64 / 1000.0;
+            total.written_bytes += usage.written_bytes;
             total.peak_rss_bytes += usage.peak_rss_bytes;
             total.disk_bytes += measure_directory(&get_state_directory(&directory));
         }
@@ -236,6 +238,7 @@ impl LocalNode {
         let usage = usage.unwrap_or_default();
         ProcessUsage {
             cpu_ms: usage.cpu_ms + self.past_usage.cpu_ms,
+            written_bytes: usage.written_bytes + self.past_usage.written_bytes,
             peak_rss_bytes: usage.peak_rss_bytes.max(self.past_usage.peak_rss_bytes),
             ..usage
         }

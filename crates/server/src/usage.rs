@@ -41,7 +41,7 @@ impl UsageMonitor {
     }
 }
 
-/// Returns the CPU time and memory of a running process.
+/// Returns the CPU time, memory and disk writes of a running process.
 pub fn measure_process(pid: u32) -> Option<ProcessUsage> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // User and system time are the 12th and 13th fields after the parenthesized command name.
@@ -52,7 +52,12 @@ pub fn measure_process(pid: u32) -> Option<ProcessUsage> {
         let value = status.lines().find_map(|line| line.strip_prefix(key))?;
         Some(value.split_whitespace().next()?.parse::<u64>().ok()? << 10)
     };
+    // A kernel may be built without I/O accounting.
+    let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
+    let written_bytes =
+        io.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok());
     Some(ProcessUsage {
+        written_bytes: written_bytes.unwrap_or(0),
         cpu_ms: tick_count * 1000 / rustix::param::clock_ticks_per_second(),
         rss_bytes: get_bytes("VmRSS:")?,
         peak_rss_bytes: get_bytes("VmHWM:")?,

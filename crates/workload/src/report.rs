@@ -30,6 +30,10 @@ pub struct Report {
     pub disk_bytes: u64,
     /// Per replica.
     pub disk_bytes_per_record: f64,
+    /// What all nodes wrote to their disks, per credited transfer.
+    pub written_bytes_per_transfer: f64,
+    /// Nodes that gave no status before or after the load. The figures miss some of their usage.
+    pub unmeasured_nodes: u64,
     pub elections: u64,
     pub generator_cpu_seconds: f64,
     pub checked_events: u64,
@@ -94,6 +98,9 @@ pub struct ShardSeries {
 pub struct Usage {
     /// During the load.
     pub cpu_ms: u64,
+    /// During the load.
+    pub written_bytes: u64,
+    pub unmeasured_nodes: u64,
     pub peak_rss_bytes: u64,
     pub disk_bytes: u64,
     /// Records held, counted once per replica.
@@ -119,6 +126,8 @@ impl Report {
         self.peak_rss_bytes = usage.peak_rss_bytes;
         self.disk_bytes = usage.disk_bytes;
         self.disk_bytes_per_record = divide(usage.disk_bytes, usage.stored_records);
+        self.written_bytes_per_transfer = divide(usage.written_bytes, credited_count);
+        self.unmeasured_nodes = usage.unmeasured_nodes;
         self.elections = usage.elections;
         self.generator_cpu_seconds = divide(usage.generator_cpu_ms, 1000);
     }
@@ -164,7 +173,17 @@ impl Report {
             format_count(self.peak_rss_bytes >> 20),
             format_count(self.disk_bytes >> 20),
             self.disk_bytes_per_record
-        )
+        )?;
+        writeln!(
+            formatter,
+            "Writes      {:.0} bytes per credited transfer, on all nodes",
+            self.written_bytes_per_transfer
+        )?;
+        if self.unmeasured_nodes > 0 {
+            let count = self.unmeasured_nodes;
+            writeln!(formatter, "Incomplete  {count} nodes gave no status, so usage is too low")?;
+        }
+        Ok(())
     }
 }
 
@@ -251,6 +270,8 @@ impl Display for FaultReport {
 impl AddAssign for Usage {
     fn add_assign(&mut self, other: Self) {
         self.cpu_ms += other.cpu_ms;
+        self.written_bytes += other.written_bytes;
+        self.unmeasured_nodes += other.unmeasured_nodes;
         self.peak_rss_bytes += other.peak_rss_bytes;
         self.disk_bytes += other.disk_bytes;
         self.stored_records += other.stored_records;

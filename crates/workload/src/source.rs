@@ -25,6 +25,9 @@ const NEVER: u64 = u64::MAX;
 pub struct Source {
     plan: Arc<Plan>,
     shard: ShardId,
+    /// The source sends the transfers whose index is `lane` modulo `1 << lane_bits`.
+    lane: usize,
+    lane_bits: u32,
     streams: Vec<StreamLog>,
     /// By due time in microseconds. Holds at most two entries per transfer.
     resends: BinaryHeap<Reverse<(u64, Position, ResendCause)>>,
@@ -35,8 +38,8 @@ pub struct Source {
 
 #[derive(Debug)]
 struct StreamLog {
-    /// One per transfer that was sent, by index.
-    outcomes: Vec<Outcome>,
+    /// By lane, one per transfer that was sent. Other lanes are empty until they are merged.
+    outcomes: Vec<Vec<Outcome>>,
     next_due_us: u64,
 }
 
@@ -83,14 +86,45 @@ pub struct Row {
 
 impl Source {
     pub fn new(plan: Arc<Plan>, shard: ShardId) -> Self {
-        let create_log = |stream| StreamLog {
-            outcomes: Vec::with_capacity(plan.get_stream_length(shard, stream) as usize),
-            next_due_us: get_due_us(&plan, shard, Position::new(stream, 0)),
+        Self::for_lane(plan, shard, 0, 0)
+    }
+
+    /// Divides the transfers of `shard` between sources that can run in parallel. `lane_count` is
+    /// rounded up to a power of two. Only the result of [`Self::merge_lanes`] can be checked.
+    pub fn create_lanes(plan: &Arc<Plan>, shard: ShardId, lane_count: usize) -> Vec<Self> {
+        let lane_bits = lane_count.next_power_of_two().ilog2();
+        let create_lane = |lane| Self::for_lane(Arc::clone(plan), shard, lane, lane_bits);
+        (0..1 << lane_bits).map(create_lane).collect()
+    }
+
+    /// Joins the logs of all `lanes` of a shard, once they have stopped sending.
+    pub fn merge_lanes(mut lanes: Vec<Self>) -> Self {
+        let mut merged = lanes.pop().expect("a shard has a lane");
+        assert_eq!(lanes.len() + 1, 1 << merged.lane_bits, "a lane is missing");
+        for mut source in lanes {
+            for (merged_log, log) in merged.streams.iter_mut().zip(&mut source.streams) {
+                merged_log.outcomes[source.lane] = std::mem::take(&mut log.outcomes[source.lane]);
+            }
+            merged.progress += source.progress;
+            merged.violations.merge(&source.violations);
+        }
+        merged
+    }
+
+    fn for_lane(plan: Arc<Plan>, shard: ShardId, lane: usize, lane_bits: u32) -> Self {
+        let create_log = |stream| {
+            let mut outcomes = vec![Vec::new(); 1 << lane_bits];
+            let length = plan.get_stream_length(shard, stream).div_ceil(1 << lane_bits);
+            outcomes[lane].reserve_exact(length as usize);
+            let next_due_us = get_due_us(&plan, shard, Position::new(stream, lane as u64));
+            StreamLog { outcomes, next_due_us }
         };
         Self {
             streams: (0..plan.get_workload().streams.len()).map(create_log).collect(),
             plan,
             shard,
+            lane,
+            lane_bits,
             resends: BinaryHeap::new(),
             in_flight_count: 0,
             progress: Progress::default(),
@@ -188,7 +222,8 @@ impl Source {
 
     /// Absent if the transfer was never sent.
     pub(crate) fn get_outcome(&self, position: Position) -> Option<&Outcome> {
-        self.streams.get(position.get_stream())?.outcomes.get(position.get_index() as usize)
+        let (lane, offset) = self.split_index(position);
+        self.streams.get(position.get_stream())?.outcomes[lane].get(offset)
     }
 
     /// Returns the transfer that was sent with this key, if any.
@@ -204,7 +239,14 @@ impl Source {
     }
 
     fn get_outcome_mut(&mut self, position: Position) -> &mut Outcome {
-        &mut self.streams[position.get_stream()].outcomes[position.get_index() as usize]
+        let (lane, offset) = self.split_index(position);
+        &mut self.streams[position.get_stream()].outcomes[lane][offset]
+    }
+
+    /// Returns the lane of `position`, and its index in that lane's log.
+    fn split_index(&self, position: Position) -> (usize, usize) {
+        let index = position.get_index() as usize;
+        (index % (1 << self.lane_bits), index >> self.lane_bits)
     }
 
     /// Returns the earliest due time of a new transfer, and its stream.
@@ -219,11 +261,13 @@ impl Source {
 
     fn take_new(&mut self, stream: usize, output: &mut (Batch, Vec<Transfer>)) {
         let log = &mut self.streams[stream];
-        let index = log.outcomes.len() as u64;
+        let outcomes = &mut log.outcomes[self.lane];
+        let index = (outcomes.len() << self.lane_bits | self.lane) as u64;
         let position = Position::new(stream, index);
         let draw = self.plan.draw_transfer(self.shard, position, log.next_due_us);
-        log.outcomes.push(Outcome::UNSENT);
-        log.next_due_us = get_due_us(&self.plan, self.shard, Position::new(stream, index + 1));
+        outcomes.push(Outcome::UNSENT);
+        let next = Position::new(stream, index + (1 << self.lane_bits));
+        log.next_due_us = get_due_us(&self.plan, self.shard, next);
         if let Some(due_us) = draw.resubmit_us {
             self.resends.push(Reverse((due_us, position, ResendCause::Duplicate)));
         }

@@ -170,6 +170,32 @@ fn seed_fixes_the_transfers_and_start_time_changes_only_the_ids() {
     assert_ne!(first.1, generate("seed = 8", 0).1);
 }
 
+#[test]
+fn lanes_send_each_transfer_once_and_merge_into_one_log() {
+    let plan = create_plan(&[], PlanOptions { scale: 0.1, ..Default::default() }).unwrap();
+    let (mut lanes, mut sent_ids) = (Source::create_lanes(&plan, 0, 3), Vec::new());
+    assert_eq!(lanes.len(), 4);
+    for lane in &mut lanes {
+        while let Some(now) = lane.get_next_due() {
+            let (mut batch, transfers) = lane.take_batch(now, 1).unwrap();
+            let fee = transfers[0].amount;
+            let results =
+                vec![(0, TransferResult::Credited { fee, sequence: None, replayed: true })];
+            lane.record_updates(
+                &mut batch,
+                &TransferUpdates { results, ..Default::default() },
+                now,
+            );
+            lane.finish_batch(batch, now);
+            sent_ids.push(transfers[0].id);
+        }
+    }
+    let rows = Vec::from_iter(Source::merge_lanes(lanes).get_rows());
+    assert!(rows.len() > 100);
+    assert_eq!(sent_ids.len(), rows.len());
+    assert!(rows.iter().all(|row| row.outcome.get_fee() == row.transfer.amount));
+}
+
 /// Answers the sends of a single transfer in turn, where `None` drops the request. Returns the
 /// times of the sends and the final status.
 fn answer_sends(options: &str, answers: &[Option<TransferResult>]) -> (Vec<Duration>, Status) {

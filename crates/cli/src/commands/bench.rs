@@ -64,6 +64,9 @@ struct LocalArguments {
     /// Keep a copy of the nodes' logs here
     #[arg(long, value_name = "DIR")]
     log_dir: Option<PathBuf>,
+    /// Replaces the workload's receipt_quota: the receipts that a shard credits per block
+    #[arg(long, value_name = "COUNT")]
+    receipt_quota: Option<u64>,
     /// Commit each block as one log entry
     #[arg(long)]
     seal_only: bool,
@@ -104,7 +107,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     };
     let workload = load_workload(path, &arguments)
         .with_context(|| format!("cannot load {}", path.display()))?;
-    Ok(run_until_interrupted(run_workload(workload, &arguments))?.unwrap_or(Exit::Interrupted))
+    let is_cluster_local = arguments.existing.config.is_none();
+    let exit = run_until_interrupted(is_cluster_local, run_workload(workload, &arguments))?;
+    Ok(exit.unwrap_or(Exit::Interrupted))
 }
 
 /// Runs `benchmark`. A failure from here on is a failed check, not bad input.
@@ -172,6 +177,7 @@ fn load_workload(path: &Path, arguments: &Arguments) -> anyhow::Result<Workload>
     let mut workload = Workload::parse(&fs::read_to_string(path)?)?;
     workload.seed = arguments.seed.unwrap_or(workload.seed);
     workload.shard_count = arguments.shards.unwrap_or(workload.shard_count);
+    workload.receipt_quota = arguments.local.receipt_quota.or(workload.receipt_quota);
     workload.validate()?;
     let ExistingArguments { config, external_faults, .. } = &arguments.existing;
     if config.is_some() && !external_faults && !workload.faults.is_empty() {

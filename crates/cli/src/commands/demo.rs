@@ -29,7 +29,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    Ok(run_until_interrupted(run_demo(arguments))?.unwrap_or(Exit::Interrupted))
+    Ok(run_until_interrupted(true, run_demo(arguments))?.unwrap_or(Exit::Interrupted))
 }
 
 async fn run_demo(arguments: Arguments) -> anyhow::Result<Exit> {

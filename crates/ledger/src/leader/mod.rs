@@ -25,6 +25,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_protocol::limits::{ENTRY_TRANSFERS_MAX, SHARD_TRANSFERS_MAX};
 use bursa_protocol::*;
 
 use self::claims::BatchTag;
@@ -98,9 +99,9 @@ impl Default for LeaderOptions {
         Self {
             seal_only: false,
             policy: &WindowAndPrice,
-            intake_transfers_max: 1 << 19,
+            intake_transfers_max: SHARD_TRANSFERS_MAX,
             waiting_transfers_max: 1 << 19,
-            entry_transfers_max: 1 << 17,
+            entry_transfers_max: ENTRY_TRANSFERS_MAX,
             entry_credits_max: 1 << 17,
         }
     }

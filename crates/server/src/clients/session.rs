@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bursa_api::TokenLease;
-use bursa_budget::{ConnectionMemory, Encoders, MemoryBudget, MemoryClass};
+use bursa_budget::{ConnectionMemory, Encoders, MemoryBudget, MemoryClass, Reservation};
 use bursa_client::{Client, ClientError, Connection};
 use bursa_protocol::wire::{REQUEST_FRAME_BYTES_MAX, RequestFrame, ResponseFrame, take_value};
 use bursa_protocol::{
@@ -249,22 +249,25 @@ impl Session {
             Err(error) => return self.refuse_request(tag, error).await,
         };
         let memory = self.get_request_memory();
-        let mut responder = self.create_responder(tag, &memory).await;
-        match &request {
-            Request::Shard { shard, .. } => responder.flow = self.get_flow(*shard, None),
+        let flow = match &request {
+            Request::Shard { shard, .. } => self.get_flow(*shard, None),
             Request::Forwarded { shard, caller, .. } => {
-                responder.flow = self.get_flow(*shard, Some(caller));
                 memory.set_client(&caller.token_digest);
+                self.get_flow(*shard, Some(caller))
             }
-            _ => {}
-        }
+            _ => self.get_flow(0, None),
+        };
         let cost = RequestCost::estimate(&request);
         let is_large = cost.page_bytes > SMALL_PAGE_BYTES_MAX;
         let request_bytes = cost.request_bytes + if is_large { 0 } else { cost.page_bytes };
-        match memory.try_reserve(MemoryClass::Request, request_bytes) {
-            Some(reservation) => responder.permit.reservation.merge(reservation),
-            None => return responder.send_last(OVERLOADED),
-        }
+        // Decoded columns are larger than their frame, so they never wait without a reservation.
+        let Some(reservation) =
+            memory.try_reserve(MemoryClass::Request, REQUEST_BYTES + request_bytes)
+        else {
+            drop(request);
+            return self.refuse_request(tag, RequestError::Overloaded).await;
+        };
+        let responder = self.create_responder(tag, flow, reservation).await;
         let mut request = QueuedRequest { request, cost, responder };
         if !is_large {
             return self.sessions.dispatch_request(request);
@@ -335,22 +338,23 @@ impl Session {
         }
     }
 
-    async fn refuse_request(&self, tag: u64, error: RequestError) {
-        let responder = self.create_responder(tag, &self.get_request_memory()).await;
-        responder.send_last(Response::Failed(error));
-    }
-
     /// Even a refusal takes memory, so this waits for it, and the connection is not read meanwhile.
-    async fn create_responder(&self, tag: u64, memory: &Arc<ConnectionMemory>) -> Responder {
-        let _slot = Arc::clone(&self.request_slots).acquire_owned().await.ok();
+    async fn refuse_request(&self, tag: u64, error: RequestError) {
+        let memory = self.get_request_memory();
         let reservation = loop {
             match memory.reserve(MemoryClass::Request, REQUEST_BYTES).await {
                 Some(reservation) => break reservation,
                 None => tokio::time::sleep(RESERVATION_RETRY_DELAY).await,
             }
         };
+        let responder = self.create_responder(tag, self.get_flow(0, None), reservation).await;
+        responder.send_last(Response::Failed(error));
+    }
+
+    async fn create_responder(&self, tag: u64, flow: Flow, reservation: Reservation) -> Responder {
+        let _slot = Arc::clone(&self.request_slots).acquire_owned().await.ok();
         let (permit, replies) = (RequestPermit { reservation, _slot }, self.replies.clone());
-        Responder { tag, flow: self.get_flow(0, None), replies, permit, transfer_permit: None }
+        Responder { tag, flow, replies, permit, transfer_permit: None }
     }
 }
 

@@ -6,16 +6,14 @@
 use std::hash::Hash;
 use std::sync::Arc;
 
-use bursa_protocol::ShardId;
+use bursa_protocol::{ShardId, limits};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
 use crate::driver::Flow;
 
-const NODE_TRANSFERS_MAX: u32 = 1 << 20;
-
-/// The most that a shard can reach. One connection gets half of it, which is two full entries.
-const SHARD_TRANSFERS_MAX: u32 = NODE_TRANSFERS_MAX / 2;
+const NODE_TRANSFERS_MAX: u32 = limits::NODE_TRANSFERS_MAX as u32;
+const SHARD_TRANSFERS_MAX: u32 = limits::SHARD_TRANSFERS_MAX as u32;
 
 #[derive(Default)]
 pub struct TransferBudget(Mutex<PendingCounts>);
@@ -82,7 +80,7 @@ fn subtract_count<K: Eq + Hash>(counts: &mut HashMap<K, u32>, key: K, amount: u3
 mod tests {
     use super::*;
 
-    const REQUEST_LENGTH: u32 = 1024;
+    const REQUEST_LENGTH: u32 = NODE_TRANSFERS_MAX / 1024;
 
     fn acquire_all(budget: &Arc<TransferBudget>, flow: Flow) -> Vec<TransferPermit> {
         std::iter::from_fn(|| budget.try_acquire(flow, REQUEST_LENGTH)).collect()
