@@ -41,6 +41,8 @@ before the first run. The workload, the faults and the seeds did not change. An 
 accepted the change, and found that both versions allowed one block too many, since the block of arrival counts
 as 1. The deadline is now exact. The runs below, but for the last row, had the extra block.
 
+Once the backlog was replicated (arrival.md), the condition on the term was removed again.
+
 ### No progress while every disk is slow
 
 With all six disks capped at 20 operations per second, about 0.45 s per sync, shards accepted no new

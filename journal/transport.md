@@ -73,7 +73,8 @@ simulator, 116 new links opened within one second among 144 nodes.
 | **The other relay first, then the direct path in turns** | Chosen: about 8 nodes dial a silent node per timeout, at any size |
 
 Only the last was built. Its price is that a pair whose two relays are both up but cut off from the
-destination waits for its turn, which is up to 3 minutes at 1,000 nodes.
+destination waits for its turn, which is up to 3 minutes at 1,000 nodes. Probed detours have since
+removed that wait (arrival.md).
 
 Measured with 196 node processes on 12 shared cores at 45,000 transfers/s, alternately. Two replicas
 of a shard were frozen for 30 s, killed and restarted:
