@@ -47,7 +47,9 @@ impl Archive {
     /// Fails unless the store is the one that the cluster shares. An unmounted directory, for
     /// example, would accept uploads that no other node can read.
     pub fn check_marker(&self) -> Result<(), StorageError> {
-        self.store.get(&self.marker).map(drop).map_err(|error| {
+        // A ranged read has the shorter timeout, so a silent store is reported sooner.
+        let result = self.store.get_ranges(&[(&self.marker, 0..1)]).remove(0);
+        result.map(drop).map_err(|error| {
             StorageError::StoreUnavailable(match error.kind() {
                 io::ErrorKind::NotFound => io::Error::other(format!(
                     "it lacks the object {}, so it is not the store that the cluster shares",
