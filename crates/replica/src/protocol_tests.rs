@@ -6,7 +6,7 @@ use std::time::Duration;
 use bursa_protocol::{ClusterMap, LedgerConfig, NodeId, NodeInfo, NodeState, Role, Time};
 use bursa_storage::MemoryDisk;
 
-use crate::message::{MembershipQuery, MembershipReply, Message, ShardMessage};
+use crate::message::{CommitVerdict, MembershipQuery, MembershipReply, Message, ShardMessage};
 use crate::raft_types::{
     FIRST_INCARNATION, GENESIS, Membership, RaftMessage, RaftMessageKind, ReplicaId,
     create_replica_id,
@@ -177,8 +177,13 @@ fn a_removed_replica_votes_until_the_membership_is_final() {
     node.receive(1, ShardMessage::MembershipReply(reply.clone()));
     assert!(node.request_vote(2, 3));
 
-    let reply = MembershipReply { is_membership_final: true, ..reply };
+    let reply = MembershipReply { is_membership_final: true, term: 3, ..reply };
     node.receive(1, ShardMessage::MembershipReply(reply));
+    let probe = node.wait_for_message(|message| match message {
+        ShardMessage::CommitProbe(probe) => Some(probe),
+        _ => None,
+    });
+    node.receive(1, ShardMessage::CommitVerdict { probe, verdict: CommitVerdict::Held });
     assert_eq!(node.get_role(), Role::Recovering);
 }
 

@@ -165,7 +165,13 @@ impl ShardExecutor {
             false => reply.last_entry > self.raft.get_log().get_last(),
         };
         if is_newer && reply.is_membership_final && !reply.membership.contains(self.raft.get_id()) {
-            if context.is_assigned(self.shard) {
+            // Its files may be the last copy of commits that a rolled-back disk has lost.
+            if is_same_epoch
+                && self.state.is_active()
+                && !self.confirm_leader(reply.replica, reply.term, context.get_time())
+            {
+                self.hold_message(ShardMessage::MembershipReply(reply));
+            } else if context.is_assigned(self.shard) {
                 self.mark_state_lost("it is no longer a member", context);
             } else if !self.state.is_removed() {
                 self.deactivate(ReplicaState::Removed, context);

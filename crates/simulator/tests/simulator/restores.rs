@@ -139,6 +139,30 @@ fn lost_commits_are_detected_in_a_term_that_is_led_twice() {
     }
 }
 
+#[test]
+fn a_peer_that_was_replaced_while_absent_still_reports_lost_commits() {
+    let mut options = create_options(1, 4);
+    options.node.dead_node_timeout = Duration::from_secs(8);
+    let mut scenario = Scenario::with_options(options);
+    let [a, b, c] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(c, Stop::Kill);
+    let image = scenario.cluster.get_disk(a).get_image();
+    scenario.pay(0, 2, 16);
+    scenario.advance(Duration::from_millis(300));
+    scenario.cluster.stop_node(b, Stop::Kill);
+    scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+    restart_with(&mut scenario, a, |disk| disk.restore_image(image));
+    scenario.cluster.start_node(c);
+    scenario.wait_until(|harness| {
+        !harness.cluster.get_map().get_replica_nodes(0).contains(&b)
+            && harness.find_unsettled_shard().is_none()
+    });
+
+    scenario.cluster.start_node(b);
+    scenario.wait_until(|harness| harness.get_health().shards == [ShardHealth::Diverged]);
+    assert_eq!(scenario.get_replica(b, 0).event_count, 16);
+}
+
 fn restart_with(scenario: &mut Scenario, node: NodeId, change: impl FnOnce(&MemoryDisk)) {
     scenario.cluster.stop_node(node, Stop::Kill);
     change(scenario.cluster.get_disk(node));
