@@ -96,7 +96,12 @@ impl Node {
                 .min()
                 .unwrap_or(u64::MAX)
         };
-        effects.extend(host.wal.start_append(now, get_needed_position).map(Effect::Run));
+        if now >= self.pacer.get_append_time(host.wal.get_pending_bytes())
+            && let Some(job) = host.wal.start_append(now, get_needed_position)
+        {
+            self.pacer.record_append(now);
+            effects.push(Effect::Run(job));
+        }
         host.update_wal_status();
         let is_full_flush = now >= self.pacer.next_flush && !host.outbox.is_empty();
         if is_full_flush {
@@ -114,7 +119,14 @@ impl Node {
     /// Returns the monotonic time at which to call [`Self::poll`] if no input arrives.
     pub fn get_deadline(&self) -> Duration {
         let flush_time = (!self.host.outbox.is_empty()).then_some(self.pacer.next_flush);
-        self.get_replica_deadlines().chain(flush_time).fold(self.next_tick, Duration::min)
+        let pending_bytes = self.host.wal.get_pending_bytes();
+        // A time in the past means that the append waits for the disk instead.
+        let append_time = Some(self.pacer.get_append_time(pending_bytes))
+            .filter(|&time| pending_bytes > 0 && time > self.host.get_time());
+        self.get_replica_deadlines()
+            .chain(flush_time)
+            .chain(append_time)
+            .fold(self.next_tick, Duration::min)
     }
 
     /// Returns the monotonic time before which only a full entry is built.

@@ -22,12 +22,20 @@ const ROUNDS_PER_BLOCK_MIN: u32 = 5;
 /// Up to this many peers, packets are too few to be worth delaying.
 const SMALL_PEER_COUNT: u32 = 8;
 
+/// Short rounds have no time to spare. Longer ones spend a third of the rest on gathering records,
+/// so that the rounds of several peers share an append and their acknowledgements a poll.
+const UNGATHERED_INTERVAL_MAX: Duration = Duration::from_millis(8);
+
+/// An append of this size amortizes its cost, and a hot shard is waiting for it.
+const FULL_APPEND_BYTES: usize = 384 << 10;
+
 pub struct Pacer {
     fixed_interval: Option<Duration>,
     interval_max: Duration,
     /// A moving average.
     load: Load,
     peer_count: u32,
+    next_append: Duration,
     pub last_round: Duration,
     pub next_round: Duration,
     pub next_flush: Duration,
@@ -40,6 +48,7 @@ impl Pacer {
             interval_max: (block_interval / ROUNDS_PER_BLOCK_MIN).max(INTERVAL_MIN),
             load: Load::default(),
             peer_count: 0,
+            next_append: Duration::ZERO,
             last_round: Duration::ZERO,
             next_round: Duration::ZERO,
             next_flush: Duration::ZERO,
@@ -68,6 +77,15 @@ impl Pacer {
 
     pub fn record_round(&mut self, now: Duration) {
         (self.last_round, self.next_round) = (now, now + self.get_interval());
+    }
+
+    /// Returns when a WAL append of `size_bytes` may start.
+    pub fn get_append_time(&self, size_bytes: usize) -> Duration {
+        if size_bytes >= FULL_APPEND_BYTES { Duration::ZERO } else { self.next_append }
+    }
+
+    pub fn record_append(&mut self, now: Duration) {
+        self.next_append = now + self.get_interval().saturating_sub(UNGATHERED_INTERVAL_MAX) / 3;
     }
 
     pub fn record_flush(&mut self, now: Duration) {

@@ -96,6 +96,10 @@ impl WalQueue {
         self.pending_sequence - AppendSequence::from(self.pending.is_empty())
     }
 
+    pub fn get_pending_bytes(&self) -> usize {
+        self.pending_bytes
+    }
+
     pub fn get_status(&self) -> WalStatus {
         WalStatus {
             position: self.durable_position,

@@ -42,7 +42,7 @@ const FAILURE_EXIT_CODE: i32 = 2;
 const WORKER_COUNT_DEFAULT_MAX: usize = 6;
 
 /// Applying this much takes several times as long as passing it to a worker and back.
-const LARGE_STEP_BYTES: usize = 32 << 10;
+const LARGE_STEP_BYTES: usize = 48 << 10;
 
 /// Lets the last replies and handover messages leave before the process exits.
 const EXIT_DELAY: Duration = Duration::from_millis(50);
