@@ -1,7 +1,7 @@
 //! Takes a backup of a running cluster.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
@@ -49,7 +49,7 @@ pub async fn create_backup(
 
     let upload = BackupStep::Upload { url: store.url.clone(), is_full };
     let mut failed_nodes = Vec::new();
-    let shards = loop {
+    let (cut_time, shards) = loop {
         match write_shards(client, backup, &upload, &failed_nodes).await {
             Err(error) if failed_nodes.len() + 1 < ATTEMPT_COUNT_MAX => {
                 failed_nodes.push(error.downcast::<BackupFailure>()?.node);
@@ -57,18 +57,20 @@ pub async fn create_backup(
             result => break result?,
         }
     };
-    let manifest = Manifest::new(backup, &*client.fetch_map().await?, shards);
+    let manifest = Manifest::new(backup, &*client.fetch_map().await?, cut_time, shards);
     let store = store.clone();
     spawn_blocking(move || store.write_manifest(&manifest).map(|()| manifest)).await?
 }
 
+/// Returns a time just before the cut, and the result of each shard.
 async fn write_shards(
     client: &Client,
     backup: Uuid,
     upload: &BackupStep,
     avoided_nodes: &[NodeId],
-) -> anyhow::Result<Vec<ShardBackup>> {
-    let shards = 0..client.get_shard_count();
+) -> anyhow::Result<(SystemTime, Vec<ShardBackup>)> {
+    // No shard reaches the cut before it has told its epoch.
+    let (cut_time, shards) = (SystemTime::now(), 0..client.get_shard_count());
     let epochs =
         try_join_all(shards.clone().map(|shard| raise_audit_epoch(client, shard, 0))).await?;
     let audit_epoch = epochs.into_iter().fold(0, u64::max) + AUDIT_EPOCH_MARGIN;
@@ -81,12 +83,12 @@ async fn write_shards(
     let uploads = replicas().map(|(shard, node)| async move {
         loop {
             if let Some(shard_backup) = attempt.run_step(shard, node, upload.clone()).await? {
-                return Ok(shard_backup);
+                return anyhow::Ok(shard_backup);
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     });
-    try_join_all(uploads).await
+    Ok((cut_time, try_join_all(uploads).await?))
 }
 
 impl Attempt<'_> {

@@ -1,6 +1,7 @@
 //! The object that describes one backup, and the store that holds it.
 
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use bursa_protocol::{
@@ -19,6 +20,9 @@ pub struct Manifest {
     format: u32,
     /// Starts with the time of the cut, so ids sort by it.
     pub id: String,
+    /// The backup holds every transfer that was saved before this time. It is from the clock of the
+    /// machine that made the backup, so one node with a wrong clock cannot reorder the ids.
+    pub cut_unix_ms: u64,
     pub cluster_id: Uuid,
     pub ledger: LedgerConfig,
     pub currency_decimals: u8,
@@ -29,26 +33,24 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    pub(crate) fn new(backup: Uuid, map: &ClusterMap, shards: Vec<ShardBackup>) -> Self {
-        let mut manifest = Self {
+    pub(crate) fn new(
+        backup: Uuid,
+        map: &ClusterMap,
+        cut_time: SystemTime,
+        shards: Vec<ShardBackup>,
+    ) -> Self {
+        let time =
+            humantime::format_rfc3339_millis(cut_time).to_string().replace(['-', ':', '.'], "");
+        Self {
             format: FORMAT,
-            id: String::new(),
+            id: format!("{time}-{:04x}", backup.as_u128() as u16),
+            cut_unix_ms: cut_time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64,
             cluster_id: map.cluster_id,
             ledger: map.ledger,
             currency_decimals: map.currency_decimals,
             tokens: map.tokens.iter().filter(|token| !token.is_revoked).cloned().collect(),
             shards,
-        };
-        let time =
-            std::time::UNIX_EPOCH + std::time::Duration::from_millis(manifest.get_cut_unix_ms());
-        let time = humantime::format_rfc3339_millis(time).to_string().replace(['-', ':', '.'], "");
-        manifest.id = format!("{time}-{:04x}", backup.as_u128() as u16);
-        manifest
-    }
-
-    /// Returns a time up to which the backup holds every transfer.
-    pub fn get_cut_unix_ms(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.unix_ms).min().unwrap_or(0)
+        }
     }
 
     pub fn get_event_count(&self) -> u64 {

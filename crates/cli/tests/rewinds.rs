@@ -183,6 +183,20 @@ fn repeated_recoveries_keep_what_the_other_shard_holds_and_list_what_they_cannot
 }
 
 #[test]
+fn a_payroll_that_is_run_again_after_a_recovery_pays_each_row_once() {
+    let (mut cluster, nodes) = start_cluster(6);
+    cluster
+        .directory
+        .write_file("pay.csv", "reference,account,amount\na,0,1.00\nb,2,2.00\nc,3,4.00\n");
+    let command = "payroll run pay.csv --from 1 --batch january";
+    lose_work(&mut cluster, nodes, |cluster| cluster.run_command(command).assert_code(0));
+    cluster.run_json(RECOVER, 0);
+    cluster.run_command(command).assert_code(0);
+    let balances = [0, 1, 2, 3].map(|account| cluster.get_balance(account));
+    assert_eq!(balances, [BALANCE + 100, BALANCE - 700, BALANCE + 200, BALANCE + 400]);
+}
+
+#[test]
 fn a_restored_shard_saves_nothing_until_its_peers_are_back() {
     let (mut cluster, nodes) = start_cluster(6);
     let other_nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();

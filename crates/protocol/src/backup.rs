@@ -39,8 +39,6 @@ pub enum BackupProgress {
 pub struct ShardBackup {
     /// The name of the object with the shard's state, which names the objects of its history.
     pub checkpoint: String,
-    /// The time of the last entry before the cut.
-    pub unix_ms: u64,
     pub event_count: u64,
     /// What this backup added to the store.
     pub written_bytes: u64,

@@ -40,7 +40,6 @@ impl Checkpoint {
         let directory = format!("checkpoints/{shard:04}");
         Ok(ShardBackup {
             checkpoint: put_object(store, &directory, contents.into())?.get_object_name(&directory),
-            unix_ms: self.ledger.get_stamp().unix_ms,
             event_count: self.history.get_event_count(),
             written_bytes,
         })

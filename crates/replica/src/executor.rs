@@ -143,7 +143,7 @@ pub enum ShardInput {
     },
     Completion(ShardOutcome),
     PeerDown(NodeId),
-    /// The named shard has a new leader.
+    /// The named shard has a new leader, or this shard's leader has announced itself again.
     LeaderChange(ShardId),
     /// A peer has proven that the node's disk was rolled back.
     Rollback,
@@ -307,7 +307,14 @@ impl ShardExecutor {
             ShardInput::Backup { id, request } => self.handle_backup(id, *request, context),
             ShardInput::Completion(outcome) => self.complete_job(outcome, context),
             ShardInput::PeerDown(peer) => self.handle_peer_down(peer, context),
-            ShardInput::LeaderChange(shard) => self.handle_peer_leader_change(shard),
+            ShardInput::LeaderChange(shard) => {
+                // Old replicas that return after a recovery could form a majority of their own. A
+                // stored hint fences nothing later on, since its epoch may have been lost in turn.
+                if shard == self.shard {
+                    self.check_epoch(context.router.get_leader(shard).term, context);
+                }
+                self.handle_peer_leader_change(shard)
+            }
             ShardInput::Rollback => self.handle_rollback(context),
             ShardInput::Checkpoint => self.request_checkpoint(context),
             ShardInput::TrimLog { size_bytes } => self.trim_log(size_bytes, context),
@@ -359,8 +366,6 @@ impl ShardExecutor {
     }
 
     fn tick(&mut self, context: &NodeContext) {
-        // Old replicas that return after `recover-shard` could form a majority of their own.
-        self.check_epoch(context.router.get_leader(self.shard).term, context);
         if self.state.is_active() {
             self.tick_raft(context);
             self.tick_leadership(context);

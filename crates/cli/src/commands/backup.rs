@@ -61,7 +61,7 @@ async fn create(options: &ClientOptions, url: &str, is_full: bool) -> anyhow::Re
             "Created backup {} with {} events up to {}. It added {} to the store.",
             manifest.id,
             manifest.get_event_count(),
-            format_time(manifest.get_cut_unix_ms()),
+            format_time(manifest.cut_unix_ms),
             format_mebibytes(manifest.get_written_bytes())
         )
     })?;
@@ -85,7 +85,7 @@ fn list(url: &str, is_json: bool) -> anyhow::Result<Exit> {
         let rows = manifests.iter().map(|manifest| {
             [
                 manifest.id.clone(),
-                format_time(manifest.get_cut_unix_ms()),
+                format_time(manifest.cut_unix_ms),
                 manifest.get_event_count().to_string(),
                 format_mebibytes(manifest.get_written_bytes()),
                 manifest.cluster_id.to_string(),
@@ -118,7 +118,7 @@ fn verify(url: &str, id: Option<&str>, is_json: bool) -> anyhow::Result<Exit> {
 pub fn create_json(manifest: &Manifest) -> Value {
     json!({
         "id": manifest.id,
-        "time": format_time(manifest.get_cut_unix_ms()),
+        "time": format_time(manifest.cut_unix_ms),
         "cluster_id": manifest.cluster_id,
         "shard_count": manifest.ledger.shard_count,
         "event_count": manifest.get_event_count(),

@@ -43,10 +43,8 @@ pub fn run(Arguments { url, backup, nodes, json }: Arguments) -> anyhow::Result<
         (json!(audit.supply.to_string()), json!(audit.in_flight.to_string()));
     (result["node_count"], result["valid_tokens"]) = (json!(node_count), json!(token_names));
     print_result(json, &result, || {
-        let (time, currency) = (
-            format_time(manifest.get_cut_unix_ms()),
-            Currency { decimals: manifest.currency_decimals },
-        );
+        let (time, currency) =
+            (format_time(manifest.cut_unix_ms), Currency { decimals: manifest.currency_decimals });
         let tokens = match token_names.is_empty() {
             true => String::new(),
             false => format!(

@@ -168,3 +168,71 @@ fn compute_difference(local: &[(u64, Receipt)], remote: &[(u64, Receipt)]) -> Di
         remote.iter().rev().filter(|(_, receipt)| is_missing(receipt)).copied().collect();
     Difference { is_peer_missing_receipts: local.len() > remote.len() - missing.len(), missing }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use bursa_protocol::{Record, RecordKind};
+
+    use super::*;
+    use crate::receipt::Position;
+    use crate::stream::{PageRequest, Side, StreamRead, create_resume_record};
+
+    /// From shard 0 to shard 1 of two.
+    fn create_receipt(number: u64) -> Receipt {
+        Receipt { id: (7, number), from: 0, to: 1, amount: 10 }
+    }
+
+    fn compute_head(numbers: &[u64]) -> StreamPoint {
+        let mut position = Position::default();
+        numbers.iter().for_each(|&number| position.advance(&create_receipt(number)));
+        position.into()
+    }
+
+    /// Returns the receipts that a source with `debits` lacks, and whether its destination lacks any.
+    fn compare_as_source(
+        debits: &[u64],
+        credits: &[Record],
+        credit_head: StreamPoint,
+    ) -> (Vec<u64>, bool) {
+        let create_debit =
+            |(sequence, &number)| create_receipt(number).to_record(RecordKind::Debit, sequence);
+        let records: Vec<_> = (0..).zip(debits).map(create_debit).collect();
+        let mut comparison = Comparison::new(compute_head(debits), credit_head);
+        while let Some((location, cursor, receipt_limit)) = comparison.take_page_request() {
+            let (side, peer, history) = match location {
+                Location::Local => (Side::Source, 1, &records[..]),
+                Location::Remote => (Side::Destination, 0, credits),
+            };
+            let request = PageRequest { nonce: 1, side, cursor, receipt_limit };
+            let read = StreamRead { shard_count: 2, peer, request, is_for_peer: false };
+            let Ok(page) = read.run(history.len() as u64, |indexes| {
+                Ok::<_, Infallible>(history[indexes.start as usize..indexes.end as usize].to_vec())
+            });
+            comparison.receive_page(location, page);
+        }
+        let difference = comparison.get_difference().unwrap();
+        let missing = difference.missing.iter().map(|(_, receipt)| receipt.id.1);
+        (missing.collect(), difference.is_peer_missing_receipts)
+    }
+
+    /// The source lost receipt 2, and the resume took the destination back to sequence 2.
+    #[test]
+    fn a_resume_of_format_1_is_passed_only_if_no_later_point_is_common() {
+        let create_credit =
+            |number, sequence| create_receipt(number).to_record(RecordKind::Credit, sequence);
+        let credits = [
+            create_credit(0, 0),
+            create_credit(1, 1),
+            create_credit(2, 2),
+            create_resume_record((0, 1), 2, 0),
+            create_credit(3, 2),
+            create_credit(4, 3),
+        ];
+        let head = compute_head(&[0, 1, 3, 4]);
+        assert_eq!(compare_as_source(&[0, 1, 3, 4, 5], &credits, head), (vec![], true));
+        assert_eq!(compare_as_source(&[0, 1], &credits, head), (vec![3, 4], false));
+        assert_eq!(compare_as_source(&[0, 6], &credits, head), (vec![1, 2, 3, 4], true));
+    }
+}

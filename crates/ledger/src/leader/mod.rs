@@ -325,6 +325,11 @@ impl Leader {
         self.is_disk_full = is_full;
     }
 
+    /// While unset, a recovered shard reconciles, but stays closed. It is set at first.
+    pub fn set_reopening_allowed(&mut self, is_allowed: bool) {
+        self.reconciler.set_reopening_allowed(is_allowed);
+    }
+
     /// Whether an entry is worth building now.
     pub fn has_work(&self, now: Time) -> bool {
         let has_requests = self.intake.transfer_count + self.intake.operation_weight > 0;

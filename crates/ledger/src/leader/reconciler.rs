@@ -26,6 +26,7 @@ pub struct Reconciler {
     has_work: bool,
     /// An operator has asked a rewound shard to recover.
     is_recovery_requested: bool,
+    is_reopening_allowed: bool,
     /// The ends that the entry in flight changes, which the links then have to reload.
     changed_ends: Vec<(Side, ShardId)>,
 }
@@ -37,6 +38,7 @@ impl Reconciler {
             pairs: BTreeMap::new(),
             has_work: false,
             is_recovery_requested: false,
+            is_reopening_allowed: true,
             changed_ends: Vec::new(),
         };
         reconciler.add_halted_pairs(ledger);
@@ -67,6 +69,11 @@ impl Reconciler {
     /// Starts the recovery of a rewound shard. Has no effect in any other phase.
     pub fn request_recovery(&mut self) {
         (self.is_recovery_requested, self.has_work) = (true, true);
+    }
+
+    pub fn set_reopening_allowed(&mut self, is_allowed: bool) {
+        self.has_work |= is_allowed && !self.is_reopening_allowed;
+        self.is_reopening_allowed = is_allowed;
     }
 
     pub fn receive_report(&mut self, ledger: &Ledger, peer: ShardId, report: StateReport) {
@@ -141,8 +148,9 @@ impl Reconciler {
             RecoveryPhase::Copying => self.plan_copying(ledger, now),
             RecoveryPhase::Open | RecoveryPhase::Resuming => self.plan_resuming(ledger, header),
         };
-        let is_resuming = ledger.get_recovery_phase() == RecoveryPhase::Resuming;
-        if is_resuming && steps.is_empty() && !is_halting && !ledger.has_halted_pair() {
+        let may_reopen =
+            self.is_reopening_allowed && ledger.get_recovery_phase() == RecoveryPhase::Resuming;
+        if may_reopen && steps.is_empty() && !is_halting && !ledger.has_halted_pair() {
             steps.push(RecoveryStep::Reopen);
         }
         if !can_resume(ledger) {

@@ -93,12 +93,12 @@ fn check_history(cluster: &mut Cluster, shard: ShardId, seed: u64) {
         if record.kind == RecordKind::Rejected(RejectReason::InsufficientFunds) {
             assert!(balances[record.from as usize] < record.amount, "seed {seed}: {record:?}");
         }
-        if let Some(account) = record.get_debited_account() {
-            balances[account as usize] =
-                balances[account as usize].strict_sub(record.amount + record.fee);
+        if let RecordKind::Local | RecordKind::Debit = record.kind {
+            balances[record.from as usize] =
+                balances[record.from as usize].strict_sub(record.amount + record.fee);
         }
-        if let Some(account) = record.get_credited_account() {
-            balances[account as usize] += record.amount;
+        if let RecordKind::Local | RecordKind::Credit = record.kind {
+            balances[record.to as usize] += record.amount;
         }
     }
     let expected =
@@ -130,7 +130,8 @@ fn check_results(cluster: &Cluster, request: RequestId, transfers: &[Transfer], 
         let history =
             &cluster.shards[get_shard(transfer.from, cluster.config.shard_count) as usize].history;
         let record = history.settled[&(transfer.from, transfer.id)];
-        let has_moved = record.get_debited_account().is_some() && record.to == transfer.to;
+        let has_moved = matches!(record.kind, RecordKind::Local | RecordKind::Debit)
+            && record.to == transfer.to;
         assert_eq!(is_saved, has_moved, "seed {seed}: {transfer:?} got {result:?}, {record:?}");
         assert!(new_fee <= transfer.max_fee, "seed {seed}: {transfer:?} got {result:?}");
     }

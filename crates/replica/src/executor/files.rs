@@ -23,6 +23,8 @@ pub struct Files {
     is_checkpoint_requested: bool,
     pub is_snapshot_damaged: bool,
     pub recovery_request: Option<RecoveryCause>,
+    /// The replica has recovered its shard by itself, and no operator has accepted a single copy.
+    pub needs_second_voter: bool,
     is_deleted: bool,
 }
 
@@ -57,6 +59,7 @@ impl Files {
             is_checkpoint_requested: false,
             is_snapshot_damaged: false,
             recovery_request: None,
+            needs_second_voter: false,
             is_deleted: false,
         }
     }

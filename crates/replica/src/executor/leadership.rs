@@ -101,6 +101,7 @@ impl ShardExecutor {
             unreachable!("a term is prepared once");
         };
         self.update_disk_state(context);
+        self.update_reopening();
         for (id, operation) in operations {
             self.submit(id, Operation::Ledger(operation), context);
         }

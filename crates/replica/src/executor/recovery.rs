@@ -71,6 +71,15 @@ impl ShardExecutor {
         Ok(())
     }
 
+    /// Keeps the shard closed while a transfer would be saved on one disk only.
+    pub(super) fn update_reopening(&mut self) {
+        let is_alone =
+            self.files.needs_second_voter && self.raft.get_membership().voters.len() == 1;
+        if let Some(leader) = self.get_leader_mut() {
+            leader.set_reopening_allowed(!is_alone);
+        }
+    }
+
     /// Whether a peer shard has shown this one to be rewound.
     fn is_rewound(&self) -> bool {
         let phase = self.machine.as_ref().map(|machine| machine.ledger.get_recovery_phase());
@@ -124,7 +133,10 @@ impl ShardExecutor {
             commit_index: index,
         };
         let stored = StoredReplica { state, snapshot, machine: Some(machine), entries: Vec::new() };
+        let is_automatic = matches!(self.files.recovery_request, Some(RecoveryCause::Restore));
         self.replace_replica(stored, context);
+        self.files.needs_second_voter =
+            is_automatic && context.map.get_replica_nodes(self.shard).len() > 1;
         self.start(context);
     }
 }

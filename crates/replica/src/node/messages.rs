@@ -118,6 +118,10 @@ impl Node {
                 self.receive_pair_envelope(envelope);
             }
             RoutedMessage::Leader { shard, hint } if is_valid(shard) => {
+                let is_repeated = self.host.context.router.get_leader(shard) == hint;
+                if is_repeated && self.boot.is_running() && self.replicas.contains_key(&shard) {
+                    self.dispatch(shard, ShardInput::LeaderChange(shard));
+                }
                 self.host.learn_leader(shard, hint)
             }
             RoutedMessage::FindLeader { shard, origin } if is_valid(shard) => {

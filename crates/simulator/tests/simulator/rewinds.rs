@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bursa_protocol::{
     AccountId, LedgerOperation, NodeId, Operation, RecoveryPhase, Response, Role, ShardId,
-    TransferResult, get_external_id_shard,
+    TransferResult, Wait, get_external_id_shard,
 };
-use bursa_simulator::{Loss, Stop};
+use bursa_simulator::{Loss, Stop, create_transfer_operation};
 use bursa_storage::{DiskImage, MemoryDisk};
 
 use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT};
@@ -151,6 +151,23 @@ fn every_restore_of_all_nodes_from_one_copy_issues_other_account_ids() {
         ids.push(create_account(&mut scenario, 1, prefix));
     }
     assert!(ids.is_sorted_by(|earlier, later| earlier < later), "{ids:?}");
+    assert_recovery(&mut scenario);
+}
+
+#[test]
+fn a_restored_shard_saves_nothing_on_a_single_disk() {
+    let mut scenario = Scenario::new(1, 3);
+    scenario.pay(0, 1, 5);
+    let images = take_images(&mut scenario, &[0, 1, 2]);
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    restore_images(&mut scenario, &images, MemoryDisk::copy_image);
+    scenario.step_until(|harness| harness.cluster.find_leader(0).is_some());
+    let leader = scenario.cluster.find_leader(0).unwrap();
+    scenario.cluster.set_isolated(leader, true);
+    let transfers = scenario.create_transfers(0, 1, 1);
+    let call = scenario.send_to_node(leader, 0, create_transfer_operation(transfers, Wait::Saved));
+    assert!(!scenario.wait_for_call(call).unwrap().is_answered());
+    scenario.cluster.set_isolated(leader, false);
     assert_recovery(&mut scenario);
 }
 

@@ -1,6 +1,6 @@
 //! What the indexes are keyed by. The hash functions are part of the segment format.
 
-use bursa_protocol::{AccountId, Record, ShardId, TransferId, get_fee_account};
+use bursa_protocol::{AccountId, Record, ShardId, TransferId};
 use serde::{Deserialize, Serialize};
 
 /// With 100 million ids in a shard, one new id in 44,000 has the hash of an old one.
@@ -160,12 +160,9 @@ impl IdRange {
 /// Returns the accounts of `shard` that `record` can change, each with whether it does.
 #[inline]
 pub fn get_changed_accounts(record: &Record, shard: ShardId) -> [(AccountId, bool); 3] {
-    let is_debit = record.get_debited_account().is_some();
-    [
-        (record.from, is_debit),
-        (record.to, record.get_credited_account().is_some()),
-        (get_fee_account(shard), is_debit & (record.fee > 0)),
-    ]
+    record
+        .get_postings(shard)
+        .map(|posting| (posting.map_or(0, |it| it.account), posting.is_some()))
 }
 
 /// Differs by `segment`, so a quiet account cannot collide with a busy one in all of them.
