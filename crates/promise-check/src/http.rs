@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -17,8 +17,23 @@ const MAX_IDLE_CONNECTIONS: usize = 1024;
 
 pub struct HttpClient {
     agent: Agent,
-    endpoints: Vec<String>,
-    authorization: String,
+    config: RwLock<ClientConfig>,
+}
+
+pub struct ApiRequest<'a> {
+    pub method: Method,
+    pub path: &'a str,
+    pub body: &'a str,
+    /// Replaces the token of the client configuration.
+    pub token: Option<&'a str>,
+}
+
+impl<'a> ApiRequest<'a> {
+    /// A POST if there is a `body`, and a GET otherwise.
+    pub fn new(path: &'a str, body: Option<&'a str>) -> Self {
+        let method = if body.is_some() { Method::POST } else { Method::GET };
+        Self { method, path, body: body.unwrap_or_default(), token: None }
+    }
 }
 
 #[derive(Debug)]
@@ -26,6 +41,9 @@ pub enum RequestError {
     /// No reply, or a status that asks for a retry.
     Unavailable,
     NotFound,
+    /// 401 or 403.
+    Denied,
+    InvalidCursor,
     /// A status or body that the API does not document for the request.
     Malformed(String),
 }
@@ -37,17 +55,28 @@ struct ClientConfig {
     ca_file: Option<PathBuf>,
 }
 
-impl HttpClient {
-    pub fn from_config_file(path: &Path) -> Result<Self> {
+#[derive(Deserialize)]
+struct Problem {
+    field: String,
+}
+
+impl ClientConfig {
+    fn read_file(path: &Path) -> Result<Self> {
         let text =
             fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let config: ClientConfig = toml::from_str(&text)?;
+        let config: Self = toml::from_str(&text)?;
         ensure!(!config.endpoints.is_empty(), "`endpoints` is empty in {}", path.display());
+        Ok(config)
+    }
+}
 
+impl HttpClient {
+    pub fn from_config_file(path: &Path) -> Result<Self> {
+        let config = ClientConfig::read_file(path)?;
         #[allow(deprecated, reason = "it is the only provider that the workspace builds")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let mut certificates = Vec::new();
-        if let Some(ca_file) = config.ca_file {
+        if let Some(ca_file) = &config.ca_file {
             let pem = fs::read(path.with_file_name(ca_file)).context("cannot read `ca_file`")?;
             certificates.push(Certificate::from_pem(&pem)?);
         }
@@ -62,15 +91,17 @@ impl HttpClient {
             .timeout_global(Some(PROBE_TIMEOUT))
             .max_idle_connections(MAX_IDLE_CONNECTIONS)
             .max_idle_connections_per_host(MAX_IDLE_CONNECTIONS);
-        Ok(Self {
-            agent: agent_config.build().new_agent(),
-            endpoints: config.endpoints,
-            authorization: format!("Bearer {}", config.token),
-        })
+        Ok(Self { agent: agent_config.build().new_agent(), config: config.into() })
+    }
+
+    /// Moves all clients to the endpoints and token of a restored cluster.
+    pub fn reload_config_file(&self, path: &Path) -> Result<()> {
+        *self.config.write().expect("no client panics") = ClientConfig::read_file(path)?;
+        Ok(())
     }
 
     pub fn node_count(&self) -> usize {
-        self.endpoints.len()
+        self.get_config().endpoints.len()
     }
 
     pub fn is_ready(&self, node_index: usize) -> bool {
@@ -78,28 +109,34 @@ impl HttpClient {
         response.is_ok_and(|response| response.status().is_success())
     }
 
-    /// Sends a POST if there is a `body`, and a GET otherwise.
     pub fn send_request<T: DeserializeOwned>(
         &self,
         node_index: usize,
-        path: &str,
-        body: Option<&str>,
+        ApiRequest { method, path, body, token }: ApiRequest,
         timeout: Duration,
     ) -> Result<T, RequestError> {
         let url = self.build_url(node_index, path);
+        let authorization = format!("Bearer {}", token.unwrap_or(&self.get_config().token));
         let request = Request::builder()
-            .method(if body.is_some() { Method::POST } else { Method::GET })
+            .method(method)
             .uri(&url)
-            .header("authorization", &self.authorization)
-            .body(body.unwrap_or_default())
+            .header("authorization", authorization)
+            .body(body)
             .map_err(|error| RequestError::Malformed(format!("{url}: {error}")))?;
         let request = self.agent.configure_request(request).timeout_global(Some(timeout)).build();
         let response = self.agent.run(request);
         let mut response = response.map_err(|_| RequestError::Unavailable)?;
         let text = response.body_mut().read_to_string().map_err(|_| RequestError::Unavailable)?;
+        let is_cursor_problem =
+            || serde_json::from_str(&text).is_ok_and(|problem: Problem| problem.field == "cursor");
         match response.status().as_u16() {
-            200 => serde_json::from_str(&text)
-                .map_err(|error| RequestError::Malformed(format!("{url}: {error}: {text:.300}"))),
+            status @ (200 | 204) => {
+                serde_json::from_str(if status == 204 { "null" } else { &text }).map_err(|error| {
+                    RequestError::Malformed(format!("{url}: {error}: {text:.300}"))
+                })
+            }
+            400 if is_cursor_problem() => Err(RequestError::InvalidCursor),
+            401 | 403 => Err(RequestError::Denied),
             404 => Err(RequestError::NotFound),
             503 => Err(RequestError::Unavailable),
             status => Err(RequestError::Malformed(format!("{url}: status {status}: {text:.300}"))),
@@ -107,6 +144,12 @@ impl HttpClient {
     }
 
     fn build_url(&self, node_index: usize, path: &str) -> String {
-        format!("{}{path}", self.endpoints[node_index].trim_end_matches('/'))
+        let endpoints = &self.get_config().endpoints;
+        // A restored cluster can have fewer nodes.
+        format!("{}{path}", endpoints[node_index % endpoints.len()].trim_end_matches('/'))
+    }
+
+    fn get_config(&self) -> RwLockReadGuard<'_, ClientConfig> {
+        self.config.read().expect("no client panics")
     }
 }

@@ -4,6 +4,7 @@
 //! [`check_record`] then compares that record with the event logs that the cluster serves.
 
 mod check;
+mod cli;
 mod http;
 mod local;
 pub mod record;
@@ -12,5 +13,5 @@ mod session;
 mod workload;
 
 pub use check::{Promise, Report, Violations, check_record};
-pub use local::{LocalOptions, check_local_cluster};
-pub use run::{LoadOptions, record_existing_cluster};
+pub use local::{CopyTool, LocalOptions, Scenario, check_local_cluster};
+pub use run::{ExistingOptions, LoadOptions, record_existing_cluster};

@@ -2,12 +2,11 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bursa_promise_check::record::Record;
 use bursa_promise_check::{
-    LoadOptions, LocalOptions, check_local_cluster, check_record, record_existing_cluster,
+    ExistingOptions, LocalOptions, check_local_cluster, check_record, record_existing_cluster,
 };
 use clap::{Parser, Subcommand};
 
@@ -17,17 +16,11 @@ use clap::{Parser, Subcommand};
 struct Arguments {
     #[command(subcommand)]
     command: Option<Command>,
-    /// The client.toml of an existing cluster, whose faults are injected by other means.
-    #[arg(long, required = true)]
-    config: Option<PathBuf>,
-    /// How long the load runs. The cluster must recover within two minutes after that.
-    #[arg(long, default_value_t = 60)]
-    duration_seconds: u64,
     /// Saves the record as JSON.
     #[arg(long)]
     record: Option<PathBuf>,
     #[command(flatten)]
-    load: LoadOptions,
+    existing: ExistingOptions,
 }
 
 #[derive(Subcommand)]
@@ -44,9 +37,7 @@ fn main() -> Result<ExitCode> {
         Some(Command::Local(options)) => check_local_cluster(options)?,
         Some(Command::Check { record }) => check_record(&Record::read_json(record)?),
         None => {
-            let config = arguments.config.context("--config is required")?;
-            let duration = Duration::from_secs(arguments.duration_seconds);
-            let record = record_existing_cluster(&config, &arguments.load, duration)?;
+            let record = record_existing_cluster(&arguments.existing)?;
             if let Some(path) = &arguments.record {
                 record.write_json(path)?;
             }

@@ -1,6 +1,6 @@
 //! What clients sent and received, and the event logs that the cluster served afterwards.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::path::Path;
@@ -17,7 +17,7 @@ pub type Amount = i64;
 /// Microseconds since the start of the run, on the checker's monotonic clock.
 pub type Micros = u64;
 
-pub const RECORD_FORMAT: u32 = 1;
+pub const RECORD_FORMAT: u32 = 2;
 /// The payer of a mint and the payee of a burn. It lives on shard 0.
 pub const ISSUER: AccountId = 18_446_462_598_732_840_960;
 /// A payee that is assumed not to exist.
@@ -37,6 +37,41 @@ pub struct Record {
     pub final_audit: Audit,
     /// Replies that do not match the documented API.
     pub malformed_replies: Vec<String>,
+    /// The groups of cases that the load was meant to produce.
+    pub case_groups: BTreeSet<CaseGroup>,
+    pub rewind: Option<Rewind>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CaseGroup {
+    Transfers,
+    Tokens,
+    Payroll,
+    Rewind,
+}
+
+/// The loss of committed entries on some shards, and their recovery.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rewind {
+    /// For each rewound shard, the time before which it lost nothing.
+    pub intact_until: BTreeMap<ShardIndex, Micros>,
+    /// No node with the lost entries answers a call that starts later.
+    pub lost_at: Micros,
+    /// All shards were open and healthy again.
+    pub recovered_at: Micros,
+}
+
+impl Rewind {
+    /// Whether `shard` can have answered `operation` from entries that it then lost.
+    pub fn may_lose(&self, operation: &Operation, shard: ShardIndex) -> bool {
+        operation.start <= self.lost_at && self.overlaps(operation, shard)
+    }
+
+    /// Whether `operation` ran while `shard` wrote the lost entries or was being recovered.
+    pub fn overlaps(&self, operation: &Operation, shard: ShardIndex) -> bool {
+        let intact_until = self.intact_until.get(&shard);
+        operation.start <= self.recovered_at && intact_until.is_some_and(|&t| operation.end >= t)
+    }
 }
 
 impl Record {
@@ -118,6 +153,57 @@ pub enum Call {
         sources: Vec<ShardStatus>,
         destinations: Vec<ShardStatus>,
     },
+    /// A page of events or of a statement got a 400 for a cursor that the cluster had issued.
+    RefuseCursor {
+        shard: ShardIndex,
+    },
+    /// Recorded only if it was answered.
+    CreateAccount {
+        external_id: Uuid,
+        account: AccountId,
+    },
+    /// Recorded only once the revocation has succeeded.
+    RevokeToken {
+        token: Uuid,
+    },
+    /// A request with a token other than the admin's. Recorded only if it was answered.
+    UseToken {
+        token: Uuid,
+        is_write: bool,
+        is_in_scope: bool,
+        is_accepted: bool,
+    },
+    RunPayroll(PayrollRun),
+    /// `/readyz` of a node that was healthy, and has had no fault since.
+    ProbeReadiness {
+        is_ready: bool,
+    },
+    InjectFault {
+        name: String,
+    },
+}
+
+/// One `bursa payroll run`. A payee and amount identify a payment among all of the payer's batches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PayrollRun {
+    pub payer: AccountId,
+    pub rows: Vec<PayrollRow>,
+    /// `None` if the process was killed.
+    pub exit_code: Option<i32>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PayrollRow {
+    pub payee: AccountId,
+    pub amount: Amount,
+    pub status: RowStatus,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RowStatus {
+    PaidNow,
+    PaidBefore,
+    Unconfirmed,
 }
 
 impl Call {
@@ -247,7 +333,7 @@ impl Event {
     /// The account on whose shard the event belongs.
     pub fn account(&self) -> AccountId {
         match self.kind {
-            EventKind::Credit | EventKind::AccountCreated => self.to,
+            EventKind::Credit | EventKind::Shortfall | EventKind::AccountCreated => self.to,
             _ => self.from,
         }
     }
@@ -258,7 +344,7 @@ impl Event {
 
     pub fn balance_change(&self) -> Amount {
         match self.kind {
-            EventKind::Credit => self.amount,
+            EventKind::Credit | EventKind::Shortfall => self.amount,
             EventKind::Debit => -self.amount - self.fee,
             _ => 0,
         }
@@ -275,6 +361,8 @@ pub enum EventKind {
     Frozen,
     Unfrozen,
     PairResumed,
+    Shortfall,
+    Recovered,
 }
 
 #[serde_as]
@@ -288,6 +376,7 @@ pub struct StatementEntry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardStatus {
+    pub leader: usize,
     pub term: u64,
     pub height: u64,
     pub backlog: usize,
@@ -317,5 +406,7 @@ pub struct Audit {
     pub fees: Amount,
     #[serde_as(as = "DisplayFromStr")]
     pub in_flight: Amount,
+    #[serde_as(as = "DisplayFromStr")]
+    pub recovery_adjustment: Amount,
     pub ok: bool,
 }

@@ -1,21 +1,22 @@
 //! The phases of a run: create accounts, apply load during the faults, settle, read everything.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::path::Path;
+use std::path::PathBuf;
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{iter, thread};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
+use crate::cli::Cli;
 use crate::http::HttpClient;
 use crate::record::{
-    AccountId, Audit, Call, Event, ISSUER, Outcome, RECORD_FORMAT, Record, ShardStatus, Transfer,
-    compute_shard,
+    AccountId, Audit, Call, CaseGroup, Event, EventKind, ISSUER, Outcome, RECORD_FORMAT, Record,
+    Rewind, ShardIndex, ShardStatus, Transfer, compute_shard,
 };
 use crate::session::{ClusterSettings, EventCursor, Session};
 use crate::workload::{
     ACCOUNTS_PER_SHARD, FROZEN_INDEX, HIGH_MAX_FEE, HOT_INDEX, LARGE_BALANCE, LOW_BALANCE_INDEX,
-    Role, ShardAccounts, Workload, generate_id,
+    Payroll, Role, ShardAccounts, Workload, generate_id,
 };
 
 /// How many transfers with a final outcome are sent once more after the faults.
@@ -33,39 +34,90 @@ pub struct LoadOptions {
     pub seed: u64,
 }
 
-/// Applies load for `duration` to a cluster that has no other clients.
-pub fn record_existing_cluster(
-    config_file: &Path,
-    options: &LoadOptions,
-    duration: Duration,
-) -> Result<Record> {
-    record_run(&HttpClient::from_config_file(config_file)?, options, |_, _| {
-        thread::sleep(duration);
-        Ok(())
+/// Which clients run, beyond those of every run.
+pub(crate) struct Load<'a> {
+    pub options: &'a LoadOptions,
+    /// Runs payroll, if present.
+    pub cli: Option<Cli>,
+    /// Transfers to settle on one shard before the load, and to resend during it.
+    pub history_transfers: usize,
+    /// Leaves out tokens and payroll batches, which a rewind may lose.
+    pub expects_rewind: bool,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct ExistingOptions {
+    /// The client.toml of an existing cluster, whose faults are injected by other means.
+    #[arg(long, required = true)]
+    pub config: Option<PathBuf>,
+    /// How long the load runs. The cluster must recover within two minutes after that.
+    #[arg(long, default_value_t = 60)]
+    pub duration_seconds: u64,
+    /// The `bursa` executable. With it, the load includes payroll runs.
+    #[arg(long)]
+    pub bursa: Option<PathBuf>,
+    /// Transfers to settle on shard 0 before the load, and to resend during it.
+    #[arg(long, default_value_t = 0)]
+    pub history_transfers: usize,
+    /// The shards that will lose a majority and be recovered during the load.
+    #[arg(long, value_delimiter = ',')]
+    pub rewound_shards: Vec<ShardIndex>,
+    #[command(flatten)]
+    pub load: LoadOptions,
+}
+
+/// Applies load to a cluster that has no other clients.
+pub fn record_existing_cluster(options: &ExistingOptions) -> Result<Record> {
+    let config_file = options.config.clone().context("--config is required")?;
+    let http = HttpClient::from_config_file(&config_file)?;
+    let load = Load {
+        options: &options.load,
+        cli: options.bursa.clone().map(|executable| Cli { executable, config_file }),
+        history_transfers: options.history_transfers,
+        expects_rewind: !options.rewound_shards.is_empty(),
+    };
+    record_run(&http, &load, |session, _| {
+        let start = session.get_time();
+        thread::sleep(Duration::from_secs(options.duration_seconds));
+        // The time of the faults is unknown, so those shards may lose anything from the load.
+        let intact_until = options.rewound_shards.iter().map(|&shard| (shard, start)).collect();
+        let end = session.get_time();
+        Ok(load.expects_rewind.then_some(Rewind { intact_until, lost_at: end, recovered_at: end }))
     })
 }
 
 /// Applies load for as long as `inject_faults` runs.
 pub(crate) fn record_run(
     http: &HttpClient,
-    options: &LoadOptions,
-    inject_faults: impl FnOnce(&mut Session, &Workload) -> Result<()>,
+    load: &Load,
+    inject_faults: impl FnOnce(&mut Session, &Workload) -> Result<Option<Rewind>>,
 ) -> Result<Record> {
     let mut session = Session::new(http);
-    let initial_audit = wait_until_credited(&mut session)?;
     let settings = session.retry_until("the cluster's settings", Session::read_settings)?;
-    let (workload, accounts) = create_accounts(&mut session, &settings)?;
+    let payroll = (load.cli.clone().filter(|_| !load.expects_rewind))
+        .map(|cli| Payroll::create(cli, settings.currency_decimals, session.fork()))
+        .transpose()?;
+    let initial_audit = wait_until_credited(&mut session.fork())?;
+    let mut workload =
+        Workload::new(create_accounts(&mut session, &settings)?, settings.receipt_quota);
+    workload.payroll = payroll;
     fund_accounts(&mut session, &workload, |index| index != LOW_BALANCE_INDEX)?;
+    while workload.history.len() < load.history_transfers {
+        let batch = workload.build_bulk_batch();
+        workload.history.extend(&batch);
+        send_until_final(&mut session, batch)?;
+    }
 
     session.log_message("the load starts");
-    thread::scope(|scope| {
-        let clients: Vec<_> = (list_clients(http.node_count(), options).zip(options.seed << 32..))
-            .map(|((role, node_index), seed)| {
-                let (mut client_session, workload) = (session.fork(), &workload);
-                client_session.node_index = node_index;
-                scope.spawn(move || workload.run_client(client_session, role, seed))
-            })
-            .collect();
+    let rewind = thread::scope(|scope| {
+        let clients: Vec<_> = (list_clients(http.node_count(), load)
+            .zip(load.options.seed << 32..))
+        .map(|((role, node_index), seed)| {
+            let (mut client_session, workload) = (session.fork(), &workload);
+            client_session.node_index = node_index;
+            scope.spawn(move || workload.run_client(client_session, role, seed))
+        })
+        .collect();
         let result = inject_faults(&mut session, &workload);
         workload.stop();
         for client in clients {
@@ -79,6 +131,12 @@ pub(crate) fn record_run(
     settle_transfers(&mut session, &workload)?;
     let final_audit = wait_until_credited(&mut session)?;
     let events = read_final_state(&mut session, &workload)?;
+    let accounts = list_created_accounts(&session);
+    let mut case_groups = BTreeSet::from([CaseGroup::Rewind]);
+    if !load.expects_rewind {
+        case_groups = [CaseGroup::Transfers, CaseGroup::Tokens].into();
+        case_groups.extend(workload.payroll.map(|_| CaseGroup::Payroll));
+    }
     session.log_message(&format!("recorded {} operations", session.operations.len()));
     let Session { operations, malformed_replies, .. } = session;
     Ok(Record {
@@ -90,6 +148,8 @@ pub(crate) fn record_run(
         initial_audit,
         final_audit,
         malformed_replies,
+        case_groups,
+        rewind,
     })
 }
 
@@ -160,30 +220,44 @@ fn log_outages(session: &Session, shard_count: usize) {
     }
 }
 
-fn list_clients(node_count: usize, options: &LoadOptions) -> impl Iterator<Item = (Role, usize)> {
-    let node_roles = iter::repeat_n(Role::Payer, options.payers_per_node).chain([Role::Reader; 2]);
-    let other_roles = [Role::Flooder, Role::Operator, Role::Auditor, Role::EventReader];
-    node_roles
+fn list_clients(node_count: usize, load: &Load) -> impl Iterator<Item = (Role, usize)> {
+    use Role::*;
+    let mut node_roles = vec![Payer; load.options.payers_per_node];
+    node_roles.extend([Reader; 2]);
+    let mut other_roles = vec![Flooder, Operator, Auditor, EventReader, AccountCreator];
+    if !load.expects_rewind {
+        node_roles.push(TokenUser);
+        other_roles.extend([TokenAdmin, PayrollRunner]);
+    }
+    if load.history_transfers > 0 {
+        other_roles.extend([BulkPayer, LateResender]);
+    }
+    (node_roles.into_iter())
         .flat_map(move |role| (0..node_count).map(move |node_index| (role, node_index)))
-        .chain(other_roles.map(|role| (role, 0)))
+        .chain(other_roles.into_iter().map(|role| (role, 0)))
 }
 
 /// The cluster chooses each account's shard, so this creates accounts until no shard lacks any.
 fn create_accounts(
     session: &mut Session,
     settings: &ClusterSettings,
-) -> Result<(Workload, BTreeSet<AccountId>)> {
+) -> Result<Vec<ShardAccounts>> {
     ensure!(settings.shard_count > 1, "the check needs at least 2 shards");
-    let mut all_accounts = BTreeSet::new();
     let mut accounts = vec![Vec::new(); settings.shard_count];
     while accounts.iter().any(|ids| ids.len() < ACCOUNTS_PER_SHARD) {
-        let external_id = format!("promise-check-{}", generate_id());
-        let account = session.retry_until("a new account", |s| s.create_account(&external_id))?;
-        ensure!(all_accounts.insert(account), "account id {account} was assigned twice");
+        let external_id = generate_id();
+        let account = session.retry_until("a new account", |s| s.create_account(external_id))?;
         accounts[compute_shard(account, settings.shard_count)].push(account);
     }
-    let accounts = accounts.iter().filter_map(|ids| ids.first_chunk().copied()).collect();
-    Ok((Workload::new(accounts, settings.receipt_quota), all_accounts))
+    Ok(accounts.iter().filter_map(|ids| ids.first_chunk().copied()).collect())
+}
+
+fn list_created_accounts(session: &Session) -> BTreeSet<AccountId> {
+    let accounts = session.operations.iter().filter_map(|operation| match operation.call {
+        Call::CreateAccount { account, .. } => Some(account),
+        _ => None,
+    });
+    accounts.collect()
 }
 
 fn fund_accounts(
@@ -260,7 +334,8 @@ fn wait_until_credited(session: &mut Session) -> Result<Audit> {
 
 /// Returns the event logs. Balances and statements enter the record as ordinary reads.
 fn read_final_state(session: &mut Session, workload: &Workload) -> Result<Vec<Vec<Event>>> {
-    let mut logs = Vec::new();
+    let (mut logs, shard_count) = (Vec::new(), workload.accounts.len());
+    let mut unread_accounts = list_created_accounts(session);
     for (shard, accounts) in workload.accounts.iter().enumerate() {
         // The log is not evidence about itself, so these pages stay out of the record.
         let (mut log_session, mut cursor) = (session.fork(), EventCursor::default());
@@ -274,10 +349,15 @@ fn read_final_state(session: &mut Session, workload: &Workload) -> Result<Vec<Ve
             log.extend(page);
         }
         session.merge(log_session);
+        for event in log.iter().filter(|event| event.kind == EventKind::AccountCreated) {
+            if unread_accounts.remove(&event.to) {
+                session.retry_until("a balance", |session| session.read_account(event.to))?;
+            }
+        }
         logs.push(log);
         for &account in accounts {
             session.retry_until("a balance", |session| session.read_account(account))?;
-            session.retry_until("a statement", |session| session.read_statement(account))?;
+            session.retry_until("a statement", |s| s.read_statement(account, shard_count))?;
         }
     }
     Ok(logs)

@@ -1,7 +1,7 @@
 //! One client's calls to the API, each recorded with its start, end and reply.
 
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail};
 use serde::Deserialize;
@@ -9,14 +9,14 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use uuid::Uuid;
 
-use crate::http::{HttpClient, RequestError};
+use crate::http::{ApiRequest, HttpClient, RequestError};
 use crate::record::{
     Account, AccountId, Audit, Call, Event, ISSUER, Micros, Operation, Outcome, ShardIndex,
-    ShardStatus, StatementEntry, Transfer, TransferKey,
+    ShardStatus, StatementEntry, Transfer, TransferKey, compute_shard,
 };
 
 /// How long a cluster with all the nodes that it needs may fail a request. Only a hang exceeds it.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 /// Above the 10 s for which a node retries internally.
 pub const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(12);
 const PAGE_LIMIT: usize = 4096;
@@ -44,6 +44,9 @@ pub struct ClusterSettings {
     pub shard_count: usize,
     pub block_interval_ms: u64,
     pub receipt_quota: usize,
+    pub currency_decimals: u32,
+    /// The nodes of each shard.
+    pub placement: Vec<Vec<usize>>,
 }
 
 #[derive(Deserialize)]
@@ -52,15 +55,15 @@ struct CreatedAccount {
 }
 
 #[derive(Deserialize)]
-struct TransferResults {
-    results: Vec<TransferResult>,
+pub struct TransferResults {
+    pub results: Vec<TransferResult>,
 }
 
 #[derive(Deserialize)]
-struct TransferResult {
+pub struct TransferResult {
     id: Uuid,
     #[serde(flatten)]
-    outcome: Outcome,
+    pub outcome: Outcome,
 }
 
 #[derive(Deserialize)]
@@ -97,6 +100,11 @@ impl<'a> Session<'a> {
         eprintln!("{:8.3} s  {message}", self.epoch.elapsed().as_secs_f64());
     }
 
+    pub fn record_fault(&mut self, name: String, nodes: &[usize]) {
+        self.log_message(&format!("{name}, on nodes in the order {nodes:?}"));
+        self.record_calls(self.get_time(), [Call::InjectFault { name }]);
+    }
+
     /// Repeats `attempt`, each time on the next node, until it returns a value.
     pub fn retry_until<T>(
         &mut self,
@@ -121,9 +129,16 @@ impl<'a> Session<'a> {
         self.request("/v1/cluster", None)
     }
 
-    pub fn create_account(&mut self, external_id: &str) -> Option<AccountId> {
-        let body = json!({ "external_id": external_id }).to_string();
-        self.request("/v1/accounts", Some(&body)).map(|account: CreatedAccount| account.id)
+    pub fn create_account(&mut self, external_id: Uuid) -> Option<AccountId> {
+        let (start, body) = (self.get_time(), json!({ "external_id": external_id }).to_string());
+        let CreatedAccount { id: account } = self.request("/v1/accounts", Some(&body))?;
+        self.record_calls(start, [Call::CreateAccount { external_id, account }]);
+        Some(account)
+    }
+
+    pub fn probe_readiness(&mut self) {
+        let (start, is_ready) = (self.get_time(), self.http.is_ready(self.node_index));
+        self.record_calls(start, [Call::ProbeReadiness { is_ready }]);
     }
 
     pub fn send_transfers(&mut self, transfers: &[Transfer], wait: &str) -> Vec<Outcome> {
@@ -178,7 +193,7 @@ impl<'a> Session<'a> {
     pub fn look_up_transfer(&mut self, key: TransferKey) -> Option<()> {
         let start = self.get_time();
         let path = format!("/v1/accounts/{}/transfers/{}", key.account, key.id);
-        let outcome = self.request_optional(&path, None)?;
+        let outcome = self.request_optional(ApiRequest::new(&path, None))?;
         self.record_calls(start, [Call::Lookup { key, outcome }]);
         Some(())
     }
@@ -190,11 +205,12 @@ impl<'a> Session<'a> {
         Some(account)
     }
 
-    pub fn read_statement(&mut self, account: AccountId) -> Option<()> {
+    pub fn read_statement(&mut self, account: AccountId, shard_count: usize) -> Option<()> {
         let (start, path) = (self.get_time(), format!("/v1/accounts/{account}/statement"));
         let (mut entries, mut token) = (Vec::new(), String::new());
         loop {
-            let page: Page<StatementEntry> = self.request_page(&path, &token)?;
+            let page: Page<StatementEntry> =
+                self.request_page(compute_shard(account, shard_count), &path, &token).ok()?;
             if page.entries.is_empty() {
                 self.record_calls(start, [Call::ReadStatement { account, entries }]);
                 return Some(());
@@ -204,14 +220,18 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Reads one page and advances `cursor`.
+    /// Reads one page and advances `cursor`. A refused cursor returns to the start of the log.
     pub fn read_events(
         &mut self,
         shard: ShardIndex,
         cursor: &mut EventCursor,
     ) -> Option<Vec<Event>> {
         let (start, path) = (self.get_time(), format!("/v1/shards/{shard}/events"));
-        let page: Page<Event> = self.request_page(&path, &cursor.token)?;
+        let page = self.request_page(shard, &path, &cursor.token);
+        if let Err(RequestError::InvalidCursor) = page {
+            *cursor = EventCursor::default();
+        }
+        let page: Page<Event> = page.ok()?;
         let (offset, events) = (cursor.offset, page.entries.clone());
         self.record_calls(start, [Call::ReadEvents { shard, offset, events }]);
         *cursor = EventCursor { offset: offset + page.entries.len(), token: page.next_cursor };
@@ -232,34 +252,64 @@ impl<'a> Session<'a> {
         Some(audit)
     }
 
-    fn request_page<T: DeserializeOwned>(&mut self, path: &str, token: &str) -> Option<Page<T>> {
-        self.request(&format!("{path}?limit={PAGE_LIMIT}&cursor={token}"), None)
-    }
-
-    /// Returns `None` if there is no usable reply.
-    fn request<T: DeserializeOwned>(&mut self, path: &str, body: Option<&str>) -> Option<T> {
-        let reply = self.request_optional(path, body)?;
-        if reply.is_none() {
-            self.malformed_replies.push(format!("{path}: 404 from node {}", self.node_index));
+    fn request_page<T: DeserializeOwned>(
+        &mut self,
+        shard: ShardIndex,
+        path: &str,
+        token: &str,
+    ) -> Result<Page<T>, RequestError> {
+        let (start, path) = (self.get_time(), format!("{path}?limit={PAGE_LIMIT}&cursor={token}"));
+        let reply = self.send_request(ApiRequest::new(&path, None));
+        match &reply {
+            Err(RequestError::InvalidCursor) => {
+                self.record_calls(start, [Call::RefuseCursor { shard }]);
+            }
+            Err(error) => self.record_error(&path, error),
+            Ok(_) => {}
         }
         reply
     }
 
+    /// Returns `None` if there is no usable reply.
+    pub fn request<T: DeserializeOwned>(&mut self, path: &str, body: Option<&str>) -> Option<T> {
+        let reply = self.send_request(ApiRequest::new(path, body));
+        reply.inspect_err(|error| self.record_error(path, error)).ok()
+    }
+
     /// Like `request`, for a route that may answer 404.
-    fn request_optional<T: DeserializeOwned>(
+    pub fn request_optional<T: DeserializeOwned>(
         &mut self,
-        path: &str,
-        body: Option<&str>,
+        request: ApiRequest,
     ) -> Option<Option<T>> {
-        match self.http.send_request(self.node_index, path, body, self.request_timeout) {
-            Ok(reply) => Some(Some(reply)),
+        let path = request.path;
+        match self.send_request(request) {
             Err(RequestError::NotFound) => Some(None),
-            Err(RequestError::Unavailable) => None,
-            Err(RequestError::Malformed(description)) => {
-                self.malformed_replies.push(description);
-                None
-            }
+            reply => reply.inspect_err(|error| self.record_error(path, error)).ok().map(Some),
         }
+    }
+
+    pub fn send_request<T: DeserializeOwned>(
+        &self,
+        request: ApiRequest,
+    ) -> Result<T, RequestError> {
+        self.http.send_request(self.node_index, request, self.request_timeout)
+    }
+
+    /// Any request may be unavailable. Every other `error` counts as a malformed reply.
+    pub fn record_error(&mut self, path: &str, error: &RequestError) {
+        let description = match error {
+            RequestError::Unavailable => return,
+            RequestError::Malformed(description) => description.clone(),
+            _ => format!("{path}: {error:?} from node {}", self.node_index),
+        };
+        self.malformed_replies.push(format!("at {}: {description}", self.get_time()));
+    }
+
+    /// Converts a past time of this machine's wall clock.
+    pub fn convert_time(&self, time: SystemTime) -> Micros {
+        // This order of the two clock reads can only make the result earlier.
+        let now = self.get_time();
+        now.saturating_sub(time.elapsed().unwrap_or_default().as_micros() as Micros)
     }
 
     pub fn get_time(&self) -> Micros {

@@ -17,16 +17,22 @@ pub fn check_credit_delay(history: &History, report: &mut Report) {
     let mut credit_heights = CreditHeights::new();
     let mut block_sizes = BTreeMap::<_, usize>::new();
     for (shard, log) in history.record.events.iter().enumerate() {
+        // A recovery replays credits without a quota.
+        let recovery = log.iter().rfind(|event| event.kind == EventKind::Recovered);
         for event in log.iter().filter(|e| e.kind == EventKind::Credit && e.sequence.is_some()) {
             let pair = (history.get_shard(event.from), shard);
             credit_heights.entry(pair).or_default().push(event.height);
-            *block_sizes.entry((shard, event.height)).or_default() += 1;
+            if recovery.is_none_or(|recovery| event.height > recovery.height) {
+                *block_sizes.entry((shard, event.height)).or_default() += 1;
+            }
         }
     }
 
     let allowance_blocks = FAILOVER_ALLOWANCE_MS.div_ceil(history.record.block_interval_ms);
     let mut statuses = Vec::new();
-    for operation in &history.record.operations {
+    // A rewind halts pairs and replaces blocks, so deadlines apply only after its recovery.
+    let recovered_at = history.record.rewind.as_ref().map_or(0, |rewind| rewind.recovered_at);
+    for operation in history.record.operations.iter().filter(|op| op.start >= recovered_at) {
         match &operation.call {
             Call::ReadShard { shard, status } => statuses.push((*shard, status)),
             Call::ReadRecovery { sources, destinations } => {

@@ -1,6 +1,6 @@
 //! Indexes over a record, shared by the checks.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use crate::record::{
     AccountId, Amount, Call, Event, EventKind, Micros, Operation, Record, ShardIndex, TransferKey,
@@ -11,6 +11,8 @@ pub struct History<'a> {
     pub record: &'a Record,
     /// Every state that each account has had, in apply order.
     pub states: BTreeMap<AccountId, Vec<AccountState>>,
+    /// The accounts whose creation a rewind can have lost.
+    pub uncertain_accounts: HashSet<AccountId>,
     /// The sends and cancels of each key.
     writes: HashMap<TransferKey, Vec<&'a Operation>>,
     /// The first event of each kind and key.
@@ -37,10 +39,18 @@ pub struct AccountState {
 impl<'a> History<'a> {
     pub fn new(record: &'a Record) -> Self {
         let mut writes: HashMap<_, Vec<_>> = HashMap::new();
+        let mut uncertain_accounts = HashSet::new();
         for operation in &record.operations {
             let key = match operation.call {
                 Call::Send { transfer, .. } => transfer.key(),
                 Call::Cancel { key, .. } => key,
+                Call::CreateAccount { account, .. } => {
+                    let shard = compute_shard(account, record.events.len());
+                    if record.rewind.as_ref().is_some_and(|r| r.may_lose(operation, shard)) {
+                        uncertain_accounts.insert(account);
+                    }
+                    continue;
+                }
                 _ => continue,
             };
             writes.entry(key).or_default().push(operation);
@@ -55,7 +65,7 @@ impl<'a> History<'a> {
                 states.push(states[states.len() - 1].apply_event(located));
             }
         }
-        Self { record, states, writes, events }
+        Self { record, states, uncertain_accounts, writes, events }
     }
 
     pub fn get_shard(&self, account: AccountId) -> ShardIndex {
@@ -73,6 +83,14 @@ impl<'a> History<'a> {
     /// The debit or the stored rejection of `key`.
     pub fn find_decision(&self, key: TransferKey) -> Option<LocatedEvent<'a>> {
         self.find_event(EventKind::Debit, key).or(self.find_event(EventKind::Rejected, key))
+    }
+
+    /// Whether a recovery can have copied `debit` from the destination's history.
+    pub fn may_be_restored(&self, debit: &Event) -> bool {
+        self.record.rewind.as_ref().is_some_and(|rewind| {
+            let mut writes = self.get_writes(debit.key()).iter();
+            writes.any(|write| rewind.may_lose(write, self.get_shard(debit.from)))
+        })
     }
 
     /// The start of the earliest attempt that can have produced `event`.
@@ -114,7 +132,7 @@ pub fn list_run_events(record: &Record) -> impl Iterator<Item = LocatedEvent<'_>
         let is_own = |account| record.accounts.contains(&account);
         match event.kind {
             EventKind::Debit | EventKind::Credit => is_own(event.from) || is_own(event.to),
-            EventKind::PairResumed => false,
+            EventKind::PairResumed | EventKind::Recovered => false,
             _ => is_own(event.account()),
         }
     })

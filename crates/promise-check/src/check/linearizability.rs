@@ -241,7 +241,13 @@ impl<'a> Collector<'a> {
     fn add_outcome(&mut self, operation: &'a Operation, key: TransferKey, outcome: Outcome) {
         let decision = self.history.find_decision(key);
         let visible_events = match outcome {
-            Outcome::Credited(_) => [decision, self.history.find_event(EventKind::Credit, key)],
+            Outcome::Credited(_) => {
+                // A credit that a recovery has replayed is later in the log than it was then.
+                let rewind = self.history.record.rewind.as_ref();
+                let credit = (self.history.find_event(EventKind::Credit, key))
+                    .filter(|credit| !rewind.is_some_and(|r| r.overlaps(operation, credit.shard)));
+                [decision, credit]
+            }
             Outcome::Saved(_) | Outcome::Rejected { .. } => [decision, None],
             Outcome::RetryLater { .. } => {
                 return self.add_absence(operation, key, Promise::Refusal);

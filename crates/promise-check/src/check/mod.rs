@@ -1,19 +1,23 @@
 //! Checks a record against each promise. Nothing here performs I/O.
 
+mod accounts;
 mod coverage;
 mod delay;
 mod history;
 mod linearizability;
 mod outcomes;
+mod payroll;
 mod receipts;
+mod rewind;
 mod supply;
 #[cfg(test)]
 mod tests;
+mod tokens;
 
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::record::Record;
+use crate::record::{Call, Record};
 use history::History;
 
 /// Bounds the report, since one lost log entry can contradict millions of later replies.
@@ -21,7 +25,12 @@ const MAX_EXAMPLES_PER_PROMISE: usize = 5;
 
 pub fn check_record(record: &Record) -> Report {
     let mut report = Report::default();
-    let history = History::new(record);
+    let masked_record = rewind::mask_lost_replies(record);
+    let history = History::new(&masked_record);
+    rewind::check_rewind(record, &history, &mut report);
+    accounts::check_accounts(&history, &mut report);
+    tokens::check_tokens(record, &mut report);
+    payroll::check_payroll(record, &mut report);
     receipts::check_receipts(&history, &mut report);
     delay::check_credit_delay(&history, &mut report);
     outcomes::check_outcomes(&history, &mut report);
@@ -30,6 +39,16 @@ pub fn check_record(record: &Record) -> Report {
     for reply in &record.malformed_replies {
         report.add_violation(Promise::Api, format_args!("{reply}"));
     }
+    for operation in &record.operations {
+        match &operation.call {
+            Call::InjectFault { name } => *report.faults.entry(name.clone()).or_default() += 1,
+            Call::ProbeReadiness { is_ready } => {
+                require!(report, Health, *is_ready, "/readyz was not 200: {operation:?}");
+            }
+            _ => {}
+        }
+    }
+    report.operation_count = record.operations.len();
     report.coverage = coverage::count_cases(record);
     report
 }
@@ -49,6 +68,11 @@ pub enum Promise {
     Reads,
     Audit,
     Isolation,
+    Revocation,
+    Scopes,
+    Payroll,
+    Recovery,
+    Health,
     Api,
 }
 
@@ -57,6 +81,8 @@ pub struct Report {
     pub violations: BTreeMap<Promise, Violations>,
     /// How often each case occurred. Every required case has an entry, even with count 0.
     pub coverage: BTreeMap<&'static str, usize>,
+    pub faults: BTreeMap<String, usize>,
+    pub operation_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -69,6 +95,22 @@ impl Report {
     /// True if no promise was violated and every required case occurred.
     pub fn is_success(&self) -> bool {
         self.violations.is_empty() && self.coverage.values().all(|&count| count > 0)
+    }
+
+    /// Adds the counts and violations of another run.
+    pub fn merge(&mut self, other: Self) {
+        for (promise, Violations { count, examples }) in other.violations {
+            let violations = self.violations.entry(promise).or_default();
+            violations.count += count;
+            violations.examples.extend(examples);
+        }
+        for (case, count) in other.coverage {
+            *self.coverage.entry(case).or_default() += count;
+        }
+        for (name, count) in other.faults {
+            *self.faults.entry(name).or_default() += count;
+        }
+        self.operation_count += other.operation_count;
     }
 
     fn add_violation(&mut self, promise: Promise, evidence: fmt::Arguments) {
@@ -86,6 +128,11 @@ impl fmt::Display for Report {
             let note = if count == 0 { "  NOT EXERCISED" } else { "" };
             writeln!(formatter, "{count:>10}  {case}{note}")?;
         }
+        for (name, count) in &self.faults {
+            writeln!(formatter, "{count:>10}  fault: {name}")?;
+        }
+        let fault_count: usize = self.faults.values().sum();
+        writeln!(formatter, "{:>10}  operations, {fault_count} faults", self.operation_count)?;
         for (promise, violations) in &self.violations {
             writeln!(formatter, "{promise:?}: {} violations", violations.count)?;
             for example in &violations.examples {

@@ -110,7 +110,9 @@ fn check_rejection_event(history: &History, located: LocatedEvent, report: &mut 
             Rejection::AccountFrozen => state.frozen,
             Rejection::SameAccount => transfer.from == transfer.to,
             Rejection::InvalidAmount => transfer.amount == 0,
-            Rejection::UnknownAccount => transfer.to == UNKNOWN_ACCOUNT,
+            Rejection::UnknownAccount => {
+                transfer.to == UNKNOWN_ACCOUNT || history.uncertain_accounts.contains(&transfer.to)
+            }
             Rejection::IdConflict | Rejection::Cancelled => false,
         },
         _ => reason == Rejection::Cancelled,

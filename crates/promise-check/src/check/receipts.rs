@@ -10,7 +10,7 @@ pub fn check_receipts(history: &History, report: &mut Report) {
     for located in list_run_events(history.record) {
         let expected_shard = history.get_shard(located.event.account());
         require!(report, P1, expected_shard == located.shard, "wrong shard: {located:?}");
-        if located.event.balance_change() != 0 {
+        if matches!(located.event.kind, EventKind::Debit | EventKind::Credit) {
             check_movement(history, located, report);
         }
     }

@@ -17,6 +17,9 @@ pub fn check_supply(history: &History, report: &mut Report) {
     for operation in &history.record.operations {
         if let Call::ReadAudit(audit) = operation.call {
             require!(report, Audit, is_balanced(audit), "unbalanced: {operation:?}");
+            if history.record.rewind.as_ref().is_some_and(|r| operation.start <= r.lost_at) {
+                continue;
+            }
             let (lowest, highest) = compute_change_bounds(&changes, operation);
             let change = audit.supply - history.record.initial_audit.supply;
             let evidence = format_args!("supply changed by {change}, not {lowest}..={highest}");
@@ -33,14 +36,22 @@ pub fn check_supply(history: &History, report: &mut Report) {
     let debits = list_run_events(history.record).filter(|e| e.event.kind == EventKind::Debit);
     let supply = initial.supply + changes.iter().map(|change| change.change).sum::<Amount>();
     let fees = initial.fees + debits.map(|debit| debit.event.fee).sum::<Amount>();
-    let is_expected = (actual.supply, actual.fees, actual.in_flight) == (supply, fees, 0);
-    let evidence = format_args!("expected supply {supply}, fees {fees} and in_flight 0");
+    let shortfalls =
+        list_run_events(history.record).filter(|e| e.event.kind == EventKind::Shortfall);
+    let adjustment =
+        initial.recovery_adjustment + shortfalls.map(|e| e.event.amount).sum::<Amount>();
+    let is_expected = (actual.supply, actual.fees, actual.recovery_adjustment, actual.in_flight)
+        == (supply, fees, adjustment, 0);
+    let evidence = format_args!(
+        "expected supply {supply}, fees {fees}, recovery_adjustment {adjustment} and in_flight 0"
+    );
     require!(report, P3, is_expected && is_balanced(actual), "{evidence}: {actual:?}");
 }
 
 fn is_balanced(audit: Audit) -> bool {
     let parts = [audit.balances, audit.fees, audit.in_flight];
-    audit.ok && parts.iter().all(|&part| part >= 0) && audit.supply == parts.iter().sum::<Amount>()
+    let total = audit.supply + audit.recovery_adjustment;
+    audit.ok && parts.iter().all(|&part| part >= 0) && total == parts.iter().sum::<Amount>()
 }
 
 /// No balance is ever negative, and a frozen account pays nothing.
@@ -50,7 +61,8 @@ fn check_account_states(history: &History, report: &mut Report) {
         for state in &states[1..] {
             require!(report, P3, state.balance >= 0, "account {account} is negative: {state:?}");
             let event = log.get(state.position - 1);
-            let has_paid = event.is_some_and(|event| event.kind == EventKind::Debit);
+            let has_paid =
+                event.is_some_and(|e| e.kind == EventKind::Debit && !history.may_be_restored(e));
             require!(report, Api, !(state.frozen && has_paid), "a frozen account paid: {event:?}");
         }
     }

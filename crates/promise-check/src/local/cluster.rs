@@ -1,51 +1,68 @@
-//! Node processes on this machine, and their `state/` directories.
+//! Node processes on this machine.
 
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::Child;
 
-use anyhow::{Context, Result, bail, ensure};
-use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
+use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
-use walkdir::WalkDir;
+
+use super::state::StateDirectory;
+use crate::cli::{Cli, run_to_success};
 
 /// Short blocks and a small quota let a few clients congest a shard.
-const INIT_FLAGS: [&str; 6] =
-    ["--shards", "6", "--block-interval-ms", "100", "--receipt-quota", "128"];
+const INIT_ARGUMENTS: [&str; 7] =
+    ["init", "--shards", "6", "--block-interval-ms", "100", "--receipt-quota", "128"];
 const PORTS_PER_NODE: usize = 10;
-const DAMAGED_FILE_COUNT: usize = 4;
 
 pub struct LocalCluster {
-    bursa: PathBuf,
-    directory: PathBuf,
+    pub cli: Cli,
+    /// Holds the cluster's data directory, the logs, and any copies, archive and backups.
+    pub directory: PathBuf,
+    base_port: u16,
     /// `None` while a node is down on purpose.
     processes: Vec<Option<Child>>,
 }
 
 impl LocalCluster {
     pub fn start(bursa: &Path, directory: &Path, node_count: usize) -> Result<Self> {
-        let processes = (0..node_count).map(|_| None).collect();
-        let mut cluster = Self { bursa: bursa.into(), directory: directory.into(), processes };
-        let base_port = find_free_ports(node_count * PORTS_PER_NODE)?;
-        let output = Command::new(bursa)
-            .arg("init")
-            .arg("--data-dir")
-            .arg(cluster.get_data_directory())
-            .args(["--nodes", &node_count.to_string(), "--base-port", &base_port.to_string()])
-            .args(INIT_FLAGS)
-            .output()
-            .with_context(|| format!("cannot run {}", bursa.display()))?;
-        ensure!(output.status.success(), "init: {}", String::from_utf8_lossy(&output.stderr));
-        cluster.start_nodes(&Vec::from_iter(0..node_count))?;
+        let config_file = directory.join("cluster/client.toml");
+        let mut cluster = Self {
+            cli: Cli { executable: bursa.into(), config_file },
+            directory: directory.into(),
+            base_port: find_free_ports(node_count * PORTS_PER_NODE)?,
+            processes: Vec::new(),
+        };
+        cluster.write_directories(&INIT_ARGUMENTS, node_count)?;
+        cluster.start_nodes(&cluster.list_nodes())?;
         Ok(cluster)
     }
 
-    pub fn get_config_file(&self) -> PathBuf {
-        self.get_data_directory().join("client.toml")
+    /// Deletes every file of a stopped cluster, and writes a new one from the backup at `url`.
+    pub fn restore_backup(&mut self, url: &str, node_count: usize) -> Result<()> {
+        fs::remove_dir_all(self.directory.join("cluster"))?;
+        self.write_directories(&["restore", url], node_count)
+    }
+
+    fn write_directories(&mut self, arguments: &[&str], node_count: usize) -> Result<()> {
+        let mut command = self.cli.build_command(arguments);
+        command.arg("--data-dir").arg(self.directory.join("cluster"));
+        command.args(["--nodes", &node_count.to_string()]);
+        run_to_success(command.args(["--base-port", &self.base_port.to_string()]))?;
+        self.processes = (0..node_count).map(|_| None).collect();
+        Ok(())
+    }
+
+    pub fn list_nodes(&self) -> Vec<usize> {
+        (0..self.processes.len()).collect()
+    }
+
+    pub fn get_state(&self, node: usize) -> StateDirectory {
+        StateDirectory {
+            path: self.get_node_directory(node).join("state"),
+            copy_path: self.directory.join(format!("copy-{node}")),
+        }
     }
 
     /// Starts those of `nodes` that are down.
@@ -54,8 +71,8 @@ impl LocalCluster {
             if self.processes[node].is_none() {
                 let log_path = self.directory.join(format!("node-{node}.log"));
                 let log = File::options().create(true).append(true).open(log_path)?;
-                let mut command = Command::new(&self.bursa);
-                command.args(["node", "--data-dir"]).arg(self.get_node_directory(node));
+                let mut command = self.cli.build_command(&["node", "--data-dir"]);
+                command.arg(self.get_node_directory(node));
                 self.processes[node] = Some(command.stdout(log.try_clone()?).stderr(log).spawn()?);
             }
         }
@@ -92,77 +109,13 @@ impl LocalCluster {
         Ok(())
     }
 
-    pub fn wipe_state(&self, node: usize) -> Result<()> {
-        Ok(fs::remove_dir_all(self.get_state_directory(node))?)
-    }
-
-    pub fn back_up_state(&self, node: usize) -> Result<()> {
-        copy_changed_files(&self.get_state_directory(node), &self.get_backup_directory())
-    }
-
-    pub fn restore_state(&self, node: usize) -> Result<()> {
-        self.wipe_state(node)?;
-        self.copy_back_state(node)
-    }
-
-    /// Rewrites only the files that changed since the backup, so that each keeps its inode.
-    pub fn roll_back_state(&self, node: usize) -> Result<()> {
-        let (state, backup) = (self.get_state_directory(node), self.get_backup_directory());
-        for path in list_files(&state)? {
-            if !backup.join(&path).exists() {
-                fs::remove_file(state.join(path))?;
-            }
-        }
-        self.copy_back_state(node)
-    }
-
-    fn copy_back_state(&self, node: usize) -> Result<()> {
-        copy_changed_files(&self.get_backup_directory(), &self.get_state_directory(node))?;
-        Ok(fs::remove_dir_all(self.get_backup_directory())?)
-    }
-
-    /// Flips one bit in each of a few files, and returns their paths and the offsets.
-    pub fn damage_state(&self, node: usize, seed: u64) -> Result<Vec<(PathBuf, usize)>> {
-        let mut rng = StdRng::seed_from_u64(seed);
-        let directory = self.get_state_directory(node);
-        let mut files = list_files(&directory)?;
-        files.retain(|path| directory.join(path).metadata().is_ok_and(|file| file.len() > 0));
-        ensure!(!files.is_empty(), "node {node} has no file to damage");
-        let mut damage = Vec::new();
-        for path in files.choose_multiple(&mut rng, DAMAGED_FILE_COUNT) {
-            let bytes = fs::read(directory.join(path))?;
-            // A file may be preallocated, and its last record is the hardest to tell from a torn one.
-            let last_offset = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
-            let offset = if rng.random() { last_offset } else { rng.random_range(0..=last_offset) };
-            let byte = bytes[offset] ^ (1 << rng.random_range(0..8));
-            File::options()
-                .write(true)
-                .open(directory.join(path))?
-                .write_all_at(&[byte], offset as u64)?;
-            damage.push((path.clone(), offset));
-        }
-        Ok(damage)
-    }
-
     fn send_signal(&self, node: usize, signal: Signal) -> Result<()> {
         let process = self.processes[node].as_ref().context("the node is down")?;
         Ok(kill_process(Pid::from_child(process), signal)?)
     }
 
-    fn get_data_directory(&self) -> PathBuf {
-        self.directory.join("cluster")
-    }
-
-    fn get_backup_directory(&self) -> PathBuf {
-        self.directory.join("backup")
-    }
-
     fn get_node_directory(&self, node: usize) -> PathBuf {
-        self.get_data_directory().join(format!("node-{node}"))
-    }
-
-    fn get_state_directory(&self, node: usize) -> PathBuf {
-        self.get_node_directory(node).join("state")
+        self.cli.config_file.with_file_name(format!("node-{node}"))
     }
 }
 
@@ -182,27 +135,4 @@ fn find_free_ports(count: usize) -> Result<u16> {
     let is_free = |port: u16| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
     let mut candidates = (0..100).map(|_| rand::random_range(10_000..30_000));
     candidates.find(|&base| (base..).take(count).all(is_free)).context("no free range of ports")
-}
-
-/// Returns paths relative to `directory`.
-fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
-    let mut files = Vec::new();
-    for entry in WalkDir::new(directory).sort_by_file_name() {
-        let entry = entry?;
-        if entry.file_type().is_file() {
-            files.push(entry.path().strip_prefix(directory)?.into());
-        }
-    }
-    Ok(files)
-}
-
-fn copy_changed_files(source: &Path, destination: &Path) -> Result<()> {
-    for path in list_files(source)? {
-        let (contents, target) = (fs::read(source.join(&path))?, destination.join(path));
-        if !fs::read(&target).is_ok_and(|current| current == contents) {
-            fs::create_dir_all(target.parent().context("a file has a directory")?)?;
-            fs::write(target, contents)?;
-        }
-    }
-    Ok(())
 }

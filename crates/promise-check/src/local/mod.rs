@@ -1,222 +1,141 @@
-//! Runs the check against node processes on this machine, with a fixed schedule of faults.
+//! Runs the check against node processes on this machine, with fixed schedules of faults.
 
 mod cluster;
+mod history_faults;
+mod injector;
+mod node_faults;
+mod rewinds;
+mod state;
 
 use std::path::{Path, PathBuf};
-use std::thread;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
-use rand::{Rng, SeedableRng};
 
 use crate::check::{Report, check_record};
 use crate::http::HttpClient;
-use crate::run::{LoadOptions, record_run, wait_for_delivery, wait_for_progress};
-use crate::session::Session;
-use crate::workload::Workload;
+use crate::record::Rewind;
+use crate::run::{Load, LoadOptions, record_run};
 use cluster::LocalCluster;
+use injector::Injector;
+pub use state::CopyTool;
 
-/// Longer than an election, so that the other nodes act on the fault.
-const FAULT_DURATION: Duration = Duration::from_millis(1500);
-/// Longer than most request timeouts, so that abandoned requests run on resumption.
-const PAUSE_DURATION: Duration = Duration::from_millis(3500);
-const HEALTHY_DURATION: Duration = Duration::from_millis(500);
-/// Damage to a history segment may stay unnoticed. Confining it to one node keeps intact copies.
-const DAMAGED_NODE_INDEX: usize = 1;
+/// Fills at least two segments of 131,072 events.
+const HISTORY_TRANSFERS: usize = 270_000;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct LocalOptions {
     /// The `bursa` executable.
     #[arg(long, default_value = "bursa")]
     pub bursa: PathBuf,
+    /// Each runs on a new cluster.
+    #[arg(long, value_delimiter = ',', default_value = "nodes,history,rewinds")]
+    pub scenarios: Vec<Scenario>,
+    /// The ways in which `state/` is restored from a copy.
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "cp,cp-over,tar,rsync,rsync-in-place,rewrite,rewrite-some"
+    )]
+    pub copy_tools: Vec<CopyTool>,
     /// With more than 3, some requests reach a node that has no replica of their shard.
-    #[arg(long, default_value_t = 4)]
+    #[arg(long, default_value_t = 5)]
     pub nodes: usize,
-    /// How often the schedule of faults runs.
+    /// How often each scenario's schedule of faults runs.
     #[arg(long, default_value_t = 1)]
     pub rounds: usize,
     #[command(flatten)]
     pub load: LoadOptions,
 }
 
-#[derive(Clone, Copy, Debug)]
-enum Fault {
-    KillOne,
-    KillTwo,
-    KillAll,
-    Pause,
-    LoseState(StateLoss),
-    /// One node lags, a second is down, and a third, their only link, loses its state.
-    LoseStateOfOnlyWitness(StateLoss),
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// Kills, pauses, and the loss of one node's state at a time.
+    Nodes,
+    /// Bit flips in the history of all replicas, and outages of the archive.
+    History,
+    /// The loss or restore of a majority, and the restore of a backup.
+    Rewinds,
 }
 
-#[derive(Clone, Copy, Debug)]
-enum StateLoss {
-    Wipe,
-    RestoreOldCopy,
-    /// Old contents in the same files, as after the restore of a disk image.
-    RollBackInPlace,
-    DamageFiles,
-}
-
-const SCHEDULE: [Fault; 11] = [
-    Fault::KillOne,
-    Fault::KillTwo,
-    Fault::KillAll,
-    Fault::Pause,
-    Fault::LoseState(StateLoss::Wipe),
-    Fault::LoseState(StateLoss::RestoreOldCopy),
-    Fault::LoseState(StateLoss::DamageFiles),
-    Fault::LoseStateOfOnlyWitness(StateLoss::Wipe),
-    Fault::LoseStateOfOnlyWitness(StateLoss::RestoreOldCopy),
-    Fault::LoseStateOfOnlyWitness(StateLoss::RollBackInPlace),
-    Fault::LoseStateOfOnlyWitness(StateLoss::DamageFiles),
-];
-
-/// Unless the check passes, the nodes' directories, their logs and the record are kept.
+/// Unless a scenario passes, the nodes' directories, their logs and the record are kept.
 pub fn check_local_cluster(options: &LocalOptions) -> Result<Report> {
     ensure!(options.nodes >= 3, "--nodes must be at least 3, got {}", options.nodes);
-    let directory = tempfile::Builder::new().prefix("bursa-promise-check-").tempdir()?;
-    let result = run_schedule(options, directory.path());
-    if !result.as_ref().is_ok_and(Report::is_success) {
-        eprintln!("the evidence is in {}", directory.keep().display());
-    }
-    result
-}
-
-fn run_schedule(options: &LocalOptions, directory: &Path) -> Result<Report> {
-    let mut cluster = LocalCluster::start(&options.bursa, directory, options.nodes)?;
-    let http = HttpClient::from_config_file(&cluster.get_config_file())?;
-    let record = record_run(&http, &options.load, |session, workload| {
-        let rng = StdRng::seed_from_u64(options.load.seed);
-        let mut injector = Injector { cluster: &mut cluster, session, workload, rng };
-        (0..options.rounds).try_for_each(|_| injector.run_round())
-    })?;
-    cluster.check_processes()?;
-    let report = check_record(&record);
-    if !report.is_success() {
-        record.write_json(&directory.join("record.json"))?;
+    let mut report = Report::default();
+    for &scenario in &options.scenarios {
+        let directory = tempfile::Builder::new().prefix("bursa-promise-check-").tempdir()?;
+        let result = run_scenario(scenario, options, directory.path());
+        if !result.as_ref().is_ok_and(Report::is_success) {
+            eprintln!("the evidence of {scenario:?} is in {}", directory.keep().display());
+        }
+        report.merge(result?);
     }
     Ok(report)
 }
 
-struct Injector<'a, 's> {
-    cluster: &'a mut LocalCluster,
-    session: &'a mut Session<'s>,
-    workload: &'a Workload,
-    rng: StdRng,
+fn run_scenario(scenario: Scenario, options: &LocalOptions, directory: &Path) -> Result<Report> {
+    let cluster = LocalCluster::start(&options.bursa, directory, options.nodes)?;
+    let rng = StdRng::seed_from_u64(options.load.seed);
+    let mut runner = Runner { scenario, options, cluster, rng, report: Report::default() };
+    match scenario {
+        Scenario::Nodes => runner.check_run(|injector| {
+            (0..options.rounds)
+                .try_for_each(|_| injector.inject_node_faults(&options.copy_tools))?;
+            Ok(None)
+        })?,
+        Scenario::History => runner.check_run(|injector| {
+            (0..options.rounds).try_for_each(|_| injector.damage_history())?;
+            injector.enable_archive()?;
+            (0..options.rounds).try_for_each(|_| injector.interrupt_archive())?;
+            Ok(None)
+        })?,
+        // A record holds one rewind. The cluster stays, so later ones recover recovered shards.
+        Scenario::Rewinds => {
+            for disaster in rewinds::SCHEDULE.repeat(options.rounds) {
+                runner.check_run(|injector| injector.rewind_shards(disaster, options).map(Some))?;
+                if !runner.report.violations.is_empty() {
+                    break;
+                }
+            }
+        }
+    }
+    Ok(runner.report)
 }
 
-impl Injector<'_, '_> {
-    fn run_round(&mut self) -> Result<()> {
-        let mut schedule = SCHEDULE;
-        schedule.shuffle(&mut self.rng);
-        for fault in schedule {
-            self.wait_until_healthy()?;
-            let nodes = self.draw_nodes(fault);
-            self.session.log_message(&format!("{fault:?}, on nodes in the order {nodes:?}"));
-            self.inject_fault(fault, &nodes)?;
-        }
-        self.wait_until_healthy()
-    }
+struct Runner<'a> {
+    scenario: Scenario,
+    options: &'a LocalOptions,
+    cluster: LocalCluster,
+    rng: StdRng,
+    report: Report,
+}
 
-    fn draw_nodes(&mut self, fault: Fault) -> Vec<usize> {
-        let mut nodes: Vec<_> = (0..self.session.http.node_count()).collect();
-        nodes.shuffle(&mut self.rng);
-        if let Fault::LoseState(loss) | Fault::LoseStateOfOnlyWitness(loss) = fault
-            && matches!(loss, StateLoss::DamageFiles)
-        {
-            nodes.sort_by_key(|&node| node != DAMAGED_NODE_INDEX);
+impl Runner<'_> {
+    /// Records the load while `inject_faults` runs, and adds the result of its check to the report.
+    fn check_run(
+        &mut self,
+        inject_faults: impl FnOnce(&mut Injector) -> Result<Option<Rewind>>,
+    ) -> Result<()> {
+        let Self { scenario, options, cluster, rng, .. } = self;
+        let http = HttpClient::from_config_file(&cluster.cli.config_file)?;
+        let load = Load {
+            options: &options.load,
+            cli: Some(cluster.cli.clone()),
+            history_transfers: if *scenario == Scenario::History { HISTORY_TRANSFERS } else { 0 },
+            expects_rewind: *scenario == Scenario::Rewinds,
+        };
+        let record = record_run(&http, &load, |session, workload| {
+            let mut injector = Injector { cluster, session, workload, rng };
+            injector.wait_until_recovered()?;
+            inject_faults(&mut injector)
+        })?;
+        cluster.check_processes()?;
+        let report = check_record(&record);
+        if !report.violations.is_empty() {
+            record.write_json(&cluster.directory.join("record.json"))?;
         }
-        nodes
-    }
-
-    fn inject_fault(&mut self, fault: Fault, nodes: &[usize]) -> Result<()> {
-        match fault {
-            Fault::KillOne => {
-                self.cluster.kill_nodes(&nodes[..1])?;
-                self.require_progress(nodes[1], FAULT_DURATION)?;
-            }
-            Fault::KillTwo => {
-                self.cluster.kill_nodes(&nodes[..2])?;
-                thread::sleep(FAULT_DURATION);
-            }
-            Fault::KillAll => {
-                self.cluster.kill_nodes(nodes)?;
-                // Any two replicas suffice, so one node stays down until the others have resumed.
-                self.cluster.start_nodes(&nodes[1..])?;
-                self.require_progress(nodes[1], Duration::ZERO)?;
-            }
-            Fault::Pause => {
-                self.cluster.pause_node(nodes[0])?;
-                self.require_progress(nodes[1], PAUSE_DURATION)?;
-                self.cluster.resume_node(nodes[0])?;
-            }
-            Fault::LoseState(loss) => {
-                self.prepare_state_loss(loss, nodes[0])?;
-                self.cluster.kill_nodes(&nodes[..1])?;
-                self.apply_state_loss(loss, nodes[0])?;
-            }
-            Fault::LoseStateOfOnlyWitness(loss) => {
-                let (witness, lagging, other) = (nodes[0], nodes[1], nodes[2]);
-                self.prepare_state_loss(loss, witness)?;
-                self.cluster.kill_nodes(&[lagging])?;
-                self.require_progress(witness, FAULT_DURATION)?;
-                self.cluster.kill_nodes(&[witness, other])?;
-                self.apply_state_loss(loss, witness)?;
-                // If these two elect a leader, the commits of the previous step are lost.
-                self.cluster.start_nodes(&[witness, lagging])?;
-                thread::sleep(2 * FAULT_DURATION);
-            }
-        }
-        self.cluster.start_nodes(nodes)
-    }
-
-    fn prepare_state_loss(&mut self, loss: StateLoss, node: usize) -> Result<()> {
-        if matches!(loss, StateLoss::RestoreOldCopy | StateLoss::RollBackInPlace) {
-            self.cluster.kill_nodes(&[node])?;
-            self.cluster.back_up_state(node)?;
-            self.cluster.start_nodes(&[node])?;
-            self.wait_until_healthy()?;
-            // A rollback is detectable once peers have persisted a later point, every 0.5 s.
-            thread::sleep(FAULT_DURATION);
-        }
+        self.report.merge(report);
         Ok(())
-    }
-
-    fn apply_state_loss(&mut self, loss: StateLoss, node: usize) -> Result<()> {
-        match loss {
-            StateLoss::Wipe => self.cluster.wipe_state(node),
-            StateLoss::RestoreOldCopy => self.cluster.restore_state(node),
-            StateLoss::RollBackInPlace => self.cluster.roll_back_state(node),
-            StateLoss::DamageFiles => {
-                let damage = self.cluster.damage_state(node, self.rng.random())?;
-                self.session.log_message(&format!("flipped bits at {damage:?}"));
-                Ok(())
-            }
-        }
-    }
-
-    /// Every shard must commit during the fault, which lasts at least `duration`.
-    fn require_progress(&mut self, live_node: usize, duration: Duration) -> Result<()> {
-        self.session.node_index = live_node;
-        let result = wait_for_progress(self.session, self.workload);
-        self.cluster.check_processes()?;
-        thread::sleep(duration.saturating_sub(result?));
-        Ok(())
-    }
-
-    /// The documented limit is one lost state at a time, so each rebuild ends before the next fault.
-    fn wait_until_healthy(&mut self) -> Result<()> {
-        for node in 0..self.session.http.node_count() {
-            self.session.retry_until(&format!("node {node} is ready"), |session| {
-                let status = self.cluster.check_processes();
-                (status.is_err() || session.http.is_ready(node)).then_some(status)
-            })??;
-        }
-        wait_for_delivery(self.session, self.workload.accounts.len())?;
-        self.require_progress(0, HEALTHY_DURATION)
     }
 }

@@ -1,5 +1,9 @@
 //! A correct record passes, and each way of falsifying it violates the expected promise.
 
+mod access;
+mod payroll;
+mod rewind;
+
 use uuid::Uuid;
 
 use super::{Promise, check_record};
@@ -34,7 +38,14 @@ fn build_rejection(transfer: Transfer, reason: Rejection) -> Event {
 }
 
 fn build_audit(supply: Amount, fees: Amount, in_flight: Amount) -> Audit {
-    Audit { supply, balances: supply - fees - in_flight, fees, in_flight, ok: true }
+    Audit {
+        supply,
+        balances: supply - fees - in_flight,
+        fees,
+        in_flight,
+        recovery_adjustment: 0,
+        ok: true,
+    }
 }
 
 fn build_balance_read(id: AccountId, balance: Amount, height: u64) -> Call {
@@ -44,7 +55,7 @@ fn build_balance_read(id: AccountId, balance: Amount, height: u64) -> Call {
 /// The status of either shard, with one receipt per block and a bound of 2 blocks.
 fn build_status(term: u64, height: u64, pair: PairStatus) -> ShardStatus {
     let (backlog, pairs) = (pair.backlog, vec![pair]);
-    ShardStatus { term, height, backlog, receipt_quota: 1, delay_bound_blocks: 2, pairs }
+    ShardStatus { leader: 0, term, height, backlog, receipt_quota: 1, delay_bound_blocks: 2, pairs }
 }
 
 fn build_status_read(term: u64, height: u64, next_expected: usize, backlog: usize) -> Call {
@@ -100,6 +111,8 @@ fn build_record() -> Record {
         initial_audit: build_audit(0, 0, 0),
         final_audit: build_audit(100, 2, 0),
         malformed_replies: Vec::new(),
+        case_groups: [CaseGroup::Transfers].into(),
+        rewind: None,
     };
     calls.into_iter().for_each(|call| append_call(&mut record, call));
     record
@@ -117,7 +130,19 @@ fn insert_call(record: &mut Record, start: Micros, end: Micros, call: Call) {
 
 #[track_caller]
 fn assert_violation(promise: Promise, evidence: &str, falsify: impl FnOnce(&mut Record)) {
-    let mut record = build_record();
+    assert_violation_in(build_record(), promise, evidence, falsify);
+}
+
+/// `record` has no violation until `falsify` has changed it.
+#[track_caller]
+fn assert_violation_in(
+    mut record: Record,
+    promise: Promise,
+    evidence: &str,
+    falsify: impl FnOnce(&mut Record),
+) {
+    let report = check_record(&record);
+    assert!(report.violations.is_empty(), "{report}");
     falsify(&mut record);
     let report = check_record(&record);
     let examples = report.violations.get(&promise).map_or(&[][..], |found| &found.examples);
@@ -313,6 +338,11 @@ fn detects_congestion_of_local_transfers() {
     assert_violation(Promise::Isolation, "local fee", |r| r.events[0][6].fee = 1);
     let refusal = build_send(LOCAL, Outcome::RetryLater { reason: Refusal::Congested });
     assert_late_call_violates(Promise::Isolation, "local transfer refused", refusal);
+}
+
+#[test]
+fn detects_a_node_that_is_not_ready_while_another_is_down() {
+    assert_late_call_violates(Promise::Health, "/readyz", Call::ProbeReadiness { is_ready: false });
 }
 
 #[test]

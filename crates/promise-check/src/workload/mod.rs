@@ -1,8 +1,12 @@
 //! The clients that run during the faults.
 
+mod history;
+mod payroll;
+mod tokens;
+
 use std::collections::VecDeque;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -13,6 +17,9 @@ use uuid::Uuid;
 
 use crate::record::{AccountId, Amount, ISSUER, Outcome, ShardIndex, Transfer, UNKNOWN_ACCOUNT};
 use crate::session::{DEFAULT_REQUEST_TIMEOUT, EventCursor, Session};
+pub use history::HISTORY_SHARD;
+pub use payroll::Payroll;
+use tokens::Token;
 
 /// Each shard's accounts, by role: one hot, four ordinary, one that is often frozen, one near zero.
 pub type ShardAccounts = [AccountId; ACCOUNTS_PER_SHARD];
@@ -26,7 +33,7 @@ pub const LARGE_BALANCE: Amount = 1_000_000_000_000;
 pub const HIGH_MAX_FEE: Amount = 1_000_000;
 /// Most requests are abandoned this soon, which leaves delayed attempts at a paused node.
 const SHORT_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-const CONGESTED_SHARD: ShardIndex = 1;
+pub const CONGESTED_SHARD: ShardIndex = 1;
 const MAX_RECENT_TRANSFERS: usize = 64;
 const MAX_OLD_TRANSFERS: usize = 4096;
 const MAX_UNRESOLVED_TRANSFERS: usize = 256;
@@ -38,6 +45,11 @@ const MAX_ID_SKEW_MS: i64 = 20_000;
 /// What the clients share.
 pub struct Workload {
     pub accounts: Vec<ShardAccounts>,
+    /// Transfers that were settled before the load.
+    pub history: Vec<Transfer>,
+    pub payroll: Option<Payroll>,
+    /// The latest tokens, valid or revoked, oldest first.
+    tokens: Mutex<Vec<Arc<Token>>>,
     receipt_quota: usize,
     /// Transfers are added before they are sent, so that other clients race with the first attempt.
     recent_transfers: Mutex<VecDeque<Transfer>>,
@@ -53,12 +65,22 @@ pub enum Role {
     Operator,
     Auditor,
     EventReader,
+    AccountCreator,
+    TokenAdmin,
+    /// Stays at one node, so that it presents revoked tokens as soon as that node restarts.
+    TokenUser,
+    PayrollRunner,
+    BulkPayer,
+    LateResender,
 }
 
 impl Workload {
     pub fn new(accounts: Vec<ShardAccounts>, receipt_quota: usize) -> Self {
         Self {
             accounts,
+            history: Vec::new(),
+            payroll: None,
+            tokens: Mutex::default(),
             receipt_quota,
             recent_transfers: Mutex::default(),
             is_stopped: false.into(),
@@ -77,6 +99,7 @@ impl Workload {
             rng: StdRng::seed_from_u64(seed),
             unresolved_transfers: Vec::new(),
             old_transfers: Vec::new(),
+            payroll_batch_count: 0,
             cursors: self.accounts.iter().map(|_| EventCursor::default()).collect(),
         };
         let (step, mean_interval_ms): (fn(&mut _), u64) = match role {
@@ -86,10 +109,18 @@ impl Workload {
             Role::Operator => (Client::run_operator_step, 50),
             Role::Auditor => (Client::run_auditor_step, 100),
             Role::EventReader => (Client::follow_events, 20),
+            Role::AccountCreator => (Client::create_and_pay_account, 50),
+            Role::TokenAdmin => (Client::rotate_tokens, 300),
+            Role::TokenUser => (Client::use_token, 10),
+            Role::PayrollRunner => (Client::run_payroll, 500),
+            Role::BulkPayer => (Client::extend_history, 200),
+            Role::LateResender => (Client::resend_history, 30),
         };
         while !self.is_stopped.load(Ordering::Relaxed) {
             match role {
-                Role::Payer | Role::Reader => client.session.node_index = home_node_index,
+                Role::Payer | Role::Reader | Role::TokenUser => {
+                    client.session.node_index = home_node_index
+                }
                 _ => client.select_random_node(),
             }
             let is_short = client.rng.random_bool(0.7);
@@ -124,6 +155,7 @@ struct Client<'a, 'w> {
     /// A sample of the client's transfers, for late resends.
     old_transfers: Vec<Transfer>,
     cursors: Vec<EventCursor>,
+    payroll_batch_count: usize,
 }
 
 impl Client<'_, '_> {
@@ -259,7 +291,27 @@ impl Client<'_, '_> {
             self.session.read_audit();
         } else {
             let account = self.workload.accounts[self.draw_shard()][LOW_BALANCE_INDEX];
-            self.session.read_statement(account);
+            self.session.read_statement(account, self.workload.accounts.len());
+        }
+    }
+
+    /// Asks two nodes for the same account, and pays it at once from any shard.
+    fn create_and_pay_account(&mut self) {
+        let external_id = generate_id();
+        let first_reply = self.session.create_account(external_id);
+        self.select_random_node();
+        if let Some(to) = self.session.create_account(external_id).or(first_reply) {
+            let transfer = Transfer { to, ..self.draw_transfer() };
+            self.session.send_transfers(&[transfer], "saved");
+        }
+    }
+
+    fn run_payroll(&mut self) {
+        let Some(payroll) = &self.workload.payroll else { return };
+        let result = payroll.run_batch(&mut self.session, &mut self.rng, self.payroll_batch_count);
+        self.payroll_batch_count += 1;
+        if let Err(error) = result {
+            self.session.malformed_replies.push(format!("bursa payroll: {error:#}"));
         }
     }
 
