@@ -34,6 +34,8 @@ Index pages follow from the blocks, and are rebuilt without any peer.
   was promoted. The replica that it replaced then deleted the only good page. It now asks the offer's members too, and
   installs only after all have answered or three rounds have failed.
 - Seed 5535: deleting a replica removed the snapshot first, but did not sync. The check for missing files at start had hidden that.
+- Seed 13530 settled an id twice. A partial restore had mixed the id index's manifest with a run of the same name and shape from before a rebuild, and
+  its pages passed their checksums. A run's salt now follows from its entries.
 - Seed 5311 was the injector's mistake: it deleted a file unnoticed, and then erased a second node.
 - The first test on real nodes passed without repairing anything. A restart replayed the WAL from the first snapshot and wrote the segment
   anew. The test now uses a 1 MiB WAL, and requires repaired pages.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use bursa_protocol::{AccountId, Transfer, TransferId};
-use bursa_storage::{Disk, IdMatches, parse_id_index_name, read_file, write_file};
+use bursa_storage::{CopyMode, Disk, IdMatches, parse_id_index_name, read_file, write_file};
 use rand::Rng;
 
 use crate::history_model::{HistoryModel, SHARD};
@@ -215,6 +215,20 @@ fn a_damaged_or_missing_index_file_is_rebuilt_and_changes_no_answer() {
         assert!(search_written_ids(&mut model).failures.is_empty());
         assert!(measure_random_id_reads(&mut model) < 1.05);
     }
+}
+
+#[test]
+fn runs_of_the_same_names_and_sizes_from_other_contents_change_no_answer() {
+    let mut model = create_indexed_model(100, 0, 2000);
+    let mut other = HistoryModel::new(1, 100, 0);
+    append_random_ids(&mut other, 2000);
+    assert_eq!(get_index_files(&other), get_index_files(&model));
+    let is_run = |file: &str| parse_id_index_name(file).is_some() && !file.ends_with("manifest");
+    let mode = CopyMode { deletes_others: false, ..CopyMode::REPLACE_ALL };
+    model.disk.copy_files(&other.disk.get_image(), mode, is_run);
+    model.restore(&model.encode_snapshot()).unwrap();
+    model.run_index_jobs(1).unwrap();
+    assert_eq!(get_failed_indexes(&search_written_ids(&mut model)), BTreeSet::new());
 }
 
 #[test]

@@ -4,9 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bursa_protocol::RecordBatch;
+use zerocopy::IntoBytes;
 
 use super::IdClass;
 use crate::StorageError;
+use crate::checksum::compute_checksum;
 use crate::history::ids::filter::Filter;
 use crate::history::ids::run::{Run, RunFile, RunShape, RunWriter};
 use crate::history::key::{IdKey, IdRange};
@@ -135,7 +137,10 @@ impl Flush {
             return Ok(None);
         }
         let entry_count = ids.entries.len() as u64;
-        let shape = RunShape::new(self.serial, segments, entry_count);
+        let words: Vec<_> =
+            ids.entries.iter().flat_map(|&(hash, segment)| [hash, segment]).collect();
+        let fingerprint = compute_checksum(&[words.as_bytes()]);
+        let shape = RunShape::new(self.serial, segments, entry_count, fingerprint);
         let mut entries: Vec<_> = ids
             .entries
             .into_iter()

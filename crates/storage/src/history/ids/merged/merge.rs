@@ -5,7 +5,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bursa_protocol::wire::encode_value;
+
 use crate::StorageError;
+use crate::checksum::compute_checksum;
 use crate::history::ids::filter::Filter;
 use crate::history::ids::run::{Run, RunFile, RunScanner, RunShape, RunWriter};
 use crate::history::key::ID_HASH_BITS;
@@ -79,7 +82,11 @@ impl Merge {
     fn advance(&mut self, view: &HistoryView) -> Result<bool, StorageError> {
         let entry_count = self.get_entry_count();
         if let Output::PlannedRun { serial, file, cache } = &self.output {
-            let shape = RunShape::new(*serial, &get_segments(&self.inputs), entry_count);
+            let mut inputs = Vec::new();
+            self.inputs.iter().for_each(|run| encode_value(&run.info, &mut inputs));
+            let (segments, fingerprint) =
+                (get_segments(&self.inputs), compute_checksum(&[&inputs]));
+            let shape = RunShape::new(*serial, &segments, entry_count, fingerprint);
             let filter = cache.as_ref().and_then(|cache| Filter::reserve(cache, entry_count));
             self.output = Output::Run(RunWriter::create(&*view.disk, file.clone(), shape, filter)?);
         }

@@ -55,6 +55,9 @@ pub struct RunShape {
     first_segment: u64,
     segment_bits: u32,
     home_page_count: u64,
+    /// Follows from the entries. A rebuilt replica uses the same serials for other contents, and a
+    /// restore of some files can put such a run under this one's name.
+    fingerprint: u32,
 }
 
 /// The file stays on disk while anything refers to this.
@@ -75,10 +78,10 @@ impl Run {
 
 impl RunShape {
     /// `segments` has at most `SEGMENT_COUNT_MAX` elements.
-    pub fn new(serial: u64, segments: &Range<u64>, entry_count: u64) -> Self {
+    pub fn new(serial: u64, segments: &Range<u64>, entry_count: u64, fingerprint: u32) -> Self {
         let segment_bits = (segments.end - segments.start).next_power_of_two().ilog2();
         let home_page_count = page::count_pages(entry_count, ID_HASH_BITS + segment_bits);
-        Self { serial, first_segment: segments.start, segment_bits, home_page_count }
+        Self { serial, first_segment: segments.start, segment_bits, home_page_count, fingerprint }
     }
 
     #[inline]
