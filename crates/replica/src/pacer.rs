@@ -13,8 +13,7 @@ use crate::Load;
 const INTERVAL_PER_PEER: Duration = Duration::from_micros(400);
 const INTERVAL_MIN: Duration = Duration::from_millis(1);
 
-/// What each core that the shards keep busy adds to the interval.
-const INTERVAL_PER_BUSY_CORE: Duration = Duration::from_millis(5);
+const INTERVAL_PER_BUSY_WORKER: Duration = Duration::from_millis(8);
 
 /// A cross-shard transfer takes three rounds and up to four flushes, which must fit in 4 blocks.
 const ROUNDS_PER_BLOCK_MIN: u32 = 5;
@@ -65,13 +64,23 @@ impl Pacer {
         update(&mut self.load.worker_permille, load.worker_permille);
     }
 
-    /// Grows with the busy cores, and without bound as the core thread runs out of idle time.
-    pub fn get_interval(&self) -> Duration {
+    /// Returns the time in which the node can afford a packet to every peer. It grows with the busy
+    /// workers, and without bound as the core thread runs out of idle time.
+    fn get_packet_interval(&self) -> Duration {
         let Load { core_permille, worker_permille } = self.load;
         let unloaded = (INTERVAL_PER_PEER * self.peer_count).max(INTERVAL_MIN)
-            + INTERVAL_PER_BUSY_CORE * (core_permille + worker_permille) / 1000;
+            + INTERVAL_PER_BUSY_WORKER * worker_permille / 1000;
         let idle_permille = (1000 - core_permille).max(1);
-        let interval = unloaded * 1_000_000 / idle_permille.pow(2);
+        unloaded * 1_000_000 / idle_permille.pow(2)
+    }
+
+    pub fn get_interval(&self) -> Duration {
+        // A relayed message takes two flushes, so more rounds would not speed it up.
+        let flush_count = if self.peer_count > SMALL_PEER_COUNT { 2 } else { 1 };
+        self.limit_interval(self.get_packet_interval() * flush_count)
+    }
+
+    fn limit_interval(&self, interval: Duration) -> Duration {
         self.fixed_interval.unwrap_or(interval.min(self.interval_max))
     }
 
@@ -90,7 +99,7 @@ impl Pacer {
 
     pub fn record_flush(&mut self, now: Duration) {
         if self.peer_count > SMALL_PEER_COUNT {
-            self.next_flush = now + self.get_interval();
+            self.next_flush = now + self.limit_interval(self.get_packet_interval());
         }
     }
 }
