@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bursa_protocol::columns::{Column, ColumnWriter, KindColumn};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
-use bursa_protocol::{AccountId, Amount, Record, RecordBatch, RecordKind, ShardId};
+use bursa_protocol::{AccountId, Amount, RecordBatch, RecordKind, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::RecoveryStep;
@@ -92,16 +92,19 @@ pub struct Seal {
     pub base_fee: Amount,
 }
 
-pub fn encode_entry(header: &Header, transfers: &[Record], receipts: &[Receipt]) -> Vec<u8> {
-    let mut output = Vec::with_capacity(128 + 32 * (transfers.len() + receipts.len()));
+pub fn encode_entry(header: &Header, transfers: &RecordBatch, receipts: &[Receipt]) -> Vec<u8> {
+    let mut output = Vec::with_capacity(128 + 32 * (transfers.get_length() + receipts.len()));
     encode_value(&(FORMAT_VERSION, header), &mut output);
+    encode_value(&transfers.get_length(), &mut output);
     let mut writer = ColumnWriter::new(&mut output);
-    encode_receipts(transfers.iter().map(Receipt::from_record), &mut writer);
-    if !transfers.is_empty() {
-        writer.write_column(transfers.iter().map(|record| record.kind.to_code()));
-        writer.write_column(transfers.iter().map(|record| record.fee));
+    let RecordBatch { kind, id_high, id_low, from, to, amount, fee, sequence: _ } = transfers;
+    if !kind.is_empty() {
+        // The layout of `encode_receipts`, followed by the two columns that a receipt lacks.
+        [id_high, id_low, from, to, amount].iter().for_each(|values| writer.write_slice(values));
+        writer.write_column(kind.iter().map(|kind| kind.to_code()));
+        writer.write_slice(fee);
     }
-    encode_receipts(receipts.iter().copied(), &mut writer);
+    encode_receipts(receipts, &mut writer);
     output
 }
 

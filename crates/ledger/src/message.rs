@@ -5,13 +5,12 @@
 //! may be lost, duplicated, delayed or reordered.
 
 use bursa_protocol::Amount;
-use bursa_protocol::columns::ColumnWriter;
-use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use bursa_protocol::column_list::{self, Row};
+use serde::{Deserialize, Serialize};
 
 use crate::account_set::AccountSet;
 use crate::pair::{Outgoing, Window};
-use crate::receipt::{EncodedReceipts, Position, Receipt, encode_receipts};
+use crate::receipt::{Position, Receipt};
 use crate::stream::{PageRequest, Side, StreamPage, StreamPoint};
 
 const MESSAGE_RECEIPTS_MAX: usize = 8192;
@@ -87,7 +86,7 @@ pub struct Delivery {
     pub first_sequence: u64,
     /// The stream's checksum before `first_sequence`.
     pub checksum: u64,
-    #[serde(serialize_with = "serialize_receipts", deserialize_with = "deserialize_receipts")]
+    #[serde(with = "column_list")]
     pub receipts: Vec<Receipt>,
     /// Absent when the sender is not a leader.
     pub demand: Option<Demand>,
@@ -205,14 +204,16 @@ impl Delivery {
     }
 }
 
-fn serialize_receipts<S: Serializer>(receipts: &[Receipt], output: S) -> Result<S::Ok, S::Error> {
-    let mut columns = Vec::with_capacity(64 + 32 * receipts.len());
-    encode_receipts(receipts.iter().copied(), &mut ColumnWriter::new(&mut columns));
-    output.serialize_bytes(&columns)
-}
+impl Row<5> for Receipt {
+    const LENGTH_MAX: usize = MESSAGE_RECEIPTS_MAX;
 
-fn deserialize_receipts<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Receipt>, D::Error> {
-    let columns = Bytes::deserialize(input)?;
-    let receipts = EncodedReceipts::take(&mut &columns[..], MESSAGE_RECEIPTS_MAX);
-    Ok(receipts.map_err(serde::de::Error::custom)?.decode_all())
+    #[inline]
+    fn split_row(&self, _: usize, _: u64) -> [u64; 5] {
+        [self.id.0, self.id.1, self.from, self.to, self.amount]
+    }
+
+    #[inline]
+    fn join_cells([id_high, id_low, from, to, amount]: [u64; 5], _: usize) -> Option<Self> {
+        Some(Self { id: (id_high, id_low), from, to, amount })
+    }
 }

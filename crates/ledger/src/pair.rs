@@ -28,7 +28,7 @@ pub struct Outgoing {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Halt(u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SavedReceipt {
     pub receipt: Receipt,
     /// The stream's checksum and total amount after this receipt.
@@ -122,9 +122,12 @@ impl Outgoing {
 
 /// Appends `item`. A shard appends to more queues at once than the CPU's own prefetcher follows.
 #[inline(always)]
-pub fn push_with_prefetch<T>(queue: &mut VecDeque<T>, item: T) {
+pub fn push_with_prefetch<T: Default>(queue: &mut VecDeque<T>, item: T) {
     const PREFETCH_DISTANCE: usize = 6;
-    prefetch_index(std::slice::from_ref(queue.push_back_mut(item)), PREFETCH_DISTANCE);
+    // Passing `item` would copy it through the stack, which stalls until all earlier stores retire.
+    let element = queue.push_back_mut(T::default());
+    *element = item;
+    prefetch_index(std::slice::from_ref(element), PREFETCH_DISTANCE);
 }
 
 /// Frees the memory that a burst left in `queue`.

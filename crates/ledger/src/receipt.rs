@@ -8,7 +8,7 @@ use bursa_protocol::{AccountId, Amount, Record, RecordBatch, RecordKind, Transfe
 use serde::{Deserialize, Serialize};
 
 /// The part of a transfer that travels to the destination shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Receipt {
     /// The halves of the transfer id, kept apart because time-ordered ids share the high bits.
     pub id: (u64, u64),
@@ -89,17 +89,14 @@ impl Position {
     }
 }
 
-pub fn encode_receipts(
-    receipts: impl ExactSizeIterator<Item = Receipt> + Clone,
-    writer: &mut ColumnWriter,
-) {
+pub fn encode_receipts(receipts: &[Receipt], writer: &mut ColumnWriter) {
     encode_value(&receipts.len(), writer.output);
-    if receipts.len() > 0 {
-        writer.write_column(receipts.clone().map(|receipt| receipt.id.0));
-        writer.write_column(receipts.clone().map(|receipt| receipt.id.1));
-        writer.write_column(receipts.clone().map(|receipt| receipt.from));
-        writer.write_column(receipts.clone().map(|receipt| receipt.to));
-        writer.write_column(receipts.map(|receipt| receipt.amount));
+    if !receipts.is_empty() {
+        writer.write_column(receipts.iter().map(|receipt| receipt.id.0));
+        writer.write_column(receipts.iter().map(|receipt| receipt.id.1));
+        writer.write_column(receipts.iter().map(|receipt| receipt.from));
+        writer.write_column(receipts.iter().map(|receipt| receipt.to));
+        writer.write_column(receipts.iter().map(|receipt| receipt.amount));
     }
 }
 
@@ -118,10 +115,6 @@ impl<'a> EncodedReceipts<'a> {
         }
         let mut take = || take_column(input, length);
         Ok(Self { length, columns: [take()?, take()?, take()?, take()?, take()?] })
-    }
-
-    pub fn decode_all(&self) -> Vec<Receipt> {
-        self.decode_range(0..self.length).collect()
     }
 
     #[inline]

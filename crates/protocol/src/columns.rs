@@ -13,6 +13,9 @@ use self::packing::{GROUP_LENGTH, pack_groups, read_packed, unpack_groups};
 use crate::RecordKind;
 use crate::wire::DecodeError;
 
+/// This many values stay in the L1 cache while they are converted and packed.
+const CHUNK_LENGTH: usize = 128 * GROUP_LENGTH;
+
 /// Appends columns to a buffer.
 pub struct ColumnWriter<'a> {
     pub output: &'a mut Vec<u8>,
@@ -30,19 +33,34 @@ impl<'a> ColumnWriter<'a> {
         self.values.clear();
         self.values.reserve(values.len() + GROUP_LENGTH);
         self.values.extend(values);
-        self.encode_values();
-    }
-
-    fn encode_values(&mut self) {
-        let (length, frame) = (self.values.len(), Frame::fit(&self.values));
+        let frame = Frame::fit(&self.values);
         frame.encode(self.output);
         if frame.width > 0 {
-            frame.convert_to_offsets(&mut self.values);
-            self.values.resize(length.next_multiple_of(GROUP_LENGTH), 0);
-            let end = self.output.len() + (length * frame.width).div_ceil(8);
-            pack_groups(frame.width, self.values.as_chunks().0, self.output);
-            self.output.truncate(end);
+            self.pack_values(frame);
         }
+    }
+
+    /// Writes the same bytes as [`Self::write_column`], without a copy of all of `values`.
+    pub fn write_slice(&mut self, values: &[u64]) {
+        let frame = Frame::fit(values);
+        frame.encode(self.output);
+        if frame.width > 0 {
+            for chunk in values.chunks(CHUNK_LENGTH) {
+                self.values.clear();
+                self.values.reserve(chunk.len() + GROUP_LENGTH);
+                self.values.extend_from_slice(chunk);
+                self.pack_values(frame);
+            }
+        }
+    }
+
+    fn pack_values(&mut self, frame: Frame) {
+        let length = self.values.len();
+        frame.convert_to_offsets(&mut self.values);
+        self.values.resize(length.next_multiple_of(GROUP_LENGTH), 0);
+        let end = self.output.len() + (length * frame.width).div_ceil(8);
+        pack_groups(frame.width, self.values.as_chunks().0, self.output);
+        self.output.truncate(end);
     }
 }
 
@@ -147,6 +165,14 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_slice_is_written_like_an_iterator(length in 0..3 * CHUNK_LENGTH as u64, factor: u64, shift in 0..=64_u32) {
+            let create_value = |index: u64| index.wrapping_mul(factor).unbounded_shr(shift);
+            let (values, mut encoded) = (Vec::from_iter((0..length).map(create_value)), Vec::new());
+            ColumnWriter::new(&mut encoded).write_slice(&values);
+            prop_assert_eq!(encoded, encode_column(&values));
+        }
+
         #[test]
         fn columns_round_trip(raw: Vec<u64>, base: u64, shift in 0..=64_u32, gap in (0..64_u32, 0..64_u32)) {
             let gap_bits = ((1_u64 << gap.1) - 1) << gap.0;

@@ -6,7 +6,7 @@ mod account_name;
 mod backup;
 mod bounded;
 mod cluster_map;
-mod column_list;
+pub mod column_list;
 pub mod columns;
 mod config;
 mod grid;

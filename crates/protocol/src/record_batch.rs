@@ -18,6 +18,27 @@ pub struct RecordBatch {
 }
 
 impl RecordBatch {
+    pub fn with_capacity(capacity: usize) -> Self {
+        let mut batch = Self { kind: Vec::with_capacity(capacity), ..Self::default() };
+        for column in batch.get_integer_columns_mut() {
+            *column = Vec::with_capacity(capacity);
+        }
+        batch
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, record: Record) {
+        let (id_high, id_low) = record.id.as_u64_pair();
+        self.kind.push(record.kind);
+        self.id_high.push(id_high);
+        self.id_low.push(id_low);
+        self.from.push(record.from);
+        self.to.push(record.to);
+        self.amount.push(record.amount);
+        self.fee.push(record.fee);
+        self.sequence.push(record.sequence);
+    }
+
     #[inline]
     pub fn get_length(&self) -> usize {
         self.kind.len()
@@ -87,14 +108,7 @@ fn assemble_record(kinds: &[RecordKind], columns: [&[u64]; 7], index: usize) -> 
 impl FromIterator<Record> for RecordBatch {
     fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
         let mut batch = Self::default();
-        for Record { kind, id, from, to, amount, fee, sequence } in records {
-            let (id_high, id_low) = id.as_u64_pair();
-            let values = [id_high, id_low, from, to, amount, fee, sequence];
-            batch.kind.push(kind);
-            for (column, value) in batch.get_integer_columns_mut().into_iter().zip(values) {
-                column.push(value);
-            }
-        }
+        records.into_iter().for_each(|record| batch.push(record));
         batch
     }
 }

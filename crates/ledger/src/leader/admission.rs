@@ -2,7 +2,7 @@
 
 use bursa_protocol::*;
 
-use super::decisions::{Attempt, Decisions};
+use super::decisions::{Attempt, Decisions, Funds};
 use super::outlink::{Outlink, WaitingAttempt};
 use crate::ledger::Ledger;
 use crate::policy::{AdmissionMode, CongestionPolicy};
@@ -38,22 +38,24 @@ impl<'a> AdmissionControl<'a> {
     }
 
     /// Decides a new attempt, or makes it wait.
-    #[inline]
+    #[inline(always)]
     pub fn offer(&mut self, decisions: &mut Decisions, attempt: &Attempt) {
-        let probe_number = self.link.retransmitter.get_next_number();
-        let waiting =
-            WaitingAttempt { attempt: *attempt, arrival_height: self.height, bid: 0, probe_number };
         let payee = attempt.transfer.to;
         if self.link.is_halted {
-            self.refuse(decisions, &waiting, RetryReason::DestinationUnavailable);
+            self.refuse(decisions, attempt, RetryReason::DestinationUnavailable);
         } else if self.is_known_payee(payee) {
-            self.offer_verified(decisions, waiting);
+            self.offer_verified(decisions, attempt, self.height);
         } else if payee >= ACCOUNT_ID_END {
             decisions.reject(attempt, RejectReason::UnknownAccount);
         } else if self.is_unavailable() {
-            self.refuse(decisions, &waiting, RetryReason::DestinationUnavailable);
+            self.refuse(decisions, attempt, RetryReason::DestinationUnavailable);
         } else {
-            self.link.queue.unverified.push(waiting);
+            self.link.queue.unverified.push(WaitingAttempt {
+                attempt: *attempt,
+                arrival_height: self.height,
+                bid: 0,
+                probe_number: self.link.retransmitter.get_next_number(),
+            });
         }
     }
 
@@ -70,34 +72,46 @@ impl<'a> AdmissionControl<'a> {
             >= self.ledger.limits.wait_timeout_blocks
     }
 
-    #[inline]
-    fn offer_verified(&mut self, decisions: &mut Decisions, mut waiting: WaitingAttempt) {
-        let attempt = &waiting.attempt;
-        let remaining_balance = match decisions.get_remaining_balance(&attempt.transfer) {
-            Ok(remaining_balance) => remaining_balance,
+    #[inline(always)]
+    fn offer_verified(
+        &mut self,
+        decisions: &mut Decisions,
+        attempt: &Attempt,
+        arrival_height: u64,
+    ) {
+        let funds = match decisions.check_funds(&attempt.transfer) {
+            Ok(funds) => funds,
             Err(reason) => return decisions.reject(attempt, reason),
         };
         self.link.demand.count_offer(self.height);
-        if self.rule.mode != AdmissionMode::WindowOnly {
-            waiting.bid =
-                attempt.transfer.max_fee.min(self.ledger.config.fee_ceiling).min(remaining_balance);
-        }
+        let bid = match self.rule.mode {
+            AdmissionMode::WindowOnly => 0,
+            AdmissionMode::Auction | AdmissionMode::Windowless => attempt
+                .transfer
+                .max_fee
+                .min(self.ledger.config.fee_ceiling)
+                .min(funds.remaining_balance),
+        };
         if self.rule.mode == AdmissionMode::Windowless {
-            return self.offer_without_window(decisions, &waiting, remaining_balance);
+            return self.offer_without_window(decisions, attempt, bid, funds);
         }
 
         let has_window = self.link.get_remaining_window() > 0;
         match self.link.get_base_fee(self.height) {
             None if has_window && self.link.queue.waiting.is_empty() => {
-                self.save(decisions, attempt, 0, remaining_balance);
+                self.save(decisions, attempt, 0, funds);
             }
             None if !has_window && self.is_unavailable() => {
-                self.refuse(decisions, &waiting, RetryReason::DestinationUnavailable);
+                self.refuse(decisions, attempt, RetryReason::DestinationUnavailable);
             }
-            Some(base_fee) if waiting.bid < base_fee => {
-                self.refuse(decisions, &waiting, RetryReason::FeeTooLow);
+            Some(base_fee) if bid < base_fee => {
+                self.refuse(decisions, attempt, RetryReason::FeeTooLow);
             }
-            _ => self.link.queue.waiting.push(waiting),
+            _ => {
+                let waiting =
+                    WaitingAttempt { attempt: *attempt, arrival_height, bid, probe_number: 0 };
+                self.link.queue.waiting.push(waiting);
+            }
         }
     }
 
@@ -105,35 +119,30 @@ impl<'a> AdmissionControl<'a> {
     fn offer_without_window(
         &mut self,
         decisions: &mut Decisions,
-        waiting: &WaitingAttempt,
-        remaining_balance: Amount,
+        attempt: &Attempt,
+        bid: Amount,
+        funds: Funds,
     ) {
         let load = self.link.get_load(self.ledger, self.peer);
         let Some(fee) = self.rule.policy.price_transfer(&load) else {
-            return decisions.refuse(&waiting.attempt, RetryReason::Congested, 0);
+            return decisions.refuse(attempt, RetryReason::Congested, 0);
         };
-        if waiting.bid < fee {
-            return decisions.refuse(&waiting.attempt, RetryReason::FeeTooLow, fee);
+        if bid < fee {
+            return decisions.refuse(attempt, RetryReason::FeeTooLow, fee);
         }
-        self.save(decisions, &waiting.attempt, fee, remaining_balance);
+        self.save(decisions, attempt, fee, funds);
         let load = self.link.get_load(self.ledger, self.peer);
         self.link.policy_state = self.rule.policy.update_state_after_save(&load);
     }
 
-    #[inline]
-    fn save(
-        &mut self,
-        decisions: &mut Decisions,
-        attempt: &Attempt,
-        fee: Amount,
-        remaining_balance: Amount,
-    ) {
-        decisions.save(attempt, self.peer, self.link.next_send, fee, remaining_balance);
+    #[inline(always)]
+    fn save(&mut self, decisions: &mut Decisions, attempt: &Attempt, fee: Amount, funds: Funds) {
+        decisions.save(attempt, self.peer, self.link.next_send, fee, funds);
         self.link.next_send += 1;
     }
 
-    fn refuse(&self, decisions: &mut Decisions, waiting: &WaitingAttempt, reason: RetryReason) {
-        decisions.refuse(&waiting.attempt, reason, self.link.get_current_fee(self.height));
+    fn refuse(&self, decisions: &mut Decisions, attempt: &Attempt, reason: RetryReason) {
+        decisions.refuse(attempt, reason, self.link.get_current_fee(self.height));
     }
 
     /// Decides the waiting attempts that can be decided in this entry.
@@ -146,7 +155,7 @@ impl<'a> AdmissionControl<'a> {
             };
             let all = self.link.queue.take_all();
             return self.resolve(decisions, &all, |control, decisions, waiting| {
-                control.refuse(decisions, waiting, reason);
+                control.refuse(decisions, &waiting.attempt, reason);
             });
         }
         self.verify_payees(decisions);
@@ -184,7 +193,7 @@ impl<'a> AdmissionControl<'a> {
         let answered = queue.take_verifiable(|number| retransmitter.is_confirmed(number));
         self.resolve(decisions, &answered, |control, decisions, waiting| {
             if control.is_known_payee(waiting.attempt.transfer.to) {
-                control.offer_verified(decisions, *waiting);
+                control.offer_verified(decisions, &waiting.attempt, waiting.arrival_height);
             } else {
                 decisions.reject(&waiting.attempt, RejectReason::UnknownAccount);
             }
@@ -205,9 +214,9 @@ impl<'a> AdmissionControl<'a> {
             let highest_losing_bid = losers.first().map_or(0, |waiting| waiting.bid);
             let fee = base_fee.map_or(0, |base_fee| base_fee.max(highest_losing_bid));
             self.resolve(decisions, winners, |control, decisions, waiting| {
-                match decisions.get_remaining_balance(&waiting.attempt.transfer) {
-                    Ok(remaining_balance) if fee <= waiting.bid.min(remaining_balance) => {
-                        control.save(decisions, &waiting.attempt, fee, remaining_balance);
+                match decisions.check_funds(&waiting.attempt.transfer) {
+                    Ok(funds) if fee <= waiting.bid.min(funds.remaining_balance) => {
+                        control.save(decisions, &waiting.attempt, fee, funds);
                     }
                     Ok(_) => decisions.refuse(&waiting.attempt, RetryReason::FeeTooLow, fee),
                     Err(reason) => decisions.reject(&waiting.attempt, reason),
@@ -242,7 +251,7 @@ impl<'a> AdmissionControl<'a> {
             } else {
                 RetryReason::Congested
             };
-            control.refuse(decisions, waiting, reason);
+            control.refuse(decisions, &waiting.attempt, reason);
         })
     }
 }

@@ -1,11 +1,10 @@
 //! The transfers of the entry that is being built, and the state that they leave.
 
-use std::hash::BuildHasher;
-
 use bursa_protocol::*;
-use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
+use hashbrown::HashMap;
 
 use super::claims::EntryClaims;
+use super::entry_ids::IndexedRecords;
 use super::ids::{IdIndex, PrefetchedId, PrefetchedIds};
 use super::requests::{OpenRequests, Slot};
 use crate::accounts::PRELOAD_LENGTH;
@@ -19,14 +18,21 @@ const BALANCE_CAPACITY_MAX: usize = 4096;
 /// history justifies every rejection. The maps are never iterated.
 pub struct Decisions<'a> {
     pub ledger: &'a Ledger,
-    pub records: Vec<Record>,
+    pub records: IndexedRecords,
     pub claims: EntryClaims,
     ids: &'a mut dyn IdIndex,
     requests: &'a mut OpenRequests,
-    /// Indexes into `records`, hashed by `(from, id)`.
-    record_indexes: HashTable<u32>,
-    hasher: DefaultHashBuilder,
-    balances: HashMap<AccountId, Amount>,
+    /// The balances that the entry has read, as its records leave them.
+    balances: Vec<Amount>,
+    balance_indexes: HashMap<AccountId, usize>,
+}
+
+/// A payer's balance that covers a transfer's amount. Valid until the next record.
+#[derive(Clone, Copy)]
+pub struct Funds {
+    /// What the payer has left after the amount.
+    pub remaining_balance: Amount,
+    balance_index: usize,
 }
 
 /// A transfer with the request that is waiting for its result.
@@ -45,13 +51,12 @@ impl<'a> Decisions<'a> {
     ) -> Self {
         Self {
             ledger,
-            records: Vec::with_capacity(capacity),
+            records: IndexedRecords::with_capacity(capacity),
             claims: EntryClaims::default(),
             ids,
             requests,
-            record_indexes: HashTable::with_capacity(capacity),
-            hasher: DefaultHashBuilder::default(),
-            balances: HashMap::with_capacity(capacity.min(BALANCE_CAPACITY_MAX)),
+            balances: Vec::with_capacity(capacity.min(BALANCE_CAPACITY_MAX)),
+            balance_indexes: HashMap::with_capacity(capacity.min(BALANCE_CAPACITY_MAX)),
         }
     }
 
@@ -85,10 +90,7 @@ impl<'a> Decisions<'a> {
         let mut found = found.iter().peekable();
         for (index, transfer) in transfers.iter().enumerate() {
             if index % PRELOAD_LENGTH == 0 {
-                let upcoming = transfers[index..].iter().take(PRELOAD_LENGTH);
-                self.ledger
-                    .accounts
-                    .preload_balances(upcoming.flat_map(|transfer| [transfer.from, transfer.to]));
+                self.prefetch_state(&transfers[index..transfers.len().min(index + PRELOAD_LENGTH)]);
             }
             let applied = found.next_if(|(found_index, _)| *found_index == index);
             let get_attempt = || Attempt { transfer: *transfer, slot: get_slot(index) };
@@ -99,7 +101,7 @@ impl<'a> Decisions<'a> {
                     self.report_unsaved(&get_attempt(), result);
                 }
                 None => match self.find_decided(transfer) {
-                    Some(&first) => self.replay(&get_attempt(), &first),
+                    Some(first) => self.replay(&get_attempt(), &first),
                     None if self.requests.has_batch_tags() => {
                         self.decide_with_claim(&get_attempt(), &mut |decisions| {
                             decide(decisions, index)
@@ -109,6 +111,12 @@ impl<'a> Decisions<'a> {
                 },
             }
         }
+    }
+
+    fn prefetch_state(&self, transfers: &[Transfer]) {
+        transfers.iter().for_each(|transfer| self.records.prefetch(transfer));
+        let accounts = transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
+        self.ledger.accounts.preload_balances(accounts);
     }
 
     /// Returns what the whole history holds for each transfer that is not new, in index order.
@@ -135,12 +143,11 @@ impl<'a> Decisions<'a> {
         let Some(tag) = self.requests.get_batch_tag(attempt.slot) else { return decide(self) };
         match self.claims.check_payee(self.ledger, &tag, attempt.transfer.to) {
             Ok(is_first) => {
-                let index = self.records.len();
+                let index = self.records.get_records().get_length();
                 decide(self);
-                let is_debit =
-                    |record: &&Record| matches!(record.kind, RecordKind::Local | RecordKind::Debit);
-                if let Some(record) = self.records.get(index).filter(is_debit) {
-                    self.claims.add_debit(&tag, record, is_first);
+                let records = self.records.get_records();
+                if let Some(RecordKind::Local | RecordKind::Debit) = records.kind.get(index) {
+                    self.claims.add_debit(&tag, &records.get_record(index), is_first);
                 }
             }
             Err(reason) => {
@@ -149,13 +156,9 @@ impl<'a> Decisions<'a> {
         }
     }
 
-    #[inline]
-    fn find_decided(&self, transfer: &Transfer) -> Option<&Record> {
-        let key = (transfer.from, transfer.id);
-        let index = self
-            .record_indexes
-            .find(hash_key(&self.hasher, key), |&index| get_key(&self.records, index) == key)?;
-        Some(&self.records[*index as usize])
+    #[inline(always)]
+    fn find_decided(&self, transfer: &Transfer) -> Option<Record> {
+        Some(self.records.get_records().get_record(self.records.find_index(transfer)?))
     }
 
     fn replay(&mut self, attempt: &Attempt, first: &Record) {
@@ -186,7 +189,7 @@ impl<'a> Decisions<'a> {
                 let message = format!("the history that may hold transfer {id} is unreadable");
                 return Err(RequestError::Unavailable(message));
             }
-            None => self.find_decided(&transfer).copied(),
+            None => self.find_decided(&transfer),
         };
         let kind = RecordKind::Rejected(RejectReason::Cancelled);
         match first {
@@ -218,36 +221,42 @@ impl<'a> Decisions<'a> {
         }
     }
 
-    /// Returns what the payer, who must exist, has left after `transfer.amount`.
-    #[inline]
-    pub fn get_remaining_balance(&mut self, transfer: &Transfer) -> Result<Amount, RejectReason> {
+    /// Checks that the payer, who must exist, can pay `transfer.amount`.
+    #[inline(always)]
+    pub fn check_funds(&mut self, transfer: &Transfer) -> Result<Funds, RejectReason> {
         if self.ledger.accounts.is_frozen(transfer.from) {
             return Err(RejectReason::AccountFrozen);
         }
-        let remaining_balance = self.get_balance_mut(transfer.from).checked_sub(transfer.amount);
-        remaining_balance
+        let balance_index = self.load_balance(transfer.from);
+        let remaining_balance = (self.balances[balance_index].checked_sub(transfer.amount))
             .or(is_planted(PlantedBug::Overdraft).then_some(0))
-            .ok_or(RejectReason::InsufficientFunds)
+            .ok_or(RejectReason::InsufficientFunds)?;
+        Ok(Funds { remaining_balance, balance_index })
     }
 
-    #[inline]
-    fn get_balance_mut(&mut self, account: AccountId) -> &mut Amount {
-        self.balances.entry(account).or_insert_with(|| {
-            self.ledger.accounts.get_balance(account).expect("the account was validated")
+    /// Returns the index of `account` in `balances`.
+    #[inline(always)]
+    fn load_balance(&mut self, account: AccountId) -> usize {
+        *self.balance_indexes.entry(account).or_insert_with(|| {
+            let balance = self.ledger.accounts.get_balance(account);
+            self.balances.push(balance.expect("the account was validated"));
+            self.balances.len() - 1
         })
+    }
+
+    fn add_to_balance(&mut self, account: AccountId, amount: Amount) {
+        let index = self.load_balance(account);
+        self.balances[index] += amount;
     }
 
     #[inline]
     pub fn decide_local(&mut self, attempt: &Attempt) {
         let transfer = &attempt.transfer;
         let payee = self.ledger.accounts.get_balance(transfer.to);
-        match payee
-            .ok_or(RejectReason::UnknownAccount)
-            .and_then(|_| self.get_remaining_balance(transfer))
-        {
-            Ok(remaining_balance) => {
-                *self.get_balance_mut(transfer.from) = remaining_balance;
-                *self.get_balance_mut(transfer.to) += transfer.amount;
+        match payee.ok_or(RejectReason::UnknownAccount).and_then(|_| self.check_funds(transfer)) {
+            Ok(Funds { remaining_balance, balance_index }) => {
+                self.balances[balance_index] = remaining_balance;
+                self.add_to_balance(transfer.to, transfer.amount);
                 self.push_record(transfer, RecordKind::Local, 0, 0);
                 let result = TransferResult::Credited { fee: 0, sequence: None, replayed: false };
                 self.report_unsaved(attempt, result);
@@ -256,24 +265,24 @@ impl<'a> Decisions<'a> {
         }
     }
 
-    /// Debits a cross-shard transfer. `remaining_balance` is from [`Self::get_remaining_balance`].
-    #[inline]
+    /// Debits a cross-shard transfer.
+    #[inline(always)]
     pub fn save(
         &mut self,
         attempt: &Attempt,
         destination: ShardId,
         sequence: u64,
         fee: Amount,
-        remaining_balance: Amount,
+        Funds { remaining_balance, balance_index }: Funds,
     ) {
         let transfer = &attempt.transfer;
         assert!(fee <= transfer.max_fee.min(remaining_balance), "fee {fee} for {transfer:?}");
         let is_overcharged =
             is_planted(PlantedBug::FeeAboveMax) && transfer.max_fee < remaining_balance;
         let fee = if is_overcharged { transfer.max_fee + 1 } else { fee };
-        *self.get_balance_mut(transfer.from) = remaining_balance - fee;
+        self.balances[balance_index] = remaining_balance - fee;
         if fee > 0 {
-            *self.get_balance_mut(get_fee_account(self.ledger.shard)) += fee;
+            self.add_to_balance(get_fee_account(self.ledger.shard), fee);
         }
         self.push_record(transfer, RecordKind::Debit, fee, sequence);
         let result = TransferResult::Saved { fee, sequence, replayed: false };
@@ -314,22 +323,7 @@ impl<'a> Decisions<'a> {
     ) -> Record {
         let Transfer { id, from, to, amount, .. } = *transfer;
         let record = Record { kind, id, from, to, amount, fee, sequence };
-        let hash = |key| hash_key(&self.hasher, key);
-        self.record_indexes.insert_unique(hash((from, id)), self.records.len() as u32, |&index| {
-            hash(get_key(&self.records, index))
-        });
         self.records.push(record);
         record
     }
-}
-
-#[inline]
-fn get_key(records: &[Record], index: u32) -> (AccountId, TransferId) {
-    let record = &records[index as usize];
-    (record.from, record.id)
-}
-
-#[inline]
-fn hash_key(hasher: &DefaultHashBuilder, (from, id): (AccountId, TransferId)) -> u64 {
-    hasher.hash_one((from, id.as_u128()))
 }

@@ -5,6 +5,7 @@ mod claims;
 mod comparison;
 mod congestion;
 mod decisions;
+mod entry_ids;
 mod entry_limit;
 mod fair_share;
 mod ids;
@@ -412,7 +413,7 @@ impl Leader {
         ledger: &Ledger,
         ids: &mut dyn IdIndex,
         header: &mut Header,
-    ) -> Vec<Record> {
+    ) -> RecordBatch {
         let transfer_count =
             if self.options.seal_only { usize::MAX } else { self.entry_limit.get_transfer_count() };
         let intake = self.intake.take_prefix(transfer_count);
@@ -473,7 +474,7 @@ impl Leader {
         self.sender.finish_entry(&mut decisions, self.is_disk_full, header);
         decisions.claims.prepend_updates(&mut header.account_updates);
         payroll::plan_expiry(ledger, header);
-        decisions.records
+        decisions.records.into_records()
     }
 
     /// Releases the replies and messages of the entry that was just applied to `ledger`.

@@ -27,7 +27,7 @@ pub struct OpenRequests {
 }
 
 /// One transfer of one open request. One word, so that a watcher is passed in registers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Slot(u64);
 
 impl Slot {

@@ -135,7 +135,7 @@ impl Sender {
     }
 
     /// Decides a valid cross-shard attempt, or makes it wait.
-    #[inline]
+    #[inline(always)]
     pub fn offer(&mut self, decisions: &mut Decisions, peer: ShardId, attempt: &Attempt) {
         self.changed.insert(peer);
         let link = &mut self.links[peer as usize];

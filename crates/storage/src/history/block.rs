@@ -15,12 +15,15 @@ use bursa_protocol::{
     AccountId, Event, Record, RecordBatch, RecordKind, SHARD_COUNT_MAX, Stamp, TransferId,
     is_system_account,
 };
+use prefetch_index::prefetch_index;
 
 use super::selector::Selector;
-use super::sequences::SequenceTracker;
+use super::sequences::{SequenceTracker, locate_sequence};
 
 /// Starts a paired block. A plain one starts with the lowest code of its kinds.
 const PAIRED_MARKER: u8 = 0x7F;
+
+const CACHE_LINE_BYTES: usize = 64;
 
 /// The block that events are appended to.
 #[derive(Clone, Debug)]
@@ -113,7 +116,7 @@ impl OpenBlock {
         let mut writer = ColumnWriter::new(&mut output);
         writer.write_column(kind.iter().map(|kind| kind.to_code()));
         for values in [id_high, id_low, &from, &to, amount, fee, sequences] {
-            writer.write_column(values.iter().copied());
+            writer.write_slice(values);
         }
         self.positions.encode(&mut writer);
         SealedBlock { first_index: self.positions.first_index, length, bytes: output.into() }
@@ -147,6 +150,13 @@ fn swap_credit_accounts(kinds: &[RecordKind], from: &mut [AccountId], to: &mut [
 }
 
 impl SealedBlock {
+    /// Parsing follows a chain of column headers, each of which would be a cache miss in turn.
+    pub fn prefetch(&self) {
+        for offset in (0..self.bytes.len()).step_by(CACHE_LINE_BYTES) {
+            prefetch_index(&self.bytes, offset);
+        }
+    }
+
     pub fn parse(&self) -> EncodedBlock<'_> {
         EncodedBlock::take(&mut &self.bytes[..], self.first_index, self.length)
             .expect("this process encoded the block")
@@ -207,6 +217,28 @@ impl<'a> EncodedBlock<'a> {
             .filter(move |event| selector.is_match(&event.record))
     }
 
+    /// Returns the first event that settles `(from, id)`. Derives only that event's sequence.
+    pub fn find_settling_event(&self, from: AccountId, id: TransferId) -> Option<Event> {
+        let (selector, id_low) = (Selector::Transfer { from, id }, id.as_u64_pair().1);
+        let mut values = Vec::new();
+        self.id_low.unpack(0..self.length, &mut values);
+        let offset = (0..self.length).zip(&values).position(|(offset, &value)| {
+            value == id_low && selector.is_match(&self.get_record_with_sequence(offset, 0))
+        })?;
+        let sequence = match &self.pairing {
+            Some(pairing) => {
+                let mut kinds = Vec::new();
+                self.kind.unpack(0..offset + 1, &mut kinds, &mut values);
+                self.to.unpack(0..offset + 1, &mut values);
+                let location = locate_sequence(pairing.shard_count, &kinds, &mut values);
+                location
+                    .map_or(0, |(pair, distance)| self.sequence.get(pair).wrapping_add(distance))
+            }
+            None => self.sequence.get(offset),
+        };
+        Some(self.positions.get_event(offset, self.get_record_with_sequence(offset, sequence)))
+    }
+
     /// Rules out most records from one or two columns.
     #[inline]
     fn can_match(&self, offset: usize, selector: Selector) -> bool {
@@ -220,11 +252,17 @@ impl<'a> EncodedBlock<'a> {
     }
 
     fn get_record(&self, offset: usize) -> Record {
-        let (kind, from, to) = (self.kind.get(offset), self.from.get(offset), self.to.get(offset));
-        let ((from, to), sequence) = match &self.pairing {
-            Some(pairing) => (swap_if_credit(kind, from, to), self.get_sequences(pairing)[offset]),
-            None => ((from, to), self.sequence.get(offset)),
+        let sequence = match &self.pairing {
+            Some(pairing) => self.get_sequences(pairing)[offset],
+            None => self.sequence.get(offset),
         };
+        self.get_record_with_sequence(offset, sequence)
+    }
+
+    fn get_record_with_sequence(&self, offset: usize, sequence: u64) -> Record {
+        let (kind, from, to) = (self.kind.get(offset), self.from.get(offset), self.to.get(offset));
+        let (from, to) =
+            if self.pairing.is_some() { swap_if_credit(kind, from, to) } else { (from, to) };
         let id = TransferId::from_u64_pair(self.id_high.get(offset), self.id_low.get(offset));
         let (amount, fee) = (self.amount.get(offset), self.fee.get(offset));
         Record { kind, id, from, to, amount, fee, sequence }

@@ -1,5 +1,7 @@
 //! What the indexes are keyed by. The hash functions are part of the segment format.
 
+use std::borrow::Cow;
+
 use bursa_protocol::{AccountId, Record, ShardId, TransferId};
 use serde::{Deserialize, Serialize};
 
@@ -134,11 +136,11 @@ impl IdRange {
     }
 
     /// Returns the probes in this range, in their order.
-    pub fn select(&self, probes: &[Probe]) -> Vec<Probe> {
+    pub fn select<'a>(&self, probes: &'a [Probe]) -> Cow<'a, [Probe]> {
         // A batch is mostly all inside or all outside, which counting finds without branching.
         match probes.iter().filter(|probe| self.contains(probe.key)).count() {
-            0 => Vec::new(),
-            count if count == probes.len() => probes.to_vec(),
+            0 => Cow::default(),
+            count if count == probes.len() => probes.into(),
             _ => probes.iter().copied().filter(|probe| self.contains(probe.key)).collect(),
         }
     }

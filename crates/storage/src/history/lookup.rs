@@ -10,7 +10,6 @@ use super::block::{EncodedBlock, SealedBlock};
 use super::ids::{MergedView, WrittenTables};
 use super::key::{IdRange, Probe};
 use super::segment::{IndexKind, SegmentReader, visit_blocks};
-use super::selector::Selector;
 use super::{HistoryCache, HistoryView};
 use crate::{Archive, StorageError};
 
@@ -104,7 +103,7 @@ impl IdSearcher {
         let mut search =
             Search { view, page_read_count: 0, page_read_limit, ids, candidates, matches };
         let probes = Probe::create_batch(ids.iter().copied());
-        let ordered = self.ordered_range.select(&probes);
+        let ordered = self.ordered_range.select(&probes).into_owned();
         search.add_segments(0..view.get_segment_count(), IndexKind::OrderedIds, ordered);
         self.merged.find_candidates(&probes, &mut search);
 
@@ -263,7 +262,11 @@ pub fn search_blocks(
 ) -> Vec<(usize, Event)> {
     let mut events = Vec::new();
     candidates.sort_unstable_by_key(|(_, block)| block.first_index);
-    for group in candidates.chunk_by(|left, right| left.1.first_index == right.1.first_index) {
+    let groups = candidates.chunk_by(|left, right| left.1.first_index == right.1.first_index);
+    let mut upcoming = groups.clone().map(|group| &group[0].1);
+    upcoming.next().inspect(|block| block.prefetch());
+    for group in groups {
+        upcoming.next().inspect(|block| block.prefetch());
         let block = group[0].1.parse();
         events.extend(
             group.iter().filter_map(|&(index, _)| find_event(&block, index, get_id(index))),
@@ -278,7 +281,7 @@ fn find_event(
     index: usize,
     (from, id): (AccountId, TransferId),
 ) -> Option<(usize, Event)> {
-    Some((index, block.find_events(0, Selector::Transfer { from, id }).next()?))
+    Some((index, block.find_settling_event(from, id)?))
 }
 
 fn keep_first_events(events: &mut Vec<(usize, Event)>) {

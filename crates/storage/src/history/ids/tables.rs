@@ -180,7 +180,12 @@ impl IdTables {
         let written = self.written.get_tables_from(first_segment);
         let first_available = view.get_segment_count() - written.len() as u64;
         assert!(first_available <= first_segment, "segment {first_segment} was not pinned");
-        for segment in written {
+        // Few probes are resends, so one pass leaves few for the range of each older segment.
+        let (older, newest) = written.split_at(written.len().saturating_sub(1));
+        let older_range: IdRange = older.iter().flat_map(|segment| segment.ranges).collect();
+        let older_probes = older_range.select(if older.is_empty() { &[] } else { probes });
+        let searches = older.iter().map(|segment| (segment, &*older_probes));
+        for (segment, probes) in searches.chain(newest.iter().map(|segment| (segment, probes))) {
             let blocks = &segment.blocks.as_ref().expect("a pinned segment has its blocks").value;
             let range = IdRange::from_iter(segment.ranges);
             segment.table.value.find(&range.select(probes), |probe, block| {
