@@ -24,8 +24,9 @@ The last row removes a handshake. Every counter in a message was committed, so i
 old the message is. A contradiction with the local state means that a shard was rewound, or that the
 local leader is deposed and behind. A deposed leader cannot commit the entry that halts the pair.
 
-A resume raises the pair's generation, and the destination adopts the source's position. The
-difference between their cumulative amounts becomes `recovery_adjustment`.
+In 0.1.0 a resume raised the pair's generation, the destination adopted the source's position, and
+the difference between their cumulative amounts became `recovery_adjustment`. That lost money, and
+[reconciliation](reconciliation.md) has replaced it, with the mark that is described below.
 
 ## Bugs
 

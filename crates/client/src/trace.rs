@@ -33,7 +33,7 @@ pub enum TraceStage {
         receipts_ahead: u64,
         blocks_left_max: u64,
     },
-    /// The pair is halted until an operator resumes it.
+    /// The pair is halted until its rewound shard has reconciled.
     PairHalted,
     /// The destination has no reachable leader.
     DestinationUnavailable,

@@ -126,6 +126,13 @@ impl Posting {
 }
 
 impl Record {
+    /// Whether the record refuses its id. A later record of that id takes precedence: it is a debit
+    /// that the shard had lost when it refused, and that a recovery has restored.
+    #[inline]
+    pub const fn is_rejection(&self) -> bool {
+        matches!(self.kind, RecordKind::Rejected(_))
+    }
+
     /// Returns a record without an id or an amount.
     pub const fn new(kind: RecordKind, from: AccountId, to: AccountId) -> Self {
         Self { kind, id: TransferId::nil(), from, to, amount: 0, fee: 0, sequence: 0 }
@@ -156,22 +163,6 @@ impl Record {
     ) -> impl Iterator<Item = Posting> + use<> {
         let postings = self.get_postings(shard).into_iter().flatten();
         postings.filter(move |posting| posting.account == account)
-    }
-
-    /// Returns the account of this shard that the record takes `amount + fee` from.
-    pub const fn get_debited_account(&self) -> Option<AccountId> {
-        match self.kind {
-            RecordKind::Local | RecordKind::Debit => Some(self.from),
-            _ => None,
-        }
-    }
-
-    /// Returns the account of this shard that the record adds `amount` to.
-    pub const fn get_credited_account(&self) -> Option<AccountId> {
-        match self.kind {
-            RecordKind::Local | RecordKind::Credit | RecordKind::Shortfall => Some(self.to),
-            _ => None,
-        }
     }
 }
 

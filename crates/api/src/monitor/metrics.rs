@@ -92,7 +92,7 @@ const SHARD_METRICS: &[Metric<ShardSummary>] = &[
     ("shard_delay_bound_blocks", Gauge, "The most blocks from a receipt's arrival to its credit.", |shard| shard.delay_bound_blocks as f64),
     ("shard_base_fee", Gauge, "Base fee in minor units.", |shard| shard.base_fee as f64),
     ("shard_fee_balance", Gauge, "Collected fees in minor units.", |shard| shard.fee_balance as f64),
-    ("shard_halted_pairs", Gauge, "Pairs that wait for an operator.", |shard| shard.halted_pair_count.into()),
+    ("shard_halted_pairs", Gauge, "Pairs that wait for a reconciliation.", |shard| shard.halted_pair_count.into()),
     ("shard_local_transfers", Counter, "Transfers within the shard.", |shard| shard.local_count as f64),
     ("shard_debits", Counter, "Cross-shard transfers saved.", |shard| shard.debit_count as f64),
     ("shard_credits", Counter, "Cross-shard transfers credited.", |shard| shard.credit_count as f64),

@@ -57,6 +57,8 @@ impl Checker {
             self.recovery = Some(Box::new(RecoveryChecker::new(&self.model)));
             cluster.get_node_ids().try_for_each(|node| self.observe_node(cluster, node))?;
         }
+        // The version of a map that no disk keeps can be used again. The others are observed anew.
+        self.maps.clear();
         let recovery = self.recovery.as_mut().expect("it was just created");
         recovery.durable_events.remove(&shard);
         for trace in recovery.replicas.values_mut() {

@@ -29,8 +29,10 @@ impl Harness {
 
     /// Whether `shard` has no leader, or has stopped on a rewind.
     pub fn needs_recovery(&self, shard: ShardId) -> bool {
-        let leader = self.cluster.find_leader(shard).and_then(|node| self.cluster.get_node(node));
-        let phase = leader.and_then(|node| Some(node.get_ledger(shard)?.get_recovery_phase()));
+        let Some(leader) = self.cluster.find_leader(shard) else { return true };
+        // The status also covers a ledger that is in a job.
+        let replica = self.get_replicas(shard).into_iter().find(|&(node, _)| node == leader);
+        let phase = replica.and_then(|(_, replica)| Some(replica.summary?.recovery.phase));
         matches!(phase, None | Some(RecoveryPhase::Rewound { .. }))
     }
 

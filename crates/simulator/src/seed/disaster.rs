@@ -26,6 +26,14 @@ struct ClusterImage {
     disks: BTreeMap<NodeId, DiskImage>,
 }
 
+impl ClusterImage {
+    /// A node that was added later has no image.
+    fn select_nodes(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+        nodes.retain(|node| self.disks.contains_key(node));
+        nodes
+    }
+}
+
 impl SeedRun {
     pub(super) fn run_disaster(&mut self) -> Verdict {
         self.load.start_creating_customers();
@@ -96,7 +104,7 @@ impl SeedRun {
     fn restore_files(&mut self, image: &ClusterImage) -> Verdict {
         let nodes = match self.rng.random_ratio(1, 3) {
             true => image.disks.keys().copied().collect(),
-            false => self.draw_replica_nodes(),
+            false => image.select_nodes(self.draw_replica_nodes()),
         };
         self.expect_loss_on(&nodes, 1, Loss::Noticed)?;
         let cluster = &mut self.harness.cluster;
@@ -119,7 +127,7 @@ impl SeedRun {
         if self.harness.cluster.get_map().version != image.map.version {
             return Ok(());
         }
-        let nodes = self.draw_replica_nodes();
+        let nodes = image.select_nodes(self.draw_replica_nodes());
         self.expect_loss_on(&nodes, 1, Loss::Unnoticed)?;
         let cluster = &mut self.harness.cluster;
         cluster.counters.add("faults/block-level rollback of a shard", 1);
