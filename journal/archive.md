@@ -35,6 +35,9 @@ threads. The simulator found the two reads that had been left out, since a recov
 At first a failed read was `Unavailable`, which clients resend until their timeout. A gateway holds 512 KB per waiting page, and each resend moves its
 leader hint, so an outage would have slowed other callers. It is now an error that is not resent.
 
+Wrong guess: that an id which is found in one segment needs no other. After an unnoticed rollback it can have a rejection and then a restored debit,
+and the first is the answer. With the first in the archive, seeds 14628 and 21472 got the second. A debit now decides only once every other candidate is read.
+
 ## Measurements
 
 All on a machine with a load average of 44 to 61 on 32 cores, in the dev profile, so they are indicative only.

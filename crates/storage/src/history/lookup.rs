@@ -1,10 +1,10 @@
 //! Looks ids up in the written segments. It reads the disk, so it belongs in a job.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use bursa_protocol::{AccountId, Event, TransferId};
+use bursa_protocol::{AccountId, Event, RecordKind, TransferId};
 
 use super::block::{EncodedBlock, SealedBlock};
 use super::ids::{MergedView, WrittenTables};
@@ -132,6 +132,9 @@ impl IdSearcher {
         let IdMatches { events, failures, deferred } = &mut matches;
         events.extend(search_blocks(in_memory, |index| ids[index]));
         keep_first_events(events);
+        let unsearched = failures.iter().flat_map(|(_, indexes)| indexes).chain(&*deferred);
+        let unsearched: BTreeSet<usize> = unsearched.copied().collect();
+        events.retain(|(index, event)| is_certainly_first(event) || !unsearched.contains(index));
         for indexes in failures.iter_mut().map(|(_, indexes)| indexes).chain([deferred]) {
             indexes.retain(|index| events.binary_search_by_key(index, |found| found.0).is_err());
         }
@@ -154,7 +157,7 @@ impl IdLookup {
         {
             events[index] = Some(event);
         }
-        let is_undecided = |&index: &usize| events[index].is_none();
+        let is_undecided = |&index: &usize| !events[index].as_ref().is_some_and(is_certainly_first);
         let failure = failures.into_iter().find(|(_, indexes)| indexes.iter().any(is_undecided));
         failure.map_or(Ok(events), |(error, _)| Err(error))
     }
@@ -282,6 +285,12 @@ fn find_event(
     (from, id): (AccountId, TransferId),
 ) -> Option<(usize, Event)> {
     Some((index, block.find_settling_event(from, id)?))
+}
+
+/// A recovery restores a debit even if its id was settled again meanwhile, and the first event stays
+/// the answer. So a debit decides nothing while another segment that may have its id is unread.
+fn is_certainly_first(event: &Event) -> bool {
+    event.record.kind != RecordKind::Debit
 }
 
 fn keep_first_events(events: &mut Vec<(usize, Event)>) {

@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use bursa_protocol::{AccountId, Transfer, TransferId};
-use bursa_storage::{CopyMode, Disk, IdMatches, parse_id_index_name, read_file, write_file};
+use bursa_protocol::{AccountId, Record, RecordKind, Transfer, TransferId};
+use bursa_storage::{
+    CopyMode, Disk, IdMatches, get_segment_name, parse_id_index_name, read_file, write_file,
+};
 use rand::Rng;
 
 use crate::history_model::{HistoryModel, SHARD};
@@ -229,6 +231,22 @@ fn runs_of_the_same_names_and_sizes_from_other_contents_change_no_answer() {
     model.restore(&model.encode_snapshot()).unwrap();
     model.run_index_jobs(1).unwrap();
     assert_eq!(get_failed_indexes(&search_written_ids(&mut model)), BTreeSet::new());
+}
+
+#[test]
+fn a_restored_debit_does_not_answer_for_an_earlier_event_that_is_unreadable() {
+    let mut model = create_indexed_model(100, 0, 500);
+    let first = model.events[0];
+    let debit = Record { kind: RecordKind::Debit, ..first.record };
+    model.history.append(first.stamp, &debit.into());
+    let look_up = |model: &mut HistoryModel| model.history.plan_lookup(1, vec![debit.id]).run();
+    assert_eq!(look_up(&mut model).unwrap(), [Some(first)]);
+
+    model.disk.remove_file(&get_segment_name(SHARD, 0)).unwrap();
+    assert!(look_up(&mut model).is_err(), "the debit is in memory");
+    append_random_ids(&mut model, 500);
+    let matches = model.history.get_id_searcher().find_ids(&[(1, debit.id)]);
+    assert_eq!((get_failed_indexes(&matches), matches.events), ([0].into(), Vec::new()));
 }
 
 #[test]
