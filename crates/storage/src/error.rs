@@ -1,15 +1,15 @@
 use std::fmt::Display;
 use std::io;
 
-use crate::FORMAT_VERSION;
-
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("file {file} is damaged: {detail}")]
     Damaged { file: String, detail: String },
-    #[error("file {file} has format {version}, but this build reads format {FORMAT_VERSION}")]
+    #[error(
+        "file {file} has format {version}, which this build does not read; a later version may have written it"
+    )]
     UnsupportedVersion { file: String, version: u32 },
     /// The call needs the archive, and its view has none.
     #[error("this part of the history is in the archive, which is not available")]
@@ -64,8 +64,8 @@ impl StorageError {
         }
     }
 
-    pub(crate) fn check_version(file: &str, version: u32) -> Result<(), Self> {
-        if version != FORMAT_VERSION {
+    pub(crate) fn check_version(file: &str, version: u32, newest: u32) -> Result<(), Self> {
+        if !(1..=newest).contains(&version) {
             return Err(Self::UnsupportedVersion { file: file.to_owned(), version });
         }
         Ok(())

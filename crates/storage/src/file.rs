@@ -67,7 +67,7 @@ pub fn read_file(disk: &dyn Disk, name: &str) -> Result<Vec<u8>, StorageError> {
     let header = Checksummed::<FileHeader>::decode(bytes)
         .filter(|header| header.magic == MAGIC)
         .ok_or_else(|| StorageError::damaged(name, "the header fails its checksum"))?;
-    StorageError::check_version(name, header.version.get())?;
+    StorageError::check_version(name, header.version.get(), FORMAT_VERSION)?;
 
     let (payload, padding) = bytes[PAYLOAD_OFFSET..]
         .split_at_checked(header.payload_length.get() as usize)

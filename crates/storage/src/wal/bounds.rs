@@ -11,11 +11,16 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 use crate::checksum::Checksummed;
 use crate::disk::AlignedBuffer;
 use crate::file::replace_file;
-use crate::{BLOCK_BYTES, Disk, DiskFile, FORMAT_VERSION, OpenMode, StorageError};
+use crate::{BLOCK_BYTES, Disk, DiskFile, OpenMode, StorageError};
 
 pub const BOUNDS_FILE: &str = "wal-bounds";
 
 const MAGIC: [u8; 4] = *b"BRSW";
+
+/// The format of the whole state directory. A node reads this file before it changes any other, so
+/// a build that does not know the version stops there. The file's own layout is that of format 1.
+const STATE_VERSION: u32 = 2;
+
 const COPY_BYTES: usize = BLOCK_BYTES / 2;
 const END_SLOTS: [usize; 2] = [0, 1];
 const START_SLOTS: [usize; 2] = [2, 3];
@@ -37,7 +42,7 @@ pub struct Bounds {
     pub has_lost_slot: bool,
 }
 
-#[derive(FromBytes, IntoBytes, Immutable, Unaligned)]
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, Unaligned)]
 #[repr(C)]
 struct SlotCopy {
     magic: [u8; 4],
@@ -59,11 +64,14 @@ impl BoundsFile {
         let length = (SLOT_COUNT * BLOCK_BYTES) as u64;
         let bytes = buffer.read_prefix(&*file, BOUNDS_FILE, length)?;
         let mut slots = [[None; 2]; SLOT_COUNT];
+        let mut is_upgraded = false;
         for (position, copy) in slots.as_flattened_mut().iter_mut().zip(bytes.chunks(COPY_BYTES)) {
-            *position = decode_copy(copy)?;
+            let copy = decode_copy(copy)?;
+            *position = copy.map(|copy| copy.position.get());
+            is_upgraded |= copy.is_some_and(|copy| copy.version == STATE_VERSION);
         }
 
-        let bounds_file = Self { file, buffer, slots };
+        let mut bounds_file = Self { file, buffer, slots };
         let get_bound = |slots: [usize; 2]| {
             let [first, second] = slots.map(|slot| bounds_file.get_position(slot));
             first.max(second).ok_or_else(|| {
@@ -75,6 +83,11 @@ impl BoundsFile {
             end: get_bound(END_SLOTS)?,
             has_lost_slot: END_SLOTS.iter().any(|&slot| bounds_file.get_position(slot).is_none()),
         };
+        if !is_upgraded {
+            for slot in bounds_file.sort_slots(START_SLOTS) {
+                bounds_file.write_slot(slot, bounds.start)?;
+            }
+        }
         Ok((bounds_file, bounds))
     }
 
@@ -123,7 +136,7 @@ impl BoundsFile {
 }
 
 fn encode_slot(position: u64) -> [u8; BLOCK_BYTES] {
-    let copy = SlotCopy { magic: MAGIC, version: FORMAT_VERSION.into(), position: position.into() };
+    let copy = SlotCopy { magic: MAGIC, version: STATE_VERSION.into(), position: position.into() };
     let copy = Checksummed::new(copy);
     let mut slot = [0; BLOCK_BYTES];
     for bytes in slot.chunks_mut(COPY_BYTES) {
@@ -132,11 +145,11 @@ fn encode_slot(position: u64) -> [u8; BLOCK_BYTES] {
     slot
 }
 
-fn decode_copy(bytes: &[u8]) -> Result<Option<u64>, StorageError> {
+fn decode_copy(bytes: &[u8]) -> Result<Option<SlotCopy>, StorageError> {
     let Some(copy) = Checksummed::<SlotCopy>::decode(bytes).filter(|copy| copy.magic == MAGIC)
     else {
         return Ok(None);
     };
-    StorageError::check_version(BOUNDS_FILE, copy.version.get())?;
-    Ok(Some(copy.position.get()))
+    StorageError::check_version(BOUNDS_FILE, copy.version.get(), STATE_VERSION)?;
+    Ok(Some(copy))
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bursa_protocol::{Record, RecordKind, Stamp, TransferId};
 use bursa_storage::{
-    Disk, History, HistoryCache, HistoryOptions, MemoryDisk, OpenMode, Wal, WalOptions, WalRecord,
+    BLOCK_BYTES, Disk, History, HistoryCache, HistoryOptions, MemoryDisk, OpenMode, StorageError,
+    Wal, WalOptions, WalRecord,
 };
 
 fn compute_checksums(disk: &dyn Disk) -> Vec<(String, u32)> {
@@ -29,8 +30,39 @@ fn the_wal_format_is_unchanged() {
     let disk = Arc::new(MemoryDisk::new());
     let mut wal = Wal::create(disk.clone(), WalOptions { file_bytes: 8192 }).unwrap();
     wal.append(&[WalRecord { group: 7, header: vec![1, 2], body: vec![3; 100].into() }]).unwrap();
+    set_state_version(&disk, 1);
     let expected = [("wal-000000", 2769837457), ("wal-000001", 0), ("wal-bounds", 146583314)];
     assert_eq!(compute_checksums(&*disk), expected.map(|(name, sum)| (name.to_owned(), sum)));
+}
+
+/// Rewrites each copy in `wal-bounds` with `version`. Returns the highest version before that.
+fn set_state_version(disk: &MemoryDisk, version: u8) -> u8 {
+    let mut previous_version = 0;
+    let rewrite_copies = |bytes: &mut [u8]| {
+        for copy in bytes.chunks_mut(BLOCK_BYTES / 2) {
+            previous_version = previous_version.max(std::mem::replace(&mut copy[4], version));
+            let checksum = crc32fast::hash(&copy[..16]);
+            copy[16..20].copy_from_slice(&checksum.to_le_bytes());
+        }
+    };
+    disk.corrupt_file("wal-bounds", rewrite_copies).unwrap();
+    previous_version
+}
+
+#[test]
+fn opening_a_wal_raises_an_earlier_state_version_and_refuses_a_later_one() {
+    let disk = Arc::new(MemoryDisk::new());
+    let options = WalOptions { file_bytes: 8192 };
+    let mut wal = Wal::create(disk.clone(), options).unwrap();
+    wal.append(&[WalRecord { group: 7, header: vec![1], body: vec![3; 100].into() }]).unwrap();
+    assert_eq!(set_state_version(&disk, 1), 2);
+    assert_eq!(Wal::open(disk.clone(), options).unwrap().1.records.len(), 1);
+    assert_eq!(set_state_version(&disk, 3), 2);
+
+    let checksums = compute_checksums(&*disk);
+    let error = Wal::open(disk.clone(), options).err().unwrap();
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 3, .. }), "{error}");
+    assert_eq!(compute_checksums(&*disk), checksums);
 }
 
 /// Returns the checksums of the segment and of the snapshot of a history of 1,020 events.
