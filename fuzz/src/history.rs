@@ -38,7 +38,6 @@ pub fn check_operations(history: &mut History) {
     let errors = [
         view.get_events(0, 1000).err(),
         view.get_account_events(1, 3, 1000).err(),
-        view.find_event(records[22].from, records[22].id).err(),
         history.plan_lookup(1, ids.clone()).run().err(),
         run_id_index_jobs(history).err(),
         history.plan_lookup(1, ids).run().err(),

@@ -67,8 +67,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             let statements = measure_ms(&QUIET_ACCOUNTS, |&account| {
                 assert_eq!(view.get_account_events(account, 0, 100).unwrap().len(), samples.len());
             });
-            let lookups = measure_ms(&samples, |record| {
-                assert!(view.find_event(record.from, record.id).unwrap().is_some());
+            let plan_lookup = |record: &Record| {
+                history.plan_lookup(record.from, vec![record.id]).with_archive(archive.clone())
+            };
+            let lookups = measure_ms(&Vec::from_iter(samples.iter().map(plan_lookup)), |lookup| {
+                assert!(lookup.clone().run().unwrap()[0].is_some());
             });
             println!(
                 "{count} segments: statement of {} lines {statements}, id {lookups}, upload {} ns of CPU per event",

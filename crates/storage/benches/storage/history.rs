@@ -157,13 +157,16 @@ pub fn run_ids() {
 
 pub fn run_queries() {
     for random_id_ratio in [0.0, 1.0] {
-        let mut shard = Shard::new(Traffic::new(random_id_ratio, 0.5), 0);
+        let mut shard = Shard::new(Traffic::new(random_id_ratio, 0.5), 16 << 20);
         shard.append_batches(300 * get_batches_per_segment(), None);
         println!("queries, {random_id_ratio} random, 300 segments:");
 
         let view = shard.history.get_view();
         let count_events =
             |account, limit| view.get_account_events(account, 0, limit).unwrap().len();
+        let searcher = shard.history.get_id_searcher();
+        // Only the segments are searched, since an unwritten event needs no disk.
+        shard.samples.truncate(shard.samples.len() - get_batches_per_segment());
         let mut measure = |name: &str, query: &dyn Fn(&Record) -> usize| {
             let (mut cold, mut warm, mut event_count) = (Timer::default(), Timer::default(), 0);
             for _ in 0..20 {
@@ -175,7 +178,7 @@ pub fn run_queries() {
             let (cold, warm) = (cold.format_latency(), warm.format_latency());
             println!("  {name} ({event_count} events): cold {cold}; warm {warm}");
         };
-        measure("id", &|record| view.find_event(record.from, record.id).unwrap().iter().count());
+        measure("id", &|record| searcher.find_ids(&[(record.from, record.id)]).events.len());
         measure("quiet account", &|record| count_events(record.from, PAGE_LENGTH));
         measure("busy account", &|_| count_events(BUSY_ACCOUNT, 100));
         measure("busy account", &|_| count_events(BUSY_ACCOUNT, PAGE_LENGTH));

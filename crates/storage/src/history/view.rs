@@ -5,12 +5,12 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use bursa_protocol::{AccountId, Event, RecordBatch, ShardId, Stamp, TransferId};
+use bursa_protocol::{AccountId, Event, RecordBatch, ShardId, Stamp};
 
 use super::archive::Archive;
 use super::block::{OpenBlock, SealedBlock};
-use super::key::{IdKey, IdRange, hash_account};
-use super::manifest::{Child, SegmentManifest};
+use super::key::{IdRange, hash_account};
+use super::manifest::SegmentManifest;
 use super::segment::{IndexKind, Segment, SegmentReader, Source, search_indexes, visit_blocks};
 use super::selector::Selector;
 use super::{Layout, SegmentInfo};
@@ -113,23 +113,6 @@ impl HistoryView {
         Ok(query.finish(self))
     }
 
-    /// Returns the event that settled the transfer `id` of the payer `from`.
-    pub fn find_event(
-        &self,
-        from: AccountId,
-        id: TransferId,
-    ) -> Result<Option<Event>, StorageError> {
-        let key = IdKey::new(from, id);
-        let query = Query::new(Selector::Transfer { from, id }, 0, 1);
-        let has_id = |child: &Child| {
-            IndexKind::IDS.iter().any(|&kind| child.get_id_range(kind).contains(key))
-        };
-        let events = self.search(query, None, has_id, |segment, kind| {
-            segment.get_index(kind).id_range.contains(key).then_some(key.hash)
-        });
-        Ok(events?.pop())
-    }
-
     /// Returns up to `limit` events at or after `first_index` that changed the balance of
     /// `account`. For the shard's fee account, these include the debits that paid a fee.
     pub fn get_account_events(
@@ -139,59 +122,43 @@ impl HistoryView {
         limit: usize,
     ) -> Result<Vec<Event>, StorageError> {
         let selector = Selector::Account { account, shard: self.shard };
-        self.search(
-            Query::new(selector, first_index, limit),
-            Some(account),
-            |_| true,
-            |segment, kind| {
-                (kind == IndexKind::Accounts).then(|| hash_account(account, segment.number))
-            },
-        )
-    }
-
-    /// Runs `query` on the blocks that are listed under `get_hash` in each index that has one.
-    /// `account` and `is_match` select among the segments that only the manifest's tree describes.
-    fn search(
-        &self,
-        mut query: Query,
-        account: Option<AccountId>,
-        is_match: impl Fn(&Child) -> bool,
-        get_hash: impl Fn(&SegmentInfo, IndexKind) -> Option<u64>,
-    ) -> Result<Vec<Event>, StorageError> {
-        let mut first_segment = self.layout.locate_event(query.first_index).0;
+        let mut query = Query::new(selector, first_index, limit);
+        let mut first_segment = self.layout.locate_event(first_index).0;
         // A query that needs the archive anyway uses the tree for the local segments too.
         if first_segment < self.segments.get_first_resident() {
             let end = self.segments.get_archived_count().min(self.get_segment_count());
-            let mut search = self.search_tree(first_segment..end, account, is_match);
+            let mut search = self.search_tree(first_segment..end, Some(account), |_| true);
             while !query.is_complete()
                 && let Some(batch) = search.read_batch()?
             {
-                self.search_segments(&mut query, &Vec::from_iter(&batch), &get_hash)?;
+                self.search_segments(&mut query, &Vec::from_iter(&batch), account)?;
             }
             first_segment = end;
         }
         let segments: Vec<&SegmentInfo> = (self.get_resident_segments())
             .skip((first_segment - self.segments.get_first_resident()) as usize)
-            .filter(|segment| IndexKind::ALL.iter().any(|&kind| get_hash(segment, kind).is_some()))
             .collect();
         for window in split_windows(&segments, self.get_first_window_length()) {
             if query.is_complete() {
                 break;
             }
-            self.search_segments(&mut query, window, &get_hash)?;
+            self.search_segments(&mut query, window, account)?;
         }
         Ok(query.finish(self))
     }
 
+    /// Runs `query` on the blocks that each segment lists for `account`.
     fn search_segments(
         &self,
         query: &mut Query,
         segments: &[&SegmentInfo],
-        get_hash: impl Fn(&SegmentInfo, IndexKind) -> Option<u64>,
+        account: AccountId,
     ) -> Result<(), StorageError> {
         let readers = segments.iter().map(|segment| self.open_segment(segment));
         let readers = readers.collect::<Result<Vec<_>, _>>()?;
-        let mut blocks = search_indexes(&readers, get_hash)?;
+        let mut blocks = search_indexes(&readers, |segment, kind| {
+            (kind == IndexKind::Accounts).then(|| hash_account(account, segment.number))
+        })?;
         blocks.retain(|(reader, block)| {
             self.layout.get_first_index(reader.info.number, block + 1) > query.first_index
         });

@@ -17,9 +17,9 @@ struct ArchivedModel {
 
 impl ArchivedModel {
     fn new(seed: u64, segment_length: usize) -> Self {
-        let store = MemoryObjectStore::default();
-        Archive::new(Arc::new(store.clone()), 7).write_marker().unwrap();
-        Self { model: HistoryModel::new(seed, segment_length, 0), store }
+        let model = HistoryModel::new(seed, segment_length, 0);
+        Archive::new(Arc::new(model.store.clone()), 7).write_marker().unwrap();
+        Self { store: model.store.clone(), model }
     }
 
     /// Has segments of 10 events, all of them archived and still local.
@@ -104,6 +104,7 @@ proptest! {
 fn a_replica_that_lags_in_its_writes_follows_the_manifest() {
     let mut leader = ArchivedModel::new(0, 10);
     let mut follower = ArchivedModel { store: leader.store.clone(), ..ArchivedModel::new(0, 10) };
+    follower.model.store = leader.store.clone();
     leader.model.append(400);
     follower.model.append(400);
     leader.model.write_segments().unwrap();

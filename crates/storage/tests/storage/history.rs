@@ -203,6 +203,10 @@ fn new_ids_are_checked_without_reading_segments() {
         for file in model.history.get_view().get_segment_files() {
             model.disk.remove_file(&file).unwrap();
         }
+        // Time-ordered ids need no file of the id index either.
+        if unordered_ratio == 0.0 {
+            model.disk.wipe();
+        }
 
         let get_new_transfer =
             |record: Record| Transfer { id: record.id, from: 1000, to: 0, amount: 1, max_fee: 0 };
@@ -248,6 +252,6 @@ fn a_default_segment_on_a_real_disk_takes_under_40_bytes_per_record() {
     history.complete_segment(Some(segment));
 
     let last = records[records.len() - 1];
-    let event = history.get_view().find_event(last.from, last.id).unwrap().unwrap();
+    let event = history.plan_lookup(last.from, vec![last.id]).run().unwrap()[0].unwrap();
     assert_eq!((event.index + 1, event.record), (records.len() as u64, last));
 }

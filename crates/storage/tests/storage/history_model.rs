@@ -8,7 +8,8 @@ use bursa_protocol::{
     get_fee_account, get_shard,
 };
 use bursa_storage::{
-    History, HistoryCache, HistoryOptions, HistoryView, IdMatches, MemoryDisk, StorageError,
+    Archive, History, HistoryCache, HistoryOptions, HistoryView, IdMatches, MemoryDisk,
+    MemoryObjectStore, StorageError,
 };
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -19,6 +20,8 @@ pub const SHARD_COUNT: u32 = 6;
 
 pub struct HistoryModel {
     pub disk: MemoryDisk,
+    /// The archive that lookups read through to.
+    pub store: MemoryObjectStore,
     pub cache: Arc<HistoryCache>,
     pub history: History,
     pub events: Vec<Event>,
@@ -38,6 +41,7 @@ impl HistoryModel {
             History::open(Arc::new(disk.clone()), cache.clone(), SHARD, SHARD_COUNT, options, None);
         Self {
             disk,
+            store: MemoryObjectStore::default(),
             cache,
             history: history.unwrap(),
             events: Vec::new(),
@@ -169,12 +173,15 @@ impl HistoryModel {
         Ok(())
     }
 
-    /// Checks one query of each kind on `view`, which may be older than the history.
+    /// Looks up one id, and checks each other kind of query on `view`, which may be older than the
+    /// history.
     pub fn check_queries(&mut self, view: &HistoryView) -> Result<(), StorageError> {
         let (transfer, account) = (self.create_transfer(), self.choose_account());
-        let events = &self.events[..view.get_event_count() as usize];
-        assert_eq!(view.find_event(transfer.from, transfer.id)?, find_event(events, &transfer));
+        let archive = Arc::new(Archive::new(Arc::new(self.store.clone()), 0));
+        let lookup = self.history.plan_lookup(transfer.from, vec![transfer.id]);
+        assert_eq!(lookup.with_archive(archive).run()?, [find_event(&self.events, &transfer)]);
 
+        let events = &self.events[..view.get_event_count() as usize];
         let first = self.random.random_range(0..events.len() + 2);
         let limit = *[0, 1, 7, 300, usize::MAX].choose(&mut self.random).unwrap();
         let tail = events.iter().copied().skip(first);
