@@ -40,6 +40,8 @@ pub struct Record {
     /// The groups of cases that the load was meant to produce.
     pub case_groups: BTreeSet<CaseGroup>,
     pub rewind: Option<Rewind>,
+    /// Two shards that both answer clients may have had no path between them.
+    pub has_partitions: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use uuid::Uuid;
 
 use crate::cli::Cli;
 use crate::http::HttpClient;
@@ -43,6 +44,7 @@ pub(crate) struct Load<'a> {
     pub history_transfers: usize,
     /// Leaves out tokens and payroll batches, which a rewind may lose.
     pub expects_rewind: bool,
+    pub has_partitions: bool,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -62,6 +64,9 @@ pub struct ExistingOptions {
     /// The shards that will lose a majority and be recovered during the load.
     #[arg(long, value_delimiter = ',')]
     pub rewound_shards: Vec<ShardIndex>,
+    /// The faults include blocked links, so P4 counts from a receipt's arrival and not its save.
+    #[arg(long)]
+    pub partitions: bool,
     #[command(flatten)]
     pub load: LoadOptions,
 }
@@ -75,6 +80,7 @@ pub fn record_existing_cluster(options: &ExistingOptions) -> Result<Record> {
         cli: options.bursa.clone().map(|executable| Cli { executable, config_file }),
         history_transfers: options.history_transfers,
         expects_rewind: !options.rewound_shards.is_empty(),
+        has_partitions: options.partitions,
     };
     record_run(&http, &load, |session, _| {
         let start = session.get_time();
@@ -102,11 +108,7 @@ pub(crate) fn record_run(
         Workload::new(create_accounts(&mut session, &settings)?, settings.receipt_quota);
     workload.payroll = payroll;
     fund_accounts(&mut session, &workload, |index| index != LOW_BALANCE_INDEX)?;
-    while workload.history.len() < load.history_transfers {
-        let batch = workload.build_bulk_batch();
-        workload.history.extend(&batch);
-        send_until_final(&mut session, batch)?;
-    }
+    workload.history = fill_history(&mut session, &workload, load.history_transfers)?;
 
     session.log_message("the load starts");
     let rewind = thread::scope(|scope| {
@@ -150,11 +152,31 @@ pub(crate) fn record_run(
         malformed_replies,
         case_groups,
         rewind,
+        has_partitions: load.has_partitions,
     })
 }
 
+/// Settles at least `transfer_count` new transfers on `HISTORY_SHARD`, and returns them.
+pub(crate) fn fill_history(
+    session: &mut Session,
+    workload: &Workload,
+    transfer_count: usize,
+) -> Result<Vec<Transfer>> {
+    let mut transfers = Vec::new();
+    while transfers.len() < transfer_count {
+        let batch = workload.build_bulk_batch();
+        transfers.extend(&batch);
+        send_until_final(session, batch)?;
+    }
+    Ok(transfers)
+}
+
 /// Waits until every shard has committed a new transfer, and returns how long that took.
-pub(crate) fn wait_for_progress(session: &mut Session, workload: &Workload) -> Result<Duration> {
+pub(crate) fn wait_for_progress(
+    session: &mut Session,
+    workload: &Workload,
+    generate_id: fn() -> Uuid,
+) -> Result<Duration> {
     let start = Instant::now();
     let build_transfer = |accounts: &ShardAccounts| {
         let (from, to) = (accounts[HOT_INDEX], accounts[HOT_INDEX + 1]);

@@ -9,6 +9,7 @@ mod outcomes;
 mod payroll;
 mod receipts;
 mod rewind;
+mod save_delay;
 mod supply;
 #[cfg(test)]
 mod tests;
@@ -33,6 +34,7 @@ pub fn check_record(record: &Record) -> Report {
     payroll::check_payroll(record, &mut report);
     receipts::check_receipts(&history, &mut report);
     delay::check_credit_delay(&history, &mut report);
+    save_delay::check_save_delay(&history, &mut report);
     outcomes::check_outcomes(&history, &mut report);
     supply::check_supply(&history, &mut report);
     linearizability::check_linearizability(&history, &mut report);

@@ -39,10 +39,17 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// Deletes every file of a stopped cluster, and writes a new one from the backup at `url`.
-    pub fn restore_backup(&mut self, url: &str, node_count: usize) -> Result<()> {
+    /// Returns the URL of the directory `name`, for an archive or backups.
+    pub fn create_store(&self, name: &str) -> Result<String> {
+        let directory = self.directory.join(name);
+        fs::create_dir_all(&directory)?;
+        Ok(format!("file://{}", directory.display()))
+    }
+
+    /// Deletes every file of a stopped cluster, and writes a new one with `bursa restore`.
+    pub fn restore_backup(&mut self, arguments: &[&str], node_count: usize) -> Result<()> {
         fs::remove_dir_all(self.directory.join("cluster"))?;
-        self.write_directories(&["restore", url], node_count)
+        self.write_directories(&[&["restore"], arguments].concat(), node_count)
     }
 
     fn write_directories(&mut self, arguments: &[&str], node_count: usize) -> Result<()> {

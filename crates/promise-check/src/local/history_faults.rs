@@ -9,10 +9,14 @@ use rand::seq::IndexedRandom;
 
 use super::injector::{FAULT_DURATION, Injector};
 use super::state::{find_last_offset, flip_bit};
-use crate::workload::HISTORY_SHARD;
+use crate::run::wait_for_progress;
+use crate::workload::{HISTORY_SHARD, generate_ordered_id, generate_random_id};
 
 /// Less than one segment, so that nodes keep no archived history.
-const LOCAL_HISTORY_MIB: &str = "1";
+pub const LOCAL_HISTORY_MIB: &str = "1";
+/// An archived segment's version 7 ids reach up to 10 s past its events, and a new id within that
+/// range needs the archive. After `FAULT_DURATION` of an outage, this skew is past every range.
+const NEW_ID_SKEW_MS: i64 = 9000;
 const FLIPS_PER_FILE: usize = 3;
 /// The id index is derived from the segments, so every replica may lose the same page of it.
 const ID_INDEX_PREFIX: &str = "ids-";
@@ -70,9 +74,7 @@ impl Injector<'_, '_> {
 
     /// Returns once only the archive holds the first segment.
     pub fn enable_archive(&mut self) -> Result<()> {
-        let directory = self.cluster.directory.join("archive");
-        fs::create_dir(&directory)?;
-        let url = format!("file://{}", directory.display());
+        let url = self.cluster.create_store("archive")?;
         let arguments = ["cluster", "set-archive", &url, "--local-history-mib", LOCAL_HISTORY_MIB];
         self.cluster.cli.require_success(&arguments)?;
         let paths: Vec<_> = (self.cluster.list_nodes().into_iter())
@@ -88,7 +90,7 @@ impl Injector<'_, '_> {
         for fault in [ArchiveOutage, RestartDuringArchiveOutage, WipeDuringArchiveOutage] {
             let nodes = self.draw_replicas(HISTORY_SHARD)?;
             self.record_fault(fault, &nodes);
-            // An empty mount point is the harder outage, since a missing object gives no I/O error.
+            // As with a lost mount, objects are missing and no I/O error says why.
             fs::rename(&archive, &hidden_archive)?;
             match fault {
                 RestartDuringArchiveOutage => self.cluster.kill_nodes(&nodes)?,
@@ -100,7 +102,11 @@ impl Injector<'_, '_> {
             }
             self.cluster.start_nodes(&nodes)?;
             thread::sleep(FAULT_DURATION);
-            self.require_progress(nodes[1], FAULT_DURATION)?;
+            self.session.node_index = nodes[1];
+            for generate_id in [generate_random_id, || generate_ordered_id(NEW_ID_SKEW_MS)] {
+                wait_for_progress(self.session, self.workload, generate_id)?;
+            }
+            thread::sleep(FAULT_DURATION);
             // As a mount does, this hides whatever nodes wrote to the path in the meantime.
             if archive.exists() {
                 self.session.log_message("a node has created the archive's directory again");

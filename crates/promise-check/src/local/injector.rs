@@ -13,7 +13,7 @@ use super::cluster::LocalCluster;
 use crate::record::ShardIndex;
 use crate::run::{wait_for_delivery, wait_for_progress};
 use crate::session::{RECOVERY_TIMEOUT, Session};
-use crate::workload::Workload;
+use crate::workload::{Workload, generate_id};
 
 /// Longer than an election, so that the other nodes act on the fault.
 pub const FAULT_DURATION: Duration = Duration::from_millis(1500);
@@ -56,7 +56,7 @@ impl Injector<'_, '_> {
     /// Every shard must commit during the fault, which lasts at least `duration`.
     pub fn require_progress(&mut self, live_node: usize, duration: Duration) -> Result<()> {
         self.session.node_index = live_node;
-        let result = wait_for_progress(self.session, self.workload);
+        let result = wait_for_progress(self.session, self.workload, generate_id);
         self.cluster.check_processes()?;
         thread::sleep(duration.saturating_sub(result?));
         Ok(())

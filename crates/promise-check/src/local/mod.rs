@@ -17,12 +17,10 @@ use crate::check::{Report, check_record};
 use crate::http::HttpClient;
 use crate::record::Rewind;
 use crate::run::{Load, LoadOptions, record_run};
+use crate::workload::SEGMENT_LENGTH;
 use cluster::LocalCluster;
 use injector::Injector;
 pub use state::CopyTool;
-
-/// Fills at least two segments of 131,072 events.
-const HISTORY_TRANSFERS: usize = 270_000;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct LocalOptions {
@@ -30,7 +28,7 @@ pub struct LocalOptions {
     #[arg(long, default_value = "bursa")]
     pub bursa: PathBuf,
     /// Each runs on a new cluster.
-    #[arg(long, value_delimiter = ',', default_value = "nodes,history,rewinds")]
+    #[arg(long, value_delimiter = ',', default_value = "nodes,history,rewinds,archived-rewinds")]
     pub scenarios: Vec<Scenario>,
     /// The ways in which `state/` is restored from a copy.
     #[arg(
@@ -57,6 +55,18 @@ pub enum Scenario {
     History,
     /// The loss or restore of a majority, and the restore of a backup.
     Rewinds,
+    /// The same with an archive, where each rewind loses an archived segment.
+    ArchivedRewinds,
+}
+
+impl Scenario {
+    fn get_history_transfers(self) -> usize {
+        match self {
+            Self::Nodes | Self::Rewinds => 0,
+            Self::History => 2 * SEGMENT_LENGTH,
+            Self::ArchivedRewinds => SEGMENT_LENGTH,
+        }
+    }
 }
 
 /// Unless a scenario passes, the nodes' directories, their logs and the record are kept.
@@ -91,7 +101,7 @@ fn run_scenario(scenario: Scenario, options: &LocalOptions, directory: &Path) ->
             Ok(None)
         })?,
         // A record holds one rewind. The cluster stays, so later ones recover recovered shards.
-        Scenario::Rewinds => {
+        Scenario::Rewinds | Scenario::ArchivedRewinds => {
             for disaster in rewinds::SCHEDULE.repeat(options.rounds) {
                 runner.check_run(|injector| injector.rewind_shards(disaster, options).map(Some))?;
                 if !runner.report.violations.is_empty() {
@@ -122,8 +132,9 @@ impl Runner<'_> {
         let load = Load {
             options: &options.load,
             cli: Some(cluster.cli.clone()),
-            history_transfers: if *scenario == Scenario::History { HISTORY_TRANSFERS } else { 0 },
-            expects_rewind: *scenario == Scenario::Rewinds,
+            history_transfers: scenario.get_history_transfers(),
+            expects_rewind: matches!(scenario, Scenario::Rewinds | Scenario::ArchivedRewinds),
+            has_partitions: false,
         };
         let record = record_run(&http, &load, |session, workload| {
             let mut injector = Injector { cluster, session, workload, rng };

@@ -6,6 +6,8 @@ use super::{Client, Workload, generate_id};
 use crate::record::{ShardIndex, Transfer};
 
 pub const HISTORY_SHARD: ShardIndex = 0;
+/// The events in one segment of history.
+pub const SEGMENT_LENGTH: usize = 131_072;
 const BULK_BATCH_SIZE: usize = 1000;
 const RESEND_BATCH_SIZE: usize = 16;
 

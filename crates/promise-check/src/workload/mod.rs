@@ -17,7 +17,7 @@ use uuid::Uuid;
 
 use crate::record::{AccountId, Amount, ISSUER, Outcome, ShardIndex, Transfer, UNKNOWN_ACCOUNT};
 use crate::session::{DEFAULT_REQUEST_TIMEOUT, EventCursor, Session};
-pub use history::HISTORY_SHARD;
+pub use history::{HISTORY_SHARD, SEGMENT_LENGTH};
 pub use payroll::Payroll;
 use tokens::Token;
 
@@ -137,10 +137,18 @@ impl Workload {
 /// One version 7 id in four has a skewed timestamp, which can select either index.
 pub fn generate_id() -> Uuid {
     let skew_ms = match rand::random_range(0..8) {
-        0..4 => return uuid::Builder::from_random_bytes(rand::random()).into_uuid(),
+        0..4 => return generate_random_id(),
         4..7 => 0,
         _ => rand::random_range(-MAX_ID_SKEW_MS..=MAX_ID_SKEW_MS),
     };
+    generate_ordered_id(skew_ms)
+}
+
+pub fn generate_random_id() -> Uuid {
+    uuid::Builder::from_random_bytes(rand::random()).into_uuid()
+}
+
+pub fn generate_ordered_id(skew_ms: i64) -> Uuid {
     let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let timestamp_ms = unix_ms.saturating_add_signed(skew_ms);
     uuid::Builder::from_unix_timestamp_millis(timestamp_ms, &rand::random()).into_uuid()

@@ -113,6 +113,7 @@ fn build_record() -> Record {
         malformed_replies: Vec::new(),
         case_groups: [CaseGroup::Transfers].into(),
         rewind: None,
+        has_partitions: false,
     };
     calls.into_iter().for_each(|call| append_call(&mut record, call));
     record
@@ -244,6 +245,26 @@ fn a_receipt_that_no_status_showed_has_a_deadline_after_recovery() {
     delay_credit(&mut record, 4);
     assert!(check_record(&record).violations.is_empty());
     assert_violation(Promise::P4, "due at 4 after recovery", |record| delay_credit(record, 5));
+}
+
+#[test]
+fn the_bound_counts_from_the_save_while_the_source_answers() {
+    // The save of FIRST ends at 35, and its destination is at height 1 at 50.
+    let build_delayed_record = |height| {
+        let mut record = build_record();
+        record.operations.pop();
+        record.operations[4].call = build_status_read(1, 1, 0, 0);
+        (record.events[1][0].height, record.events[1][1].height) = (height, height + 1);
+        record
+    };
+    assert_violation_in(build_delayed_record(2), Promise::P4, "due at 2 after Op", |record| {
+        *record = build_delayed_record(3);
+    });
+    let mut record = build_delayed_record(3);
+    for operation in &mut record.operations[5..] {
+        (operation.start, operation.end) = (operation.start + 1_000_000, operation.end + 1_000_000);
+    }
+    assert!(check_record(&record).violations.is_empty());
 }
 
 #[test]
