@@ -22,6 +22,8 @@ use tokio::task::{JoinSet, spawn_blocking};
 use crate::check::{check_shard, collect_blocks, fetch_baseline, wait_until_settled};
 use crate::clock::{Clock, get_unix_time};
 use crate::faults::{FaultInjector, validate_targets};
+use crate::http_client::HttpClient;
+use crate::http_load::{HttpSender, get_connection_count};
 use crate::load::Sender;
 use crate::progress::{print_progress, print_status};
 use crate::usage::{UsageMeter, find_replica_failures};
@@ -35,6 +37,9 @@ const IN_FLIGHT_COUNT_MAX: u64 = 1 << 25;
 
 /// A shard gets a sending task for this many transfers per second, on average over the run.
 const LANE_RATE_MAX: f64 = 500_000.0;
+
+/// Touched in advance for requests and responses, since page faults would delay the first ones.
+const BUFFER_BYTES: u64 = 256 << 20;
 
 /// Without `start_unix_ms`, the time from the end of the preparation to the first transfer.
 const START_DELAY: Duration = Duration::from_millis(200);
@@ -66,6 +71,8 @@ pub struct Options {
     /// Absent to start as soon as the baseline is read.
     pub start_unix_ms: Option<u64>,
     pub send_interval: Duration,
+    /// Present to send the load through HTTP and JSON, in batches of this length.
+    pub http_batch_length: Option<usize>,
     /// How long after the last block open transfers are still resent and awaited.
     pub drain_timeout: Duration,
     pub history_file: Option<PathBuf>,
@@ -74,6 +81,7 @@ pub struct Options {
 pub struct Benchmark<'a> {
     cluster: &'a mut Cluster,
     reader: Client,
+    http_client: Option<Arc<HttpClient>>,
     options: Options,
     plan: Arc<Plan>,
     clock: Clock,
@@ -88,6 +96,9 @@ pub struct Results {
     /// Taken by the part that owns node 0.
     pub audit: Option<Audit>,
 }
+
+/// Each task returns the first response that contradicted its request.
+type Senders = JoinSet<anyhow::Result<Option<String>>>;
 
 struct ShardRun {
     shard: ShardId,
@@ -105,6 +116,7 @@ impl Default for Options {
             part: Part::WHOLE,
             start_unix_ms: None,
             send_interval: Duration::from_millis(2),
+            http_batch_length: None,
             drain_timeout: Duration::from_secs(20),
             history_file: None,
         }
@@ -178,20 +190,41 @@ impl<'a> Benchmark<'a> {
         let baselines = try_join_all(shards.iter().map(|&it| fetch_baseline(&reader, it))).await?;
         let sizing_plan = options.create_plan(workload, 0)?;
         let transfer_count: u64 = shards.iter().map(|&it| sizing_plan.get_transfer_count(it)).sum();
-        prefault_heap(transfer_count * size_of::<Outcome>() as u64, get_core_count());
+        prefault_heap(
+            transfer_count * size_of::<Outcome>() as u64 + BUFFER_BYTES.min(transfer_count * 32),
+            get_core_count(),
+        );
+        let mut http_client = None;
+        if let Some(batch_length) = options.http_batch_length {
+            let rate = transfer_count as f64 / workload.get_duration().as_secs_f64();
+            let client = http_client.insert(Arc::new(HttpClient::new(&cluster.config)?));
+            client.open_connections(get_connection_count(rate, batch_length)).await;
+        }
         let start_unix_ms = options.get_start_unix_ms()?;
         let clock = Clock::new(start_unix_ms);
         let plan = Arc::new(options.create_plan(workload, start_unix_ms)?);
         let create_run = |(shard, (baseline, first_term))| {
-            let rate =
-                plan.get_transfer_count(shard) as f64 / workload.get_duration().as_secs_f64();
+            // An HTTP batch mixes all shards, so each of its tasks needs a lane of every shard.
+            let shared_count = http_client.as_ref().map(|_| transfer_count);
+            let count = shared_count.unwrap_or_else(|| plan.get_transfer_count(shard));
+            let rate = count as f64 / workload.get_duration().as_secs_f64();
             let lane_count = ((rate / LANE_RATE_MAX).ceil() as usize).min(get_core_count());
             let lanes = Source::create_lanes(&plan, shard, lane_count);
             let lanes = lanes.into_iter().map(|source| Arc::new(Mutex::new(source))).collect();
             ShardRun { shard, baseline, first_term, lanes, blocks: Vec::new() }
         };
         let shards = shards.into_iter().zip(baselines).map(create_run).collect();
-        Ok(Self { cluster, reader, options, plan, clock, shards, history, violations: Vec::new() })
+        Ok(Self {
+            cluster,
+            reader,
+            http_client,
+            options,
+            plan,
+            clock,
+            shards,
+            history,
+            violations: Vec::new(),
+        })
     }
 
     /// An error means that the cluster failed so badly that the run could not be checked.
@@ -221,7 +254,10 @@ impl<'a> Benchmark<'a> {
     }
 
     async fn run_load(&mut self) -> anyhow::Result<Vec<FaultWindow>> {
-        let mut senders = self.spawn_senders();
+        let mut senders = match self.http_client.as_ref().zip(self.options.http_batch_length) {
+            Some((client, batch_length)) => self.spawn_http_senders(client, batch_length),
+            None => self.spawn_senders(),
+        };
         let await_senders = async {
             while let Some(result) = senders.join_next().await {
                 self.violations.extend(result??.map(|evidence| (Promise::P1, evidence)));
@@ -249,7 +285,7 @@ impl<'a> Benchmark<'a> {
         }
     }
 
-    fn spawn_senders(&self) -> JoinSet<Result<Option<String>, bursa_client::ClientError>> {
+    fn spawn_senders(&self) -> Senders {
         let total_count = self.count_transfers().max(1);
         let create_task = |(run, source): (&ShardRun, _)| {
             let transfer_count = self.plan.get_transfer_count(run.shard);
@@ -265,6 +301,24 @@ impl<'a> Benchmark<'a> {
         };
         let lanes = self.shards.iter().flat_map(|run| run.lanes.iter().map(move |it| (run, it)));
         lanes.map(create_task).collect()
+    }
+
+    fn spawn_http_senders(&self, client: &Arc<HttpClient>, batch_length: usize) -> Senders {
+        let lane_count = self.shards.first().map_or(0, |run| run.lanes.len());
+        let duration = self.plan.get_workload().get_duration();
+        let rate = self.count_transfers() as f64 / duration.as_secs_f64();
+        let create_task = |lane: usize| {
+            let sender = HttpSender {
+                client: Arc::clone(client),
+                clock: self.clock,
+                sources: self.shards.iter().map(|run| Arc::clone(&run.lanes[lane])).collect(),
+                batch_length,
+                rate: rate / lane_count as f64,
+                request_count_max: get_connection_count(rate, batch_length).div_ceil(lane_count),
+            };
+            sender.run(self.get_deadline())
+        };
+        (0..lane_count).map(create_task).collect()
     }
 
     fn count_transfers(&self) -> u64 {

@@ -9,6 +9,8 @@ mod clock;
 mod cluster;
 mod faults;
 mod history;
+mod http_client;
+mod http_load;
 mod load;
 mod part;
 mod progress;

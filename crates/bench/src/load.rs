@@ -28,7 +28,7 @@ pub struct Sender {
 impl Sender {
     /// Runs until every transfer has its last answer, or until `deadline`. Returns the first
     /// response that contradicted an earlier one of the same request.
-    pub async fn run(self, deadline: Duration) -> Result<Option<String>, ClientError> {
+    pub async fn run(self, deadline: Duration) -> anyhow::Result<Option<String>> {
         // The clock reads zero until the start, and a transfer can be due at exactly zero.
         self.clock.sleep_until(Duration::ZERO).await;
         let mut requests = FuturesUnordered::new();
@@ -52,7 +52,7 @@ impl Sender {
                         Err(ClientError::Protocol(evidence)) => {
                             contradiction.get_or_insert(evidence);
                         }
-                        Err(error) if is_permanent(&error) => return Err(error),
+                        Err(error) if is_permanent(&error) => return Err(error.into()),
                         _ => {}
                     },
                     () = &mut tick => break,

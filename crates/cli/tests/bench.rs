@@ -110,6 +110,16 @@ fn local_run_reports_every_transfer_and_writes_the_history() {
 }
 
 #[test]
+fn a_run_through_http_survives_a_killed_node() {
+    let fault = format_fault(10, "kill", "leader_of_shard = 0");
+    let directory = create_directory(&format!("{WORKLOAD}{fault}"));
+    let output = directory.run_command(&format!("{LOCAL_RUN} --scale 10 --http=200"));
+    let report = parse_clean_report(output, 30_000);
+    assert!(report["streams"]["retail"]["rejected"].as_u64().unwrap() > 0);
+    assert!(report["faults"][0]["resume_ms"].as_u64().is_some(), "{}", report["faults"]);
+}
+
+#[test]
 fn every_fault_is_injected_and_survived() {
     let actions = ["kill", "pause", "partition", "wipe"];
     let faults = (0..).zip(actions).map(|(shard, action)| {

@@ -41,6 +41,17 @@ pub enum TransferResult {
 }
 
 impl TransferResult {
+    /// Returns the result that follows `Saved` once its credit is committed. Others are unchanged.
+    #[inline]
+    pub const fn into_credited(self) -> Self {
+        match self {
+            Self::Saved { fee, sequence, replayed } => {
+                Self::Credited { fee, sequence: Some(sequence), replayed }
+            }
+            _ => self,
+        }
+    }
+
     pub const fn get_status_name(&self) -> &'static str {
         match self {
             Self::Saved { .. } => "saved",
@@ -63,6 +74,7 @@ impl TransferResult {
 
 /// Why a transfer was rejected, in order of precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum RejectReason {
     Cancelled,
     /// The id was used with another `to` or `amount`. Never recorded: the first record stands.
@@ -101,6 +113,7 @@ impl RejectReason {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum RetryReason {
     FeeTooLow,
     Congested,
@@ -120,6 +133,7 @@ impl RetryReason {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum UnknownReason {
     Timeout,
     NoLeader,

@@ -14,6 +14,7 @@ mod outcome;
 mod plan;
 mod random;
 mod report;
+mod resends;
 mod source;
 mod source_tally;
 mod tally;

@@ -117,6 +117,7 @@ impl Outcome {
 
     /// Records the answer to an attempt that was sent with `knowledge`. The error says how it
     /// contradicts an earlier answer.
+    #[inline]
     pub(crate) fn record_result(
         &mut self,
         knowledge: Knowledge,
@@ -153,6 +154,7 @@ impl Outcome {
         }
     }
 
+    #[inline]
     pub(crate) fn record_credit(&mut self, now: Duration) -> Result<(), &'static str> {
         match self.status {
             Status::Saved => (self.status, self.credited_tick) = (Status::Credited, get_tick(now)),
@@ -177,6 +179,7 @@ impl Outcome {
         }
     }
 
+    #[inline]
     fn record_settlement(
         &mut self,
         status: Status,
@@ -212,6 +215,7 @@ impl fmt::Debug for Outcome {
 }
 
 /// Rounds up, so that a latency is never understated.
+#[inline]
 fn get_tick(time: Duration) -> u32 {
     let time_us = time.as_secs() * 1_000_000 + u64::from(time.subsec_micros());
     time_us.div_ceil(TICK_US).try_into().unwrap_or(u32::MAX)

@@ -38,6 +38,8 @@ pub struct PlanOptions {
 struct StreamPlan {
     /// Transfers scheduled before each block from `start_block`, and finally their total.
     cumulative_counts: Vec<f64>,
+    /// On average.
+    blocks_per_transfer: f64,
     /// Indexed by source shard.
     shares: Vec<Share>,
     /// Source and destination.
@@ -115,13 +117,15 @@ impl Plan {
     /// Returns the first scheduled send in microseconds. It never decreases with the index.
     pub(crate) fn get_scheduled_us(&self, shard: ShardId, position: Position) -> u64 {
         let (stream, index) = (position.get_stream(), position.get_index());
-        let StreamPlan { cumulative_counts: counts, shares, .. } = &self.streams[stream];
+        let StreamPlan { cumulative_counts: counts, blocks_per_transfer, shares, .. } =
+            &self.streams[stream];
         let share = shares[shard as usize];
         let jitter = Random::new(!share.key, index).draw_fraction();
         let total = counts[counts.len() - 1];
-        let rank = ((index as f64 + jitter) * share.stride).min(total.next_down());
+        // x86-64 converts signed integers in one instruction, and unsigned ones in several.
+        let rank = ((index as i64 as f64 + jitter) * share.stride).min(total.next_down());
         // At a constant rate the block is proportional to the rank, which spares the search.
-        let estimate = ((rank * (counts.len() - 1) as f64 / total) as usize).min(counts.len() - 2);
+        let estimate = ((rank * blocks_per_transfer) as u32 as usize).min(counts.len() - 2);
         let offset = if (counts[estimate]..counts[estimate + 1]).contains(&rank) {
             estimate
         } else {
@@ -130,7 +134,7 @@ impl Plan {
         let fraction = (rank - counts[offset]) / (counts[offset + 1] - counts[offset]);
         let block = self.workload.streams[stream].start_block + offset as u64;
         let interval_us = self.get_interval_us();
-        block * interval_us + (fraction * interval_us as f64) as u64
+        block * interval_us + u64::from((fraction * interval_us as i64 as f64) as u32)
     }
 
     pub(crate) fn get_transfer(&self, shard: ShardId, position: Position) -> Transfer {
@@ -197,6 +201,7 @@ impl StreamPlan {
         )?;
         let selections = [&stream.source, &stream.destination];
         let mut plan = Self {
+            blocks_per_transfer: (cumulative_counts.len() - 1) as f64 / total,
             cumulative_counts,
             shares: Vec::new(),
             skewed_sets: selections.map(|set| AccountSet::new(workload, set, set.zipf)),

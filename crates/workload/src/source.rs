@@ -1,7 +1,5 @@
 //! The clients of one source shard: what is due, what to resend and what they were told.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::ops::AddAssign;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +9,7 @@ use bursa_protocol::{AccountId, ShardId, Transfer, TransferId, TransferResult, T
 use crate::Plan;
 use crate::ids::Position;
 use crate::outcome::{Knowledge, Outcome, Status};
+use crate::resends::{ResendCause, Resends};
 use crate::violation::{Promise, Violations};
 
 /// Delay before an unknown outcome is resent, or a saved transfer is polled for its credit.
@@ -29,9 +28,10 @@ pub struct Source {
     lane: usize,
     lane_bits: u32,
     streams: Vec<StreamLog>,
-    /// By due time in microseconds. Holds at most two entries per transfer.
-    resends: BinaryHeap<Reverse<(u64, Position, ResendCause)>>,
+    resends: Resends,
     in_flight_count: usize,
+    /// Predicts the capacity that the next batch needs.
+    last_batch_length: usize,
     progress: Progress,
     pub(crate) violations: Violations,
 }
@@ -41,14 +41,6 @@ struct StreamLog {
     /// By lane, one per transfer that was sent. Other lanes are empty until they are merged.
     outcomes: Vec<Vec<Outcome>>,
     next_due_us: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum ResendCause {
-    /// Sent whatever the outcome.
-    Duplicate,
-    /// Dropped if the outcome has become final.
-    Retry,
 }
 
 /// The attempts of one request. It must be returned to [`Source::finish_batch`].
@@ -125,8 +117,9 @@ impl Source {
             shard,
             lane,
             lane_bits,
-            resends: BinaryHeap::new(),
+            resends: Resends::default(),
             in_flight_count: 0,
+            last_batch_length: 0,
             progress: Progress::default(),
             violations: Violations::default(),
         }
@@ -158,7 +151,12 @@ impl Source {
     /// Returns up to `limit` transfers that are due at `now`, to be sent with `Wait::Credited`.
     pub fn take_batch(&mut self, now: Duration, limit: usize) -> Option<(Batch, Vec<Transfer>)> {
         let now_us = now.as_micros() as u64;
-        let mut output = (Batch { attempts: Vec::new() }, Vec::new());
+        if self.get_next_due()? > now {
+            return None;
+        }
+        let capacity = limit.min(2 * self.last_batch_length);
+        let mut output =
+            (Batch { attempts: Vec::with_capacity(capacity) }, Vec::with_capacity(capacity));
         while output.1.len() < limit {
             let (due_us, stream) = self.find_next_stream();
             if self.get_next_resend_us() <= due_us.min(now_us) {
@@ -172,12 +170,18 @@ impl Source {
                 break;
             }
         }
+        self.last_batch_length = output.1.len();
         self.in_flight_count += output.1.len();
         (!output.1.is_empty()).then_some(output)
     }
 
     /// Logs the answers in `updates`, and schedules the resends that they call for.
     pub fn record_updates(&mut self, batch: &mut Batch, updates: &TransferUpdates, now: Duration) {
+        // Under load the outcomes have left the cache. Independent loads miss it in parallel.
+        for index in updates.results.iter().map(|result| &result.0).chain(&updates.credited) {
+            let attempt = batch.attempts.get(*index as usize);
+            std::hint::black_box(attempt.map(|it| self.get_outcome_mut(it.0).get_status()));
+        }
         for &(index, result) in &updates.results {
             self.record_answer(batch, index, Some(result), now);
         }
@@ -256,7 +260,7 @@ impl Source {
     }
 
     fn get_next_resend_us(&self) -> u64 {
-        self.resends.peek().map_or(NEVER, |Reverse((due_us, ..))| *due_us)
+        self.resends.get_next_due_us().unwrap_or(NEVER)
     }
 
     fn take_new(&mut self, stream: usize, output: &mut (Batch, Vec<Transfer>)) {
@@ -269,14 +273,14 @@ impl Source {
         let next = Position::new(stream, index + (1 << self.lane_bits));
         log.next_due_us = get_due_us(&self.plan, self.shard, next);
         if let Some(due_us) = draw.resubmit_us {
-            self.resends.push(Reverse((due_us, position, ResendCause::Duplicate)));
+            self.resends.push_duplicate(position, due_us);
         }
         self.progress.sent += 1;
         self.add_attempt(position, draw.transfer, output);
     }
 
     fn take_resend(&mut self, output: &mut (Batch, Vec<Transfer>)) {
-        let Some(Reverse((_, position, cause))) = self.resends.pop() else { return };
+        let Some((position, cause)) = self.resends.pop_next() else { return };
         let is_final = self.get_outcome_mut(position).get_status().is_final();
         if cause == ResendCause::Duplicate || !is_final {
             self.add_attempt(position, self.plan.get_transfer(self.shard, position), output);
@@ -294,6 +298,7 @@ impl Source {
     }
 
     /// Logs a result, or without one the credit of a saved transfer.
+    #[inline(always)]
     fn record_answer(
         &mut self,
         batch: &mut Batch,
@@ -346,8 +351,7 @@ impl Source {
     }
 
     fn schedule_retry(&mut self, position: Position, now: Duration, delay_us: u64) {
-        let due_us = now.as_micros() as u64 + delay_us;
-        self.resends.push(Reverse((due_us, position, ResendCause::Retry)));
+        self.resends.push_retry(position, now.as_micros() as u64, delay_us);
     }
 }
 

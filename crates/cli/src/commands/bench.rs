@@ -8,6 +8,7 @@ use bursa_bench::{
     Benchmark, Cluster, LocalOptions, Merger, Options, Part, Results, encode_tally, print_status,
     run_until_interrupted,
 };
+use bursa_protocol::BATCH_LENGTH_MAX;
 use bursa_server::{Routing, Tuning};
 use bursa_workload::{Report, Workload};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -36,6 +37,10 @@ pub struct Arguments {
     /// How often each shard's due transfers are sent
     #[arg(long, value_name = "MS", default_value_t = 2, value_parser = value_parser!(u64).range(1..=1000))]
     send_interval_ms: u64,
+    /// Send through HTTP and JSON to each node in turn, in batches of LENGTH that mix the shards
+    #[arg(long, value_name = "LENGTH", num_args = 0..=1, require_equals = true, default_missing_value = "1000",
+        value_parser = value_parser!(u16).range(1..=BATCH_LENGTH_MAX as i64), conflicts_with = "send_interval_ms")]
+    http: Option<u16>,
     /// How long after the last block open transfers are still resent and awaited
     #[arg(long, value_name = "SECONDS", default_value_t = 20, value_parser = value_parser!(u64).range(1..=3600))]
     drain_seconds: u64,
@@ -125,6 +130,7 @@ async fn run_workload(workload: Workload, arguments: &Arguments) -> anyhow::Resu
         part: existing.part.unwrap_or(Part::WHOLE),
         start_unix_ms: existing.start_at,
         send_interval: Duration::from_millis(arguments.send_interval_ms),
+        http_batch_length: arguments.http.map(usize::from),
         drain_timeout: Duration::from_secs(arguments.drain_seconds),
         history_file: arguments.history.clone(),
     };
