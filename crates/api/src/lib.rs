@@ -8,6 +8,7 @@ mod dashboard;
 mod extract;
 mod json;
 mod lease;
+mod merger;
 mod monitor;
 mod openapi;
 mod problem;
@@ -32,6 +33,7 @@ use tower_service::Service;
 
 pub use crate::auth::authenticate;
 pub use crate::lease::TokenLease;
+use crate::merger::Merger;
 use crate::monitor::Monitor;
 pub use crate::problem::Problem;
 use crate::undeclared::{Declarations, refuse_undeclared_input};
@@ -51,6 +53,7 @@ type Gateway = Arc<GatewayState>;
 struct GatewayState {
     /// No shard checks its requests. Handlers use the client of their `Access` instead.
     node_client: Client,
+    merger: Arc<Merger>,
     monitor: Monitor,
     encoders: Encoders,
     token_lease: Arc<TokenLease>,
@@ -68,6 +71,7 @@ impl Api {
         let (router, document) = routes::create_routes().split_for_parts();
         let document = openapi::complete_document(document);
         let gateway = Arc::new(GatewayState {
+            merger: Arc::default(),
             monitor: Monitor::new(&state.client, state.node),
             node_client: state.client,
             encoders: state.encoders,

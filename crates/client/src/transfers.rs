@@ -146,10 +146,7 @@ fn apply_updates(results: &mut [TransferResult], updates: TransferUpdates) {
         results[index as usize] = result;
     }
     for index in updates.credited {
-        let result = &mut results[index as usize];
-        if let TransferResult::Saved { fee, sequence, replayed } = *result {
-            *result = TransferResult::Credited { fee, sequence: Some(sequence), replayed };
-        }
+        results[index as usize] = results[index as usize].into_credited();
     }
 }
 

@@ -1,5 +1,8 @@
 //! Submitting, looking up, cancelling and tracing transfers.
 
+use std::sync::Arc;
+
+use axum::extract::State;
 use axum::http::header::{CONTENT_TYPE, HeaderValue};
 use axum::response::{IntoResponse, Response};
 use bursa_client::{ClientError, TraceStage};
@@ -11,17 +14,20 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
 
-use crate::Problem;
 use crate::account_input::{AccountField, AccountParameter};
 use crate::auth::{CancelAccess, LookupAccess, ReadAccess, TransferAccess};
 use crate::extract::{Json, Path, Query};
 use crate::json::{AmountInput, Batch, Decimal, Object};
 use crate::schemas::{AnyAccount, MinorUnits, OrdinaryAccount, TransferStatus, WaitStage};
+use crate::{Gateway, Problem};
 
 pub(crate) const TRANSFERS_PATH: &str = "/v1/transfers";
 
 /// Covers a typical result, so that the response buffer does not grow.
 const RESULT_BYTES_ESTIMATE: usize = 128;
+
+/// The memory of a parsed transfer: its copies on the way to its shard, and then its result as JSON.
+const OPEN_TRANSFER_BYTES: usize = 256;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -126,14 +132,26 @@ impl ResultView {
     responses((status = OK, description = "One result per transfer.", body = TransferResults)))]
 pub(crate) async fn submit_transfers(
     access: TransferAccess,
+    State(gateway): State<Gateway>,
     Query(WaitQuery { wait }): Query<WaitQuery>,
-    Json(batch, _reservation): Json<TransferBatch>,
+    Json(batch, mut reservation): Json<TransferBatch>,
 ) -> Result<Response, Problem> {
     let transfers = validate_transfers(batch)?;
     // Each shard checks this too, but only for its part of the batch.
-    access.get_token().authorize_transfers(&transfers)?;
+    let token = access.get_token();
+    token.authorize_transfers(&transfers)?;
+    // The body is freed. The reservation bounds how many batches can wait for their results.
+    reservation.resize(reservation.get_bytes().min((transfers.len() + 4) * OPEN_TRANSFER_BYTES));
+    let reservation = Arc::new(reservation);
     let ids: Vec<Uuid> = transfers.iter().map(|transfer| transfer.id).collect();
-    let results = access.client.transfer(transfers, wait).await.map_err(|error| match error {
+    let results = gateway.merger.submit_transfers(
+        &access.client,
+        token.digest,
+        transfers,
+        wait,
+        &reservation,
+    );
+    let results = results.await.map_err(|error| match error {
         // A 4xx would promise that the batch changed nothing on the other shards either.
         ClientError::Request(RequestError::Unauthorized) => Problem::unavailable(error),
         error => error.into(),
