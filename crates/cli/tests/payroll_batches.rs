@@ -6,11 +6,11 @@ use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
 use bursa_payroll::{FileOptions, Overrides, Payroll, read_rows};
-use bursa_protocol::{AccountId, Amount, Transfer, Wait};
+use bursa_protocol::{AccountId, Amount, Role, Transfer, Wait};
 use ring::digest::{SHA256, digest};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
-use support::{CommandOutput, TestCluster, wait_until};
+use support::{CommandOutput, TestCluster, TestDirectory, wait_until};
 
 const JANUARY: &str = "E-1,1,100\nE-2,2,200\nE-3,3,300\n";
 const JANUARY_BALANCES: [Amount; 4] = [10_000, 20_000, 30_000, 0];
@@ -281,4 +281,58 @@ fn an_external_id_that_may_be_a_rewritten_one_is_neither_paid_nor_created() {
         [3, 4]
     );
     cluster.run_command("balance @ann").assert_code(1);
+}
+
+#[test]
+fn a_batch_that_a_recovery_has_lost_pays_no_payee_twice() {
+    // With 6 nodes, the two shards share no node. The odd accounts are on shard 1.
+    let flags = "--shards 2 --accounts 6 --block-interval-ms 100";
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
+    cluster.run_json("mint --to 0 --amount 1000000", 0);
+    cluster.run_command("status --wait 60s").assert_code(0);
+    let nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
+    let get_replica = |cluster: &TestCluster| {
+        let status = cluster.block_on(cluster.client.get_node_status(nodes[2])).ok()?;
+        status.replicas.into_iter().find(|replica| replica.shard == 0)
+    };
+    wait_until("the survivor has the mint", || {
+        get_replica(&cluster).is_some_and(|replica| replica.event_count > 0)
+    });
+    cluster.nodes.kill_node(nodes[2]).unwrap();
+    run_payroll(&cluster, "run", "jan", JANUARY).assert_code(0);
+    nodes[..2].iter().for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
+    nodes.iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
+    wait_until("the survivor campaigns", || {
+        get_replica(&cluster).is_some_and(|replica| replica.role == Role::Candidate)
+    });
+    cluster.run_json("cluster recover-shard 0 --accept-data-loss --timeout 60s", 0);
+    assert_eq!(get_balances(&cluster), [10_000, 0, 30_000, 0]);
+
+    for name in ["jan", "Jan", "feb"] {
+        run_payroll(&cluster, "run", name, JANUARY_RETYPED)
+            .assert_code(1)
+            .assert_contains("may have already paid account 3: a recovery");
+    }
+    run_payroll(&cluster, "run", "jan", JANUARY)
+        .assert_code(0)
+        .assert_contains("1 paid now, 2 already paid");
+    run_payroll(&cluster, "run", "jan", JANUARY_RETYPED)
+        .assert_code(1)
+        .assert_contains("has already paid account 3");
+    assert_eq!(get_balances(&cluster), JANUARY_BALANCES);
+    run_payroll(&cluster, "run", "bonus", "E-1,1,5\n").assert_code(0);
+}
+
+#[test]
+fn concurrent_runs_of_one_file_both_succeed_without_a_flag() {
+    let cluster = start_cluster("");
+    let rows = String::from_iter((1..=2000).map(|account| format!("E-{account},{account},1\n")));
+    cluster.directory.write_file("pay.csv", format!("reference,account,amount\n{rows}"));
+    let run = || cluster.directory.run_command("payroll run pay.csv --from 0 --batch jan");
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| run().assert_code(0));
+        }
+    });
+    assert_eq!(get_balances(&cluster), [100; 2000]);
 }

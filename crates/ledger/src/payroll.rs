@@ -20,6 +20,8 @@ pub type BatchKey = (AccountId, String);
 pub struct PayrollBatches {
     records: BTreeMap<BatchKey, BatchRecord>,
     claims: BTreeMap<BatchKey, Claims>,
+    /// By payer.
+    restored_debits: BTreeMap<AccountId, RestoredDebits>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -36,6 +38,15 @@ pub struct BatchRecord {
 struct Claims {
     payees: PayeeSet,
     used_unix_ms: u64,
+}
+
+/// The payroll debits that a recovery has restored. A receipt does not name its batch, so each
+/// counts for every batch of the payer, until one of them restores its claim on the payee.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct RestoredDebits {
+    counts_by_payee: BTreeMap<AccountId, u64>,
+    first_unix_ms: u64,
+    last_unix_ms: u64,
 }
 
 /// Account ids are dense, so a payee takes between one bit and a few bytes.
@@ -79,6 +90,23 @@ impl PayrollBatches {
         self.claims.get(key).map(|claims| &claims.payees.0)
     }
 
+    /// Whether any batch of `payer` may have paid a payee that it has not claimed.
+    pub fn has_restored_debits(&self, payer: AccountId) -> bool {
+        self.restored_debits.contains_key(&payer)
+    }
+
+    pub fn has_restored_debit(&self, payer: AccountId, payee: AccountId) -> bool {
+        let debits = self.restored_debits.get(&payer);
+        debits.is_some_and(|debits| debits.counts_by_payee.contains_key(&payee))
+    }
+
+    pub fn add_restored_debit(&mut self, payer: AccountId, payee: AccountId, unix_ms: u64) {
+        let create_debits = || RestoredDebits { first_unix_ms: unix_ms, ..Default::default() };
+        let debits = self.restored_debits.entry(payer).or_insert_with(create_debits);
+        *debits.counts_by_payee.entry(payee).or_default() += 1;
+        debits.last_unix_ms = unix_ms;
+    }
+
     /// Fails if `update` contradicts the state.
     pub fn apply_update(
         &mut self,
@@ -100,7 +128,17 @@ impl PayrollBatches {
         match update {
             BatchUpdate::Open(_) => {}
             BatchUpdate::RestoreClaims { payees, payment_count } => {
-                claims.payees.0.extend(payees);
+                // A restored debit has the time of its recovery, so an older batch owns none.
+                let mut restored = (self.restored_debits.get_mut(&key.0))
+                    .filter(|debits| debits.first_unix_ms <= batch.paid.last_unix_ms);
+                for &payee in payees {
+                    if claims.payees.0.insert(payee)
+                        && let Some(debits) = &mut restored
+                    {
+                        debits.remove_debit(payee);
+                    }
+                }
+                self.restored_debits.retain(|_, debits| !debits.counts_by_payee.is_empty());
                 batch.has_all_claims |= *payment_count == Some(batch.paid.count);
             }
             BatchUpdate::Pay(debits) => {
@@ -119,11 +157,15 @@ impl PayrollBatches {
     }
 
     pub fn has_expired_claims(&self, unix_ms: u64) -> bool {
-        self.claims.values().any(|claims| claims.is_expired(unix_ms))
+        self.claims.values().any(|claims| is_expired(claims.used_unix_ms, unix_ms))
+            || self.restored_debits.values().any(|debits| is_expired(debits.last_unix_ms, unix_ms))
     }
 
     pub fn expire_claims(&mut self, unix_ms: u64) {
-        for (key, _) in self.claims.extract_if(.., |_, claims| claims.is_expired(unix_ms)) {
+        self.restored_debits.retain(|_, debits| !is_expired(debits.last_unix_ms, unix_ms));
+        for (key, _) in
+            self.claims.extract_if(.., |_, claims| is_expired(claims.used_unix_ms, unix_ms))
+        {
             self.records.entry(key).and_modify(|record| record.batch.has_all_claims = false);
         }
     }
@@ -164,10 +206,17 @@ impl BatchRecord {
     }
 }
 
-impl Claims {
-    fn is_expired(&self, unix_ms: u64) -> bool {
-        unix_ms.saturating_sub(self.used_unix_ms) > PAYROLL_CLAIM_RETENTION_MS
+impl RestoredDebits {
+    fn remove_debit(&mut self, payee: AccountId) {
+        match self.counts_by_payee.get_mut(&payee) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(self.counts_by_payee.remove(&payee)),
+        }
     }
+}
+
+fn is_expired(used_unix_ms: u64, unix_ms: u64) -> bool {
+    unix_ms.saturating_sub(used_unix_ms) > PAYROLL_CLAIM_RETENTION_MS
 }
 
 impl Eq for PayeeSet {}

@@ -212,10 +212,11 @@ impl Payroll {
     /// Finds the pending rows whose payee the batch has paid from another file.
     async fn find_claimed_payees(&mut self) -> Result<Vec<Problem>, ClientError> {
         let found_count = self.get_earlier_payments().count;
-        let Some(batch) = self.batch.as_ref().filter(|batch| batch.paid.count > found_count) else {
+        let batch = self.batch.as_ref().filter(|batch| batch.paid.count > found_count);
+        if batch.is_none() && !self.has_restored_debits {
             return Ok(Vec::new());
-        };
-        if !batch.has_all_claims {
+        }
+        if let Some(batch) = batch.filter(|batch| !batch.has_all_claims) {
             return Ok(vec![Problem::for_file(format!(
                 "batch {:?} no longer lists its payees, and the file has only {found_count} of \
                  its {} paid rows; add the other rows, or choose a new --batch name",
@@ -232,10 +233,21 @@ impl Payroll {
         self.load_states(is_claimed).await?;
         let entries = self.get_pending_entries().filter(|(_, entry)| is_claimed(entry));
         Ok(entries
-            .map(|(account, entry)| {
-                self.describe_paid_payee(entry, account, ", under another reference")
+            .map(|(account, entry)| match self.has_restored_debits {
+                true => self.describe_restored_payee(entry, account),
+                false => self.describe_paid_payee(entry, account, ", under another reference"),
             })
             .collect())
+    }
+
+    fn describe_restored_payee(&self, entry: &Entry, account: AccountId) -> Problem {
+        let (name, payee) = (self.batch_client.get_batch_name(), entry.describe_payee(account));
+        let message = format!(
+            "batch {name:?} may have already paid {payee}: a recovery of the payer's shard has \
+             restored payments without their batch names; first run the files that paid them \
+             again, or {REPEATED_PAYEE_ADVICE}"
+        );
+        Problem::for_line(entry.row.line, message)
     }
 
     fn describe_paid_payee(&self, entry: &Entry, account: AccountId, detail: &str) -> Problem {

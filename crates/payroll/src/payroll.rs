@@ -30,6 +30,8 @@ pub struct Payroll {
     pub(crate) batch: Option<PayrollBatch>,
     /// When the payer's first batch was recorded.
     pub(crate) first_recorded_unix_ms: Option<u64>,
+    /// Whether a recovery has restored debits of the payer that no batch has claimed yet.
+    pub(crate) has_restored_debits: bool,
     /// The later of this machine's clock and the ledger's, when the file was loaded.
     pub(crate) unix_ms: u64,
     /// Whether this process has opened the batch.
@@ -89,6 +91,7 @@ impl Payroll {
             content: compute_content(&entries),
             batch: page.batches.pop(),
             first_recorded_unix_ms: page.first_recorded_unix_ms,
+            has_restored_debits: page.has_restored_debits,
             unix_ms: page.unix_ms.max(local_time.as_millis() as u64),
             is_open: false,
             client,

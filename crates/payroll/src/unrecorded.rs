@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bursa_client::ClientError;
-use bursa_protocol::{Event, PAYROLL_REPEAT_INTERVAL_MS, PayrollConflict, StatementCursor};
+use bursa_protocol::{
+    Event, PAYROLL_REPEAT_INTERVAL_MS, PayrollConflict, StatementCursor, is_payroll_id,
+};
 use foldhash::{HashMap, HashSet};
 use futures::TryStreamExt;
 use regex::Captures;
@@ -134,7 +136,7 @@ impl Payroll {
             let is_last = page.events.last().is_none_or(|event| event.stamp.unix_ms >= period.end);
             debits.extend(page.events.into_iter().filter(|Event { record, stamp, .. }| {
                 record.from == self.payer.id
-                    && record.id.get_version() == Some(uuid::Version::Custom)
+                    && is_payroll_id(record.id)
                     && period.contains(&stamp.unix_ms)
             }));
             if is_last {

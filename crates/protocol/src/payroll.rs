@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bounded::decode_batch;
-use crate::{AccountId, Transfer, Wait};
+use crate::{AccountId, Transfer, TransferId, Wait};
 
 pub const PAYROLL_NAME_BYTES_MAX: usize = 1024;
 
@@ -37,7 +37,8 @@ pub enum PayrollAction {
     /// Records the batch or its new content, unless that conflicts with another batch. Answered
     /// with `Conflicts`.
     Open(PayrollOpening),
-    /// Returns those of `payees` that the batch has paid. Answered with `Claims`.
+    /// Returns those of `payees` that the batch has paid, or may have paid before a recovery.
+    /// Answered with `Claims`.
     FindClaims {
         #[serde(deserialize_with = "decode_batch")]
         payees: Vec<AccountId>,
@@ -115,6 +116,8 @@ pub struct PayrollPage {
     pub batches: Vec<PayrollBatch>,
     /// When the payer's first batch was recorded.
     pub first_recorded_unix_ms: Option<u64>,
+    /// Whether a recovery has restored payroll debits of the payer that no batch has claimed yet.
+    pub has_restored_debits: bool,
     /// The clock of the shard's leader.
     pub unix_ms: u64,
 }
@@ -123,6 +126,11 @@ pub struct PayrollPage {
 pub enum PayrollConflict {
     SimilarName,
     SameContent,
+}
+
+/// Whether `id` has the version of the ids that are derived from a batch's rows.
+pub const fn is_payroll_id(id: TransferId) -> bool {
+    matches!(id.get_version(), Some(uuid::Version::Custom))
 }
 
 impl PayrollRequest {

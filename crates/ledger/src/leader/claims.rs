@@ -55,7 +55,7 @@ impl EntryClaims {
         };
         if tag.allows_repeated_payee {
             Ok(!is_claimed)
-        } else if is_claimed {
+        } else if is_claimed || ledger.payroll.has_restored_debit(tag.key.0, payee) {
             Err(RejectReason::PayeeAlreadyPaid)
         } else if has_all_claims() {
             Ok(true)

@@ -50,13 +50,17 @@ pub fn plan_request(
             let page = PayrollPage {
                 batches: records.map(|record| record.batch.clone()).collect(),
                 first_recorded_unix_ms: times.min(),
+                has_restored_debits: batches.has_restored_debits(key.0),
                 unix_ms: header.unix_ms,
             };
             (None, PayrollResponse::Page(page))
         }
         PayrollAction::FindClaims { mut payees } => {
             let claims = batches.get_claims(&key);
-            payees.retain(|&payee| claims.is_some_and(|claims| claims.contains(payee)));
+            payees.retain(|&payee| {
+                claims.is_some_and(|claims| claims.contains(payee))
+                    || batches.has_restored_debit(key.0, payee)
+            });
             (None, PayrollResponse::Claims(payees))
         }
         PayrollAction::Check(opening) => {

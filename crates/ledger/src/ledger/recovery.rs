@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bursa_protocol::*;
 use serde::{Deserialize, Serialize};
@@ -328,8 +329,14 @@ impl Ledger {
                 Receipt { from: RECOVERY_ACCOUNT, to: receipt.from, amount: shortfall, ..*receipt };
             records.push(payment.to_record(RecordKind::Shortfall, 0));
         }
+        let debit = receipt
+            .to_record(RecordKind::Debit, self.outgoing[destination as usize].get_next_send());
+        if is_payroll_id(debit.id) {
+            let unix_ms = self.get_stamp().unix_ms;
+            Arc::make_mut(&mut self.payroll).add_restored_debit(receipt.from, receipt.to, unix_ms);
+        }
         let pair = &mut self.outgoing[destination as usize];
-        records.push(receipt.to_record(RecordKind::Debit, pair.get_next_send()));
+        records.push(debit);
         pair.push_receipt(*receipt, self.progress.open_block.height);
         self.progress.debit_count += 1;
         self.recovery.summary.restored_debit_count += 1;

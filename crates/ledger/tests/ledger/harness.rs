@@ -91,7 +91,9 @@ impl Shard {
         for record in records[first..].iter().filter(|record| record.kind.settles_id()) {
             let previous = settled.get(&(record.from, record.id));
             // A shard that did not know of its rewind may have rejected the id of a lost debit.
-            let is_restored = !is_open && previous.is_some_and(|first| first.kind != record.kind);
+            let is_restored = !is_open
+                && record.kind == RecordKind::Debit
+                && previous.is_some_and(|first| matches!(first.kind, RecordKind::Rejected(_)));
             assert!(previous.is_none() || is_restored, "{record:?} settles its id a second time");
             settled.entry((record.from, record.id)).or_insert(*record);
         }

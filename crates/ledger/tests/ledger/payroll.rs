@@ -193,3 +193,61 @@ fn concurrent_runs_pay_each_payee_once_under_failover() {
         assert_eq!(cluster.list_batches()[0].paid.count, PAYEE_COUNT, "seed {seed}");
     }
 }
+
+/// Loses the payment to account 1, which shard 1 has credited, and optionally the batch's record.
+fn recover_payment(loses_record: bool) -> Cluster {
+    let mut cluster = Cluster::new(2, 100);
+    cluster.run_blocks(2);
+    let before_opening = cluster.shards[0].clone();
+    cluster.open_batch("a", create_opening("a", 1));
+    let mut backup = if loses_record { before_opening } else { cluster.shards[0].clone() };
+    let id = TransferId::from_u64_pair(0x8000, 1 << 63);
+    let transfers = vec![Transfer { id, ..create_transfer(0, PAYER, 1, 10) }];
+    let payment =
+        PayrollAction::Pay { transfers, wait: Wait::Credited, allows_repeated_payee: false };
+    let request = cluster.submit(0, create_operation("a", payment));
+    assert_eq!(get_outcomes(&cluster.wait_for_results(request)), ["credited"]);
+    cluster.execute_transfers(&[create_transfer(9, PAYER, 3, 10)], Wait::Credited);
+    backup.ledger.mark_recovered();
+    cluster.shards[0] = backup;
+    cluster.start_leader(0);
+    cluster.run_blocks(8);
+    cluster.assert_reconciled();
+    cluster
+}
+
+/// Opens the batch `name` with one earlier payment to account 1, and restores that claim.
+fn adopt_payment(cluster: &mut Cluster, name: &str, content: u8, unix_ms: u64) {
+    let mut opening = create_opening(name, content);
+    opening.paid.add_payments(1, 10, unix_ms);
+    assert_eq!(cluster.open_batch(name, opening), []);
+    let action = PayrollAction::RestoreClaims { payees: vec![1], payment_count: Some(1) };
+    cluster.execute(0, create_operation(name, action));
+}
+
+#[test]
+fn a_restored_debit_counts_for_every_batch_until_its_own_claims_it() {
+    for loses_record in [false, true] {
+        let mut cluster = recover_payment(loses_record);
+        assert_eq!(cluster.open_batch("a", create_opening("a", 1)), []);
+        assert_eq!(cluster.pay_rows("a", &[(1, 1), (2, 3)]), ["payee_already_paid", "saved"]);
+
+        adopt_payment(&mut cluster, "older", 2, 1);
+        assert_eq!(cluster.open_batch("b", create_opening("b", 3)), []);
+        assert_eq!(cluster.pay_rows("b", &[(3, 1)]), ["payee_already_paid"]);
+
+        let unix_ms = cluster.get_time().unix_ms;
+        adopt_payment(&mut cluster, "owner", 4, unix_ms);
+        assert_eq!(cluster.pay_rows("owner", &[(4, 1)]), ["payee_already_paid"]);
+        assert_eq!(cluster.pay_rows("b", &[(3, 1)]), ["saved"]);
+    }
+}
+
+#[test]
+fn a_restored_debit_expires_like_a_claim() {
+    let mut cluster = recover_payment(true);
+    cluster.clock_offset_ms += PAYROLL_CLAIM_RETENTION_MS + 1;
+    cluster.run_blocks(130);
+    assert_eq!(cluster.open_batch("b", create_opening("b", 2)), []);
+    assert_eq!(cluster.pay_rows("b", &[(1, 1)]), ["saved"]);
+}
