@@ -281,6 +281,41 @@ def test_stopped_shard_is_named(
     expect(page.locator("#audit")).to_have_text("Unknown")
 
 
+@pytest.mark.parametrize(
+    ("fields", "label", "severity"),
+    [
+        ({"serving": False}, "Leader starting", "warning"),
+        ({"replica_mismatch": True}, "Replica mismatch", "critical"),
+    ],
+)
+def test_impaired_shard_is_named(
+    page: Page, cluster: LocalCluster, fields: dict[str, object], label: str, severity: str
+) -> None:
+    open_dashboard(page, cluster)
+    edit_statuses(page, lambda status: status["shards"][1].update(fields))
+    expect(page.get_by_role("status")).to_have_text(label)
+    expect(page.get_by_role("status")).to_have_class(f"badge {severity}")
+    expect(page.locator("#problems")).to_contain_text(f"{label}: shard 1.")
+    expect(get_shard_cells(page, 1).nth(1)).to_have_text(label.lower())
+
+
+def test_refusals_are_shown_unless_congestion_explains_them(
+    page: Page, cluster: LocalCluster
+) -> None:
+    shard_fields: dict[str, object] = {}
+
+    def add_refusals(status: dict[str, Any]) -> None:
+        status["refused_per_second"] = 12
+        status["shards"][0].update(shard_fields)
+
+    open_dashboard(page, cluster)
+    edit_statuses(page, add_refusals)
+    expect(page.get_by_role("status")).to_have_text("Refusing transfers")
+    expect(page.get_by_role("status")).to_have_class("badge warning")
+    shard_fields["congested"] = True
+    expect(page.get_by_role("status")).to_have_text("Congested")
+
+
 def test_damage_and_archive_errors_are_named(page: Page, cluster: LocalCluster) -> None:
     def add_faults(status: dict[str, Any]) -> None:
         status["shards"][1]["health"] = "damaged"

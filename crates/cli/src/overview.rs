@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    ClusterHealth, ClusterMap, NodeId, NodeInfo, NodeState, NodeStatus, ReplicaStatus, Request,
-    RequestError, Response, Role, ShardId, ShardSummary,
+    Amount, ClusterHealth, ClusterMap, NodeId, NodeInfo, NodeState, NodeStatus, ReplicaStatus,
+    Request, RequestError, Response, Role, ShardId, ShardLoad, ShardSummary,
 };
 
 /// A silent node is reported as down after this long.
@@ -18,6 +18,8 @@ pub struct Overview {
     /// Indexed by shard. `None` if no reachable node leads it.
     pub leaders: Vec<Option<ShardLeader>>,
     pub health: ClusterHealth,
+    /// Indexed by shard: the fee that gets a transfer through, or `None` if it is not congested.
+    pub congestion_fees: Vec<Option<Amount>>,
 }
 
 pub struct NodeOverview {
@@ -81,7 +83,9 @@ impl Overview {
             }
         }
         let health = ClusterHealth::new(&map, nodes.iter().flat_map(|node| &node.status));
-        Self { map, nodes, leaders, health }
+        let loads = leaders.iter().flatten().flat_map(|leader| &leader.replica.load);
+        let congestion_fees = ShardLoad::merge_congestion_fees(leaders.len(), loads);
+        Self { map, nodes, leaders, health, congestion_fees }
     }
 
     pub fn get_shards(&self) -> impl Iterator<Item = (ShardId, Option<&ShardLeader>)> {
@@ -95,6 +99,10 @@ impl Overview {
 
     pub fn get_led_shard_count(&self) -> usize {
         self.leaders.iter().flatten().count()
+    }
+
+    pub fn get_congested_shard_count(&self) -> usize {
+        self.congestion_fees.iter().flatten().count()
     }
 
     pub fn get_ready_node_count(&self) -> usize {
@@ -157,6 +165,11 @@ impl NodeOverview {
 }
 
 impl ShardLeader {
+    /// The backlog itself falls to zero early in each block, so a poll can miss it every time.
+    pub fn get_backlog_peak(&self) -> u64 {
+        self.replica.load.as_ref().map_or(self.summary.backlog, |load| load.backlog_peak)
+    }
+
     pub fn get_caught_up_count(&self) -> usize {
         self.replica.members.iter().filter(|member| member.voter && member.caught_up).count()
     }

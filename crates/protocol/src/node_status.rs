@@ -159,6 +159,19 @@ pub struct ShardLoad {
 impl ShardLoad {
     /// Longer than the time between two polls of the dashboard.
     pub const PEAK_WINDOW_MS: u32 = 5000;
+
+    /// Returns the fee that gets a transfer through to each shard, and `None` where it is not
+    /// congested. `loads` are those of the leaders, since each source runs its own auction.
+    pub fn merge_congestion_fees<'a>(
+        shard_count: usize,
+        loads: impl IntoIterator<Item = &'a Self>,
+    ) -> Vec<Option<Amount>> {
+        let mut fees = vec![None; shard_count];
+        for &(destination, fee) in loads.into_iter().flat_map(|load| &load.congestion_fees) {
+            fees[destination as usize] = fees[destination as usize].max(Some(fee));
+        }
+        fees
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -139,7 +139,8 @@ impl Overview {
             .filter(|previous| time - previous.sample.time < RATE_INTERVAL_MAX)
             .map(|previous| Interval { start: &previous.sample, end: &sample });
         let health = ClusterHealth::new(map, statuses.iter().flat_map(|(_, status)| status));
-        let congestion_fees = get_congestion_fees(&groups);
+        let loads = groups.iter().filter_map(Group::get_serving_leader).map(|(_, load)| load);
+        let congestion_fees = ShardLoad::merge_congestion_fees(groups.len(), loads);
         let shards: Vec<_> = (0..)
             .zip(&groups)
             .map(|(shard, group)| {
@@ -222,17 +223,6 @@ fn group_replicas<'a>(
         }
     }
     groups
-}
-
-/// By destination, and `None` where it is not congested. Each source runs its own auction.
-fn get_congestion_fees(groups: &[Group]) -> Vec<Option<Amount>> {
-    let mut fees = vec![None; groups.len()];
-    for (_, load) in groups.iter().filter_map(Group::get_serving_leader) {
-        for &(destination, fee) in &load.congestion_fees {
-            fees[destination as usize] = fees[destination as usize].max(Some(fee));
-        }
-    }
-    fees
 }
 
 impl<'a> Group<'a> {

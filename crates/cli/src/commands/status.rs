@@ -118,7 +118,8 @@ fn create_shard_json(
     (shard, leader): (ShardId, Option<&ShardLeader>),
 ) -> Value {
     let health = overview.health.shards[shard as usize];
-    let Some(ShardLeader { node, summary, replica }) = leader else {
+    let congestion_fee = overview.congestion_fees[shard as usize];
+    let Some(leader @ ShardLeader { node, summary, replica }) = leader else {
         return json!({"shard": shard, "health": health, "leader": null});
     };
     json!({
@@ -129,7 +130,10 @@ fn create_shard_json(
         "height": summary.height,
         "account_count": summary.account_count,
         "backlog": summary.backlog,
+        "backlog_peak": leader.get_backlog_peak(),
+        "congested": congestion_fee.is_some(),
         "base_fee": summary.base_fee.to_string(),
+        "current_fee": congestion_fee.unwrap_or(0).to_string(),
         "outbox_receipts": summary.outbox_receipts,
         "halted_pair_count": summary.halted_pair_count,
         "replicas": replica.members,
@@ -144,6 +148,7 @@ fn format_summary(overview: &Overview) -> String {
         ("cluster", overview.get_health_name().into()),
         ("nodes", format!("{} of {node_count} ready", overview.get_ready_node_count())),
         ("shards", format!("{} of {shard_count} have a leader", overview.get_led_shard_count())),
+        ("congested shards", overview.get_congested_shard_count().to_string()),
         ("accounts", overview.sum_summaries(|shard| shard.account_count).to_string()),
         ("transfers", transfer_count.to_string()),
         ("in flight", overview.sum_summaries(|shard| shard.outbox_receipts).to_string()),
@@ -181,21 +186,25 @@ fn format_shards(context: &Context, overview: &Overview, row_limit: usize) -> St
             (cells[0], cells[1]) = (shard.to_string(), state.into());
             return (true, cells);
         };
+        let congestion_fee = overview.congestion_fees[shard as usize];
         let cells = [
             shard.to_string(),
             leader.node.to_string(),
             format!("{}/{}", leader.get_caught_up_count(), leader.replica.members.len()),
             summary.height.to_string(),
-            summary.backlog.to_string(),
-            context.format_amount(summary.base_fee),
+            leader.get_backlog_peak().to_string(),
+            congestion_fee.map_or("-".into(), |fee| context.format_amount(fee)),
             summary.halted_pair_count.to_string(),
         ];
         (
-            health != ShardHealth::Healthy || summary.base_fee > 0 || summary.halted_pair_count > 0,
+            health != ShardHealth::Healthy
+                || congestion_fee.is_some()
+                || summary.halted_pair_count > 0,
             cells,
         )
     });
-    let header = ["shard", "leader", "caught up", "height", "backlog", "base fee", "halted"];
+    let header =
+        ["shard", "leader", "caught up", "height", "peak backlog", "congestion fee", "halted"];
     format_limited_table(header, rows.collect(), row_limit)
 }
 

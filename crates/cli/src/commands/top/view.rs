@@ -24,7 +24,7 @@ const TABLE_FRAME_HEIGHT: usize = 3;
 type ShardOrder = (&'static str, fn(&ShardLeader, ShardRates) -> u64);
 const SHARD_ORDERS: [ShardOrder; 4] = [
     ("load", |_, rates| rates.saved + rates.credited),
-    ("backlog", |leader, _| leader.summary.backlog),
+    ("backlog", |leader, _| leader.get_backlog_peak()),
     ("outbox", |leader, _| leader.summary.outbox_receipts),
     ("index", |_, _| 0),
 ];
@@ -101,25 +101,34 @@ impl View {
         });
         let visible = shards.into_iter().skip(self.first_shard_row).take(row_count);
         let rows = visible.map(|((shard, leader), rates)| {
-            let Some(ShardLeader { node, summary, .. }) = leader else {
+            let Some(leader @ ShardLeader { node, summary, .. }) = leader else {
                 return create_row([shard.to_string(), "none".into()]).red();
             };
+            let congestion_fee = sample.overview.congestion_fees[shard as usize];
             let row = create_row([
                 shard.to_string(),
                 node.to_string(),
                 HumanCount(rates.saved).to_string(),
                 HumanCount(rates.credited).to_string(),
-                HumanCount(summary.backlog).to_string(),
+                HumanCount(leader.get_backlog_peak()).to_string(),
                 HumanCount(summary.outbox_receipts).to_string(),
-                self.currency.format_amount(summary.base_fee),
+                congestion_fee.map_or("-".into(), |fee| self.currency.format_amount(fee)),
             ]);
-            match (summary.halted_pair_count, summary.base_fee) {
+            match (summary.halted_pair_count, congestion_fee) {
                 (1.., _) => row.red(),
-                (_, 1..) => row.yellow(),
+                (_, Some(_)) => row.yellow(),
                 _ => row,
             }
         });
-        let header = ["shard", "leader", "saved/s", "credited/s", "backlog", "outbox", "base fee"];
+        let header = [
+            "shard",
+            "leader",
+            "saved/s",
+            "credited/s",
+            "peak backlog",
+            "outbox",
+            "congestion fee",
+        ];
         create_table(format!(" Shards by {order_name} "), header, rows)
     }
 }
@@ -127,15 +136,16 @@ impl View {
 fn create_summary(Sample { overview, .. }: &Sample) -> Line<'static> {
     let color = match overview.is_available() {
         false => Color::Red,
-        true if overview.is_healthy() => Color::Green,
+        true if overview.is_healthy() && overview.get_congested_shard_count() == 0 => Color::Green,
         true => Color::Yellow,
     };
     let details = format!(
-        "   nodes {}/{}   leaders {}/{}   in flight {}   halted pairs {}",
+        "   nodes {}/{}   leaders {}/{}   congested {}   in flight {}   halted pairs {}",
         overview.get_ready_node_count(),
         overview.nodes.len(),
         overview.get_led_shard_count(),
         overview.leaders.len(),
+        overview.get_congested_shard_count(),
         HumanCount(overview.sum_summaries(|summary| summary.outbox_receipts)),
         overview.get_halted_pair_count(),
     );
