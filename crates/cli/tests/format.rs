@@ -1,20 +1,25 @@
-//! Runs a node on a data directory that version 0.1.0 wrote. See docs/storage.md.
+//! Runs nodes on the data directories that each format's first version wrote. See docs/storage.md.
 
 mod support;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
+use bursa_protocol::wire::{encode_value, take_value};
 use bursa_protocol::{
     AccountId, Amount, Event, PAGE_LENGTH_MAX, RecordKind, RejectReason, ShardId, Transfer,
     TransferId, TransferResult, Wait, get_shard,
 };
+use bursa_server::LocalCluster;
+use bursa_storage::{Disk, OsDisk, read_file, write_file};
 use serde_json::Value;
-use support::{TestCluster, TestDirectory};
+use support::{EXECUTABLE, TestCluster, TestDirectory};
 
-/// Never regenerate this file: a failure here means that existing data no longer opens.
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1.tar.gz");
+/// Never regenerate a fixture: a failure here means that existing data no longer opens.
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
 const SHARD_COUNT: u32 = 3;
 const INITIAL_ACCOUNT_COUNT: u64 = 6;
@@ -44,21 +49,64 @@ fn create_transfer(index: u64, from: AccountId, to: AccountId, amount: Amount) -
     Transfer { id, from, to, amount, max_fee: 0 }
 }
 
-/// The fixture has no credentials, so they and the ports come from a new cluster.
-fn unpack_fixture() -> TestDirectory {
-    let directory = TestDirectory::init_cluster(1, "");
-    let node_directory = directory.get_data_directory().join("node-0");
-    let map_path = node_directory.join("cluster.json");
-    let read_map = || serde_json::from_slice::<Value>(&fs::read(&map_path).unwrap()).unwrap();
-    let mut new_map = read_map();
-    fs::remove_dir_all(node_directory.join("state")).unwrap();
-    let status = Command::new("tar").args(["-xzf", FIXTURE, "-C"]).arg(&node_directory).status();
-    assert!(status.unwrap().success());
-    let mut map = read_map();
-    for field in ["/map/nodes/0/client_port", "/map/nodes/0/peer_port", "/map/tokens/0/digest"] {
-        *map.pointer_mut(field).unwrap() = new_map.pointer_mut(field).unwrap().take();
+/// The row that the batch `january` has paid, in the fixtures that `create_fixture.py` wrote.
+const PAYROLL_FILE: &str = "reference,account,amount\nE-1,4,0.07\n";
+const PAYROLL_TRANSFER: Transfer = Transfer {
+    id: uuid::uuid!("45e65b02-b239-88cd-a823-8ae91cfc4a1a"),
+    from: 2,
+    to: 4,
+    amount: 7,
+    max_fee: 0,
+};
+
+/// A fixture has no credentials, so they and the ports come from a new cluster. `destination` is
+/// relative to the data directory.
+fn unpack_fixture(name: &str, node_count: usize, destination: &str) -> TestDirectory {
+    let directory = TestDirectory::init_cluster(node_count, "");
+    let read_map = |node| {
+        let bytes = fs::read(get_node_path(&directory, node, "cluster.json")).unwrap();
+        serde_json::from_slice::<Value>(&bytes).unwrap()
+    };
+    let new_map = read_map(0);
+    for node in 0..node_count {
+        fs::remove_dir_all(get_node_path(&directory, node, "state")).unwrap();
     }
-    fs::write(&map_path, map.to_string()).unwrap();
+    let status = Command::new("tar")
+        .args(["-xzf", &format!("{FIXTURES}/{name}.tar.gz"), "-C"])
+        .arg(directory.get_data_directory().join(destination))
+        .status();
+    assert!(status.unwrap().success());
+    for node in 0..node_count {
+        let mut map = read_map(node);
+        let ports = (0..node_count).flat_map(|node| {
+            ["client_port", "peer_port"].map(|port| format!("/map/nodes/{node}/{port}"))
+        });
+        for field in ports.chain(["/map/tokens/0/digest".into()]) {
+            *map.pointer_mut(&field).unwrap() = new_map.pointer(&field).unwrap().clone();
+        }
+        fs::write(get_node_path(&directory, node, "cluster.json"), map.to_string()).unwrap();
+    }
+    directory
+}
+
+fn get_node_path(directory: &TestDirectory, node: usize, name: &str) -> PathBuf {
+    directory.get_data_directory().join(format!("node-{node}")).join(name)
+}
+
+/// Unpacked files count as restored, unlike those of an upgrade. So each node file gets the
+/// identity that version 0.1.0 would have recorded for them.
+fn unpack_three_node_fixture() -> TestDirectory {
+    let directory = unpack_fixture("format-1-three-nodes", 3, ".");
+    for node in 0..3 {
+        let disk = OsDisk::open(get_node_path(&directory, node, "state")).unwrap();
+        let payload = read_file(&disk, "node").unwrap();
+        let mut rest = &payload[..];
+        let (disk_incarnation, epoch, _): (u64, u64, u128) = take_value(&mut rest).unwrap();
+        let mut payload = Vec::new();
+        let identity = disk.get_file_identity("identity").unwrap();
+        encode_value(&(disk_incarnation, epoch, identity), &mut payload);
+        write_file(&disk, "node", &[&payload, rest].concat()).unwrap();
+    }
     directory
 }
 
@@ -124,13 +172,12 @@ fn submit_transfers(cluster: &TestCluster, transfers: &[Transfer]) -> Vec<Transf
     cluster.block_on(cluster.client.transfer(transfers.to_vec(), Wait::Credited)).unwrap()
 }
 
-#[test]
-fn a_format_1_directory_keeps_its_balances_history_and_ids() {
-    let cluster = TestCluster::launch(unpack_fixture());
-    let mut transfers = list_paid_transfers();
-    assert_accounts(&cluster, &transfers);
+/// Checks the balances, history and ids of a fixture that has also paid `payroll_transfers`.
+fn assert_fixture(cluster: &TestCluster, payroll_transfers: &[Transfer]) {
+    let mut transfers = [&list_paid_transfers(), payroll_transfers].concat();
+    assert_accounts(cluster, &transfers);
 
-    for result in submit_transfers(&cluster, &transfers) {
+    for result in submit_transfers(cluster, &transfers) {
         assert!(matches!(result, TransferResult::Credited { replayed: true, .. }), "{result:?}");
     }
     let cancelled = create_transfer(200_000, 0, 1, 5);
@@ -141,9 +188,54 @@ fn a_format_1_directory_keeps_its_balances_history_and_ids() {
         TransferResult::Rejected { reason: RejectReason::IdConflict, replayed: false },
         TransferResult::Credited { fee: 0, sequence: Some(66_016), replayed: false },
     ];
-    assert_eq!(submit_transfers(&cluster, &[cancelled, changed, new]), expected);
+    assert_eq!(submit_transfers(cluster, &[cancelled, changed, new]), expected);
 
     transfers.push(new);
-    assert_accounts(&cluster, &transfers);
-    assert_history(&cluster, &transfers);
+    assert_accounts(cluster, &transfers);
+    assert_history(cluster, &transfers);
+}
+
+/// Runs the fixture's payroll file again first. Its exit code depends on the fixture's age.
+fn assert_fixture_with_payroll(cluster: &TestCluster) {
+    cluster.directory.write_file("pay.csv", PAYROLL_FILE);
+    cluster.run_json("payroll status pay.csv --from 2 --batch january", 0);
+    cluster.run_command("payroll run pay.csv --from 2 --batch january");
+    assert_fixture(cluster, &[PAYROLL_TRANSFER]);
+}
+
+#[test]
+fn a_format_1_directory_keeps_its_balances_history_and_ids() {
+    assert_fixture(&TestCluster::launch(unpack_fixture("format-1", 1, "node-0")), &[]);
+}
+
+#[test]
+fn a_format_1_cluster_opens_whole_and_rebuilds_a_wiped_node() {
+    let mut cluster = TestCluster::launch(unpack_three_node_fixture());
+    for node in 0..3 {
+        let log = fs::read_to_string(cluster.nodes.get_log_path(node)).unwrap();
+        assert!(!log.contains("does not vote"), "node {node} distrusts its files:\n{log}");
+    }
+    cluster.run_command("status --wait 60s").assert_code(0);
+    cluster.nodes.wipe_node(0).unwrap();
+    cluster.nodes.start_node(0).unwrap();
+    cluster.run_command("status --wait 60s").assert_code(0);
+    cluster.nodes.kill_node(1).unwrap();
+    assert_fixture_with_payroll(&cluster);
+}
+
+#[test]
+fn a_format_1_cluster_opens_whole_after_kills_throughout_its_first_start() {
+    let directory = unpack_three_node_fixture();
+    // The delays grow from before a node's first write to after the first elections.
+    let delays = std::iter::successors(Some(2.0), |ms: &f64| Some(ms * 1.3));
+    for delay in delays.take_while(|&ms| ms < 2000.0).map(|ms| Duration::from_secs_f64(ms / 1e3)) {
+        let mut nodes =
+            LocalCluster::start(EXECUTABLE.as_ref(), &directory.get_data_directory()).unwrap();
+        std::thread::sleep(delay);
+        nodes.check_nodes().unwrap();
+        (0..3).for_each(|node| nodes.kill_node(node).unwrap());
+    }
+    let cluster = TestCluster::launch(directory);
+    cluster.run_command("status --wait 60s").assert_code(0);
+    assert_fixture_with_payroll(&cluster);
 }
