@@ -20,7 +20,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SHARD_COUNT: u32 = 64;
 const ACCOUNTS_PER_SHARD: u64 = 625_000;
-const TRANSFER_COUNT: usize = 12_000_000;
+const PART_COUNT: usize = 12;
+const PART_LENGTH: usize = 1_000_000;
 const TRANSFER_INTERVAL: Duration = Duration::from_nanos(500);
 const START_UNIX_MS: u64 = 1_800_000_000_000;
 
@@ -45,22 +46,22 @@ impl IdIndex for RecentIds<'_> {
     }
 }
 
-/// The time of each step in each round.
+/// The time of each step in each part of the run.
 #[derive(Default)]
 struct Timings(BTreeMap<(&'static str, &'static str), Vec<Duration>>);
 
 impl Timings {
     fn measure<T>(
         &mut self,
-        (round, role): (usize, &'static str),
+        (part, role): (usize, &'static str),
         step: &'static str,
         run: impl FnOnce() -> T,
     ) -> T {
         let start = Instant::now();
         let result = run();
         let times = self.0.entry((role, step)).or_default();
-        times.resize(round + 1, Duration::ZERO);
-        times[round] += start.elapsed();
+        times.resize(part + 1, Duration::ZERO);
+        times[part] += start.elapsed();
         result
     }
 }
@@ -74,7 +75,8 @@ fn main() {
     let mut shards = create_shards(&disk);
     let (mut random, mut timings) = (SmallRng::seed_from_u64(1), Timings::default());
     let (mut now, mut sent) = (Time::default(), VecDeque::new());
-    for round in 0..TRANSFER_COUNT / entry_length {
+    let part_round_count = PART_LENGTH.div_ceil(entry_length);
+    for round in 0..PART_COUNT * part_round_count {
         now.monotonic += TRANSFER_INTERVAL * entry_length as u32;
         now.unix_ms = START_UNIX_MS + now.monotonic.as_millis() as u64;
         for _ in 0..entry_length / request_length {
@@ -83,7 +85,7 @@ fn main() {
             shards[0].submit_transfers((0..request_length).map(draw).collect());
         }
         for shard in 0..SHARD_COUNT {
-            let key = (round, if shard == 0 { "leader" } else { "payees" });
+            let key = (round / part_round_count, if shard == 0 { "leader" } else { "payees" });
             for (peer, message) in shards[shard as usize].run_entry(now, &mut timings, key) {
                 let mut bytes = Vec::new();
                 timings.measure(key, "send", || encode_value(&message, &mut bytes));
@@ -96,11 +98,12 @@ fn main() {
         }
         disk.wipe();
     }
-    // The lower quartile leaves out the warm-up and the rounds in which the thread was preempted.
-    for ((role, step), mut times) in timings.0 {
-        times.sort_unstable();
-        let time = times[times.len() / 4].as_nanos() as f64 / entry_length as f64;
-        println!("{role} {step}: {time:.1} ns per transfer");
+    // The fastest part is the one that other processes disturbed least. The first is a warm-up.
+    for ((role, step), times) in timings.0 {
+        if let Some(time) = times[1..].iter().min().filter(|time| !time.is_zero()) {
+            let time = time.as_nanos() as f64 / (part_round_count * entry_length) as f64;
+            println!("{role} {step}: {time:.1} ns per transfer");
+        }
     }
     println!("leader: {} records", shards[0].history.get_event_count());
     println!("leader: digest {:#x}", shards[0].ledger.get_digest());

@@ -116,18 +116,27 @@ impl Outgoing {
         }
         trim_capacity(&mut self.outbox);
         // The transfers of the same entry are likely to append.
-        self.outbox.back().inspect(|last| prefetch_index(std::slice::from_ref(&last.checksum), 0));
+        self.prefetch_end();
+    }
+
+    /// Loads what [`Self::push_receipt`] reads and writes next into the CPU cache.
+    #[inline]
+    pub fn prefetch_end(&self) {
+        if let Some(last) = self.outbox.back() {
+            prefetch_index(std::slice::from_ref(&last.checksum), 0);
+            prefetch_index(std::slice::from_ref(last), 1);
+        }
     }
 }
 
 /// Appends `item`. A shard appends to more queues at once than the CPU's own prefetcher follows.
 #[inline(always)]
 pub fn push_with_prefetch<T: Default>(queue: &mut VecDeque<T>, item: T) {
-    const PREFETCH_DISTANCE: usize = 6;
+    const PREFETCH_DISTANCE_BYTES: usize = 192;
     // Passing `item` would copy it through the stack, which stalls until all earlier stores retire.
     let element = queue.push_back_mut(T::default());
     *element = item;
-    prefetch_index(std::slice::from_ref(element), PREFETCH_DISTANCE);
+    prefetch_index(std::slice::from_ref(element), PREFETCH_DISTANCE_BYTES / size_of::<T>());
 }
 
 /// Frees the memory that a burst left in `queue`.

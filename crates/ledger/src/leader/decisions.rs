@@ -1,9 +1,12 @@
 //! The transfers of the entry that is being built, and the state that they leave.
 
-use bursa_protocol::*;
-use hashbrown::HashMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
 
-use super::claims::EntryClaims;
+use bursa_protocol::*;
+
+use super::balance_overlay::{BalanceIndex, BalanceOverlay};
+use super::claims::{BatchTag, EntryClaims};
 use super::entry_ids::IndexedRecords;
 use super::ids::{IdIndex, PrefetchedId, PrefetchedIds};
 use super::requests::{OpenRequests, Slot};
@@ -11,20 +14,15 @@ use crate::accounts::PRELOAD_LENGTH;
 use crate::ledger::Ledger;
 use crate::planted_bugs::{PlantedBug, is_planted};
 
-/// The largest entries come from a few busy payers, so a larger table would mostly stay empty.
-const BALANCE_CAPACITY_MAX: usize = 4096;
-
 /// An overlay on the applied ledger. Each decision sees exactly the records before it, so the
-/// history justifies every rejection. The maps are never iterated.
+/// history justifies every rejection. No result depends on the order of a hash table.
 pub struct Decisions<'a> {
     pub ledger: &'a Ledger,
     pub records: IndexedRecords,
     pub claims: EntryClaims,
     ids: &'a mut dyn IdIndex,
     requests: &'a mut OpenRequests,
-    /// The balances that the entry has read, as its records leave them.
-    balances: Vec<Amount>,
-    balance_indexes: HashMap<AccountId, usize>,
+    balances: BalanceOverlay,
 }
 
 /// A payer's balance that covers a transfer's amount. Valid until the next record.
@@ -32,7 +30,14 @@ pub struct Decisions<'a> {
 pub struct Funds {
     /// What the payer has left after the amount.
     pub remaining_balance: Amount,
-    balance_index: usize,
+    balance_index: BalanceIndex,
+}
+
+/// A payroll row whose payee is free, and the index that its record will have.
+struct PendingClaim {
+    tag: Arc<BatchTag>,
+    is_first: bool,
+    record_index: usize,
 }
 
 /// A transfer with the request that is waiting for its result.
@@ -55,8 +60,7 @@ impl<'a> Decisions<'a> {
             claims: EntryClaims::default(),
             ids,
             requests,
-            balances: Vec::with_capacity(capacity.min(BALANCE_CAPACITY_MAX)),
-            balance_indexes: HashMap::with_capacity(capacity.min(BALANCE_CAPACITY_MAX)),
+            balances: BalanceOverlay::new(capacity),
         }
     }
 
@@ -102,19 +106,28 @@ impl<'a> Decisions<'a> {
                 }
                 None => match self.find_decided(transfer) {
                     Some(first) => self.replay(&get_attempt(), &first),
-                    None if self.requests.has_batch_tags() => {
-                        self.decide_with_claim(&get_attempt(), &mut |decisions| {
-                            decide(decisions, index)
-                        });
+                    None => {
+                        // `decide` has one call site, so that it is inlined.
+                        let claim = match self.requests.has_batch_tags() {
+                            true => self.check_claim(&get_attempt()),
+                            false => ControlFlow::Continue(None),
+                        };
+                        let ControlFlow::Continue(claim) = claim else { continue };
+                        decide(self, index);
+                        if let Some(claim) = claim {
+                            self.record_claim(claim);
+                        }
                     }
-                    None => decide(self, index),
                 },
             }
         }
     }
 
     fn prefetch_state(&self, transfers: &[Transfer]) {
-        transfers.iter().for_each(|transfer| self.records.prefetch(transfer));
+        for transfer in transfers {
+            self.records.prefetch(transfer);
+            self.balances.prefetch(transfer.from);
+        }
         let accounts = transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
         self.ledger.accounts.preload_balances(accounts);
     }
@@ -136,23 +149,30 @@ impl<'a> Decisions<'a> {
         found
     }
 
-    /// If `attempt` is a payroll row, calls `decide` only if its payee is unclaimed, and claims the
-    /// payee if that debits the payer.
+    /// If `attempt` is a payroll row, returns its claim, or answers it if it may not pay its payee.
     #[inline(never)]
-    fn decide_with_claim(&mut self, attempt: &Attempt, decide: &mut dyn FnMut(&mut Self)) {
-        let Some(tag) = self.requests.get_batch_tag(attempt.slot) else { return decide(self) };
+    fn check_claim(&mut self, attempt: &Attempt) -> ControlFlow<(), Option<PendingClaim>> {
+        let Some(tag) = self.requests.get_batch_tag(attempt.slot) else {
+            return ControlFlow::Continue(None);
+        };
         match self.claims.check_payee(self.ledger, &tag, attempt.transfer.to) {
             Ok(is_first) => {
-                let index = self.records.get_records().get_length();
-                decide(self);
-                let records = self.records.get_records();
-                if let Some(RecordKind::Local | RecordKind::Debit) = records.kind.get(index) {
-                    self.claims.add_debit(&tag, &records.get_record(index), is_first);
-                }
+                let record_index = self.records.get_records().get_length();
+                ControlFlow::Continue(Some(PendingClaim { tag, is_first, record_index }))
             }
             Err(reason) => {
-                self.report_unsaved(attempt, TransferResult::Rejected { reason, replayed: false })
+                self.report_unsaved(attempt, TransferResult::Rejected { reason, replayed: false });
+                ControlFlow::Break(())
             }
+        }
+    }
+
+    /// Claims the payee if the row's decision has debited the payer.
+    #[inline(never)]
+    fn record_claim(&mut self, PendingClaim { tag, is_first, record_index }: PendingClaim) {
+        let records = self.records.get_records();
+        if let Some(RecordKind::Local | RecordKind::Debit) = records.kind.get(record_index) {
+            self.claims.add_debit(&tag, &records.get_record(record_index), is_first);
         }
     }
 
@@ -234,13 +254,10 @@ impl<'a> Decisions<'a> {
         Ok(Funds { remaining_balance, balance_index })
     }
 
-    /// Returns the index of `account` in `balances`.
     #[inline(always)]
-    fn load_balance(&mut self, account: AccountId) -> usize {
-        *self.balance_indexes.entry(account).or_insert_with(|| {
-            let balance = self.ledger.accounts.get_balance(account);
-            self.balances.push(balance.expect("the account was validated"));
-            self.balances.len() - 1
+    fn load_balance(&mut self, account: AccountId) -> BalanceIndex {
+        self.balances.load_balance(account, || {
+            self.ledger.accounts.get_balance(account).expect("the account was validated")
         })
     }
 

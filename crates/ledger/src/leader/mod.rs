@@ -1,6 +1,7 @@
 //! The volatile state of one leadership term, which decides what each log entry holds.
 
 mod admission;
+mod balance_overlay;
 mod claims;
 mod comparison;
 mod congestion;

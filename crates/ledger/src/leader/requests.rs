@@ -142,7 +142,7 @@ impl OpenRequests {
     }
 
     /// Returns the request, and includes it in the next flush.
-    #[inline]
+    #[inline(always)]
     fn get_for_update(&mut self, ticket: u64) -> &mut OpenRequest {
         let request = self.requests[(ticket - self.first_ticket) as usize].as_mut();
         let request = request.expect("a request stays open while a slot refers to it");
@@ -178,15 +178,25 @@ impl OpenRequests {
         let Watchers { mut queue, mut replayed } =
             std::mem::take(&mut self.watchers[destination as usize]);
         let count = queue.iter().take_while(|&&(sequence, _)| sequence < acknowledged).count();
-        let replayed_end = (acknowledged, Slot::new(0, 0));
-        for (_, slot) in queue.drain(..count).chain(replayed.extract_if(..replayed_end, |_| true)) {
-            self.watcher_count -= 1;
-            let request = self.get_for_update(slot.get_ticket());
-            request.updates.credited.push(slot.get_index());
-            request.uncredited_count -= 1;
+        let (front, back) = queue.as_slices();
+        let front = &front[..count.min(front.len())];
+        self.report_watchers(front);
+        self.report_watchers(&back[..count - front.len()]);
+        queue.drain(..count);
+        for watcher in replayed.extract_if(..(acknowledged, Slot::new(0, 0)), |_| true) {
+            self.report_watchers(&[watcher]);
         }
         trim_capacity(&mut queue);
         self.watchers[destination as usize] = Watchers { queue, replayed };
+    }
+
+    fn report_watchers(&mut self, watchers: &[(u64, Slot)]) {
+        self.watcher_count -= watchers.len();
+        for run in watchers.chunk_by(|left, right| left.1.get_ticket() == right.1.get_ticket()) {
+            let request = self.get_for_update(run[0].1.get_ticket());
+            request.updates.credited.extend(run.iter().map(|(_, slot)| slot.get_index()));
+            request.uncredited_count -= run.len();
+        }
     }
 
     /// Stops waiting for the credits of requests whose deadline has passed.

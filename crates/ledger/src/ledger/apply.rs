@@ -137,7 +137,10 @@ impl Ledger {
     }
 
     fn apply_transfers(&mut self, records: &mut RecordBatch) -> Result {
-        self.accounts.preload_balances(records.from.iter().chain(&records.to).copied());
+        for (&from, &to) in records.from.iter().zip(&records.to) {
+            self.accounts.preload_balances([from, to].into_iter());
+            self.outgoing[split_account(to, self.config.shard_count).1 as usize].prefetch_end();
+        }
         for index in 0..records.get_length() {
             let mut record = records.get_record(index);
             self.apply_transfer(&mut record)?;

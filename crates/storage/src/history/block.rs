@@ -103,19 +103,20 @@ impl OpenBlock {
     pub fn seal(&self) -> SealedBlock {
         let (records, length) = (&self.records, self.get_length());
         let mut output = Vec::with_capacity(128 + 32 * length);
-        let first_sequences = self.find_first_sequences();
+        let (mut from, mut to) = (records.from.clone(), records.to.clone());
+        swap_credit_accounts(&records.kind, &mut from, &mut to);
+        let first_sequences = self.find_first_sequences(&to);
         if let Some(sequences) = &first_sequences {
             encode_value(&(PAIRED_MARKER, self.shard_count, sequences.len()), &mut output);
         }
-        let (mut from, mut to) = (records.from.clone(), records.to.clone());
-        if first_sequences.is_some() {
-            swap_credit_accounts(&records.kind, &mut from, &mut to);
-        }
-        let sequences = first_sequences.as_ref().unwrap_or(&records.sequence);
+        let (from, to, sequences) = match &first_sequences {
+            Some(sequences) => (&from, &to, sequences),
+            None => (&records.from, &records.to, &records.sequence),
+        };
         let RecordBatch { kind, id_high, id_low, amount, fee, .. } = records;
         let mut writer = ColumnWriter::new(&mut output);
         writer.write_column(kind.iter().map(|kind| kind.to_code()));
-        for values in [id_high, id_low, &from, &to, amount, fee, sequences] {
+        for values in [id_high, id_low, from, to, amount, fee, sequences] {
             writer.write_slice(values);
         }
         self.positions.encode(&mut writer);
@@ -123,17 +124,19 @@ impl OpenBlock {
     }
 
     /// Returns the first sequence of each pair, in order of appearance, if the others follow.
-    fn find_first_sequences(&self) -> Option<Vec<u64>> {
+    fn find_first_sequences(&self, counterparties: &[AccountId]) -> Option<Vec<u64>> {
         let mut tracker = SequenceTracker::new(self.shard_count);
-        let mut first_sequences = Vec::with_capacity(self.get_length());
-        for Record { kind, from, to, sequence, .. } in self.records.iter() {
-            let (_, counterparty) = swap_if_credit(kind, from, to);
-            let store_first = || *first_sequences.push_mut(sequence);
-            if tracker.take_sequence(kind, counterparty, store_first) != sequence {
-                return None;
-            }
+        let mut sequences = self.records.sequence.clone();
+        let (mut pair_count, mut is_consecutive) = (0, true);
+        let records = self.records.kind.iter().zip(counterparties).zip(&self.records.sequence);
+        for ((&kind, &counterparty), &sequence) in records {
+            let (is_first, is_expected) = tracker.check_sequence(kind, counterparty, sequence);
+            sequences[pair_count] = sequence;
+            pair_count += usize::from(is_first);
+            is_consecutive &= is_expected;
         }
-        Some(first_sequences)
+        sequences.truncate(pair_count);
+        is_consecutive.then_some(sequences)
     }
 }
 

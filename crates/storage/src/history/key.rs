@@ -34,9 +34,14 @@ impl IdKey {
     #[inline]
     pub fn new(from: AccountId, id: TransferId) -> Self {
         let (high, low) = id.as_u64_pair();
+        Self::from_halves(from, high, low)
+    }
+
+    #[inline]
+    pub fn from_halves(from: AccountId, high: u64, low: u64) -> Self {
         Self {
             hash: mix(mix(mix(from) ^ high) ^ low) >> (u64::BITS - ID_HASH_BITS),
-            unix_ms: get_time(id),
+            unix_ms: get_time(high),
         }
     }
 
@@ -59,9 +64,10 @@ impl IdKey {
     }
 }
 
+/// A UUID's high half has 48 bits of time, and then 4 of version.
 #[inline]
-fn get_time(id: TransferId) -> u64 {
-    if id.get_version_num() == 7 { id.as_u64_pair().0 >> 16 } else { NO_TIME }
+fn get_time(id_high: u64) -> u64 {
+    if id_high >> 12 & 0xF == 7 { id_high >> 16 } else { NO_TIME }
 }
 
 /// An id to look up, with its index in the batch.
@@ -97,12 +103,18 @@ impl Default for IdRange {
 impl IdRange {
     pub fn from_ids(ids: impl Iterator<Item = TransferId>) -> Self {
         let mut range = Self::default();
-        ids.for_each(|id| range.insert(IdKey { hash: 0, unix_ms: get_time(id) }));
+        ids.for_each(|id| range.insert(IdKey { hash: 0, unix_ms: get_time(id.as_u64_pair().0) }));
         range
     }
 
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Whether [`IdKey::is_ordered`] holds for every id in the range.
+    pub fn is_ordered(&self, stamp_ms: u64) -> bool {
+        let is_ordered = |unix_ms| IdKey { hash: 0, unix_ms }.is_ordered(stamp_ms);
+        !self.has_untimed && is_ordered(self.first_ms) && is_ordered(self.last_ms)
     }
 
     /// Returns the latest time, if any id has one.
@@ -141,7 +153,11 @@ impl IdRange {
         match probes.iter().filter(|probe| self.contains(probe.key)).count() {
             0 => Cow::default(),
             count if count == probes.len() => probes.into(),
-            _ => probes.iter().copied().filter(|probe| self.contains(probe.key)).collect(),
+            count => {
+                let mut selected = Vec::with_capacity(count);
+                selected.extend(probes.iter().filter(|probe| self.contains(probe.key)));
+                selected.into()
+            }
         }
     }
 

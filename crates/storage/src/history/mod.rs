@@ -6,6 +6,7 @@ mod cache;
 mod deduplication;
 mod ids;
 mod key;
+mod key_columns;
 mod layout;
 mod lookup;
 mod manifest;

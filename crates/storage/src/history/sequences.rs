@@ -37,6 +37,22 @@ impl SequenceTracker {
         self.next_sequences[index] = sequence.wrapping_add((index != 0).into());
         sequence
     }
+
+    /// The inverse of [`Self::take_sequence`]. Returns whether the record is the first of its pair,
+    /// and whether `sequence` is what `take_sequence` returns. Many records are the first, at
+    /// random, so this has no branch.
+    #[inline]
+    pub fn check_sequence(
+        &mut self,
+        kind: RecordKind,
+        counterparty: AccountId,
+        sequence: u64,
+    ) -> (bool, bool) {
+        let index = get_pair_index(kind, counterparty, self.shard_count);
+        let next = sequence.wrapping_add((index != 0).into());
+        let expected = replace(&mut self.next_sequences[index], next);
+        (expected == UNSEEN, (expected == UNSEEN) | (expected == sequence))
+    }
 }
 
 /// If the last record has a pair, returns that pair's rank in order of appearance, and the number

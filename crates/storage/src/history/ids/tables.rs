@@ -15,7 +15,8 @@ use bursa_protocol::RecordBatch;
 use super::segment_table::SegmentTable;
 use crate::history::block::SealedBlock;
 use crate::history::cache::{Pool, Reservation};
-use crate::history::key::{IdKey, IdRange, ORDERED_SKEW_MS_MAX, Probe};
+use crate::history::key::{IdRange, ORDERED_SKEW_MS_MAX, Probe};
+use crate::history::key_columns::KeyColumns;
 use crate::history::segment::IndexKind;
 use crate::history::view::SegmentBlocks;
 use crate::history::{HistoryCache, HistoryView, SegmentInfo};
@@ -31,7 +32,7 @@ pub struct IdTables {
     first_recent: u64,
     /// The ids of the segments before `first_recent`, in the order of [`IndexKind::IDS`].
     older_ranges: [IdRange; 2],
-    hashes: Vec<u64>,
+    keys: KeyColumns,
 }
 
 /// The tables of the last written segments, in order and without a gap. Cheap to clone.
@@ -64,7 +65,7 @@ impl IdTables {
             written: WrittenTables::default(),
             first_recent: view.get_segment_count(),
             older_ranges: IndexKind::IDS.map(|kind| view.get_id_range(kind)),
-            hashes: Vec::new(),
+            keys: KeyColumns::default(),
         };
         let mut records = RecordBatch::default();
         for block in view.get_unwritten_blocks() {
@@ -85,13 +86,8 @@ impl IdTables {
                 self.unwritten.push_back((table, IdRange::default()));
             }
             let (table, range) = &mut self.unwritten[position];
-            self.hashes.clear();
-            for record in records.get_records(indexes).filter(|record| record.kind.settles_id()) {
-                let key = IdKey::new(record.from, record.id);
-                range.insert(key);
-                self.hashes.push(key.hash);
-            }
-            table.insert(&self.hashes, block);
+            range.merge(self.keys.load_keys(records, indexes));
+            table.insert(&self.keys.hashes, block);
         }
     }
 

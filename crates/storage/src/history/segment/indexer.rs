@@ -1,11 +1,13 @@
 use std::ops::Range;
 
 use bursa_protocol::{AccountId, RecordBatch, ShardId, Stamp};
+use multiversion::multiversion;
 
 use super::index::IndexEntry;
 use super::{IndexInfo, IndexKind};
 use crate::history::block::EncodedBlock;
-use crate::history::key::{IdKey, IdRange, get_changed_accounts, hash_account};
+use crate::history::key::{IdRange, get_changed_accounts, hash_account};
+use crate::history::key_columns::KeyColumns;
 
 const RECENT_ENTRY_COUNT: usize = 1024;
 
@@ -18,8 +20,8 @@ pub struct Indexer<'a> {
     /// Recent account entries by hash, so that a busy account gets about one entry per block.
     recent_entries: [IndexEntry; RECENT_ENTRY_COUNT],
     records: RecordBatch,
+    keys: KeyColumns,
     /// Buffers for selections. Record kinds are unpredictable, so branching on them is slow.
-    keys: Vec<IdKey>,
     accounts: Vec<AccountId>,
     account_entries: Vec<IndexEntry>,
 }
@@ -34,7 +36,7 @@ impl<'a> Indexer<'a> {
             id_ranges: Default::default(),
             recent_entries: [IndexEntry::NONE; RECENT_ENTRY_COUNT],
             records: RecordBatch::default(),
-            keys: Vec::new(),
+            keys: KeyColumns::default(),
             accounts: Vec::new(),
             account_entries: Vec::new(),
         }
@@ -54,41 +56,63 @@ impl<'a> Indexer<'a> {
     }
 
     fn add_ids(&mut self, block: usize, stamp: Stamp, records: &RecordBatch, run: Range<usize>) {
-        let mut keys = Selection::new(&mut self.keys, run.len());
-        for record in records.get_records(run) {
-            keys.push(IdKey::new(record.from, record.id), record.kind.settles_id());
+        let range = self.keys.load_keys(records, run);
+        let ([ordered, unordered, _], [ordered_range, unordered_range, _]) =
+            (&mut *self.entries, &mut self.id_ranges);
+        let create_ordered =
+            |hash| IndexEntry::new(IndexKind::OrderedIds.truncate_hash(hash), block);
+        if range.is_ordered(stamp.unix_ms) {
+            ordered.extend(self.keys.hashes.iter().copied().map(create_ordered));
+            return ordered_range.merge(range);
         }
-        let ([ordered, unordered, _], [mut ordered_range, mut unordered_range, _]) =
-            (&mut *self.entries, self.id_ranges);
-        for &key in keys.finish() {
+        for key in self.keys.iter() {
             if key.is_ordered(stamp.unix_ms) {
-                ordered.push(IndexEntry::new(IndexKind::OrderedIds.truncate_hash(key.hash), block));
+                ordered.push(create_ordered(key.hash));
                 ordered_range.insert(key);
             } else {
                 unordered.push(IndexEntry::new(key.hash, block));
                 unordered_range.insert(key);
             }
         }
-        self.id_ranges = [ordered_range, unordered_range, IdRange::default()];
     }
 
     fn add_accounts(&mut self, block: usize, records: &RecordBatch) {
-        let mut accounts = Selection::new(&mut self.accounts, 3 * records.get_length());
-        for record in records.iter() {
-            let [from, to, fee] = get_changed_accounts(&record, self.shard);
-            accounts.push(from.0, from.1);
-            accounts.push(to.0, to.1);
-            accounts.push(fee.0, fee.1);
-        }
-        let accounts = accounts.finish();
-        let mut entries = Selection::new(&mut self.account_entries, accounts.len());
-        for &account in accounts {
-            let hash = hash_account(account, self.segment);
+        let hashes = select_accounts(records, self.shard, &mut self.accounts);
+        hash_accounts(hashes, self.segment);
+        let mut entries = Selection::new(&mut self.account_entries, hashes.len());
+        for &hash in &*hashes {
             let entry = IndexEntry::new(hash, block);
             let recent = &mut self.recent_entries[hash as usize % RECENT_ENTRY_COUNT];
             entries.push(entry, std::mem::replace(recent, entry) != entry);
         }
         self.entries[IndexKind::Accounts as usize].extend_from_slice(entries.finish());
+    }
+}
+
+/// Returns the accounts of `shard` that `records` change, in order.
+#[inline(never)]
+fn select_accounts<'a>(
+    records: &RecordBatch,
+    shard: ShardId,
+    buffer: &'a mut Vec<AccountId>,
+) -> &'a mut [AccountId] {
+    let mut accounts = Selection::new(buffer, 3 * records.get_length());
+    for record in records.iter() {
+        let [from, to, fee] = get_changed_accounts(&record, shard);
+        accounts.push(from.0, from.1);
+        accounts.push(to.0, to.1);
+        // Only a congested pair charges fees, so this branch is predictable.
+        if record.fee > 0 {
+            accounts.push(fee.0, fee.1);
+        }
+    }
+    accounts.finish()
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
+fn hash_accounts(accounts: &mut [AccountId], segment: u64) {
+    for account in accounts {
+        *account = hash_account(*account, segment);
     }
 }
 
@@ -110,7 +134,7 @@ impl<'a, T: Clone + Default> Selection<'a, T> {
         self.length += usize::from(is_kept);
     }
 
-    fn finish(self) -> &'a [T] {
-        &self.items[..self.length]
+    fn finish(self) -> &'a mut [T] {
+        &mut self.items[..self.length]
     }
 }

@@ -1,0 +1,65 @@
+//! The id keys of a run of records, as columns that vector instructions compute.
+//!
+//! Baseline x86-64 has no 64-bit vector multiplication or comparison, so the instruction set is
+//! chosen at run time.
+
+use std::ops::Range;
+
+use bursa_protocol::RecordBatch;
+use multiversion::multiversion;
+
+use super::key::{IdKey, IdRange};
+
+/// Both columns have the same length.
+#[derive(Default)]
+pub struct KeyColumns {
+    pub hashes: Vec<u64>,
+    times: Vec<u64>,
+}
+
+impl KeyColumns {
+    /// Replaces the keys with those that the records at `indexes` settle, and returns their range.
+    pub fn load_keys(&mut self, records: &RecordBatch, indexes: Range<usize>) -> IdRange {
+        let kinds = &records.kind[indexes.clone()];
+        let key_count = kinds.iter().filter(|kind| kind.settles_id()).count();
+        if key_count > 0 {
+            self.hashes.resize(kinds.len(), 0);
+            self.times.resize(kinds.len(), 0);
+            let columns = [&records.from, &records.id_high, &records.id_low];
+            let columns = columns.map(|column| &column[indexes.clone()]);
+            compute_keys(columns, &mut self.hashes, &mut self.times);
+        }
+        if (1..kinds.len()).contains(&key_count) {
+            // Kinds are unpredictable, so this moves every key and advances only past those to keep.
+            let (hashes, times, mut end) = (&mut self.hashes[..], &mut self.times[..], 0);
+            for (index, kind) in kinds.iter().enumerate() {
+                (hashes[end], times[end]) = (hashes[index], times[index]);
+                end += usize::from(kind.settles_id());
+            }
+        }
+        self.hashes.truncate(key_count);
+        self.times.truncate(key_count);
+        compute_range(&self.times)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = IdKey> {
+        self.hashes.iter().zip(&self.times).map(|(&hash, &unix_ms)| IdKey { hash, unix_ms })
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
+fn compute_keys([from, id_high, id_low]: [&[u64]; 3], hashes: &mut [u64], times: &mut [u64]) {
+    let ids = from.iter().zip(id_high).zip(id_low);
+    for (((&from, &high), &low), (hash, time)) in ids.zip(hashes.iter_mut().zip(times)) {
+        IdKey { hash: *hash, unix_ms: *time } = IdKey::from_halves(from, high, low);
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512dq", "x86_64+avx2"))]
+fn compute_range(times: &[u64]) -> IdRange {
+    let mut range = IdRange::default();
+    for &unix_ms in times {
+        range.insert(IdKey { hash: 0, unix_ms });
+    }
+    range
+}
