@@ -36,7 +36,7 @@ At first a failed read was `Unavailable`, which clients resend until their timeo
 leader hint, so an outage would have slowed other callers. It is now an error that is not resent.
 
 Wrong guess: that an id which is found in one segment needs no other. After an unnoticed rollback it can have a rejection and then a restored debit,
-and the first is the answer. With the first in the archive, seeds 14628 and 21472 got the second. A debit now decides only once every other candidate is read.
+and seeds 14628 and 21472 got either, depending on what was archived. The debit is the answer (reconciliation.md), so a rejection decides only once every other candidate is read.
 
 ## Measurements
 

@@ -143,8 +143,10 @@ impl<'a> Decisions<'a> {
         found.extend(
             recent.into_iter().map(|(index, record)| (index, PrefetchedId::Settled(record))),
         );
-        // The sort is stable, so the older record wins.
-        found.sort_by_key(|(index, _)| *index);
+        // The sort is stable, so the older record wins unless it is a rejection.
+        found.sort_by_key(|(index, found)| {
+            (*index, matches!(found, PrefetchedId::Settled(record) if record.is_rejection()))
+        });
         found.dedup_by_key(|(index, _)| *index);
         found
     }

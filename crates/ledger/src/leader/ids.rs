@@ -7,8 +7,9 @@ use bursa_protocol::{AccountId, LedgerOperation, Record, Transfer, TransferId};
 
 /// The settled transfer ids of the recently applied records, in memory.
 pub trait IdIndex {
-    /// Pushes the index and the first record of each transfer whose `(from, id)` is settled at or
+    /// Pushes the index and the settling record of each transfer whose `(from, id)` is settled at or
     /// after the event `first_event`, in index order. Earlier records may be reported too.
+    /// The settling record is the first that is not a rejection, or else the first.
     ///
     /// `first_event` is never below [`crate::Leader::get_first_pinned_event`].
     fn find_settled(

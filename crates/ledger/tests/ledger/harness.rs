@@ -95,7 +95,9 @@ impl Shard {
                 && record.kind == RecordKind::Debit
                 && previous.is_some_and(|first| matches!(first.kind, RecordKind::Rejected(_)));
             assert!(previous.is_none() || is_restored, "{record:?} settles its id a second time");
-            settled.entry((record.from, record.id)).or_insert(*record);
+            if previous.is_none_or(Record::is_rejection) {
+                settled.insert((record.from, record.id), *record);
+            }
         }
         true
     }

@@ -162,8 +162,10 @@ impl Model {
     /// Applies a history that the recovery checker has judged, and that ends at `height`.
     pub fn import_history(&mut self, shard: ShardId, events: &[Event], height: u64) -> Verdict {
         for &event @ Event { record, .. } in events {
-            if record.kind.settles_id() {
-                self.settled.entry((record.from, record.id)).or_insert(event.index as usize);
+            let previous = self.get_settling_event((record.from, record.id));
+            if record.kind.settles_id() && previous.is_none_or(|event| event.record.is_rejection())
+            {
+                self.settled.insert((record.from, record.id), event.index as usize);
             }
             let pair = (self.get_shard(record.from), self.get_shard(record.to));
             match record.kind {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, LedgerOperation, NodeId, Operation, RecoveryPhase, Response, Role, ShardId,
-    TransferResult, Wait, get_external_id_shard,
+    AccountId, HistoryQuery, LedgerOperation, NodeId, Operation, RecoveryPhase, Response, Role,
+    ShardId, TransferResult, Wait, get_external_id_shard,
 };
 use bursa_simulator::{Loss, Stop, create_transfer_operation};
 use bursa_storage::{DiskImage, MemoryDisk};
@@ -198,6 +198,42 @@ fn a_rolled_back_shard_stops_at_first_contact_and_pays_everything_after_its_reco
     let balances = [0, 1].map(|account| scenario.get_balance(account));
     assert_eq!(balances, [INITIAL_BALANCE - 25, INITIAL_BALANCE + 25]);
     assert_recovery(&mut scenario);
+}
+
+#[test]
+fn a_restored_debit_outranks_the_cancel_that_a_rolled_back_shard_accepted() {
+    // The two records are in one block, and then in segments that are far apart.
+    for later_count in [1, 300] {
+        let mut scenario = Scenario::new(2, 6);
+        let nodes = scenario.get_replica_nodes(0);
+        let images = take_images(&mut scenario, &nodes);
+        let transfers = scenario.pay(0, 1, 1);
+        scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+        scenario.cluster.network.drops_pair_messages = true;
+        restore_images(&mut scenario, &images, MemoryDisk::restore_image);
+        let cancel = |scenario: &mut Scenario| {
+            let operation = LedgerOperation::Cancel { from: 0, id: transfers[0].id };
+            match scenario.execute(0, Operation::Ledger(operation)) {
+                Response::Cancelled(result) => result,
+                response => panic!("expected the result of a cancel, but got {response:?}"),
+            }
+        };
+        assert!(matches!(cancel(&mut scenario), TransferResult::Rejected { .. }));
+        let local_transfers = scenario.create_transfers(0, 2, later_count);
+        scenario.settle_transfers(&local_transfers);
+        scenario.cluster.network.drops_pair_messages = false;
+
+        assert_recovery(&mut scenario);
+        scenario.assert_replayed(&transfers);
+        assert!(matches!(cancel(&mut scenario), TransferResult::Credited { .. }));
+        let query = HistoryQuery::GetTransfer { from: 0, id: transfers[0].id };
+        let response = scenario.execute(0, Operation::History(query));
+        assert!(
+            matches!(response, Response::TransferStatus(Some(status))
+                if matches!(status.result, TransferResult::Credited { .. })),
+            "{response:?}"
+        );
+    }
 }
 
 #[test]

@@ -225,9 +225,11 @@ impl<'a> EncodedBlock<'a> {
         let (selector, id_low) = (Selector::Transfer { from, id }, id.as_u64_pair().1);
         let mut values = Vec::new();
         self.id_low.unpack(0..self.length, &mut values);
-        let offset = (0..self.length).zip(&values).position(|(offset, &value)| {
-            value == id_low && selector.is_match(&self.get_record_with_sequence(offset, 0))
-        })?;
+        let (offset, _) = (values.iter().enumerate())
+            .filter(|&(_, &value)| value == id_low)
+            .map(|(offset, _)| (offset, self.get_record_with_sequence(offset, 0)))
+            .filter(|(_, record)| selector.is_match(record))
+            .min_by_key(|(_, record)| record.is_rejection())?;
         let sequence = match &self.pairing {
             Some(pairing) => {
                 let mut kinds = Vec::new();

@@ -39,7 +39,7 @@ impl History {
         }
     }
 
-    /// Pushes the index and the first record of each transfer whose `(from, id)` is settled at or
+    /// Pushes the index and the settling record of each transfer whose `(from, id)` is settled at or
     /// after `first_event`, in index order.
     ///
     /// # Panics

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use bursa_protocol::{AccountId, Event, RecordKind, TransferId};
+use bursa_protocol::{AccountId, Event, TransferId};
 
 use super::block::{EncodedBlock, SealedBlock};
 use super::ids::{MergedView, WrittenTables};
@@ -29,7 +29,7 @@ pub struct IdSearcher {
 /// An id that is in none of the lists is not settled in the segments that were searched.
 #[derive(Default)]
 pub struct IdMatches {
-    /// The index and the first event of each settled id, in index order.
+    /// The index and the settling event of each settled id, in index order.
     pub events: Vec<(usize, Event)>,
     /// Each error, with the indexes of the ids that it left undecided. There may be none.
     pub failures: Vec<(StorageError, Vec<usize>)>,
@@ -131,10 +131,10 @@ impl IdSearcher {
         let mut matches = search.matches;
         let IdMatches { events, failures, deferred } = &mut matches;
         events.extend(search_blocks(in_memory, |index| ids[index]));
-        keep_first_events(events);
+        keep_settling_events(events);
         let unsearched = failures.iter().flat_map(|(_, indexes)| indexes).chain(&*deferred);
         let unsearched: BTreeSet<usize> = unsearched.copied().collect();
-        events.retain(|(index, event)| is_certainly_first(event) || !unsearched.contains(index));
+        events.retain(|(index, event)| is_decisive(event) || !unsearched.contains(index));
         for indexes in failures.iter_mut().map(|(_, indexes)| indexes).chain([deferred]) {
             indexes.retain(|index| events.binary_search_by_key(index, |found| found.0).is_err());
         }
@@ -150,14 +150,14 @@ impl IdLookup {
     /// Returns the event that settled each id, as of the time of planning.
     pub fn run(self) -> Result<Vec<Option<Event>>, StorageError> {
         let Self { searcher, ids, unwritten } = self;
-        let IdMatches { events: written, failures, .. } = searcher.find_ids(&ids);
+        let IdMatches { events: mut found, failures, .. } = searcher.find_ids(&ids);
+        found.extend(search_blocks(unwritten, |index| ids[index]));
+        keep_settling_events(&mut found);
         let mut events = vec![None; ids.len()];
-        for (index, event) in
-            search_blocks(unwritten, |index| ids[index]).into_iter().chain(written)
-        {
+        for (index, event) in found {
             events[index] = Some(event);
         }
-        let is_undecided = |&index: &usize| !events[index].as_ref().is_some_and(is_certainly_first);
+        let is_undecided = |&index: &usize| !events[index].as_ref().is_some_and(is_decisive);
         let failure = failures.into_iter().find(|(_, indexes)| indexes.iter().any(is_undecided));
         failure.map_or(Ok(events), |(error, _)| Err(error))
     }
@@ -258,7 +258,7 @@ impl Search<'_> {
     }
 }
 
-/// Returns the index and the first event of each id that one of its `candidates` holds, in order.
+/// Returns the index and the settling event of each id that one of its `candidates` holds, in order.
 pub fn search_blocks(
     mut candidates: Vec<(usize, SealedBlock)>,
     get_id: impl Fn(usize) -> (AccountId, TransferId),
@@ -275,7 +275,7 @@ pub fn search_blocks(
             group.iter().filter_map(|&(index, _)| find_event(&block, index, get_id(index))),
         );
     }
-    keep_first_events(&mut events);
+    keep_settling_events(&mut events);
     events
 }
 
@@ -287,13 +287,14 @@ fn find_event(
     Some((index, block.find_settling_event(from, id)?))
 }
 
-/// A recovery restores a debit even if its id was settled again meanwhile, and the first event stays
-/// the answer. So a debit decides nothing while another segment that may have its id is unread.
-fn is_certainly_first(event: &Event) -> bool {
-    event.record.kind != RecordKind::Debit
+/// A rejection decides nothing while a segment that may hold a restored debit of its id is unread.
+fn is_decisive(event: &Event) -> bool {
+    !event.record.is_rejection()
 }
 
-fn keep_first_events(events: &mut Vec<(usize, Event)>) {
-    events.sort_unstable_by_key(|(index, event)| (*index, event.index));
+/// Keeps the first event of each id that is not a rejection, or else the first.
+fn keep_settling_events(events: &mut Vec<(usize, Event)>) {
+    events
+        .sort_unstable_by_key(|(index, event)| (*index, event.record.is_rejection(), event.index));
     events.dedup_by_key(|(index, _)| *index);
 }

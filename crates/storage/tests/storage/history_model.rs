@@ -119,10 +119,15 @@ impl HistoryModel {
     }
 
     pub fn append_record(&mut self, from: AccountId, id: TransferId) {
-        let record =
-            Record { kind: RecordKind::Local, id, from, to: 0, amount: 1, fee: 0, sequence: 0 };
-        self.events.push(Event { index: self.events.len() as u64, stamp: self.stamp, record });
+        self.append_kind(RecordKind::Local, from, id);
+    }
+
+    pub fn append_kind(&mut self, kind: RecordKind, from: AccountId, id: TransferId) -> Event {
+        let record = Record { kind, id, from, to: 0, amount: 1, fee: 0, sequence: 0 };
+        let event = Event { index: self.events.len() as u64, stamp: self.stamp, record };
+        self.events.push(event);
         self.history.append(self.stamp, &record.into());
+        event
     }
 
     /// Checks `transfers` as a leader does, with `wait` between the prefetch and its use. Every
@@ -148,11 +153,12 @@ impl HistoryModel {
         self.first_pinned_event = None;
 
         let older = matches.events.into_iter().map(|(index, event)| (index, event.record));
-        let found: HashMap<usize, Record> = recent.into_iter().chain(older).collect();
+        let found: Vec<(usize, Record)> = older.chain(recent).collect();
         for (index, transfer) in transfers.iter().enumerate() {
             if !matches.failures.iter().any(|(_, indexes)| indexes.contains(&index)) {
                 let expected = find_event(&self.events, transfer).map(|event| event.record);
-                assert_eq!(found.get(&index).copied(), expected, "{transfer:?}");
+                let records = found.iter().filter(|found| found.0 == index).map(|found| found.1);
+                assert_eq!(records.min_by_key(Record::is_rejection), expected, "{transfer:?}");
             }
         }
         matches.failures.into_iter().next().map_or(Ok(()), |(error, _)| Err(error))
@@ -208,7 +214,7 @@ impl HistoryModel {
 
     fn create_record(&mut self) -> Record {
         let code_end = if self.random.random_ratio(1, 10) { 14 } else { 3 };
-        // Some keys repeat, to check that the first record wins.
+        // Some keys repeat, to check which record wins.
         let (from, id) = match self.events.choose(&mut self.random) {
             Some(event) if self.random.random_ratio(1, 50) => (event.record.from, event.record.id),
             _ => (self.choose_account(), self.create_id()),
@@ -261,9 +267,10 @@ impl HistoryModel {
 }
 
 fn find_event(events: &[Event], transfer: &Transfer) -> Option<Event> {
-    events.iter().copied().find(|Event { record, .. }| {
+    let is_match = |Event { record, .. }: &Event| {
         record.kind.settles_id() && (record.from, record.id) == (transfer.from, transfer.id)
-    })
+    };
+    events.iter().copied().filter(is_match).min_by_key(|event| event.record.is_rejection())
 }
 
 fn is_balance_changed(record: &Record, account: AccountId) -> bool {

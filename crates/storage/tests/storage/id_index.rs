@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use bursa_protocol::{AccountId, Record, RecordKind, Transfer, TransferId};
+use bursa_protocol::{AccountId, RecordKind, RejectReason, Transfer, TransferId};
 use bursa_storage::{
     CopyMode, Disk, IdMatches, get_segment_name, parse_id_index_name, read_file, write_file,
 };
@@ -234,18 +234,21 @@ fn runs_of_the_same_names_and_sizes_from_other_contents_change_no_answer() {
 }
 
 #[test]
-fn a_restored_debit_does_not_answer_for_an_earlier_event_that_is_unreadable() {
-    let mut model = create_indexed_model(100, 0, 500);
-    let first = model.events[0];
-    let debit = Record { kind: RecordKind::Debit, ..first.record };
-    model.history.append(first.stamp, &debit.into());
-    let look_up = |model: &mut HistoryModel| model.history.plan_lookup(1, vec![debit.id]).run();
-    assert_eq!(look_up(&mut model).unwrap(), [Some(first)]);
+fn a_rejection_does_not_answer_for_a_restored_debit_that_is_unreadable() {
+    let mut model = create_indexed_model(100, 0, 0);
+    let id = create_random_id(&mut model);
+    let kinds = [RecordKind::Rejected(RejectReason::Cancelled), RecordKind::Debit];
+    let [_, debit] = kinds.map(|kind| {
+        let event = model.append_kind(kind, 1, id);
+        append_random_ids(&mut model, 499);
+        event
+    });
+    let look_up = |model: &mut HistoryModel| model.history.plan_lookup(1, vec![id]).run();
+    assert_eq!(look_up(&mut model).unwrap(), [Some(debit)]);
 
-    model.disk.remove_file(&get_segment_name(SHARD, 0)).unwrap();
-    assert!(look_up(&mut model).is_err(), "the debit is in memory");
-    append_random_ids(&mut model, 500);
-    let matches = model.history.get_id_searcher().find_ids(&[(1, debit.id)]);
+    model.disk.remove_file(&get_segment_name(SHARD, debit.index / 100)).unwrap();
+    assert!(look_up(&mut model).is_err());
+    let matches = model.history.get_id_searcher().find_ids(&[(1, id)]);
     assert_eq!((get_failed_indexes(&matches), matches.events), ([0].into(), Vec::new()));
 }
 
