@@ -10,6 +10,7 @@ use bursa_protocol::{
 };
 use foldhash::{HashMap, HashSet};
 use futures::TryStreamExt;
+use futures::future::{OptionFuture, join, try_join_all};
 use regex::Captures;
 
 use crate::guards::REPEATED_PAYEE_ADVICE;
@@ -20,6 +21,9 @@ use crate::{Overrides, Payroll, Problem};
 
 /// How many rows are probed under each spelling of the batch's name.
 const PROBED_ROW_COUNT: usize = 16;
+
+/// Each step of a search by time waits for a commit, so it reads this many positions at once.
+const SEEK_PROBE_COUNT: u64 = 16;
 
 const NAME_SEPARATORS: [char; 5] = ['-', '_', ' ', '/', '.'];
 
@@ -32,14 +36,10 @@ impl Payroll {
         if self.batch.is_some() || self.get_earlier_payments().count > 0 {
             return Ok(Vec::new());
         }
-        let mut problems = Vec::new();
-        if !overrides.allows_similar_name {
-            problems.extend(self.probe_similar_names().await?);
-        }
-        if !overrides.allows_same_content {
-            problems.extend(self.find_same_content().await?);
-        }
-        Ok(problems)
+        let name = (!overrides.allows_similar_name).then(|| self.probe_similar_names());
+        let content = (!overrides.allows_same_content).then(|| self.find_same_content());
+        let (name, content) = join(OptionFuture::from(name), OptionFuture::from(content)).await;
+        [name, content].into_iter().flatten().filter_map(Result::transpose).collect()
     }
 
     /// Finds the pending rows that an unrecorded run of this batch seems to have paid under
@@ -156,12 +156,17 @@ impl Payroll {
         let status = self.client.get_shard_status(self.client.get_shard(self.payer.id)).await?;
         let (mut start, mut end) = (0, status.event_count);
         while start < end {
-            let middle = start.midpoint(end);
-            let page =
-                self.client.get_statement(self.payer.id, Some(create_cursor(middle)), 1).await?;
-            match page.and_then(|mut page| page.events.pop()) {
-                Some(event) if event.stamp.unix_ms < unix_ms => start = event.index + 1,
-                _ => end = middle,
+            let probes = (start..end).step_by((end - start).div_ceil(SEEK_PROBE_COUNT) as usize);
+            let read_probe =
+                |probe| self.client.get_statement(self.payer.id, Some(create_cursor(probe)), 1);
+            for (probe, page) in probes.clone().zip(try_join_all(probes.map(read_probe)).await?) {
+                match page.and_then(|mut page| page.events.pop()) {
+                    Some(event) if event.stamp.unix_ms < unix_ms => start = event.index + 1,
+                    _ => {
+                        end = probe;
+                        break;
+                    }
+                }
             }
         }
         Ok(create_cursor(start))
