@@ -19,7 +19,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::task::{JoinSet, spawn_blocking};
 
-use crate::check::{check_shard, collect_blocks, fetch_baseline, wait_until_settled};
+use crate::check::{check_shard, collect_blocks, fetch_baseline, wait_until_idle};
 use crate::clock::{Clock, get_unix_time};
 use crate::faults::{FaultInjector, validate_targets};
 use crate::http_client::HttpClient;
@@ -51,7 +51,7 @@ const CLOCK_SKEW_MAX: Duration = Duration::from_secs(1);
 /// Shards retain a limited number of block summaries, so they are collected this often.
 const COLLECTION_INTERVAL_BLOCKS: u64 = 1024;
 
-/// A shard counts as settled after this long without an event. An abandoned request may sit in a
+/// A shard counts as idle after this long without an event. An abandoned request may sit in a
 /// queue for a while, so the period is longer if there may be one.
 const QUIET_PERIOD: Duration = Duration::from_millis(100);
 const QUIET_PERIOD_AFTER_DEADLINE: Duration = Duration::from_secs(5);
@@ -181,7 +181,7 @@ impl<'a> Benchmark<'a> {
         let history = history.transpose()?;
 
         let reader = cluster.client.with_timeout(READ_TIMEOUT);
-        if let Some(status) = wait_until_settled(&reader, &shards, QUIET_PERIOD).await? {
+        if let Some(status) = wait_until_idle(&reader, &shards, QUIET_PERIOD).await? {
             bail!(
                 "shard {} is busy; the check needs a cluster with no other clients",
                 status.shard
@@ -349,7 +349,7 @@ impl<'a> Benchmark<'a> {
         }
         let quiet_period = if is_drained { QUIET_PERIOD } else { QUIET_PERIOD_AFTER_DEADLINE };
         let shards: Vec<_> = self.shards.iter().map(|run| run.shard).collect();
-        if let Some(status) = wait_until_settled(&self.reader, &shards, quiet_period).await? {
+        if let Some(status) = wait_until_idle(&self.reader, &shards, quiet_period).await? {
             let evidence = format!("shard {} does not settle: {:?}", status.shard, status.summary);
             self.violations.push((Promise::P4, evidence));
         }

@@ -32,7 +32,7 @@ struct Snapshot {
 
 /// Waits until `shards` have no receipt in flight, and no new event for `quiet_period`. At the
 /// timeout, returns the status of a shard that is still busy.
-pub async fn wait_until_settled(
+pub async fn wait_until_idle(
     client: &Client,
     shards: &[ShardId],
     quiet_period: Duration,

@@ -34,9 +34,9 @@ const TIMEOUT: Duration = Duration::from_secs(4);
 pub struct IdPrefetch {
     /// Tells its jobs from those of an earlier term.
     identity: Arc<()>,
-    /// By ticket, so the oldest is first.
+    /// By serial, so the oldest is first.
     requests: BTreeMap<u64, PendingRequest>,
-    next_ticket: u64,
+    next_serial: u64,
     /// Indexed by [`Lane`].
     lanes: [LaneState; Lane::ALL.len()],
     finished: Vec<FinishedRequest>,
@@ -65,7 +65,7 @@ enum Answer {
 
 #[derive(Default)]
 struct LaneState {
-    /// Indexes of ids, by ticket.
+    /// Indexes of ids, by serial.
     queue: FairQueue,
     job_count: usize,
 }
@@ -93,7 +93,7 @@ pub struct FinishedRequest {
 pub struct PrefetchBatch {
     identity: Arc<()>,
     lane: Lane,
-    /// The ticket and the index in its request of each id.
+    /// The serial and the index in its request of each id.
     slots: Vec<(u64, u32)>,
     ids: Vec<(AccountId, TransferId)>,
 }
@@ -106,8 +106,8 @@ pub struct PrefetchOutcome {
 impl IdPrefetch {
     pub fn submit(&mut self, id: RequestId, operation: LedgerOperation, now: Duration) {
         let ids: Vec<_> = get_transfer_ids(&operation).collect();
-        let ticket = self.next_ticket;
-        self.next_ticket += 1;
+        let serial = self.next_serial;
+        self.next_serial += 1;
         let (sender, indexes) = (ids[0].0, (0..ids.len() as u32).collect());
         let lane = if ids.len() <= SMALL_REQUEST_IDS_MAX { Lane::Small } else { Lane::Large };
         let request = PendingRequest {
@@ -119,12 +119,12 @@ impl IdPrefetch {
             ids,
             prefetched: PrefetchedIds { first_event: u64::MAX, found: Vec::new() },
         };
-        self.requests.insert(ticket, request);
-        self.lanes[lane as usize].queue.push(sender, ticket, indexes);
+        self.requests.insert(serial, request);
+        self.lanes[lane as usize].queue.push(sender, serial, indexes);
         while self.lanes[lane as usize].queue.get_length() > QUEUED_IDS_MAX
-            && let Some(ticket) = self.lanes[lane as usize].queue.get_last_ticket()
+            && let Some(serial) = self.lanes[lane as usize].queue.get_last_serial()
         {
-            let PendingRequest { id, operation, .. } = self.remove_request(ticket);
+            let PendingRequest { id, operation, .. } = self.remove_request(serial);
             self.finished.push(FinishedRequest { id, operation, prefetched: None });
         }
     }
@@ -143,11 +143,11 @@ impl IdPrefetch {
             Lane::Small | Lane::Large => searcher.get_batch_length(),
             Lane::Deferred | Lane::Archive => searcher.get_short_batch_length(),
         };
-        queue.pop(length, |ticket, indexes| {
-            let request = self.requests.get_mut(&ticket).expect("a queued request is pending");
+        queue.pop(length, |serial, indexes| {
+            let request = self.requests.get_mut(&serial).expect("a queued request is pending");
             let first_event = &mut request.prefetched.first_event;
             *first_event = searcher.get_end_event().min(*first_event);
-            slots.extend(indexes.iter().map(|&index| (ticket, index)));
+            slots.extend(indexes.iter().map(|&index| (serial, index)));
             ids.extend(indexes.iter().map(|&index| request.ids[index as usize]));
         });
         PrefetchBatch { identity: self.identity.clone(), lane, slots, ids }
@@ -172,10 +172,10 @@ impl IdPrefetch {
 
     fn record_answers(
         &mut self,
-        ticket: u64,
+        serial: u64,
         answers: impl Iterator<Item = (u32, Option<Answer>)>,
     ) {
-        let Some(request) = self.requests.get_mut(&ticket) else {
+        let Some(request) = self.requests.get_mut(&serial) else {
             // It has timed out or was displaced.
             return answers.for_each(drop);
         };
@@ -188,10 +188,10 @@ impl IdPrefetch {
             }
         }
         for (lane, indexes) in self.lanes.iter_mut().zip(requeued) {
-            lane.queue.push(request.ids[0].0, ticket, indexes);
+            lane.queue.push(request.ids[0].0, serial, indexes);
         }
         if request.unanswered_count == 0 {
-            self.finish_request(ticket);
+            self.finish_request(serial);
         }
     }
 
@@ -200,9 +200,9 @@ impl IdPrefetch {
         while let Some(mut first) = self.requests.first_entry()
             && first.get().deadline <= now
         {
-            let (ticket, prefetched) = (*first.key(), &mut first.get_mut().prefetched);
+            let (serial, prefetched) = (*first.key(), &mut first.get_mut().prefetched);
             prefetched.first_event = prefetched.first_event.min(event_count);
-            self.finish_request(ticket);
+            self.finish_request(serial);
         }
     }
 
@@ -217,9 +217,9 @@ impl IdPrefetch {
         pending.chain(finished).map(|prefetched| prefetched.first_event).min()
     }
 
-    fn finish_request(&mut self, ticket: u64) {
+    fn finish_request(&mut self, serial: u64) {
         let PendingRequest { id, operation, is_answered, mut prefetched, .. } =
-            self.remove_request(ticket);
+            self.remove_request(serial);
         let unanswered =
             is_answered.into_iter().enumerate().filter(|(_, is_answered)| !is_answered);
         prefetched.found.extend(unanswered.map(|(index, _)| (index, PrefetchedId::Unreadable)));
@@ -227,10 +227,10 @@ impl IdPrefetch {
         self.finished.push(FinishedRequest { id, operation, prefetched: Some(prefetched) });
     }
 
-    fn remove_request(&mut self, ticket: u64) -> PendingRequest {
-        let request = self.requests.remove(&ticket).expect("the request is pending");
+    fn remove_request(&mut self, serial: u64) -> PendingRequest {
+        let request = self.requests.remove(&serial).expect("the request is pending");
         if request.unanswered_count > 0 {
-            self.lanes.iter_mut().for_each(|lane| lane.queue.remove(ticket));
+            self.lanes.iter_mut().for_each(|lane| lane.queue.remove(serial));
         }
         request
     }

@@ -14,7 +14,7 @@ const TAGS_PER_ID: u64 = 1 << 16;
 #[derive(Default)]
 pub struct FairQueue {
     slices: BTreeMap<Key, Slice>,
-    keys_by_ticket: BTreeSet<(u64, Key)>,
+    keys_by_serial: BTreeSet<(u64, Key)>,
     /// Those that have a slice queued.
     senders: BTreeMap<AccountId, Sender>,
     /// What a sender that was always backlogged would have been served, as a tag.
@@ -37,7 +37,7 @@ struct Sender {
 
 struct Slice {
     sender: AccountId,
-    ticket: u64,
+    serial: u64,
     start_tag: u64,
     indexes: Vec<u32>,
 }
@@ -48,7 +48,7 @@ impl FairQueue {
         self.length
     }
 
-    pub fn push(&mut self, sender: AccountId, ticket: u64, indexes: Vec<u32>) {
+    pub fn push(&mut self, sender: AccountId, serial: u64, indexes: Vec<u32>) {
         self.length += indexes.len();
         for indexes in indexes.chunks(SLICE_LENGTH) {
             let Sender { last_tag, slice_count } = self.senders.entry(sender).or_default();
@@ -57,12 +57,12 @@ impl FairQueue {
             *last_tag = start_tag + indexes.len() as u64 * TAGS_PER_ID;
             let key = Key { finish_tag: *last_tag, sequence: self.next_sequence };
             self.next_sequence += 1;
-            self.slices.insert(key, Slice { sender, ticket, start_tag, indexes: indexes.to_vec() });
-            self.keys_by_ticket.insert((ticket, key));
+            self.slices.insert(key, Slice { sender, serial, start_tag, indexes: indexes.to_vec() });
+            self.keys_by_serial.insert((serial, key));
         }
     }
 
-    /// Removes up to `count` ids, and passes them to `visit` with their tickets.
+    /// Removes up to `count` ids, and passes them to `visit` with their serials.
     pub fn pop(&mut self, mut count: usize, mut visit: impl FnMut(u64, &[u32])) {
         while count > 0
             && let Some(mut first) = self.slices.first_entry()
@@ -71,7 +71,7 @@ impl FairQueue {
             let taken_count = count.min(slice.indexes.len());
             let share = taken_count as u64 * TAGS_PER_ID / self.senders.len() as u64;
             self.virtual_time = slice.start_tag.max(self.virtual_time + share);
-            visit(slice.ticket, slice.indexes.drain(..taken_count).as_slice());
+            visit(slice.serial, slice.indexes.drain(..taken_count).as_slice());
             count -= taken_count;
             self.length -= taken_count;
             if slice.indexes.is_empty() {
@@ -80,14 +80,14 @@ impl FairQueue {
         }
     }
 
-    /// Returns the ticket whose ids would be served last.
-    pub fn get_last_ticket(&self) -> Option<u64> {
-        self.slices.last_key_value().map(|(_, slice)| slice.ticket)
+    /// Returns the serial whose ids would be served last.
+    pub fn get_last_serial(&self) -> Option<u64> {
+        self.slices.last_key_value().map(|(_, slice)| slice.serial)
     }
 
-    pub fn remove(&mut self, ticket: u64) {
+    pub fn remove(&mut self, serial: u64) {
         let keys =
-            self.keys_by_ticket.range((ticket, Key::default())..(ticket + 1, Key::default()));
+            self.keys_by_serial.range((serial, Key::default())..(serial + 1, Key::default()));
         for (_, key) in keys.rev().copied().collect::<Vec<_>>() {
             self.remove_slice(key);
         }
@@ -95,7 +95,7 @@ impl FairQueue {
 
     fn remove_slice(&mut self, key: Key) {
         let slice = self.slices.remove(&key).expect("the key is queued");
-        self.keys_by_ticket.remove(&(slice.ticket, key));
+        self.keys_by_serial.remove(&(slice.serial, key));
         self.length -= slice.indexes.len();
         let sender = self.senders.get_mut(&slice.sender).expect("the sender has a slice");
         sender.slice_count -= 1;
@@ -114,14 +114,14 @@ impl FairQueue {
 mod tests {
     use super::*;
 
-    fn push_request(queue: &mut FairQueue, sender: AccountId, ticket: u64, length: u32) {
-        queue.push(sender, ticket, (0..length).collect());
+    fn push_request(queue: &mut FairQueue, sender: AccountId, serial: u64, length: u32) {
+        queue.push(sender, serial, (0..length).collect());
     }
 
-    /// Returns how many ids of each ticket were served.
+    /// Returns how many ids of each serial were served.
     fn pop_ids(queue: &mut FairQueue, count: usize) -> BTreeMap<u64, usize> {
         let mut counts = BTreeMap::new();
-        queue.pop(count, |ticket, indexes| *counts.entry(ticket).or_default() += indexes.len());
+        queue.pop(count, |serial, indexes| *counts.entry(serial).or_default() += indexes.len());
         counts
     }
 
@@ -139,8 +139,8 @@ mod tests {
         let mut queue = FairQueue::default();
         push_request(&mut queue, 0, 0, 1024);
         let mut served_count = 0;
-        for ticket in 1..400 {
-            push_request(&mut queue, ticket, ticket, 10);
+        for serial in 1..400 {
+            push_request(&mut queue, serial, serial, 10);
             served_count += pop_ids(&mut queue, 10).get(&0).unwrap_or(&0);
         }
         assert!(served_count >= SLICE_LENGTH, "{served_count} ids were served");
@@ -149,7 +149,7 @@ mod tests {
     #[test]
     fn backlogged_senders_get_equal_shares_whatever_their_request_count() {
         let mut queue = FairQueue::default();
-        (0..50).for_each(|ticket| push_request(&mut queue, 1, ticket, 1024));
+        (0..50).for_each(|serial| push_request(&mut queue, 1, serial, 1024));
         push_request(&mut queue, 2, 50, 4096);
         let counts = pop_ids(&mut queue, 4096);
         assert_eq!(counts, [(0, 1024), (1, 1024), (50, 2048)].into());
@@ -158,10 +158,10 @@ mod tests {
     #[test]
     fn the_last_request_of_the_heaviest_sender_is_displaced_first() {
         let mut queue = FairQueue::default();
-        (0..3).for_each(|ticket| push_request(&mut queue, 1, ticket, 1000));
+        (0..3).for_each(|serial| push_request(&mut queue, 1, serial, 1000));
         push_request(&mut queue, 2, 3, 1500);
         for expected in [2, 1, 3, 0] {
-            assert_eq!(queue.get_last_ticket(), Some(expected));
+            assert_eq!(queue.get_last_serial(), Some(expected));
             queue.remove(expected);
         }
         assert_eq!((queue.get_length(), queue.senders.len()), (0, 0));

@@ -20,7 +20,7 @@ const DETOUR_COUNT: usize = 4;
 
 /// About this many nodes at a time dial a node that no detour reaches. If all did, their handshakes
 /// would starve it when it restarts (journal/transport.md).
-const BYPASSING_NODE_COUNT: usize = 8;
+const BYPASS_SOURCE_COUNT: usize = 8;
 
 /// Bypassing a relay costs a TLS handshake. An overloaded node suspects every relay at once, and
 /// unlimited handshakes would keep it overloaded (journal/transport.md).
@@ -176,7 +176,7 @@ impl Paths {
                 && (failed_round_count > 0 || is_on_grid(hop))
         });
         hops.extend(detours.choose_multiple(rng, DETOUR_COUNT));
-        let bypass_period = self.targets.len().div_ceil(BYPASSING_NODE_COUNT);
+        let bypass_period = self.targets.len().div_ceil(BYPASS_SOURCE_COUNT);
         let has_turn = (failed_round_count + self.node as usize + target as usize)
             .is_multiple_of(bypass_period);
         let may_bypass = failed_round_count > 0 && (has_turn || is_reachable(target));
@@ -306,20 +306,20 @@ mod tests {
 
     #[test]
     fn among_1000_nodes_the_first_round_of_probes_avoids_both_corners_on_existing_links() {
-        const NODE_COUNT: NodeId = 1000;
+        const CLUSTER_SIZE: NodeId = 1000;
         let nodes: Vec<_> =
-            (0..NODE_COUNT).map(|node| Paths::new(node, NODE_COUNT as usize, true)).collect();
+            (0..CLUSTER_SIZE).map(|node| Paths::new(node, CLUSTER_SIZE as usize, true)).collect();
         // Returns the hops after `source`, unless one is missing from the incomplete last row.
         let trace_path = |source, first_hop: NodeId, target| {
             let second_hop =
                 nodes.get(first_hop as usize)?.get_second_hop(source, first_hop, target);
             let mut path = vec![source, first_hop, second_hop, target];
             path.dedup();
-            (second_hop < NODE_COUNT).then_some(path)
+            (second_hop < CLUSTER_SIZE).then_some(path)
         };
         for source in [0, 31, 517, 991, 999] {
-            let mut paths = Paths::new(source, NODE_COUNT as usize, true);
-            for target in (0..NODE_COUNT).filter(|&target| target != source) {
+            let mut paths = Paths::new(source, CLUSTER_SIZE as usize, true);
+            for target in (0..CLUSTER_SIZE).filter(|&target| target != source) {
                 let hops = plan_round(&mut paths, target, target, true);
                 let corners = paths.get_corners(target).unwrap_or([source; 2]);
                 let detours =
@@ -347,7 +347,7 @@ mod tests {
             let rounds = nodes.iter_mut().map(|paths| plan_round(paths, 0, round, true));
             let dial_count = rounds.filter(|hops| hops.contains(&0)).count();
             assert_eq!(dial_count > 0, round > 0);
-            assert!(dial_count <= BYPASSING_NODE_COUNT, "{dial_count}");
+            assert!(dial_count <= BYPASS_SOURCE_COUNT, "{dial_count}");
         }
     }
 }

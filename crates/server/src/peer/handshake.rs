@@ -1,6 +1,6 @@
-//! Opens a peer connection: TCP, then TLS, then a greeting and a one-byte verdict.
+//! Opens a peer connection: TCP, then TLS, then a request and a one-byte verdict.
 //!
-//! The greeting is three little-endian `u32` values: protocol version, node id and purpose.
+//! The request is three little-endian `u32` values: protocol version, node id and purpose.
 
 use std::io;
 use std::time::Duration;
@@ -70,8 +70,8 @@ impl Network {
             let mut stream =
                 connector.connect(get_server_name(peer), self.wrap_socket(socket)).await?;
             stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
-            let greeting = [PEER_PROTOCOL_VERSION, self.node, purpose.get_code()];
-            stream.write_all(greeting.map(u32::to_le_bytes).as_flattened()).await?;
+            let handshake_request = [PEER_PROTOCOL_VERSION, self.node, purpose.get_code()];
+            stream.write_all(handshake_request.map(u32::to_le_bytes).as_flattened()).await?;
             stream.flush().await?;
             check_verdict(stream.read_u8().await?, self.node).map(|()| stream)
         })

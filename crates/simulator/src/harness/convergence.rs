@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    ClusterHealth, LedgerOperation, NodeId, Operation, ReplicaStatus, Response, ShardHealth,
+    ClusterHealth, LedgerOperation, NodeId, NodeStatus, Operation, ReplicaStatus, Response, Role,
+    ShardHealth, ShardId,
 };
 use bursa_storage::split_segment_name;
 
@@ -28,11 +29,20 @@ impl Harness {
     }
 
     /// Describes a shard that cannot lose a replica now.
-    pub fn find_unsettled_shard(&self) -> Option<String> {
+    pub fn find_unhealthy_shard(&self) -> Option<String> {
         let mut shards = (0..).zip(self.get_health().shards);
         let (shard, health) = shards.find(|&(_, health)| health != ShardHealth::Healthy)?;
         let nodes = self.cluster.get_map().get_replica_nodes(shard);
         Some(format!("shard {shard} is {health:?} on nodes {nodes:?}"))
+    }
+
+    /// Like [`Self::find_unhealthy_shard`], but does not rely on the nodes' definition of health.
+    fn find_incomplete_group(&self) -> Option<String> {
+        let (statuses, map) = (self.get_node_statuses(), self.cluster.get_map());
+        let (shard, nodes) = (0..)
+            .zip(&map.placement)
+            .find(|&(shard, nodes)| !has_all_voters(shard, nodes, &statuses))?;
+        Some(format!("the caught-up voters of shard {shard} are not the nodes {nodes:?}"))
     }
 
     /// Describes a replica that lacks committed events, or that should have been deleted.
@@ -68,8 +78,10 @@ impl Harness {
         self.wait_until_resolved("P4", timeout, Self::find_uncredited_receipt)?;
         self.wait_until_resolved("liveness", timeout, |harness| {
             let obstacle =
-                harness.find_unsettled_shard().or_else(|| harness.find_lagging_replica());
-            obstacle.or_else(|| harness.find_unrepaired_file())
+                harness.find_unhealthy_shard().or_else(|| harness.find_lagging_replica());
+            obstacle
+                .or_else(|| harness.find_incomplete_group())
+                .or_else(|| harness.find_unrepaired_file())
         })?;
         self.checker.damaged_files.clear();
         self.wait_until_resolved("response", timeout, |harness| {
@@ -94,4 +106,28 @@ impl Harness {
         self.execute_all(operations.collect(), timeout, is_done)?;
         Ok(())
     }
+}
+
+fn has_all_voters(shard: ShardId, nodes: &[NodeId], statuses: &[Option<NodeStatus>]) -> bool {
+    let get_ready_replica = |&node: &NodeId| {
+        let status = statuses[node as usize].as_ref().filter(|status| status.ready)?;
+        status.replicas.iter().find(|replica| replica.shard == shard)
+    };
+    let Some(replicas) = nodes.iter().map(get_ready_replica).collect::<Option<Vec<_>>>() else {
+        return false;
+    };
+    replicas.iter().find(|replica| replica.role == Role::Leader).is_some_and(|leader| {
+        let has_voter = |&node: &NodeId| {
+            leader
+                .members
+                .iter()
+                .any(|member| member.node == node && member.voter && member.caught_up)
+        };
+        let is_in_term = |replica: &&ReplicaStatus| {
+            replica.term == leader.term && matches!(replica.role, Role::Leader | Role::Follower)
+        };
+        leader.members.len() == nodes.len()
+            && nodes.iter().all(has_voter)
+            && replicas.iter().all(is_in_term)
+    })
 }

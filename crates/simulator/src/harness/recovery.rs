@@ -63,14 +63,14 @@ impl Harness {
         Ok(())
     }
 
-    /// Recovers every shard that needs it until all is settled, checks what has survived, and puts
+    /// Recovers every shard that needs it until all are healthy, checks what has survived, and puts
     /// every promise back in force. No client may send transfers meanwhile.
     pub fn verify_recovery(&mut self, timeout: Duration) -> Verdict {
         let (start, shards) = (self.get_time(), 0..self.checker.model.config.shard_count);
         let mut serving_times = vec![start; shards.len()];
-        let mut settled_since = None;
+        let mut healthy_since = None;
         // An idle pair shows a rewind only when a probe has made the round trip.
-        while settled_since.is_none_or(|since| self.get_time() < since + OPERATOR_DELAY / 2) {
+        while healthy_since.is_none_or(|since| self.get_time() < since + OPERATOR_DELAY / 2) {
             for (shard, serving_time) in shards.clone().zip(&mut serving_times) {
                 if !self.needs_recovery(shard) {
                     *serving_time = self.get_time();
@@ -80,8 +80,8 @@ impl Harness {
                 }
             }
             self.run_for(SAMPLE_INTERVAL)?;
-            let obstacle = self.find_unsettled_shard().or_else(|| self.find_unreconciled_replica());
-            settled_since = obstacle.is_none().then(|| settled_since.unwrap_or(self.get_time()));
+            let obstacle = self.find_unhealthy_shard().or_else(|| self.find_unreconciled_replica());
+            healthy_since = obstacle.is_none().then(|| healthy_since.unwrap_or(self.get_time()));
             let is_late = obstacle.is_some() && self.get_time() >= start + timeout;
             require!(!is_late, "liveness", "after {timeout:?}, {}", obstacle.unwrap_or_default());
         }
@@ -89,7 +89,7 @@ impl Harness {
         for node in self.cluster.get_node_ids().skip(self.cluster.get_map().nodes.len()) {
             self.cluster.stop_node(node, Stop::Kill);
         }
-        let leaders = shards.map(|shard| self.cluster.find_leader(shard).expect("it is settled"));
+        let leaders = shards.map(|shard| self.cluster.find_leader(shard).expect("it is healthy"));
         self.checker.finish_recovery(&self.cluster, &Vec::from_iter(leaders))
     }
 

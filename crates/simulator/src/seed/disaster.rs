@@ -150,7 +150,7 @@ impl SeedRun {
         self.harness.wait_until_resolved(
             "liveness",
             CONVERGENCE_TIMEOUT,
-            Harness::find_unsettled_shard,
+            Harness::find_unhealthy_shard,
         )?;
         let nodes = self.draw_replica_nodes();
         let (survivor, lost_nodes) = (nodes[0], &nodes[1..]);

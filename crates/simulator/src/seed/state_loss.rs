@@ -61,7 +61,7 @@ impl SeedRun {
         let is_damaged =
             |file: &String| read_file(disk, file).is_err_and(|error| !error.is_not_found());
         self.loss.damaged_files.retain(is_damaged);
-        if self.loss.damaged_files.is_empty() && self.harness.find_unsettled_shard().is_none() {
+        if self.loss.damaged_files.is_empty() && self.harness.find_unhealthy_shard().is_none() {
             self.loss.target_node = None;
         }
     }
@@ -153,7 +153,7 @@ impl SeedRun {
         self.perform_all_repairs();
         self.update_target_node();
         let is_healthy =
-            self.loss.target_node.is_none() && self.harness.find_unsettled_shard().is_none();
+            self.loss.target_node.is_none() && self.harness.find_unhealthy_shard().is_none();
         if !is_healthy || self.loss.choose_target_node(node).is_none() {
             return Ok(false);
         }

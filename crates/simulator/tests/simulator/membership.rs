@@ -24,8 +24,8 @@ fn count_assigned_shards(harness: &Harness, node: NodeId) -> usize {
 #[track_caller]
 fn pay_until(scenario: &mut Scenario, condition: impl Fn(&Harness) -> bool) {
     let deadline = scenario.get_time() + 3 * TIMEOUT;
-    while !condition(scenario) || scenario.find_unsettled_shard().is_some() {
-        assert!(scenario.get_time() < deadline, "{:?}", scenario.find_unsettled_shard());
+    while !condition(scenario) || scenario.find_unhealthy_shard().is_some() {
+        assert!(scenario.get_time() < deadline, "{:?}", scenario.find_unhealthy_shard());
         (0..4).for_each(|payer| drop(scenario.pay(payer, payer + 1, 2)));
         scenario.advance(Duration::from_millis(100));
     }

@@ -11,19 +11,32 @@ use bursa_storage::{Disk, DiskFile, MemoryDisk, OpenMode};
 
 use crate::scenario::{Scenario, TIMEOUT, create_options};
 
-/// The search ends at the first detection. The rarest bug shows in about one seed of a hundred.
-const SEED_COUNT: u64 = 1000;
+/// A search ends at its first detection.
+const SEED_COUNT: u64 = 200;
+
+/// For bugs that need a particular disaster or restore, which few seeds draw.
+const RARE_FAULT_SEED_COUNT: u64 = 1000;
 
 /// A hang or a panic does not count as detection: the checker must see the wrong answer.
 #[track_caller]
 fn assert_detected(bug: Option<PlantedBug>, mount_disk: Option<MountDisk>, promises: &[&str]) {
-    assert_detected_with(bug, SeedOverrides { mount_disk, is_healthy: None }, promises);
+    assert_detected_with(bug, SeedOverrides { mount_disk, is_healthy: None }, SEED_COUNT, promises);
 }
 
 #[track_caller]
-fn assert_detected_with(bug: Option<PlantedBug>, overrides: SeedOverrides, promises: &[&str]) {
+fn assert_detected_after_rare_fault(bug: PlantedBug, promises: &[&str]) {
+    assert_detected_with(Some(bug), SeedOverrides::default(), RARE_FAULT_SEED_COUNT, promises);
+}
+
+#[track_caller]
+fn assert_detected_with(
+    bug: Option<PlantedBug>,
+    overrides: SeedOverrides,
+    seed_count: u64,
+    promises: &[&str],
+) {
     set_planted_bug(bug);
-    let mut reports = (0..SEED_COUNT).map(|seed| run_seed_with(seed, overrides));
+    let mut reports = (0..seed_count).map(|seed| run_seed_with(seed, overrides));
     let report = reports.find(|report| {
         report.violation.as_ref().is_some_and(|violation| promises.contains(&violation.promise))
     });
@@ -55,7 +68,7 @@ fn an_accepted_duplicate_id() {
 
 #[test]
 fn a_repair_that_needs_a_whole_intact_file() {
-    assert_detected(Some(PlantedBug::RepairByFile), None, &["liveness"]);
+    assert_detected_after_rare_fault(PlantedBug::RepairByFile, &["liveness"]);
 }
 
 #[test]
@@ -70,17 +83,17 @@ fn a_fee_above_the_bid() {
 
 #[test]
 fn a_recovered_shard_that_serves_without_reconciling() {
-    assert_detected(Some(PlantedBug::RecoveryWithoutReconciliation), None, &["P1"]);
+    assert_detected_after_rare_fault(PlantedBug::RecoveryWithoutReconciliation, &["P1"]);
 }
 
 #[test]
 fn a_resume_that_reports_unpaid_receipts_as_credited() {
-    assert_detected(Some(PlantedBug::ResumeWithoutComparison), None, &["P1"]);
+    assert_detected_after_rare_fault(PlantedBug::ResumeWithoutComparison, &["P1"]);
 }
 
 #[test]
 fn an_account_id_that_a_recovery_issues_again() {
-    assert_detected(Some(PlantedBug::AccountIdReissued), None, &["accounts"]);
+    assert_detected_after_rare_fault(PlantedBug::AccountIdReissued, &["accounts"]);
 }
 
 #[test]
@@ -121,7 +134,8 @@ fn a_reply_before_fsync() {
 fn a_trusted_restore() {
     let mount_disk: MountDisk =
         |disk, _, _| Arc::new(FaultyDisk(disk.clone(), DiskBug::HiddenRestore));
-    assert_detected(None, Some(mount_disk), LOST_COMMIT);
+    let overrides = SeedOverrides { mount_disk: Some(mount_disk), is_healthy: None };
+    assert_detected_with(None, overrides, RARE_FAULT_SEED_COUNT, LOST_COMMIT);
 }
 
 /// Each node reports voters with leaders, although a promotion may be half done.
@@ -138,7 +152,7 @@ fn an_early_report_of_health() {
     };
     let overrides = SeedOverrides { mount_disk: None, is_healthy: Some(is_healthy) };
     // The harm is a shard without a leader.
-    assert_detected_with(None, overrides, &["liveness", "P4"]);
+    assert_detected_with(None, overrides, RARE_FAULT_SEED_COUNT, &["liveness", "P4"]);
 }
 
 /// How the loss of a committed entry shows.

@@ -155,7 +155,7 @@ fn a_peer_that_was_replaced_while_absent_still_reports_lost_commits() {
     scenario.cluster.start_node(c);
     scenario.wait_until(|harness| {
         !harness.cluster.get_map().get_replica_nodes(0).contains(&b)
-            && harness.find_unsettled_shard().is_none()
+            && harness.find_unhealthy_shard().is_none()
     });
 
     scenario.cluster.start_node(b);

@@ -43,7 +43,7 @@ impl Scenario {
 
     pub fn with_options(options: ClusterOptions) -> Self {
         let mut scenario = Self::without_waiting(options);
-        scenario.wait_until_resolved("liveness", TIMEOUT, Harness::find_unsettled_shard).unwrap();
+        scenario.wait_until_resolved("liveness", TIMEOUT, Harness::find_unhealthy_shard).unwrap();
         scenario
     }
 
