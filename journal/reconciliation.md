@@ -75,7 +75,16 @@ random seeds find each: serving without reconciling, resuming without a comparis
 | 2 of 600 seeds | The checker took a follower's late view of a recovery for the recovery itself | It counts only the sole voter's |
 | 1 of 600 seeds | Restoring all nodes forgot a node that had been added since. It kept an old epoch alive, alone. | The runbook stops the nodes that `status` no longer lists |
 
+## Measurements
+
+One of 8 shards was recovered from a replica that had missed 20 s at 200,000 transfers/s. It replayed
+438,176 credits and restored 437,594 debits, and `recover-shard` returned with the shard open after
+1.7 s. That is one run in the dev profile, with 24 nodes on one 32-core machine at a load average of
+39 to 50, and so indicative only.
+
 ## Not done
+
+The model check has no rewinds. Random tests of the ledger and the simulator cover them.
 
 A restore of a majority recovers from one replica and rebuilds the other two, although their files
 are nearly equal. One path for every recovery was worth more than the saved transfer.
