@@ -49,8 +49,9 @@ macro_rules! define_kind_codes {
         impl RecordKind {
             const BY_CODE: &[Self] = &[$(Self::$kind $((RejectReason::$reason))?),+];
 
-            #[inline]
-            pub const fn to_code(self) -> u64 {
+            #[cold]
+            #[inline(never)]
+            const fn find_code(self) -> u64 {
                 match self {
                     $(Self::$kind $((RejectReason::$reason))? => $code),+
                 }
@@ -82,6 +83,17 @@ define_kind_codes! {
 }
 
 impl RecordKind {
+    /// The full match compiles to an indirect jump, which a mix of the usual kinds mispredicts.
+    #[inline]
+    pub const fn to_code(self) -> u64 {
+        match self {
+            Self::Local | Self::Debit | Self::Credit => {
+                matches!(self, Self::Debit) as u64 + 2 * matches!(self, Self::Credit) as u64
+            }
+            _ => self.find_code(),
+        }
+    }
+
     #[inline]
     pub fn from_code(code: u64) -> Option<Self> {
         Self::BY_CODE.get(usize::try_from(code).ok()?).copied()

@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut};
 
 use bursa_protocol::{AccountId, Amount};
-use hashbrown::DefaultHashBuilder;
+use foldhash::quality::RandomState;
 use prefetch_index::prefetch_index;
 
 /// No account has this id.
@@ -21,7 +21,8 @@ pub struct BalanceOverlay {
     /// Its length is a power of 2.
     slots: Vec<(AccountId, Amount)>,
     account_count: usize,
-    hasher: DefaultHashBuilder,
+    /// With some seeds, the fast variant maps evenly spaced keys to long runs of slots.
+    hasher: RandomState,
 }
 
 /// Where a balance is, until the next call of [`BalanceOverlay::load_balance`].
@@ -31,7 +32,7 @@ pub struct BalanceIndex(usize);
 impl BalanceOverlay {
     pub fn new(transfer_count: usize) -> Self {
         let slots = create_slots(transfer_count.min(INITIAL_CAPACITY_MAX));
-        Self { slots, account_count: 0, hasher: DefaultHashBuilder::default() }
+        Self { slots, account_count: 0, hasher: RandomState::default() }
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use bursa_protocol::{AccountId, Record, RecordBatch, Transfer, TransferId};
-use hashbrown::DefaultHashBuilder;
+use foldhash::quality::RandomState;
 use prefetch_index::prefetch_index;
 
 use crate::entry::SECTION_LENGTH_MAX;
@@ -21,7 +21,8 @@ pub struct IndexedRecords {
     records: RecordBatch,
     /// Its length is a power of 2.
     slots: Vec<u32>,
-    hasher: DefaultHashBuilder,
+    /// With some seeds, the fast variant maps evenly spaced keys to long runs of slots.
+    hasher: RandomState,
 }
 
 impl IndexedRecords {
@@ -29,7 +30,7 @@ impl IndexedRecords {
         Self {
             records: RecordBatch::with_capacity(capacity),
             slots: create_slots(capacity),
-            hasher: DefaultHashBuilder::default(),
+            hasher: RandomState::default(),
         }
     }
 
