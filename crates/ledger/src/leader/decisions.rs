@@ -1,6 +1,5 @@
 //! The transfers of the entry that is being built, and the state that they leave.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bursa_protocol::*;
@@ -23,6 +22,8 @@ pub struct Decisions<'a> {
     ids: &'a mut dyn IdIndex,
     requests: &'a mut OpenRequests,
     balances: BalanceOverlay,
+    /// Of the payroll row that is being decided.
+    pending_claim: Option<PendingClaim>,
 }
 
 /// A payer's balance that covers a transfer's amount. Valid until the next record.
@@ -61,6 +62,7 @@ impl<'a> Decisions<'a> {
             ids,
             requests,
             balances: BalanceOverlay::new(capacity),
+            pending_claim: None,
         }
     }
 
@@ -108,14 +110,12 @@ impl<'a> Decisions<'a> {
                     Some(first) => self.replay(&get_attempt(), &first),
                     None => {
                         // `decide` has one call site, so that it is inlined.
-                        let claim = match self.requests.has_batch_tags() {
-                            true => self.check_claim(&get_attempt()),
-                            false => ControlFlow::Continue(None),
-                        };
-                        let ControlFlow::Continue(claim) = claim else { continue };
+                        if self.requests.has_batch_tags() && !self.check_claim(&get_attempt()) {
+                            continue;
+                        }
                         decide(self, index);
-                        if let Some(claim) = claim {
-                            self.record_claim(claim);
+                        if self.pending_claim.is_some() {
+                            self.record_claim();
                         }
                     }
                 },
@@ -151,27 +151,28 @@ impl<'a> Decisions<'a> {
         found
     }
 
-    /// If `attempt` is a payroll row, returns its claim, or answers it if it may not pay its payee.
+    /// Returns whether to decide `attempt`. A payroll row that may not pay its payee is answered.
     #[inline(never)]
-    fn check_claim(&mut self, attempt: &Attempt) -> ControlFlow<(), Option<PendingClaim>> {
-        let Some(tag) = self.requests.get_batch_tag(attempt.slot) else {
-            return ControlFlow::Continue(None);
-        };
+    fn check_claim(&mut self, attempt: &Attempt) -> bool {
+        let Some(tag) = self.requests.get_batch_tag(attempt.slot) else { return true };
         match self.claims.check_payee(self.ledger, &tag, attempt.transfer.to) {
             Ok(is_first) => {
                 let record_index = self.records.get_records().get_length();
-                ControlFlow::Continue(Some(PendingClaim { tag, is_first, record_index }))
+                self.pending_claim = Some(PendingClaim { tag, is_first, record_index });
+                true
             }
             Err(reason) => {
                 self.report_unsaved(attempt, TransferResult::Rejected { reason, replayed: false });
-                ControlFlow::Break(())
+                false
             }
         }
     }
 
     /// Claims the payee if the row's decision has debited the payer.
     #[inline(never)]
-    fn record_claim(&mut self, PendingClaim { tag, is_first, record_index }: PendingClaim) {
+    fn record_claim(&mut self) {
+        let PendingClaim { tag, is_first, record_index } =
+            self.pending_claim.take().expect("`check_claim` has accepted a row");
         let records = self.records.get_records();
         if let Some(RecordKind::Local | RecordKind::Debit) = records.kind.get(record_index) {
             self.claims.add_debit(&tag, &records.get_record(record_index), is_first);

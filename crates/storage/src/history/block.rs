@@ -4,7 +4,7 @@
 //! credit, so that one column holds only accounts of this shard, and stores only the first sequence
 //! of each pair. It needs consecutive sequences, which a resumed pair can break.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,6 +24,19 @@ use super::sequences::{SequenceTracker, locate_sequence};
 const PAIRED_MARKER: u8 = 0x7F;
 
 const CACHE_LINE_BYTES: usize = 64;
+
+thread_local! {
+    /// Stays in the CPU cache, unlike the memory that the allocator would return for each block.
+    static SEAL_BUFFERS: RefCell<SealBuffers> = RefCell::default();
+}
+
+#[derive(Default)]
+struct SealBuffers {
+    output: Vec<u8>,
+    own_accounts: Vec<AccountId>,
+    counterparties: Vec<AccountId>,
+    first_sequences: Vec<u64>,
+}
 
 /// The block that events are appended to.
 #[derive(Clone, Debug)]
@@ -101,32 +114,37 @@ impl OpenBlock {
     }
 
     pub fn seal(&self) -> SealedBlock {
-        let (records, length) = (&self.records, self.get_length());
-        let mut output = Vec::with_capacity(128 + 32 * length);
-        let (mut from, mut to) = (records.from.clone(), records.to.clone());
-        swap_credit_accounts(&records.kind, &mut from, &mut to);
-        let first_sequences = self.find_first_sequences(&to);
-        if let Some(sequences) = &first_sequences {
-            encode_value(&(PAIRED_MARKER, self.shard_count, sequences.len()), &mut output);
-        }
-        let (from, to, sequences) = match &first_sequences {
-            Some(sequences) => (&from, &to, sequences),
-            None => (&records.from, &records.to, &records.sequence),
+        let bytes = SEAL_BUFFERS.with_borrow_mut(|buffers| self.encode(buffers).into());
+        SealedBlock { first_index: self.positions.first_index, length: self.get_length(), bytes }
+    }
+
+    fn encode<'a>(&self, buffers: &'a mut SealBuffers) -> &'a [u8] {
+        let SealBuffers { output, own_accounts, counterparties, first_sequences } = buffers;
+        let RecordBatch { kind, id_high, id_low, from, to, amount, fee, sequence } = &self.records;
+        output.clear();
+        own_accounts.clone_from(from);
+        counterparties.clone_from(to);
+        swap_credit_accounts(kind, own_accounts, counterparties);
+        let (from, to, sequences) = if self.find_first_sequences(counterparties, first_sequences) {
+            encode_value(&(PAIRED_MARKER, self.shard_count, first_sequences.len()), output);
+            (&*own_accounts, &*counterparties, &*first_sequences)
+        } else {
+            (from, to, sequence)
         };
-        let RecordBatch { kind, id_high, id_low, amount, fee, .. } = records;
-        let mut writer = ColumnWriter::new(&mut output);
+        let mut writer = ColumnWriter::new(output);
         writer.write_column(kind.iter().map(|kind| kind.to_code()));
         for values in [id_high, id_low, from, to, amount, fee, sequences] {
             writer.write_slice(values);
         }
         self.positions.encode(&mut writer);
-        SealedBlock { first_index: self.positions.first_index, length, bytes: output.into() }
+        output
     }
 
-    /// Returns the first sequence of each pair, in order of appearance, if the others follow.
-    fn find_first_sequences(&self, counterparties: &[AccountId]) -> Option<Vec<u64>> {
+    /// Replaces `sequences` with the first of each pair, in order of appearance. Returns whether
+    /// the others follow from them.
+    fn find_first_sequences(&self, counterparties: &[AccountId], sequences: &mut Vec<u64>) -> bool {
         let mut tracker = SequenceTracker::new(self.shard_count);
-        let mut sequences = self.records.sequence.clone();
+        sequences.resize(self.get_length(), 0);
         let (mut pair_count, mut is_consecutive) = (0, true);
         let records = self.records.kind.iter().zip(counterparties).zip(&self.records.sequence);
         for ((&kind, &counterparty), &sequence) in records {
@@ -136,7 +154,7 @@ impl OpenBlock {
             is_consecutive &= is_expected;
         }
         sequences.truncate(pair_count);
-        is_consecutive.then_some(sequences)
+        is_consecutive
     }
 }
 
