@@ -90,7 +90,7 @@ large enough to use those threads is invisible from outside. Each run was made o
 |---|---|---|---|---|
 | `dbc4259` | One round of `local`, on one machine | 57 s | 137,321 | 0 |
 | `8f6a2c7` | Two power losses of all nodes, and all disks slow | 130 s | 233,334 | 0 |
-| `4876473` | Every fault in the table of `docs/promise-check.md` | 470 s | 1,294,773 | 0 |
+| `4876473` | Every fault in the table for six servers below | 470 s | 1,294,773 | 0 |
 
 Each node's count of starts matched the schedule, so the start script no longer skips restarts. The node
 with the full disk stayed up. Both runs on separate machines also logged an outage of about 2.5 s that begins
@@ -116,7 +116,7 @@ the twelve promises still had its check, but the load missed three documented pa
 | `25dc73c` | Nine servers, with relays | 240 s | 511,769 | 0 |
 | `25dc73c` | 36 servers | 130 s | 466,910 | 0 |
 
-Each run was made once. `docs/promise-check.md` lists the faults of the last three.
+Each run was made once. The tables below list the faults of the last three.
 
 - With all disks slow, the longest outage fell from 24.3 s to 8.0 s. The partition that ends in a power
   loss rose from 7.1 s to 8.9 s, and three nodes against three from 10.0 s to 10.9 s. These are single
@@ -133,7 +133,7 @@ Each run was made once. `docs/promise-check.md` lists the faults of the last thr
 ### After the fix to the timing of log entries on small clusters
 
 A fourth tester, who had not read the implementation either, ran the check once on six servers with
-default tuning. The faults were of the kinds that `docs/promise-check.md` lists for the short run.
+default tuning. The faults were of the kinds that the table below lists for the short run.
 
 | Commit | Where | Load | Operations | Violations |
 |---|---|---|---|---|
@@ -166,6 +166,131 @@ of fault, but with `wal_max_mib = 8` and `log_cache_mib = 1` so that snapshots o
   against 4.0 s and 10.8 s at `132e335`. These are single runs with different settings, so the differences
   are not attributed to the code. The log again showed an outage at the end of the load, of 2.3 s, with no fault in force.
 - Like the previous run, it had no earlier history, full disks, wrong clocks or cap on all disks.
+
+## Faults and outages of the last runs of 0.1.0
+
+Four runs with `--config`, each made once, passed with no violation and no node that
+exited by itself. All used virtual servers, a separate client with 4 cores, TLS and a quota of 128. The
+machines' speed varies by up to a factor of 2, and their network runs through tunnels that use their cores.
+
+| | Six servers | Nine servers | 36 servers | Six servers, short run |
+|---|---|---|---|---|
+| Commit | `25dc73c` | `25dc73c` | `25dc73c` | `638234b` |
+| Cores per server | 2 | 1 | 1 | 2 |
+| Shards; block interval | 8; 100 ms | 9; 100 ms | 36; 200 ms | 8; 100 ms |
+| `wal_max_mib`; `log_cache_mib` | 8; 1 | 8; 1 | Defaults | 8; 1 |
+| Other settings | `worker_threads = 2` on two nodes | `routing = "relay"` | `--payers-per-node 1` | None |
+| Earlier history, from `bursa bench` | 1,600,000 transfers | 1,000,000 transfers | None | None |
+| Load | 470 s | 240 s | 130 s | 200 s |
+| Operations | 1,278,149 | 511,769 | 466,910 | 554,411 |
+| Audits with money in flight | 1,353 | 500 | 359 | 757 |
+| Snapshots written; installed, at least | 1,758; 11 | 825; 3 | None seen | 948; 4 |
+
+An outage is a period of 2 s or more in which a shard accepted no new transfer before its client's timeout.
+
+### Six servers
+
+| Fault | Longest outage, including the fault |
+|---|---|
+| Power loss of one node, three times, once while it was cut off | None |
+| Power loss of all nodes for 1 to 3 s, five times | 4.3 s |
+| A partition for 5 s that ends in a power loss of all nodes for 2 s | 8.9 s |
+| Power loss of all nodes after the load, while the run settles and reads its transfers | Not measured |
+| One node cut off from its peers, in both directions or in either one, for 8 to 10 s | None |
+| Three nodes cut off from the other three for 10 s | 10.9 s |
+| One node paused for 10 s | None |
+| 5% packet loss, with duplicates, reordering and jitter, for 10 s | None |
+| Clocks off by 400 days and by an hour | None |
+| One disk at 10 operations per second for 15 s | None |
+| All disks at 20 operations per second, about 0.45 s per sync, for 60 s | 8.0 s |
+| One disk full for 15 s | None |
+| All disks below the reserve for 10 s | 10.3 s of `disk_full` |
+| Four history segments damaged on one node | None. The node detected and repaired two during the run. |
+| One node's `state/` wiped, with a power loss during its rebuild | None |
+| A machine destroyed, and replaced after about 35 s | None |
+
+### Nine servers, with relays
+
+| Fault | Longest outage, including the fault |
+|---|---|
+| The link between two nodes cut for 10 s, three times in both directions and three times in one | None |
+| Two or four links to the flooded shard's preferred leader cut for 10 s, three times | None |
+| One node paused for 10 s | None |
+| Power loss of two of the flooded shard's replicas for 15 s | 16.9 s for that shard, 2.8 s for others |
+| The same for another shard, with both nodes also cut off | 16.4 s for that shard, 2.5 s for others |
+| One node's `state/` wiped | None |
+| Power loss of all nodes for 2 s | 4.4 s |
+
+### 36 servers
+
+Above 32 nodes, the defaults use [relays and delegates](../docs/scaling.md).
+
+| Fault | Longest outage, including the fault |
+|---|---|
+| Power loss of one node for 8 s | None |
+| One node paused for 10 s | None |
+| Four links of a node cut in both directions, then five of another in one, for 10 s each | None |
+| Six nodes cut off for 10 s | 10.9 s |
+| Power loss of all nodes for 2 s | 4.3 s |
+
+### Six servers, short run
+
+| Fault | Longest outage, including the fault |
+|---|---|
+| Power loss of one node for 6 s | None |
+| Power loss of all nodes for 2 s, twice | 3.3 s |
+| One node cut off from its peers, in both directions or in either one, for 8 s | None |
+| Three nodes cut off from the other three for 10 s | 9.8 s |
+| One node paused for 10 s | None |
+| 5% packet loss, with duplicates, reordering and jitter, for 10 s | None |
+| One disk at 10 operations per second for 15 s | None |
+| One node's `state/` wiped after a power loss | None |
+
+## Checking a rewind
+
+Version 0.2.0 promises what survives a recovery or a restore. The check had left those out, because a shard that
+loses committed entries is not linearizable.
+
+| Option | Verdict |
+|---|---|
+| A second, weaker checker: unique ids, debits equal to credits, the audit | Not built. It would not see a stale read after the recovery, nor a loss on a shard that kept its majority. |
+| Derive the lost interval from the `recovered` events | Not built. The system under test would excuse its own losses. |
+| Mask the replies that may be lost, and run every check on the rest | Chosen |
+
+A reply is masked if its shard had two replicas on the lost nodes, it ended after the shard's intact time, and it began
+before those nodes were killed. The intact time is the later of two: 1.5 s before the last `healthy`, and the time in
+`recovery-report`. So a report that claims too much fails the run, and one that claims too little gains nothing. Masking makes
+a write `unknown`, which leaves the rule that each debit has exactly one credit. That rule alone catches a transfer that one
+end lost, repeated or paid again. Three checks use the unmasked replies: `credited` at an intact destination, account ids,
+and cursors.
+
+One record holds one rewind, since two overlapping intervals would mask most of a short run. Successive records use the
+same cluster, and the checks of sequences and account ids read the whole log.
+
+### P4 from the save
+
+A client cannot see the destination's height at a save, but a read that starts later gives an upper bound. The documented
+exception is a source with no replica that knows of the commit. From outside that is a source which answers nobody, so a
+receipt is exempt if its source was silent for 1 s before the deadline. The deadlines from arrival and after a fault still apply to it.
+
+### What the runs found
+
+All runs were on one 32-core machine with a load average of 45 to 65 from other work, in the dev profile.
+
+| Run | Result |
+|---|---|
+| `history`, 3 nodes, 3 rounds, seed 2 | Failed: a new transfer stayed `unknown` through 120 s of an archive outage. **The check was wrong.** See below. |
+| `nodes`, 3 nodes, 2 rounds, seed 5 | Failed: a node handed its leaderships over and exited with 0, as it does on SIGTERM. The check sends no such signal, and the sender is unknown. |
+| All three disk images of one shard, and two of another, rolled back on loop devices under load, with `--rewound-shards` | 63,360 transfers had one debit and one credit. 1,367 restored debits had another sequence than their credit, and three account ids were issued twice, as the documented limits allow. One id was paid twice: with the amount 405 before the rollback and 406 after it. |
+| Payroll files by hand, 33 forms | Two were accepted with a doubtful reading: two short rows joined by a lost line break, under a header with three more columns; and `2`, a tab and `500.00`. |
+
+I first reported the failed run as a shard that had stopped, and guessed that a wiped node led it before it had rebuilt its id
+index. The files' times refuted that: the shard sealed four more segments in those 120 s. The probe's id was version 7 and
+backdated by 13 s, so it lay in the range of an archived segment, and only the archive could tell whether it was new. The probe
+during an outage now sends two ids for every shard, one of version 4 and one of version 7 that is past every archived range, with the
+same timeout. The load still sends backdated ids, which must settle once the archive is back.
+
+Disk images are not in `local`, since loop devices need root.
 
 ## Mistakes
 
