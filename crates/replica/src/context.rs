@@ -24,6 +24,8 @@ const DOWNLOAD_WRITES_MAX: usize = 1;
 /// Further reads fail at once, so that a slow archive holds little of the node's memory.
 const ARCHIVE_READS_MAX: usize = 32;
 const UPLOADS_MAX: usize = 3;
+/// An eviction reads back what it deletes, and a node holds three times what it uploads.
+const EVICTIONS_MAX: usize = 4;
 const BACKUP_UPLOADS_MAX: usize = 2;
 
 /// Each holds a copy of a segment per peer.
@@ -79,7 +81,7 @@ impl Default for SharedLimits {
             internal_archive_reads: Permits::new(ARCHIVE_READS_MAX / 2),
             archive_scrubs: Permits::new(1),
             uploads: Permits::new(UPLOADS_MAX),
-            evictions: Permits::new(1),
+            evictions: Permits::new(EVICTIONS_MAX),
             backups: Permits::new(BACKUP_UPLOADS_MAX),
         }
     }

@@ -12,8 +12,8 @@ use super::scans::ScanPool;
 use super::{Event, Flow, Inbox};
 use crate::process::spawn_thread;
 
-/// They mostly wait for the object store. Uploads, evictions and scrubbing take up to five.
-const ARCHIVE_THREAD_COUNT: usize = 12;
+/// They mostly wait for the object store. Uploads, evictions and scrubbing take up to eight.
+const ARCHIVE_THREAD_COUNT: usize = 15;
 
 /// Each class has its own threads, so that no job delays one of another class. The core bounds
 /// the WAL, background and archive queues, and the memory budget for reads bounds the others.
