@@ -59,7 +59,10 @@ struct Target {
     /// The first hops. `None` stands for the default path.
     request_hop: Option<NodeId>,
     reply_hop: Option<NodeId>,
-    next_probe: Duration,
+    /// The earliest times of the next round after a timeout, and of the next probe of the corners.
+    /// With one timer, the periodic probes would suppress every round after a timeout.
+    next_timeout_probe: Duration,
+    next_corner_probe: Duration,
     /// Rounds of probes since the last one that was answered.
     unanswered_round_count: usize,
     last_bypass: Option<Duration>,
@@ -152,11 +155,15 @@ impl Paths {
         now: Duration,
     ) -> Vec<NodeId> {
         let Some(state) = self.targets.get_mut(target as usize) else { return Vec::new() };
-        let is_due = has_timed_out || state.request_hop.is_some();
-        if !is_due || now < state.next_probe || target == self.node {
+        let has_timed_out = has_timed_out && now >= state.next_timeout_probe;
+        let is_corner_probe_due = state.request_hop.is_some() && now >= state.next_corner_probe;
+        if !(has_timed_out || is_corner_probe_due) || target == self.node {
             return Vec::new();
         }
-        state.next_probe = now + PROBE_INTERVAL;
+        state.next_corner_probe = now + PROBE_INTERVAL;
+        if has_timed_out {
+            state.next_timeout_probe = now + PROBE_INTERVAL;
+        }
         let failed_round_count = state.unanswered_round_count;
         state.unanswered_round_count += usize::from(has_timed_out);
         let mut hops = self.get_corners(target).map_or(vec![target], Vec::from);
@@ -293,6 +300,16 @@ mod tests {
         paths.record_probe_reply(5, 2);
         assert_eq!(plan_round(&mut paths, 5, 0, false), []);
         assert_eq!(plan_round(&mut paths, 5, 1, false), [1, 4]);
+    }
+
+    #[test]
+    fn a_timeout_probes_detours_right_after_a_periodic_probe() {
+        let mut paths = Paths::new(0, 16, true);
+        plan_round(&mut paths, 5, 0, true);
+        paths.record_probe_reply(5, 4);
+        assert_eq!(plan_round(&mut paths, 5, 1, false), [1, 4]);
+        assert_eq!(plan_round(&mut paths, 5, 1, true).len(), 2 + DETOUR_COUNT);
+        assert_eq!(plan_round(&mut paths, 5, 1, true), []);
     }
 
     #[test]

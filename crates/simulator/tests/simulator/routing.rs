@@ -107,6 +107,17 @@ fn leaders_with_a_blocked_link_between_them_take_a_detour() {
     }
 }
 
+#[test]
+fn a_second_blocked_link_is_avoided_while_another_path_is_in_use() {
+    for delay_ms in (0..800).step_by(100) {
+        let mut scenario = create_grid(16);
+        measure_settlement(&mut scenario, [SOURCE, TARGET], &[(1, TARGET)]);
+        scenario.advance(Duration::from_millis(delay_ms));
+        let duration = measure_settlement(&mut scenario, [SOURCE, TARGET], &[(4, TARGET)]);
+        assert!(duration < Duration::from_secs(3), "after {delay_ms} ms: {duration:?}");
+    }
+}
+
 /// The destination's node holds a follower of the source, which hears no leader and so delivers
 /// its old receipts again and again.
 #[test]
