@@ -42,6 +42,8 @@ is flat apart from copying (15%) and allocation (8%), so it was not tuned.
 | 19 | **One broken link blocked a pair's receipts** for as long as it lasted, if it led from a relay to the destination. Only a probe took the bypass, its answer sent the receipts back to the relay, and any delivery in the other direction counted as an answer. | No seed: they require progress only after the network has healed. Found by reading the router, and then scripted. | A path stays until it times out, and replies return on it (transport.md). Tests: `simulator/routing.rs`. |
 | 20 | **A second, partial restore was trusted,** since it held valid appends at the positions that the WAL had used again after the first. | 1 of 30,000 seeds, once they restored any subset of files. | The markers hold a fingerprint of the WAL (restores.md). |
 | 21 | A receipt was never credited while one link stayed broken, also among three nodes. | 5 of 1,000 seeds, once they demanded progress before the link healed. | In the router (transport.md). |
+| 22 | **A second blocked path was never left.** While a pair uses another path than its default, it probes the corners every 0.8 s. Those probes shared a timer with the rounds that follow a timeout, and so suppressed them. | 1 of 12,000 seeds. Wrong guesses: that the leaderless replica behind the broken link hid the timeout, and that a probe redirected the replies. A log of every routed message showed timeouts without detours. | Two timers. Test: `a_second_blocked_link_is_avoided_while_another_path_is_in_use`. |
+| 23 | A resend of 7,000 to 9,000 transfers outlasted each call. A lookup job took as many ids as a block has events, which is 16 with the seeds' short segments. The default layout has 256, and was not affected. | 2 of about 30,000 seeds, after several recoveries. | A job takes at least 256 ids. Test: `a_resend_of_8000_transfers_is_answered_in_one_call_despite_short_segments`. |
 
 Most showed as a shard that made no progress, so the liveness phase found more than the safety
 checks did, and it led to the one loss of data. No seed found a bug in the ledger's rules or in

@@ -19,6 +19,10 @@ use self::fair_queue::FairQueue;
 /// Per lane. Enough to keep a disk busy between completions.
 const JOBS_MAX: usize = 4;
 
+/// A job takes at least this many queued ids. Short segments would otherwise make jobs so small
+/// that their handoffs, not their reads, decide how long a large request waits.
+const BATCH_LENGTH_MIN: usize = 256;
+
 /// The most ids of a request in [`Lane::Small`].
 const SMALL_REQUEST_IDS_MAX: usize = 16;
 
@@ -143,7 +147,7 @@ impl IdPrefetch {
             Lane::Small | Lane::Large => searcher.get_batch_length(),
             Lane::Deferred | Lane::Archive => searcher.get_short_batch_length(),
         };
-        queue.pop(length, |serial, indexes| {
+        queue.pop(length.max(BATCH_LENGTH_MIN), |serial, indexes| {
             let request = self.requests.get_mut(&serial).expect("a queued request is pending");
             let first_event = &mut request.prefetched.first_event;
             *first_event = searcher.get_end_event().min(*first_event);
@@ -271,6 +275,10 @@ impl PendingRequest {
 
 impl PrefetchBatch {
     pub fn run(self, searcher: &IdSearcher) -> PrefetchOutcome {
-        PrefetchOutcome { matches: searcher.find_batch(&self.ids), batch: self }
+        let matches = match self.lane {
+            Lane::Small | Lane::Large => searcher.find_batch(&self.ids),
+            Lane::Deferred | Lane::Archive => searcher.find_ids(&self.ids),
+        };
+        PrefetchOutcome { matches, batch: self }
     }
 }

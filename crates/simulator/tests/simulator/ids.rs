@@ -61,6 +61,20 @@ fn a_slow_disk_delays_only_the_requests_that_need_it() {
 }
 
 #[test]
+fn a_resend_of_8000_transfers_is_answered_in_one_call_despite_short_segments() {
+    let (mut scenario, leader, _) = create_aged_scenario();
+    let transfers = scenario.create_transfers(0, 1, 8000);
+    for batch in transfers.chunks(200) {
+        scenario.settle_transfers(batch);
+    }
+    scenario.advance(Duration::from_secs(2));
+    scenario.cluster.set_read_delay(leader, Duration::from_millis(30));
+    let call = scenario.send_transfers(&transfers, Wait::Credited);
+    let call = scenario.wait_for_call(call).unwrap();
+    assert!(call.is_settled(), "the call has {} responses", call.responses.len());
+}
+
+#[test]
 fn the_transfers_of_a_prefetched_request_stay_in_order() {
     let (mut scenario, ..) = create_aged_scenario();
     let funding = scenario.create_transfer(3, 2, INITIAL_BALANCE);
