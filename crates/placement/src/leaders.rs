@@ -35,7 +35,7 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
     let cold_limit = COLD_LOAD_LIMIT_MIN.max(get_load(shards[shards.len() / 2]) * 3 / 2);
 
     let is_movable = |shard: &ShardId| {
-        observation.settled[*shard as usize] && !observation.surging_shards.contains(shard)
+        observation.is_converged[*shard as usize] && !observation.surging_shards.contains(shard)
     };
     for shard in shards.into_iter().rev().filter(is_movable) {
         let (load, members) = (get_load(shard), layout.get_members(shard));

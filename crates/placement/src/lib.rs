@@ -18,7 +18,7 @@ pub type Placement = Vec<Vec<NodeId>>;
 pub struct Observation {
     pub dead_nodes: BTreeSet<NodeId>,
     /// Per shard: its voters equal its placement and are caught up.
-    pub settled: Vec<bool>,
+    pub is_converged: Vec<bool>,
     /// Per shard: smoothed records per second.
     pub load: Vec<u64>,
     /// Shards whose load has just jumped. Other nodes may not have reported the same burst yet.

@@ -14,7 +14,7 @@ const MOVE_LIMIT_MIN: usize = 4;
 /// Restores redundancy first, then empties draining nodes, then improves the balance.
 pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
     let is_dead = |node: &NodeId| observation.dead_nodes.contains(node);
-    let mut settled_shards = BTreeSet::new();
+    let mut converged_shards = BTreeSet::new();
     let mut required_moves = Vec::new();
     let mut move_budget = MOVE_LIMIT_MIN.max(layout.eligible_nodes.len() / 2);
     for shard in layout.get_shards() {
@@ -24,13 +24,13 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
             if members.iter().copied().filter(is_dead).count() * 2 < members.len() {
                 required_moves.push((shard, Some(dead_node)));
             }
-        } else if observation.settled[shard as usize] {
-            settled_shards.insert(shard);
+        } else if observation.is_converged[shard as usize] {
+            converged_shards.insert(shard);
         } else {
             move_budget = move_budget.saturating_sub(1);
         }
     }
-    for &shard in &settled_shards {
+    for &shard in &converged_shards {
         let members = layout.get_members(shard);
         let draining_node = members.iter().copied().find(|&node| !layout.is_eligible(node));
         if members.len() < REPLICA_COUNT.min(layout.eligible_nodes.len()) {
@@ -47,9 +47,9 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
                 layout.assign_replica(shard, source, layout.find_target(shard, source)?);
                 Some(shard)
             })
-            .or_else(|| improve_balance(layout, |shard| settled_shards.contains(&shard)));
+            .or_else(|| improve_balance(layout, |shard| converged_shards.contains(&shard)));
         let Some(shard) = moved_shard else { break };
-        settled_shards.remove(&shard);
+        converged_shards.remove(&shard);
     }
 }
 

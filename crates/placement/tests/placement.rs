@@ -33,7 +33,7 @@ fn create_observation(map: &ClusterMap) -> Observation {
     let shard_count = map.placement.len();
     Observation {
         dead_nodes: BTreeSet::new(),
-        settled: vec![true; shard_count],
+        is_converged: vec![true; shard_count],
         load: vec![0; shard_count],
         surging_shards: BTreeSet::new(),
     }
@@ -161,7 +161,7 @@ fn copies_in_progress_are_limited() {
     let mut map = create_map(64, 6, 0);
     let mut observation = create_observation(&map);
     observation.dead_nodes.insert(0);
-    map.get_assigned_shards(0).for_each(|shard| observation.settled[shard as usize] = false);
+    map.get_assigned_shards(0).for_each(|shard| observation.is_converged[shard as usize] = false);
     map.placement = plan_placement(&map, &observation).unwrap();
     assert_eq!(map.get_assigned_shards(0).count(), 32 - 4);
     assert_eq!(plan_placement(&map, &observation), None);
@@ -171,7 +171,7 @@ fn copies_in_progress_are_limited() {
 fn a_shard_without_a_majority_or_a_spare_node_keeps_its_placement() {
     let map = create_map(1, 6, 0);
     let mut observation = create_observation(&map);
-    observation.settled[0] = false;
+    observation.is_converged[0] = false;
     observation.dead_nodes.extend(&map.placement[0][..2]);
     assert_eq!(plan_placement(&map, &observation), None);
 

@@ -77,7 +77,7 @@ impl Controller {
         };
         let observation = Observation {
             dead_nodes: members.filter(is_dead).collect(),
-            settled: self.shards.iter().map(|shard| shard.is_some_and(is_converged)).collect(),
+            is_converged: self.shards.iter().map(|shard| shard.is_some_and(is_converged)).collect(),
             load: self
                 .shards
                 .iter()

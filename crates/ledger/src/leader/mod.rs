@@ -420,9 +420,9 @@ impl Leader {
         let intake = self.intake.take_prefix(transfer_count);
         let peer_deadline = ledger.get_height() + ledger.limits.wait_timeout_blocks + 1;
         let credit_deadline = peer_deadline + ledger.limits.delay_bound_blocks;
-        let tickets: Vec<u64> = (intake.batches.iter())
+        let serials: Vec<u64> = (intake.batches.iter())
             .map(|TransferRequest { id, transfers, wait, prefetched, tag }| {
-                let ticket = self.requests.open(
+                let serial = self.requests.open(
                     *id,
                     *wait,
                     transfers.len(),
@@ -430,17 +430,17 @@ impl Leader {
                     prefetched.first_event,
                 );
                 if let Some(tag) = tag {
-                    self.requests.set_batch_tag(ticket, Arc::clone(tag));
+                    self.requests.set_batch_tag(serial, Arc::clone(tag));
                 }
-                ticket
+                serial
             })
             .collect();
 
         let mut decisions = Decisions::new(ledger, ids, &mut self.requests, intake.transfer_count);
-        for (ticket, TransferRequest { transfers, prefetched, .. }) in
-            tickets.into_iter().zip(&intake.batches)
+        for (serial, TransferRequest { transfers, prefetched, .. }) in
+            serials.into_iter().zip(&intake.batches)
         {
-            let get_slot = |index| Slot::new(ticket, index);
+            let get_slot = |index| Slot::new(serial, index);
             decisions.deduplicate_prefetched(
                 transfers,
                 prefetched,

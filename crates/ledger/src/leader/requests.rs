@@ -15,14 +15,14 @@ const WATCHER_COUNT_MAX: usize = 1 << 22;
 /// Collects results while an entry is built, and releases them once it is applied.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct OpenRequests {
-    /// Indexed by `ticket - first_ticket`. Deadlines ascend.
+    /// Indexed by `serial - first_serial`. Deadlines ascend.
     requests: VecDeque<Option<Box<OpenRequest>>>,
-    first_ticket: u64,
-    updated_tickets: Vec<u64>,
+    first_serial: u64,
+    updated_serials: Vec<u64>,
     /// Indexed by destination.
     watchers: Vec<Watchers>,
     watcher_count: usize,
-    /// The open requests that pay rows of a payroll batch, by ticket.
+    /// The open requests that pay rows of a payroll batch, by serial.
     batch_tags: BTreeMap<u64, Arc<BatchTag>>,
 }
 
@@ -32,12 +32,12 @@ pub struct Slot(u64);
 
 impl Slot {
     #[inline]
-    pub fn new(ticket: u64, index: usize) -> Self {
-        Self(ticket * BATCH_LENGTH_MAX as u64 + index as u64)
+    pub fn new(serial: u64, index: usize) -> Self {
+        Self(serial * BATCH_LENGTH_MAX as u64 + index as u64)
     }
 
     #[inline]
-    fn get_ticket(self) -> u64 {
+    fn get_serial(self) -> u64 {
         self.0 / BATCH_LENGTH_MAX as u64
     }
 
@@ -81,15 +81,15 @@ impl OpenRequests {
     pub fn new(shard_count: u32) -> Self {
         Self {
             requests: VecDeque::new(),
-            first_ticket: 0,
-            updated_tickets: Vec::new(),
+            first_serial: 0,
+            updated_serials: Vec::new(),
             watchers: vec![Watchers::default(); shard_count as usize],
             watcher_count: 0,
             batch_tags: BTreeMap::new(),
         }
     }
 
-    /// Returns the ticket of the new request, which stops waiting for credits at `deadline_height`.
+    /// Returns the serial of the new request, which stops waiting for credits at `deadline_height`.
     pub fn open(
         &mut self,
         id: RequestId,
@@ -99,7 +99,7 @@ impl OpenRequests {
         first_event: u64,
     ) -> u64 {
         assert!(length <= BATCH_LENGTH_MAX, "a request has {length} transfers");
-        let ticket = self.first_ticket + self.requests.len() as u64;
+        let serial = self.first_serial + self.requests.len() as u64;
         self.requests.push_back(Some(Box::new(OpenRequest {
             id,
             wait,
@@ -111,14 +111,14 @@ impl OpenRequests {
             is_updated: true,
             has_response: false,
         })));
-        self.updated_tickets.push(ticket);
-        ticket
+        self.updated_serials.push(serial);
+        serial
     }
 
     /// Returns the first event that may have settled the id of one of the undecided `slots`.
     pub fn get_first_event(&self, slots: impl Iterator<Item = Slot>) -> u64 {
         let get_request =
-            |slot: Slot| self.requests[(slot.get_ticket() - self.first_ticket) as usize].as_ref();
+            |slot: Slot| self.requests[(slot.get_serial() - self.first_serial) as usize].as_ref();
         slots.filter_map(get_request).map(|request| request.first_event).min().unwrap_or(u64::MAX)
     }
 
@@ -129,8 +129,8 @@ impl OpenRequests {
         undecided.map(|request| request.first_event).min()
     }
 
-    pub fn set_batch_tag(&mut self, ticket: u64, tag: Arc<BatchTag>) {
-        self.batch_tags.insert(ticket, tag);
+    pub fn set_batch_tag(&mut self, serial: u64, tag: Arc<BatchTag>) {
+        self.batch_tags.insert(serial, tag);
     }
 
     pub fn has_batch_tags(&self) -> bool {
@@ -138,16 +138,16 @@ impl OpenRequests {
     }
 
     pub fn get_batch_tag(&self, slot: Slot) -> Option<Arc<BatchTag>> {
-        self.batch_tags.get(&slot.get_ticket()).cloned()
+        self.batch_tags.get(&slot.get_serial()).cloned()
     }
 
     /// Returns the request, and includes it in the next flush.
     #[inline(always)]
-    fn get_for_update(&mut self, ticket: u64) -> &mut OpenRequest {
-        let request = self.requests[(ticket - self.first_ticket) as usize].as_mut();
+    fn get_for_update(&mut self, serial: u64) -> &mut OpenRequest {
+        let request = self.requests[(serial - self.first_serial) as usize].as_mut();
         let request = request.expect("a request stays open while a slot refers to it");
         if !std::mem::replace(&mut request.is_updated, true) {
-            self.updated_tickets.push(ticket);
+            self.updated_serials.push(serial);
         }
         request
     }
@@ -155,7 +155,7 @@ impl OpenRequests {
     #[inline(always)]
     pub fn report_result(&mut self, slot: Slot, result: TransferResult, destination: ShardId) {
         let can_watch = self.watcher_count < WATCHER_COUNT_MAX;
-        let request = self.get_for_update(slot.get_ticket());
+        let request = self.get_for_update(slot.get_serial());
         request.updates.results.push((slot.get_index(), result));
         request.undecided_count -= 1;
         if let TransferResult::Saved { sequence, replayed, .. } = result
@@ -192,8 +192,8 @@ impl OpenRequests {
 
     fn report_watchers(&mut self, watchers: &[(u64, Slot)]) {
         self.watcher_count -= watchers.len();
-        for run in watchers.chunk_by(|left, right| left.1.get_ticket() == right.1.get_ticket()) {
-            let request = self.get_for_update(run[0].1.get_ticket());
+        for run in watchers.chunk_by(|left, right| left.1.get_serial() == right.1.get_serial()) {
+            let request = self.get_for_update(run[0].1.get_serial());
             request.updates.credited.extend(run.iter().map(|(_, slot)| slot.get_index()));
             request.uncredited_count -= run.len();
         }
@@ -208,23 +208,23 @@ impl OpenRequests {
         if count == 0 {
             return;
         }
-        let live_ticket = self.first_ticket + count as u64;
-        for ticket in self.first_ticket..live_ticket {
-            if self.requests[(ticket - self.first_ticket) as usize].is_some() {
-                self.get_for_update(ticket).uncredited_count = 0;
+        let live_serial = self.first_serial + count as u64;
+        for serial in self.first_serial..live_serial {
+            if self.requests[(serial - self.first_serial) as usize].is_some() {
+                self.get_for_update(serial).uncredited_count = 0;
             }
         }
         self.watcher_count = 0;
         for Watchers { queue, replayed } in &mut self.watchers {
-            queue.retain(|(_, slot)| slot.get_ticket() >= live_ticket);
-            replayed.retain(|(_, slot)| slot.get_ticket() >= live_ticket);
+            queue.retain(|(_, slot)| slot.get_serial() >= live_serial);
+            replayed.retain(|(_, slot)| slot.get_serial() >= live_serial);
             self.watcher_count += queue.len() + replayed.len();
         }
     }
 
     pub fn flush(&mut self, output: &mut Output) {
-        for ticket in self.updated_tickets.drain(..) {
-            let element = &mut self.requests[(ticket - self.first_ticket) as usize];
+        for serial in self.updated_serials.drain(..) {
+            let element = &mut self.requests[(serial - self.first_serial) as usize];
             let request = element.as_mut().expect("an updated request is open");
             request.is_updated = false;
             let mut updates = std::mem::take(&mut request.updates);
@@ -233,14 +233,14 @@ impl OpenRequests {
             let has_response = std::mem::replace(&mut request.has_response, true);
             if updates.is_last {
                 *element = None;
-                self.batch_tags.remove(&ticket);
+                self.batch_tags.remove(&serial);
             } else if has_response && updates.results.is_empty() && updates.credited.is_empty() {
                 continue;
             }
             output.responses.push((id, Response::Transfers(updates)));
         }
         while self.requests.pop_front_if(|request| request.is_none()).is_some() {
-            self.first_ticket += 1;
+            self.first_serial += 1;
         }
     }
 }
