@@ -148,7 +148,7 @@ fn format_summary(overview: &Overview) -> String {
         ("cluster", overview.get_health_name().into()),
         ("nodes", format!("{} of {node_count} ready", overview.get_ready_node_count())),
         ("shards", format!("{} of {shard_count} have a leader", overview.get_led_shard_count())),
-        ("congested shards", overview.get_congested_shard_count().to_string()),
+        ("congested", format!("{} of {shard_count} shards", overview.get_congested_shard_count())),
         ("accounts", overview.sum_summaries(|shard| shard.account_count).to_string()),
         ("transfers", transfer_count.to_string()),
         ("in flight", overview.sum_summaries(|shard| shard.outbox_receipts).to_string()),
