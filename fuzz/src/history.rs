@@ -47,20 +47,20 @@ pub fn check_operations(history: &mut History) {
     write_segments(history);
 }
 
-fn run_id_index_jobs(history: &mut History) -> Result<(), StorageError> {
+pub fn run_id_index_jobs(history: &mut History) -> Result<(), StorageError> {
     while let Some(job) = history.take_id_index_job(u64::MAX) {
         history.complete_id_index_job(job.run())?;
     }
     Ok(())
 }
 
-fn write_segments(history: &mut History) {
+pub fn write_segments(history: &mut History) {
     while let Some(writer) = history.take_segment_writer() {
         history.complete_segment(Some(writer.write().unwrap()));
     }
 }
 
-fn create_record(index: u64) -> Record {
+pub fn create_record(index: u64) -> Record {
     let version = if index.is_multiple_of(2) { 0x7000 } else { 0x4000 };
     Record {
         kind: RecordKind::from_code(index % 11).unwrap(),

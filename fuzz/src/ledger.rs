@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bursa_ledger::{IdIndex, Leader, LeaderOptions, Ledger, Output, PairMessage};
 use bursa_protocol::{
-    LedgerConfig, LedgerOperation, Record, RecoveryPhase, ShardId, Time, Transfer, TransferId, Wait,
+    LedgerConfig, LedgerOperation, PayrollAction, PayrollContent, PayrollOpening, PayrollPayments,
+    PayrollRequest, Record, RecoveryPhase, ShardId, Time, Transfer, TransferId, Wait,
 };
 
 pub const CONFIG: LedgerConfig = LedgerConfig {
@@ -108,6 +109,30 @@ impl Shard {
     }
 }
 
+/// Takes each batch through its four steps, one per round.
+fn create_payroll_operation(payer: u64, round: u64) -> LedgerOperation {
+    let (batch_name, digest) = ((round / 4).to_string(), [(round / 4) as u8; 32]);
+    let action = match round % 4 {
+        0 => PayrollAction::Open(PayrollOpening {
+            normalized_name: batch_name.clone(),
+            content: PayrollContent { row_count: 2, total: 2, digest },
+            paid: PayrollPayments::default(),
+            has_pending_rows: true,
+            allows_similar_name: false,
+            allows_same_content: false,
+        }),
+        1 => {
+            let id = |to| TransferId::from_u64_pair(round << 16 | 0x8000, to);
+            let create_row = |to| Transfer { id: id(to), from: payer, to, amount: 1, max_fee: 9 };
+            let transfers = [6, 7].map(create_row).into();
+            PayrollAction::Pay { transfers, wait: Wait::Saved, allows_repeated_payee: false }
+        }
+        2 => PayrollAction::RestoreClaims { payees: vec![5], payment_count: Some(2) },
+        _ => PayrollAction::Complete { digest },
+    };
+    LedgerOperation::Payroll(Box::new(PayrollRequest { payer, batch_name, action }))
+}
+
 /// Shard 0 is recovered halfway from an early state, so the later steps are of its reconciliation.
 fn create_steps() -> Vec<Step> {
     let mut shards = [0, 1].map(Shard::new);
@@ -133,6 +158,7 @@ fn create_steps() -> Vec<Step> {
                 frozen: round.is_multiple_of(2),
             });
             shard.submit(LedgerOperation::Audit { epoch: round / 3 });
+            shard.submit(create_payroll_operation(from, round));
         }
         let shard = shards[0].clone();
         let [(entry, sent), (_, messages)] = shards.each_mut().map(Shard::commit_entry);

@@ -1,6 +1,7 @@
 //! Shared by the fuzz targets. Structured formats are fuzzed as edits of a valid encoding, so
 //! they need no seed corpus.
 
+pub mod archive;
 pub mod history;
 pub mod ledger;
 

@@ -257,7 +257,10 @@ impl Ledger {
 
     /// A resumed pair starts with the window of a new one.
     fn get_window_after(&self, point: impl Into<StreamPoint>) -> Window {
-        Window { send_limit: point.into().sequence + self.limits.base_window, released: 0 }
+        Window {
+            send_limit: point.into().sequence.saturating_add(self.limits.base_window),
+            released: 0,
+        }
     }
 
     fn recreate_account(&mut self, index: u64, records: &mut Vec<Record>) -> Result {

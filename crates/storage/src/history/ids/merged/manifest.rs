@@ -49,7 +49,7 @@ impl Manifest {
     pub fn load(view: &HistoryView) -> Result<Self, StorageError> {
         let name = get_manifest_name(view.shard);
         let mut manifest: Self = match read_file(&*view.disk, &name) {
-            Ok(payload) => decode_value(&payload).unwrap_or_default(),
+            Ok(payload) => decode_value(&payload).ok().filter(Self::is_valid).unwrap_or_default(),
             Err(error) if error.is_not_found() || error.is_damage() => Self::default(),
             Err(error) => return Err(error),
         };
@@ -74,6 +74,12 @@ impl Manifest {
         // The names of new runs must be durable before the manifest that lists them.
         view.disk.sync_directory()?;
         write_file(&*view.disk, &get_manifest_name(view.shard), &payload)
+    }
+
+    /// A new run must not get the name of a listed one.
+    fn is_valid(&self) -> bool {
+        let mut runs = self.sets.iter().flat_map(|set| &set.runs);
+        runs.all(|run| run.shape.serial < self.next_serial)
     }
 
     /// Keeps the longest prefix that is known to be `view`'s too. Returns whether that is less.
