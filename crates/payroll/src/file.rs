@@ -6,6 +6,7 @@ use foldhash::{HashMap, HashMapExt};
 
 use crate::amount::AmountParser;
 use crate::currency_check::CurrencyCheck;
+use crate::joined_rows::JoinedRowDetector;
 use crate::normalize::normalize_appearance;
 use crate::reference::create_row_key;
 use crate::sheet::{Column, ColumnKind, Sheet, SheetRow};
@@ -48,7 +49,8 @@ pub struct FileOptions<'a> {
     pub currency: Currency,
     /// The worksheet to read, if a workbook has several.
     pub sheet_name: Option<&'a str>,
-    /// Accepts an amount that could be joined with the next cell.
+    /// Accepts an amount that could be joined with the next cell, and ignored cells that only
+    /// loosely resemble a payment.
     pub trusts_columns: bool,
     pub decimal_separator: Option<DecimalSeparator>,
     pub expected_row_count: Option<usize>,
@@ -80,11 +82,14 @@ pub fn read_rows(bytes: &[u8], options: &FileOptions) -> Result<Vec<Row>, Vec<Pr
     let mut problems =
         sheet.visit_rows(|row, problems| rows.extend(parser.parse_row(row, problems)));
     problems.extend(find_duplicates(&rows));
+    let mut joined_rows = parser.joined_row_detector.find_problems(&rows);
+    problems.append(&mut joined_rows.problems);
     if problems.is_empty() {
         problems = check_totals(&rows, options);
     }
-    // A matching control total shows that no amount was split.
-    if options.expected_total.is_none() || !problems.is_empty() {
+    // A matching control total shows that no amount was split, and no row absorbed.
+    if !options.trusts_columns && (options.expected_total.is_none() || !problems.is_empty()) {
+        problems.append(&mut joined_rows.overridable_problems);
         problems.append(&mut parser.possible_splits);
     }
     problems.sort_by_key(|problem| (problem.line.is_none(), problem.line));
@@ -100,6 +105,7 @@ struct RowParser {
     currency_check: CurrencyCheck,
     split_detector: Option<SplitDetector>,
     possible_splits: Vec<Problem>,
+    joined_row_detector: JoinedRowDetector,
 }
 
 impl RowParser {
@@ -115,6 +121,9 @@ impl RowParser {
         else {
             unreachable!("the header has the required columns")
         };
+        let mut payee_columns =
+            Vec::from_iter(account_column.into_iter().chain(external_id_column));
+        payee_columns.sort_unstable();
         Self {
             reference_column,
             account_column,
@@ -124,6 +133,12 @@ impl RowParser {
             currency_check: CurrencyCheck::new(sheet, amount_column, &used_columns),
             split_detector: SplitDetector::new(sheet, amount_column, &used_columns, options),
             possible_splits: Vec::new(),
+            joined_row_detector: JoinedRowDetector::new(
+                sheet,
+                reference_column,
+                payee_columns,
+                amount_column,
+            ),
         }
     }
 
@@ -142,6 +157,7 @@ impl RowParser {
         match (key, payee, amount.map_err(|cause| Problem::for_cell(line, AMOUNT, cell, cause))) {
             (Ok(key), Ok(payee), Ok(amount)) => {
                 problems.extend(self.currency_check.check_row(row));
+                self.joined_row_detector.add_row(row);
                 let detector = self.split_detector.as_ref();
                 self.possible_splits.extend(detector.and_then(|detector| detector.check_row(row)));
                 Some(Row { line, reference: unescape_cell(reference).into(), key, payee, amount })

@@ -10,6 +10,7 @@ mod amount;
 mod currency_check;
 mod file;
 mod guards;
+mod joined_rows;
 mod lookalikes;
 mod normalize;
 mod payment;

@@ -1,4 +1,4 @@
-//! Detects an unquoted comma that has split an amount, or moved it into the next column.
+//! Detects a delimiter that has split an amount, or moved it into the next column.
 //!
 //! A row with too many cells is refused anyway. These rows fit the header only because they leave
 //! out its last columns, and each also has a valid reading as it stands.
@@ -9,25 +9,24 @@ use bursa_client::Currency;
 use regex::Regex;
 
 use crate::amount::{AmountParser, CURRENCY_SYMBOLS, has_cents};
-use crate::sheet::{Sheet, SheetRow};
+use crate::sheet::{Sheet, SheetRow, is_text_column};
 use crate::spreadsheet::compile_pattern;
 use crate::{DecimalSeparator, FileOptions, Problem};
 
 /// Enough for `1,23,45,678.00`.
 const JOINED_CELL_COUNT_MAX: usize = 4;
 
-/// Parts of the names of columns that hold free text.
-const TEXT_COLUMN_WORDS: [&str; 7] =
-    ["note", "name", "comment", "memo", "description", "remark", "purpose"];
-
-const ADVICE: &str = "quote the value that contains the comma, or if the cells are separate, \
-    pass --expected-total or --trust-columns";
+const ADVICE: &str = "correct or quote the value, or if the cells are separate, pass --expected-total or --trust-columns";
 
 pub struct SplitDetector {
     amount_column: usize,
     last_used_column: usize,
     /// Whether an ignored column precedes the amount, and a column of free text follows it.
     can_shift: bool,
+    /// What the delimiter may stand for. A space stands for any thousands separator.
+    joiners: &'static [&'static str],
+    /// Whether a spreadsheet may have saved the rest of an amount as a number, `000.00` as `0`.
+    restores_zeros: bool,
     currency: Currency,
     separators: Vec<DecimalSeparator>,
 }
@@ -42,11 +41,21 @@ impl SplitDetector {
     ) -> Option<Self> {
         let next_name = sheet.get_column_names().get(amount_column + 1)?;
         let both_separators = vec![DecimalSeparator::Point, DecimalSeparator::Comma];
-        (sheet.is_comma_separated() && !options.trusts_columns).then(|| Self {
+        let is_text_next = is_text_column(next_name);
+        let joiners: &[&str] = match (sheet.is_comma_separated(), is_text_next) {
+            (true, false) => &[","],
+            (_, true) => &[",", " "],
+            // A workbook stores 100.00 as 100, which would join with most numeric columns.
+            (false, false) if sheet.is_workbook() => return None,
+            (false, false) => &[" "],
+        };
+        Some(Self {
+            joiners,
+            restores_zeros: is_text_next,
             amount_column,
             last_used_column: used_columns.iter().copied().fold(amount_column, usize::max),
             can_shift: (0..amount_column).any(|column| !used_columns.contains(&column))
-                && TEXT_COLUMN_WORDS.iter().any(|word| next_name.contains(word)),
+                && is_text_next,
             // An author may write cents even if the ledger has none.
             currency: Currency { decimals: options.currency.decimals.max(2) },
             separators: options.decimal_separator.map_or(both_separators, |given| vec![given]),
@@ -60,11 +69,12 @@ impl SplitDetector {
         if spare_cell_count == 0 || !next.contains(|character: char| character.is_ascii_digit()) {
             return None;
         }
-        let cause = if let Some(joined) = self.join_cells(row, spare_cell_count) {
+        let join_cells = |joiner: &&str| self.join_cells(row, spare_cell_count, joiner);
+        let cause = if let Some(joined) = self.joiners.iter().find_map(join_cells) {
             format!("and the next cell could be the one amount {joined}")
         } else if self.can_shift && has_cents(next) {
             format!(
-                "is followed by {next:?} in a text column, so a comma may have shifted the cells"
+                "is followed by {next:?} in a text column, so a delimiter may have shifted the cells"
             )
         } else {
             return None;
@@ -73,12 +83,21 @@ impl SplitDetector {
     }
 
     /// Returns the other amount that the cell and the following ones could spell.
-    fn join_cells(&self, row: &SheetRow, spare_cell_count: usize) -> Option<String> {
+    fn join_cells(&self, row: &SheetRow, spare_cell_count: usize, joiner: &str) -> Option<String> {
         let amount = row.get_cell(self.amount_column);
+        // `436.22 160` is valid with Indian groups, but `436.22` is a complete amount.
+        if joiner == " " && has_cents(amount) && !has_cents(row.get_cell(self.amount_column + 1)) {
+            return None;
+        }
         let mut joined = amount.to_owned();
         for offset in 1..=spare_cell_count.min(JOINED_CELL_COUNT_MAX - 1) {
             let digits = self.get_continuation(row.get_cell(self.amount_column + offset))?;
-            joined.extend([",", digits]);
+            joined.push_str(joiner);
+            if self.restores_zeros && joiner == " " {
+                let integer_length = digits.find(['.', ',']).unwrap_or(digits.len());
+                joined.push_str(&"0".repeat(3_usize.saturating_sub(integer_length)));
+            }
+            joined.push_str(digits);
             let is_other_amount = |&separator: &DecimalSeparator| {
                 let mut parser = AmountParser::new(self.currency, Some(separator));
                 // `100,00` is 100 either way, but it still shifts the later columns.
@@ -99,12 +118,14 @@ impl SplitDetector {
         static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
             let symbols = String::from_iter(CURRENCY_SYMBOLS);
             let unit = format!("[ \u{A0}\u{202F}]?([{symbols}]|[A-Z]{{3}}|kr\\.?|zł|Kč)");
-            compile_pattern(&format!(r"^([0-9]{{3}}\.[0-9]+([^0-9.].*)?|[0-9]+(\.-?|{unit})?)$"))
+            compile_pattern(&format!(
+                r"^([0-9]{{3}}[.,][0-9]+([^0-9.].*)?|[0-9]+([.,][0-9]+|[.,]-?)?({unit})?)$"
+            ))
         });
-        let digits = cell.split(|c: char| c != '.' && !c.is_ascii_digit()).next()?;
-        let integer_length = digits.find('.').unwrap_or(digits.len());
+        let digits = cell.split(|c: char| !matches!(c, '.' | ',' | '0'..='9')).next()?;
+        let integer_length = digits.find(['.', ',']).unwrap_or(digits.len());
         let length_max = usize::from(self.currency.decimals).max(3);
         (integer_length <= length_max && PATTERN.is_match(cell))
-            .then(|| digits.trim_end_matches('.'))
+            .then(|| digits.trim_end_matches(['.', ',']))
     }
 }

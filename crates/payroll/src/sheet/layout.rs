@@ -94,6 +94,11 @@ impl Layout {
                 self.check_multiline_cells(row, delimiter)?;
             }
         }
+        if row.line == self.header_line && self.has_joined_payment(row) {
+            return Err("a part of the header could be a payment; restore the line break between \
+                        them, or rename the columns"
+                .into());
+        }
         if row.line <= self.header_line {
             return Ok(false);
         }
@@ -129,6 +134,37 @@ impl Layout {
         Ok(!row.cells.iter().all(is_blank))
     }
 
+    /// Detects a header that has lost the line break before or after it.
+    fn has_joined_payment(&self, header: &SheetRow) -> bool {
+        let cells: Vec<String> = header.cells.iter().map(String::from).collect();
+        let is_payment = |cells: &[String]| {
+            let get_value = |kind| self.get_values(cells, kind).next().unwrap_or_default();
+            let is_column_name = is_year(get_value(ColumnKind::Amount))
+                && !get_value(ColumnKind::Account).contains(|c: char| c.is_ascii_digit());
+            (self.matches_columns(cells) && !is_column_name)
+                || cells.iter().any(|cell| has_cents(cell))
+        };
+        let last_column = self.required_columns.iter().map(|column| column.0).max().unwrap_or(0);
+        // Without a delimiter, the first cell of the row follows the last name directly.
+        let mut suffixes = (last_column + 1..cells.len().saturating_sub(2)).flat_map(|offset| {
+            let mut suffix = cells[offset..].to_vec();
+            suffix[0] = suffix[0].trim_start_matches(|c: char| !c.is_ascii_digit()).into();
+            [cells[offset..].to_vec(), suffix]
+        });
+        let is_nested_payment = |cell: &String| {
+            let mut splits = DELIMITERS.iter().map(|&delimiter| split_line(cell, delimiter));
+            splits.any(|parts| parts.len() > 2 && is_payment(&parts))
+        };
+        // The quote opened a cell of the row, which continues on the next line.
+        let has_open_quote =
+            |name: &String| name.matches('"').count() % 2 == 1 && !name.ends_with('"');
+        self.has_column(ColumnKind::Amount)
+            && (self.names.last().is_some_and(has_open_quote)
+                || suffixes.any(|suffix| is_payment(&suffix))
+                || cells.iter().any(is_nested_payment)
+                || cells[..last_column].iter().any(|cell| has_cents(cell)))
+    }
+
     /// Detects a row that was pasted from a file with another delimiter.
     fn find_other_delimiter(&self, row: &SheetRow) -> Option<char> {
         let Origin::Text { source, delimiter } = row.origin else { return None };
@@ -141,7 +177,9 @@ impl Layout {
                     .required_columns
                     .iter()
                     .any(|column| column.1 != ColumnKind::Amount && is_in_cell(column))
-                && self.matches_columns(&split_line(source, other))
+                && [source, &source.replace(char::from(delimiter), "")]
+                    .iter()
+                    .any(|line| self.matches_columns(&split_line(line, other)))
         };
         DELIMITERS.into_iter().find(separates_cells).map(char::from)
     }
@@ -159,8 +197,11 @@ impl Layout {
             Origin::Text { source, .. } => source.replace('"', ""),
             Origin::Workbook { .. } => String::new(),
         };
-        let mut lines =
-            row.cells.iter().chain([&source[..]]).flat_map(|text| text.split(['\r', '\n']));
+        // A row that is quoted as a whole may have a note of several lines.
+        let unwrapped = Vec::from_iter(cells.iter().map(|cell| cell.replace(['\r', '\n'], " ")));
+        let texts =
+            row.cells.iter().chain([&source[..]]).chain(unwrapped.iter().map(String::as_str));
+        let mut lines = texts.flat_map(|text| text.split(['\r', '\n']));
         could_be_data(&cells)
             || lines.any(|line| {
                 let mut splits = DELIMITERS.iter().map(|&delimiter| split_line(line, delimiter));
@@ -189,8 +230,7 @@ impl Layout {
         let [reference, payee, amount] =
             [ColumnKind::Reference, ColumnKind::Account, ColumnKind::Amount].map(get_value);
         let is_sentence = cells.iter().any(|cell| cell.starts_with(' '));
-        let is_year =
-            amount.len() == 4 && amount.parse().is_ok_and(|year: u16| (2020..2100).contains(&year));
+        let is_year = is_year(amount);
         let has_words = !reference.contains(|c: char| c.is_ascii_digit())
             && payee.contains(char::is_alphabetic);
         let is_date = is_year && MONTH_NAMES.iter().any(|month| month.eq_ignore_ascii_case(payee));
@@ -264,7 +304,15 @@ impl Layout {
         let is_prose = has_spaces(&cells)
             && !has_spaces(own_cells)
             && !identifiers.iter().any(has_own_pattern);
-        has_quoted_value && !is_prose && self.matches_columns(&cells)
+        // The line's amount may be split as well, which shifts the later cells.
+        let matches_without_split = |&&(index, _): &&(usize, ColumnKind)| {
+            quoted_columns.contains(&(index + 1))
+                && resembles_amount(&cells[index + 1])
+                && self.matches_columns(&[&cells[..=index], &cells[index + 2..]].concat())
+        };
+        has_quoted_value
+            && !is_prose
+            && (self.matches_columns(&cells) || amounts.iter().any(matches_without_split))
     }
 
     fn has_column(&self, kind: ColumnKind) -> bool {
@@ -284,6 +332,10 @@ impl Layout {
 
 fn get_value(cells: &[String], index: usize) -> &str {
     cells.get(index).map_or("", |cell| trim_cell(trim_cell(cell).trim_matches('"')))
+}
+
+fn is_year(text: &str) -> bool {
+    text.len() == 4 && text.parse().is_ok_and(|year: u16| (2020..2100).contains(&year))
 }
 
 fn normalize_name(cell: &str) -> String {

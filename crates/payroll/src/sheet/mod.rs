@@ -13,12 +13,17 @@ use csv::StringRecord;
 use self::layout::Layout;
 pub use self::layout::{Column, ColumnKind};
 use self::text::TextSheet;
+pub use self::text::{DELIMITERS, split_line};
 use self::workbook::Worksheet;
 use crate::Problem;
 use crate::spreadsheet::trim_cell;
 
 /// The header must be among this many rows at the start of the file.
 const HEADER_SEARCH_ROW_COUNT: usize = 50;
+
+/// Parts of the names of columns that hold free text.
+const TEXT_COLUMN_WORDS: [&str; 7] =
+    ["note", "name", "comment", "memo", "description", "remark", "purpose"];
 
 pub struct Sheet<'a> {
     source: Source<'a>,
@@ -76,6 +81,10 @@ impl<'a> Sheet<'a> {
         matches!(&self.source, Source::Text(text) if text.delimiter == b',')
     }
 
+    pub fn is_workbook(&self) -> bool {
+        matches!(self.source, Source::Workbook(_))
+    }
+
     /// Calls `visit_row` for each data row. It appends to the list of problems that is returned.
     pub fn visit_rows(
         &self,
@@ -112,10 +121,14 @@ impl SheetRow<'_> {
 
     /// Whether the file has no quote between the text of the cell and that of the next one.
     pub fn is_adjacent_to_next(&self, column: usize) -> bool {
-        let Origin::Text { source, delimiter } = self.origin else { return false };
+        let Origin::Text { source, delimiter } = self.origin else { return true };
         let [cell, next] = [column, column + 1].map(|index| self.cells.get(index).unwrap_or(""));
         source.contains(&format!("{cell}{}{next}", char::from(delimiter)))
     }
+}
+
+pub fn is_text_column(name: &str) -> bool {
+    TEXT_COLUMN_WORDS.iter().any(|word| name.contains(word))
 }
 
 fn create_missing_header_problem(columns: &[Column]) -> Problem {

@@ -18,6 +18,8 @@ enum Column {
     Amount,
     Note,
     Hours,
+    /// One of the columns that no row fills.
+    Unused,
 }
 
 struct File {
@@ -41,16 +43,29 @@ fn a_formatted_file_gives_the_same_payments() {
 
 #[test]
 fn a_damaged_file_gives_the_same_payments_or_a_refusal() {
+    assert_same_payments_or_refusal(|file, random| {
+        for _ in 0..random.random_range(1..=2) {
+            file.damage(random);
+        }
+    });
+}
+
+#[test]
+fn a_file_that_lost_a_line_break_gives_the_same_payments_or_a_refusal() {
+    assert_same_payments_or_refusal(File::join_lines);
+}
+
+fn assert_same_payments_or_refusal(damage_file: impl Fn(&mut File, &mut StdRng)) {
     let mut refusal_count = 0;
     for seed in 0..SEED_COUNT {
         let mut random = StdRng::seed_from_u64(seed);
         let mut file = File::generate(&mut random);
-        for _ in 0..random.random_range(1..=2) {
-            file.damage(&mut random);
-        }
+        damage_file(&mut file, &mut random);
         let bytes = file.encode(&mut random);
         let text = String::from_utf8_lossy(&bytes);
         match read_payments(&bytes, &OPTIONS) {
+            // No account has such an external id, so the check against the ledger refuses it.
+            Ok(payments) if payments.iter().any(|(payee, _)| payee.contains('"')) => {}
             Ok(mut payments) => {
                 payments.sort();
                 file.payments.sort();
@@ -74,6 +89,7 @@ impl File {
         if random.random() {
             columns.shuffle(random);
         }
+        columns.extend(vec![Column::Unused; *[0, 0, 3, 6].choose(random).unwrap()]);
         let delimiter = *[',', ',', ',', ';', '\t', '|'].choose(random).unwrap();
         let mut file = Self { columns, delimiter, rows: Vec::new(), payments: Vec::new() };
         let (payee_name, payee_prefix) =
@@ -81,7 +97,7 @@ impl File {
         let reference_prefix = *["E-", ""].choose(random).unwrap();
         let separators =
             *[("", "."), (",", "."), ("", ","), (".", ","), (" ", ",")].choose(random).unwrap();
-        file.push_row(["reference", payee_name, "amount", "note", "hours"], random);
+        file.push_row(["reference", payee_name, "amount", "note", "hours", "extra"], random);
         for index in 1..random.random_range(2..7) {
             let digit_count = random.random_range(3..10);
             let amount = random.random_range(1..10_u64.pow(digit_count));
@@ -90,7 +106,7 @@ impl File {
             let (note, hours) =
                 (NOTES.choose(random).unwrap(), ["", "40", "160"].choose(random).unwrap());
             file.push_row(
-                [&reference, &payee, &format_amount(amount, separators), note, hours],
+                [&reference, &payee, &format_amount(amount, separators), note, hours, ""],
                 random,
             );
             file.payments.push((payee, amount));
@@ -99,14 +115,15 @@ impl File {
     }
 
     /// `values` are in the order of the variants of `Column`. Trailing empty cells may be left out.
-    fn push_row(&mut self, values: [&str; 5], random: &mut StdRng) {
+    fn push_row(&mut self, values: [&str; 6], random: &mut StdRng) {
         let quote_value = |value: &str| match value.contains([self.delimiter, '"', '\n']) {
             true => format!("\"{}\"", value.replace('"', "\"\"")),
             false => value.into(),
         };
         let mut row =
             Vec::from_iter(self.columns.iter().map(|&column| quote_value(values[column as usize])));
-        while row.pop_if(|cell| cell.is_empty() && random.random()).is_some() {}
+        let probability = *[0.5, 1.0].choose(random).unwrap();
+        while row.pop_if(|cell| cell.is_empty() && random.random_bool(probability)).is_some() {}
         self.rows.push(row);
     }
 
@@ -114,7 +131,7 @@ impl File {
         let row_count = self.rows.len();
         let [first, second] = [(); 2].map(|()| random.random_range(0..row_count));
         let delimiter = self.delimiter.to_string();
-        match random.random_range(0..10) {
+        match random.random_range(0..12) {
             // The amounts were typed without quotes.
             0..3 => self.edit_cell(first, Column::Amount, |cell| cell.replace('"', "")),
             // A quote opens in one row and closes in another, as ditto marks and inch signs do.
@@ -135,13 +152,31 @@ impl File {
             }
             // A row, perhaps the header, was pasted twice.
             8 => self.rows.insert(second, self.rows[first].clone()),
+            // The thousands separators became delimiters.
+            9 | 10 => self.edit_cell(first, Column::Amount, |cell| {
+                let cell = cell.replace('"', "");
+                let (integer, fraction) = cell.split_at(cell.len().saturating_sub(3));
+                integer.replace([',', '.', ' '], &delimiter) + fraction
+            }),
             // A total row sums every numeric column.
-            _ => self.push_row(["Total January", "21", "999.00", "", "200"], random),
+            _ => self.push_row(["Total January", "21", "999.00", "", "200", ""], random),
         }
+    }
+
+    /// Deletes a line break, or replaces it with a delimiter or a space.
+    fn join_lines(&mut self, random: &mut StdRng) {
+        let (index, delimiter) =
+            (random.random_range(1..self.rows.len()), self.delimiter.to_string());
+        let joiner = [&delimiter[..], " ", ""][random.random_range(0..3)];
+        let lines =
+            [self.rows[index - 1].join(&delimiter), self.rows.remove(index).join(&delimiter)];
+        self.rows[index - 1] = vec![lines.join(joiner)];
     }
 
     fn edit_cell(&mut self, row: usize, column: Column, edit: impl Fn(&str) -> String) {
         let index = self.columns.iter().position(|&other| other == column);
+        // Earlier damage may have made one cell of whole rows, which an edit would delete.
+        let index = index.filter(|_| self.rows[row].len() > 1);
         if let Some(cell) = index.and_then(|index| self.rows[row].get_mut(index)) {
             *cell = edit(cell);
         }
