@@ -61,4 +61,4 @@ therefore stores its predecessor's term, and the check needs nothing else.
 A core per shard group would need a WAL, marks and heartbeats shared between threads, and the
 simulator would no longer run what production runs. The estimate was 80 ns per record on the core
 thread, against 350 ns available at 3 million transfers/s on 6 nodes, so the core is one thread
-and everything else is off it. performance.md has the measurements.
+and everything else is off it. shard-threads.md has the measurements, and what changed since.

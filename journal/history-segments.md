@@ -59,7 +59,7 @@ is the bottleneck. I did not build it then.
 
 ## Encoded in memory, and smaller
 
-It was built later, to keep recent segments in memory for resends (performance.md). Times are per record,
+It was built later, to keep recent segments in memory for resends (payday-rate.md). Times are per record,
 from profiles of real nodes on a busy machine:
 
 | Version | Encoding a block | Indexing it, with decoding |

@@ -67,7 +67,7 @@ leader's tables where to look, and only the reads leave the core thread.
 ## Resends
 
 I had treated a positive answer as rare enough to read from disk. At 600,000 transfers/s and 1% resends
-it is 6,000 lookups a second on the core thread (performance.md). The leader now keeps the blocks of its
+it is 6,000 lookups a second on the core thread (payday-rate.md). The leader now keeps the blocks of its
 last segments. The first version tied them to the ordered index. Covering random ids too cut the worst
 p50 at 2.4 million/s from 1,376 and 762 ms to 864 and 251 ms (alternating, on a very busy machine).
 

@@ -49,7 +49,7 @@ demonstrate the 70%. The second, at the end of this file, passed both on up to 2
 "One hot shard is one core" above was a wrong guess, made from averages. A whole-machine profile of both
 payroll leaders, cut into 2 s slices, showed them 25-45% idle for most of a failing run. They fell behind
 only in the first seconds, when about 40% of the core went to first-touch page faults, and one needed
-14 s to catch up. The prefault (performance.md) was sized per replica: 93 MB with three replicas, while a
+14 s to catch up. The prefault (page-faults.md) was sized per replica: 93 MB with three replicas, while a
 hot leader grows to 570 MB. It now adds up to 512 MiB per node.
 
 Payday at 1,500,000/s, on 62 nodes and 2 generator machines:

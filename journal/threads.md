@@ -18,7 +18,8 @@ to 80. Trust the ratios only.
 | peer | A tokio runtime for packets: TLS, encoding and decoding |
 | client | A tokio runtime for HTTP, JSON and the binary protocol |
 
-These choices were reasoned, not compared by measurement:
+The core and peer threads have since become one (shard-threads.md). These choices were reasoned, not
+compared by measurement:
 
 - **Two runtimes, even on one core.** In one runtime a heartbeat waits its turn behind every busy
   client connection. With two, the kernel shares the core between peers and clients.

@@ -9,7 +9,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 
 /// Keeps freed memory in the process. Faulting it in again took up to a fifth of a loaded node's
-/// CPU time (journal/performance.md). Call it before starting any thread.
+/// CPU time (journal/page-faults.md). Call it before starting any thread.
 #[expect(unsafe_code, reason = "the option has no safe binding")]
 pub fn disable_purging() {
     // SAFETY: The call stores an integer in a global table. It must not race with other option

@@ -1,7 +1,7 @@
 //! Faults working memory in before it is needed.
 //!
 //! On a virtual machine the first touch of a page can cost 4 s per GiB. Paying that under load
-//! stalled the first seconds of a burst (journal/performance.md).
+//! stalled the first seconds of a burst (journal/page-faults.md).
 
 use std::hint::black_box;
 use std::thread;

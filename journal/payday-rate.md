@@ -44,7 +44,8 @@ state of 4,032 pairs, and thread wake-ups.
 | Worker threads for building and applying | Core thread from 69% to 25% busy, but 531,000 to 431,000 per CPU-second and no higher rate |
 
 The segment writer's change from 130 to 65 ns per record landed between the third and fourth rows,
-so the fourth overstates prefaulting. history-segments.md has it alone.
+so the fourth overstates prefaulting. history-segments.md has it alone. page-faults.md, pacing.md and
+shard-threads.md have the other rows.
 
 ### Wrong guess: entries were too large
 
@@ -53,34 +54,6 @@ profile showed misses on data that had just been written. Capping entries made t
 one entry in flight, a cap of 32,768 and a cycle of 55 ms is 600,000 transfers/s, exactly a payroll
 shard's load, so it never caught up. The cap stays at 131,072, only to bound one poll, and a full
 entry does not wait for the round.
-
-### The real cause: first-touch page faults
-
-A profile of only the first two seconds had 66% of all samples in the kernel's page zeroing. On
-these virtual machines a page that the host has not backed costs seconds per GiB, against 0.2 s for
-one that it has, and the guest hands freed pages back. A first microbenchmark measured the cheap
-case and hid this. Turning off the allocator's purging alone did not help, since the memory was new.
-
-A burst then feeds itself: faults slow the core, queues grow, and the queues need new pages. So a
-node touches its expected working set before it serves, and never returns memory. The costs: a node
-with 32 large replicas holds 1 GiB from the start, its start takes longer, and that CPU time falls
-outside what `bench` counts. The load generator prefaults its outcome log too.
-
-### The pacer
-
-The first pacer lengthened the interval by a quarter whenever the core was over 45% busy. Work per
-record does not shrink with the interval, so any loaded node ended at the 100 ms maximum and gained
-nothing. The interval is now a linear function of the load. Large clusters need a higher floor,
-since tunnels and syncs use CPU that the core thread cannot see (transport.md).
-
-### Worker threads
-
-With 6 nodes, two of them happen to hold a replica of all four hot shards, and their core threads
-were the busiest. Applying and building touch only one replica, so they can run side by side while
-the node stays a sequential state machine. Alternating at scale 23, the worst stream's on-time
-fraction was 0.80 and 0.81 without workers, and 0.89 and 0.44 with four. The core thread was not
-the only limit, and the workers' spinning and cache migration cost CPU. They stayed behind
-`worker_threads`, off, until the second round.
 
 ## Full-length runs
 
@@ -143,7 +116,7 @@ The rows without a profiler attached (fixed rounds and LTO) are not strictly com
 idler core thread and shortened the rounds, and wake-ups and pair messages took what was saved. The
 fixed intervals showed it: 25 ms on every node beat the adaptive interval in CPU *and* latency. So the
 interval now also grows by 1 ms per MB/s of log above 8 MB/s, up to 40 ms. (It now counts records;
-see "Latency at normal load".)
+see pacing.md.)
 
 **Wrong guess: decoding a row at a time is fine once it is in the cache.** It cost 36 ns per record,
 against 15 ns for the whole-entry loop before it, since seven columns' state does not fit in registers.
@@ -158,32 +131,6 @@ Full runs at scale 20, with the kill:
 
 The last design needs no estimate: its own write is the measurement. The disk was also faster in the
 last two runs, so they do not show how much either change gains.
-
-### Worker threads, again
-
-With the blocking reads gone they help. They now run only while the core thread is over 65% busy, so
-they cost nothing below that, and are on by default. Alternating runs of 12 s at 4.2 million/s:
-
-| Workers | Worst stream on time | Its p50 | Per CPU-second |
-|---|---|---|---|
-| None | 81%, 99.98%, 100% | 1,466, 393, 416 ms | 534,000 to 577,000 |
-| Four | 100% three times | 287, 262, 215 ms | 509,000 to 550,000 |
-
-At 4.5 million/s a merchant shard gets 90% of its quota. The one run there, without workers, stalled,
-went into auctions and did not recover.
-
-### Latency at normal load
-
-The final runs had a cross-shard p50 of 19.2, 21.2 and 26.5 ms, over the 20 ms goal. **Wrong guess:** the new
-log-rate term, since at that load the WAL is mostly padding and passed its threshold. Counting records
-instead is the better measure, and stayed, but gave 20.6 to 22.1 ms. Only then did I run the older
-commit on the same machine: 20.6 and 21.8 ms. A fixed 3 ms interval gave 16.9 ms.
-
-The cause was the load term, which began at 20% busy, less than short rounds cost by themselves. With
-the record term covering high rates, small clusters now start it at 45%. That gave 15.1 to 15.6 ms, for
-20,000 transfers per CPU-second instead of 25,000. Payday went from 475,000 to 507,000 per CPU-second to
-447,000 to 470,000, in runs that were not alternated. Its third run missed, at 97.9%, when the disk
-slowed in the last 6 s. The one run of the commit in between passed.
 
 ### Roofline now
 
@@ -201,19 +148,7 @@ elections; those that were kept were P4 by one block. That commit predates the P
 
 ## Not built
 
-- **Writing a block once.** A record costs about 17 bytes in the WAL and 22 in a segment, of which 5 are
-  indexes, so up to 45% could go. Both ways to get there cost I/O operations instead. Measured with six
-  processes, direct I/O and a sync per file and round, 4 s each:
-
-  | Pattern | Result | Consequence |
-  |---|---|---|
-  | One file per node, 1.2 MB per round | 535 MB/s | Today's WAL |
-  | 32 files per node, 36 KB each | 372 MB/s | Per-shard logs keep only about 1.3 of the 1.8 times gain |
-  | 4 KB to one file, and to each of 32 | 868 and 95 rounds/s | At normal load a commit would take 10 ms instead of 1, so the shared WAL would have to stay as well |
-  | Random reads of 8 KB | 16,000/s | If history stayed inside the shared WAL, a catch-up of 15 s would take the whole disk for over 10 s |
-
-  Either way, segments would stop being identical files on all replicas, which repair and catch-up
-  rely on. A third more on a throttled disk that six nodes share did not justify a second storage path.
+- **Writing a block once** (write-once.md).
 - **Dictionaries or two widths per column**, for hot accounts and small amounts. An estimated 4 to 7% of
   the bytes, much of it only because the workload's hot accounts have the lowest ids.
 - **Moving replicas by load.** Nodes 1 and 2 hold all four hot shards and lead both payroll shards.
@@ -221,4 +156,3 @@ elections; those that were kept were P4 by one block. That commit predates the P
   writes. The workers cover it.
 - **Skipping the leader's balance overlay** when a payer's balance exceeds all debits of the entry. It is
   nearly half of building an entry, but the shortcut would apply only to the benchmark's huge balances.
-- **Columns on the client protocol.** Decoding transfers is 2 to 3% of the nodes' CPU.

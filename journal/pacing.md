@@ -1,0 +1,66 @@
+# When to build entries
+
+A round costs wake-ups, a sync and a packet per peer, whatever it carries. Short rounds give low latency and
+long ones a low cost per transfer. One rule has to suit one core and 32, three nodes and 1,000.
+
+Figures are single runs on hosts with other tenants, unless they say otherwise.
+
+## First designs
+
+The first pacer lengthened the interval by a quarter whenever the core was over 45% busy. Work per
+record does not shrink with the interval, so any loaded node ended at the 100 ms maximum and gained
+nothing. The interval is now a linear function of the load. Large clusters need a higher floor,
+since tunnels and syncs use CPU that the core thread cannot see (transport.md).
+
+The final runs had a cross-shard p50 of 19.2, 21.2 and 26.5 ms, over the 20 ms goal. **Wrong guess:** the new
+log-rate term, since at that load the WAL is mostly padding and passed its threshold. Counting records
+instead is the better measure, and stayed, but gave 20.6 to 22.1 ms. Only then did I run the older
+commit on the same machine: 20.6 and 21.8 ms. A fixed 3 ms interval gave 16.9 ms.
+
+The cause was the load term, which began at 20% busy, less than short rounds cost by themselves. With
+the record term covering high rates, small clusters now start it at 45%. That gave 15.1 to 15.6 ms, for
+20,000 transfers per CPU-second instead of 25,000. Payday went from 475,000 to 507,000 per CPU-second to
+447,000 to 470,000, in runs that were not alternated. Its third run missed, at 97.9%, when the disk
+slowed in the last 6 s. The one run of the commit in between passed.
+
+## An interval from measured load
+
+Those terms were tuned on one machine. On 64 one-core machines, 6 ms per peer held a nearly idle cluster at the
+100 ms maximum, and a cross-shard credit took 450 ms. Records per second also stopped saying how busy the core
+thread is, once large steps had left it (shard-threads.md).
+
+The interval is now what the node can afford: 0.4 ms per peer, plus 8 ms per busy worker, divided by the square of
+the core thread's idle share. The square makes it flat at low load and steep near saturation. Above 8 peers a
+round is two packet intervals, because a relayed message needs two flushes anyway.
+
+| Setup | Before | After |
+|---|---|---|
+| 64 one-core machines, payday at 150,000/s, 12 s | Cross-shard about 450 ms | p50 75 to 97 ms, p99 181 to 212 ms |
+| The same at 2,850,000/s, no kill | Not run; 3,000,000/s with the kill failed | Held, p99 1.38 s |
+
+The goal for the first row is a p99 of 150 ms, which is missed.
+
+## Gathering WAL appends
+
+With the core on its socket's thread, each peer's packet became its own append, and the WAL thread went from 5% to
+15 to 17% of a core at 4 million/s on six machines. Appends now wait for a third of what the interval has beyond
+8 ms, unless they hold 384 KiB, which means that a hot shard waits for them.
+
+## A cheap normal day: missed
+
+`normal.toml` on one busy 32-core machine. The goal is 100,000 transfers per CPU-second at a p50 of 20 ms.
+
+| Design | Per CPU-second | Cross-shard p50 |
+|---|---|---|
+| Core on its own thread, adaptive rounds | 20,000 | 14.7 ms |
+| The same, fixed at 7 ms | 37,000 | 22 ms |
+| Core on the peer sockets' thread, 7 ms | 49,000 | 25 ms |
+| The same, 5 ms | 39,000 to 41,000 | 20 ms |
+
+These gave no gain, and were dropped: nodes that align their rounds with each other, a delay of 0.4 ms before each
+append, a least gap of 1 ms between polls, and large pages (transparent ones were already on).
+
+A cross-shard credit takes three rounds, so a p50 of 20 ms allows rounds of about 5 ms. Six nodes then run 1,200
+rounds a second of 125 transfers each, and the goal leaves 1.25 ms of CPU for one. Today it takes about 3 ms, of
+which wake-ups are a quarter of all samples. Closing that needs fewer system calls per round, such as WAL writes
+and sockets on one `io_uring`, which was not tried.
