@@ -42,6 +42,7 @@ is flat apart from copying (15%) and allocation (8%), so it was not tuned.
 | 19 | **One broken link blocked a pair's receipts** for as long as it lasted, if it led from a relay to the destination. Only a probe took the bypass, its answer sent the receipts back to the relay, and any delivery in the other direction counted as an answer. | No seed: they require progress only after the network has healed. Found by reading the router, and then scripted. | A path stays until it times out, and replies return on it (transport.md). Tests: `simulator/routing.rs`. |
 | 20 | **A second, partial restore was trusted,** since it held valid appends at the positions that the WAL had used again after the first. | 1 of 30,000 seeds, once they restored any subset of files. | The markers hold a fingerprint of the WAL (restores.md). |
 | 21 | A receipt was never credited while one link stayed broken, also among three nodes. | 5 of 1,000 seeds, once they demanded progress before the link healed. | In the router (transport.md). |
+| 22 | **A transfer that had moved money could be rejected as `id_conflict`.** A shard that did not know of its rewind paid the id of a lost debit to another payee, and recovery restored that debit. Lookups returned one record per id: the first, or the second while the first was archived. A resend of the other one was a conflict. | Seed 40,010. It failed on a right answer, since the checker too knew one payment per id and demanded the conflict, against Finality and Idempotence. Making the first payment always win would have passed that checker, and kept the wrong answer. | Lookups return every payment, and a resend gets the one with its fields. On a shard that has recovered, any other answer needs every candidate segment. The checker requires the same. Tests: `each_payment_of_an_id_that_was_reused_across_a_rewind_is_replayed`, `a_restored_debit_does_not_answer_for_an_unreadable_payment_of_its_id`. |
 | 22 | **A second blocked path was never left.** While a pair uses another path than its default, it probes the corners every 0.8 s. Those probes shared a timer with the rounds that follow a timeout, and so suppressed them. | 1 of 12,000 seeds. Wrong guesses: that the leaderless replica behind the broken link hid the timeout, and that a probe redirected the replies. A log of every routed message showed timeouts without detours. | Two timers. Test: `a_second_blocked_link_is_avoided_while_another_path_is_in_use`. |
 | 23 | A resend of 7,000 to 9,000 transfers outlasted each call. A lookup job took as many ids as a block has events, which is 16 with the seeds' short segments. The default layout has 256, and was not affected. | 2 of about 30,000 seeds, after several recoveries. | A job takes at least 256 ids. Test: `a_resend_of_8000_transfers_is_answered_in_one_call_despite_short_segments`. |
 

@@ -61,9 +61,9 @@ impl Lane {
 }
 
 /// What a job found for an id, unless it is new.
-#[derive(Clone, Copy)]
 enum Answer {
-    Final(PrefetchedId),
+    /// Only an id that was reused across a rewind has several.
+    Final(Vec<PrefetchedId>),
     Requeue(Lane),
 }
 
@@ -165,8 +165,8 @@ impl IdPrefetch {
             return Vec::new();
         }
         self.lanes[lane as usize].job_count -= 1;
-        let (answers, errors) = collect_answers(matches, lane);
-        let mut answers = (0..).map(|position| answers.get(&position).copied());
+        let (mut answers, errors) = collect_answers(matches, lane);
+        let mut answers = (0..).map(|position| answers.remove(&position));
         for slots in slots.chunk_by(|left, right| left.0 == right.0) {
             let indexes = slots.iter().map(|&(_, index)| index);
             self.record_answers(slots[0].0, indexes.zip(answers.by_ref()));
@@ -187,8 +187,8 @@ impl IdPrefetch {
         for (index, answer) in answers {
             match answer {
                 Some(Answer::Requeue(lane)) => requeued[lane as usize].push(index),
-                Some(Answer::Final(found)) => request.record_answer(index, Some(found)),
-                None => request.record_answer(index, None),
+                Some(Answer::Final(found)) => request.record_answer(index, &found),
+                None => request.record_answer(index, &[]),
             }
         }
         for (lane, indexes) in self.lanes.iter_mut().zip(requeued) {
@@ -227,7 +227,7 @@ impl IdPrefetch {
         let unanswered =
             is_answered.into_iter().enumerate().filter(|(_, is_answered)| !is_answered);
         prefetched.found.extend(unanswered.map(|(index, _)| (index, PrefetchedId::Unreadable)));
-        prefetched.found.sort_unstable_by_key(|(index, _)| *index);
+        prefetched.found.sort_by_key(|(index, _)| *index);
         self.finished.push(FinishedRequest { id, operation, prefetched: Some(prefetched) });
     }
 
@@ -251,7 +251,9 @@ fn collect_answers(matches: IdMatches, lane: Lane) -> (BTreeMap<usize, Answer>, 
             continue;
         }
         for position in positions {
-            answers.entry(position).or_insert(Answer::Final(PrefetchedId::Unreadable));
+            answers
+                .entry(position)
+                .or_insert_with(|| Answer::Final(vec![PrefetchedId::Unreadable]));
         }
         errors.push(error);
     }
@@ -259,17 +261,19 @@ fn collect_answers(matches: IdMatches, lane: Lane) -> (BTreeMap<usize, Answer>, 
         answers.insert(position, Answer::Requeue(Lane::Deferred));
     }
     for (position, event) in matches.events {
-        answers.insert(position, Answer::Final(PrefetchedId::Settled(event.record)));
+        if let Answer::Final(found) = answers.entry(position).or_insert(Answer::Final(Vec::new())) {
+            found.push(PrefetchedId::Settled(event.record));
+        }
     }
     (answers, errors)
 }
 
 impl PendingRequest {
-    /// No `answer` means that the id is not settled in the searched segments.
-    fn record_answer(&mut self, index: u32, answer: Option<PrefetchedId>) {
+    /// An empty `found` means that the id is not settled in the searched segments.
+    fn record_answer(&mut self, index: u32, found: &[PrefetchedId]) {
         self.is_answered[index as usize] = true;
         self.unanswered_count -= 1;
-        self.prefetched.found.extend(answer.map(|answer| (index as usize, answer)));
+        self.prefetched.found.extend(found.iter().map(|&found| (index as usize, found)));
     }
 }
 

@@ -7,7 +7,7 @@ use bursa_protocol::*;
 use super::balance_overlay::{BalanceIndex, BalanceOverlay};
 use super::claims::{BatchTag, EntryClaims};
 use super::entry_ids::IndexedRecords;
-use super::ids::{IdIndex, PrefetchedId, PrefetchedIds};
+use super::ids::{IdIndex, PrefetchedId, PrefetchedIds, has_same_fields};
 use super::requests::{OpenRequests, Slot};
 use crate::accounts::PRELOAD_LENGTH;
 use crate::ledger::Ledger;
@@ -143,10 +143,8 @@ impl<'a> Decisions<'a> {
         found.extend(
             recent.into_iter().map(|(index, record)| (index, PrefetchedId::Settled(record))),
         );
-        // The sort is stable, so the older record wins unless it is a rejection.
-        found.sort_by_key(|(index, found)| {
-            (*index, matches!(found, PrefetchedId::Settled(record) if record.is_rejection()))
-        });
+        // The sort is stable, so the oldest record of a rank is first.
+        found.sort_by_key(|(index, found)| (*index, found.get_rank(&transfers[*index])));
         found.dedup_by_key(|(index, _)| *index);
         found
     }
@@ -185,7 +183,7 @@ impl<'a> Decisions<'a> {
     }
 
     fn replay(&mut self, attempt: &Attempt, first: &Record) {
-        let is_same = (first.to, first.amount) == (attempt.transfer.to, attempt.transfer.amount);
+        let is_same = has_same_fields(first, &attempt.transfer);
         let result = if is_same || first.kind == RecordKind::Rejected(RejectReason::Cancelled) {
             self.ledger.get_result(first, true)
         } else {

@@ -7,9 +7,9 @@ use bursa_protocol::{AccountId, LedgerOperation, Record, Transfer, TransferId};
 
 /// The settled transfer ids of the recently applied records, in memory.
 pub trait IdIndex {
-    /// Pushes the index and the settling record of each transfer whose `(from, id)` is settled at or
-    /// after the event `first_event`, in index order. Earlier records may be reported too.
-    /// The settling record is the first that is not a rejection, or else the first.
+    /// Pushes the index of each transfer whose `(from, id)` is settled at or after the event
+    /// `first_event`, in order, with each payment of that id, oldest first, or else with its first
+    /// rejection. Earlier records may be reported too.
     ///
     /// `first_event` is never below [`crate::Leader::get_first_pinned_event`].
     fn find_settled(
@@ -24,7 +24,8 @@ pub trait IdIndex {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PrefetchedIds {
     pub first_event: u64,
-    /// By index in [`get_transfer_ids`], in order. The other ids are not settled there.
+    /// By index in [`get_transfer_ids`], in order, and the oldest record of an id first. The other
+    /// ids are not settled there.
     pub found: Vec<(usize, PrefetchedId)>,
 }
 
@@ -33,6 +34,27 @@ pub enum PrefetchedId {
     Settled(Record),
     /// It may be settled, so its transfer must not be decided.
     Unreadable,
+}
+
+impl PrefetchedId {
+    /// Of all that was found for the id of `transfer`, the oldest with the lowest rank answers it.
+    ///
+    /// A shard that did not know of its rewind may have rejected the id of a lost debit, or paid it
+    /// with other fields. Recovery restores the debit regardless, and no transfer that has moved
+    /// money may be reported as rejected.
+    pub(super) fn get_rank(&self, transfer: &Transfer) -> u8 {
+        match self {
+            Self::Settled(record) if record.is_rejection() => 3,
+            Self::Settled(record) if has_same_fields(record, transfer) => 0,
+            Self::Unreadable => 1,
+            Self::Settled(_) => 2,
+        }
+    }
+}
+
+/// Whether `transfer` is a resend of the transfer that `record` settled under the same id.
+pub(super) fn has_same_fields(record: &Record, transfer: &Transfer) -> bool {
+    (record.to, record.amount) == (transfer.to, transfer.amount)
 }
 
 /// Returns each pair `(from, id)` that `operation` may settle.

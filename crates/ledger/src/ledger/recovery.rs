@@ -137,6 +137,12 @@ impl Ledger {
         self.recovery.summary.phase
     }
 
+    /// Whether an id may have several payments: one that a rewound shard made unaware, and a debit
+    /// that a recovery has restored.
+    pub fn may_have_reused_ids(&self) -> bool {
+        self.recovery.summary.recovery_count > 0
+    }
+
     /// Returns the error for every client request, unless the shard is open.
     pub fn get_closure_error(&self) -> Option<RequestError> {
         self.get_recovery_phase().describe_closure(self.shard).map(RequestError::Unavailable)

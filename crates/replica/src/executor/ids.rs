@@ -94,8 +94,9 @@ impl ShardExecutor {
         let (prefetch, history) = (&mut leadership.id_prefetch, &mut machine.history);
         for lane in Lane::ALL {
             while prefetch.can_start_job(lane) && history.is_id_index_loaded() {
-                let (mut searcher, mut class, mut permit) =
-                    (history.get_id_searcher(), JobClass::Prefetch, None);
+                let mut searcher =
+                    history.get_id_searcher().with_reused_ids(machine.ledger.may_have_reused_ids());
+                let (mut class, mut permit) = (JobClass::Prefetch, None);
                 if let Some(archive) = context.archive.clone().filter(|_| lane == Lane::Archive) {
                     let Some(acquired) = context.limits.archive_reads.try_acquire() else { break };
                     (searcher, class, permit) =

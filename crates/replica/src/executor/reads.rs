@@ -8,7 +8,7 @@ use bursa_protocol::{
     AccountId, BATCH_LENGTH_MAX, ClusterMap, Event, HistoryQuery, LedgerConfig, PAGE_LENGTH_MAX,
     RequestError, Response, ShardId, StatementCursor, StatementPage, TransferStatus, get_shard,
 };
-use bursa_storage::{History, HistoryView, IdLookup, StorageError};
+use bursa_storage::{HistoryView, IdLookup, StorageError};
 
 use super::read_through::{HistoryRead, read_view};
 use super::{ShardExecutor, ShardOutcome};
@@ -73,7 +73,7 @@ impl ShardExecutor {
             }
             _ => JobClass::Scan(request),
         };
-        let read = plan_read(&mut machine.history, shard, &config, query);
+        let read = plan_read(machine, shard, &config, query);
         self.run_history_job(class, Some(request), read, move |result| {
             let _permit = permit;
             ShardOutcome::HistoryRead { request, result }
@@ -141,20 +141,21 @@ fn validate_query(
 
 /// Returns the part of `query` that runs off the core thread.
 fn plan_read(
-    history: &mut History,
+    machine: &mut StateMachine,
     shard: ShardId,
     config: &LedgerConfig,
     query: HistoryQuery,
 ) -> HistoryRead<HistoryAnswer> {
+    let StateMachine { history, ledger, .. } = machine;
     let view = history.get_view();
+    let mut plan_lookup =
+        |from, ids| history.plan_lookup(from, ids).with_reused_ids(ledger.may_have_reused_ids());
     match query {
         HistoryQuery::GetTransfer { from, id } => {
-            let lookup = history.plan_lookup(from, vec![id]);
-            read_lookup(lookup, |events| HistoryAnswer::Transfer(events[0]))
+            read_lookup(plan_lookup(from, vec![id]), |events| HistoryAnswer::Transfer(events[0]))
         }
         HistoryQuery::GetTransfers { from, ids } => {
-            let lookup = history.plan_lookup(from, ids);
-            read_lookup(lookup, HistoryAnswer::Transfers)
+            read_lookup(plan_lookup(from, ids), HistoryAnswer::Transfers)
         }
         HistoryQuery::GetEvents { first_index, limit } => read_view(view, move |view| {
             let events = view.get_events(first_index, limit as usize)?;

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use bursa_ledger::Limits;
 use bursa_protocol::{
     AccountId, Amount, Event, ISSUER_ACCOUNT, LedgerConfig, Record, RecordKind, RejectReason,
-    SUPPLY_MAX, ShardId, TransferId, get_fee_account, get_shard,
+    SUPPLY_MAX, ShardId, Transfer, TransferId, get_fee_account, get_shard,
 };
 
+use super::timeline::{Payment, get_payment};
 use crate::violation::{Verdict, require, violate};
 
 /// The scope of a transfer id.
@@ -20,6 +21,8 @@ pub struct Model {
     shards: Vec<ShardModel>,
     /// The index of the event that settled each key, on the payer's shard.
     settled: BTreeMap<TransferKey, usize>,
+    /// The index of each debit that a recovery restored although its key had another payment.
+    restored_payments: BTreeMap<Payment, usize>,
     pairs: BTreeMap<(ShardId, ShardId), Pair>,
     shortfall: i128,
 }
@@ -69,7 +72,8 @@ impl Model {
             let count = shard.ordinary_accounts.len() as u64;
             shard.next_account = Some(count * u64::from(config.shard_count) + index);
         }
-        Self { config, shards, settled: BTreeMap::new(), pairs: BTreeMap::new(), shortfall: 0 }
+        let (settled, restored_payments, pairs) = Default::default();
+        Self { config, shards, settled, restored_payments, pairs, shortfall: 0 }
     }
 
     pub fn get_shard(&self, account: AccountId) -> ShardId {
@@ -115,6 +119,15 @@ impl Model {
 
     pub fn get_settling_event(&self, key: TransferKey) -> Option<&Event> {
         Some(&self.get_events(self.get_shard(key.0))[*self.settled.get(&key)?])
+    }
+
+    /// Returns the event that must answer `transfer`: its own payment, if it has moved money.
+    pub fn get_answering_event(&self, transfer: &Transfer) -> Option<&Event> {
+        let Transfer { from, id, to, amount, .. } = *transfer;
+        match self.restored_payments.get(&(from, id, to, amount)) {
+            Some(&index) => Some(&self.get_events(self.get_shard(from))[index]),
+            None => self.get_settling_event((from, id)),
+        }
     }
 
     pub fn get_pair(&self, source: ShardId, destination: ShardId) -> Option<&Pair> {
@@ -166,6 +179,8 @@ impl Model {
             if record.kind.settles_id() && previous.is_none_or(|event| event.record.is_rejection())
             {
                 self.settled.insert((record.from, record.id), event.index as usize);
+            } else if record.kind == RecordKind::Debit {
+                self.restored_payments.insert(get_payment(&record), event.index as usize);
             }
             let pair = (self.get_shard(record.from), self.get_shard(record.to));
             match record.kind {

@@ -51,7 +51,8 @@ impl Checker {
         let shard = request.shard;
         Ok(match (operation, response) {
             (&LedgerOperation::Cancel { from, id }, &Response::Cancelled(result)) => {
-                self.check_final_result(request.id, (from, id), result)?;
+                let event = self.model.get_settling_event((from, id)).copied();
+                self.check_final_result(request.id, (from, id), event, result)?;
                 true
             }
             (LedgerOperation::GetAccounts { accounts: ids }, Response::Accounts(accounts)) => {
@@ -163,7 +164,7 @@ impl Checker {
         let Some(status) = status else {
             return Ok(event.is_none_or(|event| event.index as usize >= request.first_version));
         };
-        self.check_final_result(request.id, key, status.result)?;
+        self.check_final_result(request.id, key, event, status.result)?;
         Ok(event == Some(status.event))
     }
 

@@ -2,7 +2,7 @@
 
 use bursa_ledger::RequestId;
 use bursa_protocol::{
-    LedgerOperation, Operation, Record, RecordKind, RejectReason, RetryReason, Transfer,
+    Event, LedgerOperation, Operation, Record, RecordKind, RejectReason, RetryReason, Transfer,
     TransferResult, TransferUpdates,
 };
 
@@ -96,7 +96,8 @@ impl Checker {
                 violate!("response", "{transfer:?} was credited after {result:?}");
             };
             let result = TransferResult::Credited { fee, sequence: Some(sequence), replayed: true };
-            self.check_final_result(request.id, (transfer.from, transfer.id), result)?;
+            let event = self.model.get_answering_event(transfer).copied();
+            self.check_final_result(request.id, (transfer.from, transfer.id), event, result)?;
         }
         let is_complete = !updates.is_last || request.results.iter().all(Option::is_some);
         require!(
@@ -117,7 +118,7 @@ impl Checker {
         result: TransferResult,
     ) -> Verdict {
         let key = (transfer.from, transfer.id);
-        let event = self.model.get_settling_event(key).copied();
+        let event = self.model.get_answering_event(transfer).copied();
         let is_conflict = event.is_some_and(|event| {
             event.record.kind != RecordKind::Rejected(RejectReason::Cancelled)
                 && (event.record.to, event.record.amount) != (transfer.to, transfer.amount)
@@ -140,7 +141,7 @@ impl Checker {
             TransferResult::Saved { replayed, .. }
             | TransferResult::Credited { replayed, .. }
             | TransferResult::Rejected { replayed, .. } => {
-                self.check_final_result(request.id, key, result)?;
+                self.check_final_result(request.id, key, event, result)?;
                 require!(!is_conflict, "P1", "{transfer:?} got {result:?} despite {event:?}");
                 self.counters.add("results/replayed", u64::from(replayed));
                 let history = self.keys.get_mut(&key).expect("it was recorded");
@@ -152,14 +153,15 @@ impl Checker {
         }
     }
 
-    /// Checks that the history holds what `result`, an answer to `request`, says about `key`.
+    /// Checks that `event` is what `result`, an answer to `request`, says about `key`.
     pub(super) fn check_final_result(
         &mut self,
         request: RequestId,
         key: TransferKey,
+        event: Option<Event>,
         result: TransferResult,
     ) -> Verdict {
-        let Some(&bursa_protocol::Event { record, .. }) = self.model.get_settling_event(key) else {
+        let Some(Event { record, .. }) = event else {
             violate!("P1", "{key:?} got {result:?}, which no replica has applied");
         };
         let history = self.keys.entry(key).or_default();

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, HistoryQuery, LedgerOperation, NodeId, Operation, RecoveryPhase, Response, Role,
-    ShardId, TransferResult, Wait, get_external_id_shard,
+    AccountId, HistoryQuery, LedgerOperation, NodeId, Operation, RecoveryPhase, RejectReason,
+    Response, Role, ShardId, Transfer, TransferResult, Wait, get_external_id_shard,
 };
 use bursa_simulator::{Loss, Stop, create_transfer_operation};
-use bursa_storage::{DiskImage, MemoryDisk};
+use bursa_storage::{DiskImage, MemoryDisk, StoreFault};
 
-use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT};
+use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options};
 
 /// Erases both `lost` replicas of `shard`, and rebuilds the shard from `survivor`.
 fn recover_from_survivor(
@@ -234,6 +234,82 @@ fn a_restored_debit_outranks_the_cancel_that_a_rolled_back_shard_accepted() {
             "{response:?}"
         );
     }
+}
+
+/// Makes a rolled-back shard 0 pay the id of a lost debit to account 3, and then `later_count` other
+/// transfers, before it recovers. Returns both transfers of that id, in the order of its history.
+fn reuse_id_across_rewind(scenario: &mut Scenario, later_count: usize) -> [Transfer; 2] {
+    let nodes = scenario.get_replica_nodes(0);
+    let images = take_images(scenario, &nodes);
+    let restored = scenario.pay(0, 1, 1)[0];
+    scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+    scenario.cluster.network.drops_pair_messages = true;
+    restore_images(scenario, &images, MemoryDisk::restore_image);
+    let first = Transfer { to: 3, ..restored };
+    assert!(matches!(scenario.submit_transfers(&[first])[..], [TransferResult::Saved { .. }]));
+    scenario.pay(0, 2, later_count);
+    scenario.cluster.network.drops_pair_messages = false;
+    assert_recovery(scenario);
+    [first, restored]
+}
+
+/// The checker compares the answers with the first payment of the id.
+fn look_up_and_cancel(scenario: &mut Scenario, transfer: Transfer) -> [Response; 2] {
+    let Transfer { from, id, .. } = transfer;
+    [
+        Operation::History(HistoryQuery::GetTransfer { from, id }),
+        Operation::Ledger(LedgerOperation::Cancel { from, id }),
+    ]
+    .map(|operation| {
+        let [leader, ..] = scenario.get_replica_nodes(0);
+        let call = scenario.send_to_node(leader, 0, operation);
+        scenario.wait_for_call(call).unwrap().responses.pop().unwrap()
+    })
+}
+
+#[test]
+fn each_payment_of_an_id_that_was_reused_across_a_rewind_is_replayed() {
+    // The two payments are in one block, in segments that are far apart, and in the archive.
+    for (later_count, local_history_mib) in [(0, None), (300, None), (300, Some(0))] {
+        let mut options = create_options(2, 6);
+        options.local_history_mib = local_history_mib;
+        let mut scenario = Scenario::with_options(options);
+        let transfers = reuse_id_across_rewind(&mut scenario, later_count);
+        for _ in 0..2 {
+            scenario.assert_replayed(&transfers);
+            let results = scenario.submit_transfers(&[Transfer { amount: 9, ..transfers[0] }]);
+            let reason = RejectReason::IdConflict;
+            assert_eq!(results, [TransferResult::Rejected { reason, replayed: false }]);
+            let responses = look_up_and_cancel(&mut scenario, transfers[0]);
+            assert!(
+                matches!(responses, [Response::TransferStatus(Some(_)), Response::Cancelled(_)]),
+                "{responses:?}"
+            );
+            scenario.pay(0, 2, 300);
+        }
+        assert_eq!(scenario.get_balance(3), INITIAL_BALANCE + 1);
+    }
+}
+
+#[test]
+fn a_restored_debit_does_not_answer_for_an_unreadable_payment_of_its_id() {
+    let mut options = create_options(2, 6);
+    (options.local_history_mib, options.node.history_cache_bytes) = (Some(0), 0);
+    let mut scenario = Scenario::with_options(options);
+    let [first, restored] = reuse_id_across_rewind(&mut scenario, 300);
+    scenario.advance(Duration::from_secs(10));
+    scenario.cluster.store.set_fault(Some(StoreFault::Down));
+    // The restored debit is in a written segment, which cannot be archived.
+    scenario.pay(0, 2, 300);
+
+    scenario.assert_replayed(&[restored]);
+    let results = scenario.submit_transfers(&[first]);
+    assert!(matches!(results[..], [TransferResult::Unknown { .. }]), "{results:?}");
+    let responses = look_up_and_cancel(&mut scenario, first);
+    assert!(matches!(responses, [Response::Failed(_), Response::Failed(_)]), "{responses:?}");
+
+    scenario.cluster.store.set_fault(None);
+    scenario.assert_replayed(&[first, restored]);
 }
 
 #[test]

@@ -238,19 +238,27 @@ impl<'a> EncodedBlock<'a> {
             .filter(move |event| selector.is_match(&event.record))
     }
 
-    /// Returns the first event that settles `(from, id)`. Derives only that event's sequence.
-    pub fn find_settling_event(&self, from: AccountId, id: TransferId) -> Option<Event> {
+    /// Returns the events that settle `(from, id)`, in order. Derives only their sequences.
+    pub fn find_settling_events(
+        &self,
+        from: AccountId,
+        id: TransferId,
+    ) -> impl Iterator<Item = Event> {
         let (selector, id_low) = (Selector::Transfer { from, id }, id.as_u64_pair().1);
         let mut values = Vec::new();
         self.id_low.unpack(0..self.length, &mut values);
-        let (offset, _) = (values.iter().enumerate())
-            .filter(|&(_, &value)| value == id_low)
-            .map(|(offset, _)| (offset, self.get_record_with_sequence(offset, 0)))
-            .filter(|(_, record)| selector.is_match(record))
-            .min_by_key(|(_, record)| record.is_rejection())?;
+        (values.into_iter().enumerate())
+            .filter(move |&(_, value)| value == id_low)
+            .filter(move |&(offset, _)| {
+                selector.is_match(&self.get_record_with_sequence(offset, 0))
+            })
+            .map(|(offset, _)| self.get_single_event(offset))
+    }
+
+    fn get_single_event(&self, offset: usize) -> Event {
         let sequence = match &self.pairing {
             Some(pairing) => {
-                let mut kinds = Vec::new();
+                let (mut kinds, mut values) = (Vec::new(), Vec::new());
                 self.kind.unpack(0..offset + 1, &mut kinds, &mut values);
                 self.to.unpack(0..offset + 1, &mut values);
                 let location = locate_sequence(pairing.shard_count, &kinds, &mut values);
@@ -259,7 +267,7 @@ impl<'a> EncodedBlock<'a> {
             }
             None => self.sequence.get(offset),
         };
-        Some(self.positions.get_event(offset, self.get_record_with_sequence(offset, sequence)))
+        self.positions.get_event(offset, self.get_record_with_sequence(offset, sequence))
     }
 
     /// Rules out most records from one or two columns.

@@ -36,11 +36,12 @@ impl History {
             tables: tables.get_written(),
             merged: self.merged.get_view(),
             cache: self.cache.clone(),
+            may_have_reused_ids: false,
         }
     }
 
-    /// Pushes the index and the settling record of each transfer whose `(from, id)` is settled at or
-    /// after `first_event`, in index order.
+    /// Pushes the index of each transfer whose `(from, id)` is settled at or after `first_event`, in
+    /// order, with each payment of that id, oldest first, or else with its first rejection.
     ///
     /// # Panics
     /// If `first_event` is before the one that [`Self::trim_id_tables`] was told to keep.

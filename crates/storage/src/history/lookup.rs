@@ -24,12 +24,14 @@ pub struct IdSearcher {
     pub(super) tables: WrittenTables,
     pub(super) merged: MergedView,
     pub(super) cache: Arc<HistoryCache>,
+    pub(super) may_have_reused_ids: bool,
 }
 
 /// An id that is in none of the lists is not settled in the segments that were searched.
 #[derive(Default)]
 pub struct IdMatches {
-    /// The index and the settling event of each settled id, in index order.
+    /// The index of each settled id, in order, with each payment of it, oldest first, or else with
+    /// its first rejection. A payment is listed even if its id is undecided.
     pub events: Vec<(usize, Event)>,
     /// Each error, with the indexes of the ids that it left undecided. There may be none.
     pub failures: Vec<(StorageError, Vec<usize>)>,
@@ -80,6 +82,12 @@ impl IdSearcher {
     /// Returns a searcher that reads through to `archive`, and so can block for seconds.
     pub fn with_archive(self, archive: Arc<Archive>) -> Self {
         Self { view: self.view.with_archive(archive), ..self }
+    }
+
+    /// If `may_have_reused_ids`, an id can have several payments, so the first that is found does not
+    /// excuse a segment that could not be searched.
+    pub fn with_reused_ids(self, may_have_reused_ids: bool) -> Self {
+        Self { may_have_reused_ids, ..self }
     }
 
     /// Looks up each pair `(from, id)`. Reads each page at most once, unless one is damaged.
@@ -134,11 +142,21 @@ impl IdSearcher {
         keep_settling_events(events);
         let unsearched = failures.iter().flat_map(|(_, indexes)| indexes).chain(&*deferred);
         let unsearched: BTreeSet<usize> = unsearched.copied().collect();
-        events.retain(|(index, event)| is_decisive(event) || !unsearched.contains(index));
+        events.retain(|(index, event)| !event.record.is_rejection() || !unsearched.contains(index));
+        let is_decided = |index: &usize| {
+            let position = events.binary_search_by_key(index, |found| found.0);
+            position.is_ok_and(|position| self.is_decisive(&events[position].1))
+        };
         for indexes in failures.iter_mut().map(|(_, indexes)| indexes).chain([deferred]) {
-            indexes.retain(|index| events.binary_search_by_key(index, |found| found.0).is_err());
+            indexes.retain(|index| !is_decided(index));
         }
         matches
+    }
+
+    /// Whether no unsearched segment can change the answer for the id of `event`. One may hold a
+    /// restored debit of a rejected id.
+    fn is_decisive(&self, event: &Event) -> bool {
+        !event.record.is_rejection() && !self.may_have_reused_ids
     }
 }
 
@@ -147,7 +165,12 @@ impl IdLookup {
         Self { searcher: self.searcher.with_archive(archive), ..self }
     }
 
-    /// Returns the event that settled each id, as of the time of planning.
+    /// See [`IdSearcher::with_reused_ids`].
+    pub fn with_reused_ids(self, may_have_reused_ids: bool) -> Self {
+        Self { searcher: self.searcher.with_reused_ids(may_have_reused_ids), ..self }
+    }
+
+    /// Returns the first payment of each id, or else its first rejection, as of the time of planning.
     pub fn run(self) -> Result<Vec<Option<Event>>, StorageError> {
         let Self { searcher, ids, unwritten } = self;
         let IdMatches { events: mut found, failures, .. } = searcher.find_ids(&ids);
@@ -155,9 +178,10 @@ impl IdLookup {
         keep_settling_events(&mut found);
         let mut events = vec![None; ids.len()];
         for (index, event) in found {
-            events[index] = Some(event);
+            events[index].get_or_insert(event);
         }
-        let is_undecided = |&index: &usize| !events[index].as_ref().is_some_and(is_decisive);
+        let is_undecided =
+            |&index: &usize| !events[index].is_some_and(|event| searcher.is_decisive(&event));
         let failure = failures.into_iter().find(|(_, indexes)| indexes.iter().any(is_undecided));
         failure.map_or(Ok(events), |(error, _)| Err(error))
     }
@@ -252,13 +276,13 @@ impl Search<'_> {
         self.page_read_count += probes.len().min(index_page_count) + blocks.len();
         visit_blocks(&blocks, |block| {
             let group = groups.next().expect("each block has a group");
-            let find = |&(_, index): &(usize, usize)| find_event(block, index, self.ids[index]);
-            self.matches.events.extend(group.iter().filter_map(find));
+            let find = |&(_, index): &(usize, usize)| find_events(block, index, self.ids[index]);
+            self.matches.events.extend(group.iter().flat_map(find));
         })
     }
 }
 
-/// Returns the index and the settling event of each id that one of its `candidates` holds, in order.
+/// Returns what the `candidates` of each id hold for it, as in [`IdMatches::events`].
 pub fn search_blocks(
     mut candidates: Vec<(usize, SealedBlock)>,
     get_id: impl Fn(usize) -> (AccountId, TransferId),
@@ -271,30 +295,26 @@ pub fn search_blocks(
     for group in groups {
         upcoming.next().inspect(|block| block.prefetch());
         let block = group[0].1.parse();
-        events.extend(
-            group.iter().filter_map(|&(index, _)| find_event(&block, index, get_id(index))),
-        );
+        events
+            .extend(group.iter().flat_map(|&(index, _)| find_events(&block, index, get_id(index))));
     }
     keep_settling_events(&mut events);
     events
 }
 
-fn find_event(
+fn find_events(
     block: &EncodedBlock,
     index: usize,
     (from, id): (AccountId, TransferId),
-) -> Option<(usize, Event)> {
-    Some((index, block.find_settling_event(from, id)?))
+) -> impl Iterator<Item = (usize, Event)> {
+    block.find_settling_events(from, id).map(move |event| (index, event))
 }
 
-/// A rejection decides nothing while a segment that may hold a restored debit of its id is unread.
-fn is_decisive(event: &Event) -> bool {
-    !event.record.is_rejection()
-}
-
-/// Keeps the first event of each id that is not a rejection, or else the first.
+/// Keeps each payment of each id, oldest first, or else its first rejection.
 fn keep_settling_events(events: &mut Vec<(usize, Event)>) {
     events
         .sort_unstable_by_key(|(index, event)| (*index, event.record.is_rejection(), event.index));
-    events.dedup_by_key(|(index, _)| *index);
+    events.dedup_by(|(index, event), (kept_index, kept)| {
+        index == kept_index && (event.record.is_rejection() || event.index == kept.index)
+    });
 }
