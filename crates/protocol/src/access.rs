@@ -17,7 +17,7 @@ pub enum Scope {
     Read,
     Transfer,
     Admin,
-    /// Creates money, and looks up or cancels the issuer's ids.
+    /// Creates money. Unless limited to accounts, also looks up or cancels the issuer's ids.
     Mint,
     /// Reads the nodes' status and metrics, which name no account.
     Metrics,
@@ -131,7 +131,8 @@ impl TokenInfo {
         use LedgerOperation::*;
         match operation {
             Transfer { transfers, .. } => self.authorize_transfers(transfers),
-            Cancel { from: ISSUER_ACCOUNT, .. } => self.require_scope(Scope::Mint),
+            // An unused id has no payee yet, so it may belong to a mint to any account.
+            Cancel { from: ISSUER_ACCOUNT, .. } => self.require_whole_cluster(Scope::Mint),
             Cancel { from, .. } if is_system_account(*from) => self.require_scope(Scope::Admin),
             Cancel { from, .. } => {
                 self.require_scope(Scope::Transfer).and(self.require_accounts([*from]))
@@ -186,7 +187,7 @@ impl TokenInfo {
             | GetTransfers { from: ISSUER_ACCOUNT, .. }
                 if self.scope == Scope::Mint =>
             {
-                Ok(())
+                self.require_whole_cluster(Scope::Mint)
             }
             GetTransfer { from: account, .. }
             | GetTransfers { from: account, .. }
@@ -335,7 +336,7 @@ mod tests {
             (create_transfers(&[(get_fee_account(0), 1)]), "..x....."),
             (Ledger(Cancel { from: 1, id }), ".xx...x."),
             (Ledger(Cancel { from: 2, id }), ".xx....."),
-            (Ledger(Cancel { from: ISSUER_ACCOUNT, id }), "..xx...x"),
+            (Ledger(Cancel { from: ISSUER_ACCOUNT, id }), "..xx...."),
             (Ledger(CreateAccounts { external_ids: Vec::new() }), ".xx....."),
             (Ledger(SetFrozen { account: 1, frozen: false }), "..x....."),
             (Ledger(GetAccounts { accounts: vec![1] }), "xxx..xx."),
@@ -347,7 +348,7 @@ mod tests {
             (get_statement(1), "xxx..xx."),
             (get_statement(2), "xxx....."),
             (get_statement(ISSUER_ACCOUNT), "xxx....."),
-            (History(HistoryQuery::GetTransfer { from: ISSUER_ACCOUNT, id }), "xxxx...x"),
+            (History(HistoryQuery::GetTransfer { from: ISSUER_ACCOUNT, id }), "xxxx...."),
             (History(HistoryQuery::GetEvents { first_index: 0, limit: 1 }), "xxx....."),
             (Operation::CommitTokens { map_version: 0 }, "..x....."),
         ];
