@@ -83,7 +83,7 @@ pub struct BackupStore {
 impl BackupStore {
     pub fn open(url: &str) -> anyhow::Result<Self> {
         let store = bursa_archive::open_store(url)?;
-        Ok(Self { url: url.into(), archive: Arc::new(Archive::new(store.clone(), 0)), store })
+        Ok(Self { url: url.into(), archive: Arc::new(Archive::for_backup(store.clone())), store })
     }
 
     /// Returns the ids of the backups, oldest first.

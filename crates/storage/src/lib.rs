@@ -21,7 +21,8 @@ pub use history::{
     Archive, CopyReport, History, HistoryCache, HistoryOptions, HistoryView, IdIndexJob,
     IdIndexOutcome, IdLookup, IdMatches, IdSearcher, ManifestUpdate, RepairReport, Segment,
     SegmentInfo, SegmentManifest, SegmentWriter, get_segment_name, parse_id_index_name,
-    parse_object_name, parse_segment_name, read_segment_copy, split_segment_name,
+    parse_object_name, parse_segment_name, read_segment_copy, remove_segment, split_segment_name,
+    split_segment_or_marker_name,
 };
 pub use object_store::{
     MemoryObjectStore, ObjectDigest, ObjectStore, StoreFault, copy_object, get_object, put_object,

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bursa_protocol::ShardId;
 use bursa_protocol::wire::encode_value;
 use bursa_storage::{
-    Disk, History, HistoryView, ManifestUpdate, Segment, StorageError, get_segment_name,
-    parse_object_name, remove_file_if_present, split_segment_name,
+    Disk, History, HistoryView, ManifestUpdate, Segment, StorageError, parse_object_name,
+    remove_segment, split_segment_or_marker_name,
 };
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
@@ -182,13 +182,14 @@ impl ShardExecutor {
         let first_local = machine.history.get_manifest().get_first_local();
         let numbers =
             self.archiver.evicted_segments.drain(..).filter(|&number| number < first_local);
-        let files: Vec<_> = numbers.map(|number| get_segment_name(self.shard, number)).collect();
-        if files.is_empty() {
+        let (shard, numbers) = (self.shard, Vec::from_iter(numbers));
+        if numbers.is_empty() {
             return false;
         }
         let disk = context.store.disk.clone();
         self.run_file_job(move || {
-            let result = files.iter().try_for_each(|file| remove_file_if_present(&*disk, file));
+            let result =
+                numbers.iter().try_for_each(|&number| remove_segment(&*disk, shard, number));
             FileOutcome::Eviction(result.map_err(Into::into))
         });
         true
@@ -354,10 +355,13 @@ fn list_evictable_segments(
 ) -> Result<Vec<u64>, StorageError> {
     let manifest = view.get_manifest();
     let files = disk.list_files()?;
-    let mut numbers: Vec<u64> = (files.iter().filter_map(|file| split_segment_name(file)))
-        .filter(|&(owner, number)| owner == shard && number < manifest.get_first_local())
-        .map(|(_, number)| number)
-        .collect();
+    let mut numbers: Vec<u64> =
+        (files.iter().filter_map(|file| split_segment_or_marker_name(file)))
+            .filter(|&(owner, number)| owner == shard && number < manifest.get_first_local())
+            .map(|(_, number)| number)
+            .collect();
+    numbers.sort_unstable();
+    numbers.dedup();
     for segment in view.get_local_segments() {
         if size_bytes == 0 || segment.info.get_number() >= end {
             break;

@@ -7,7 +7,9 @@ use bursa_protocol::{
     Wait,
 };
 use bursa_simulator::{ClusterOptions, Harness, Stop};
-use bursa_storage::{Disk, ObjectStore, StoreFault, get_segment_name, parse_segment_name};
+use bursa_storage::{
+    Disk, ObjectStore, StoreFault, get_segment_name, parse_segment_name, write_file,
+};
 
 use crate::membership::update_map;
 use crate::scenario::{Scenario, create_options};
@@ -148,6 +150,30 @@ fn a_replica_deletes_nothing_that_it_has_not_read_back() {
     store.set_fault(None);
     scenario.wait_until(|harness| count_segment_files(harness) == 0);
     scenario.assert_convergence();
+}
+
+#[test]
+fn a_store_without_its_marker_is_an_outage_and_not_damage() {
+    let (mut scenario, transfers) = create_archived_scenario();
+    scenario.cluster.store.edit_objects(|objects| objects.clear());
+    scenario.send(0, Operation::History(HistoryQuery::GetEvents { first_index: 0, limit: 10 }));
+    let results = scenario.submit_transfers(&transfers[..1]);
+    assert!(matches!(results[..], [TransferResult::Unknown { .. }]), "{results:?}");
+    let statuses = [0, 1, 2].map(|node| scenario.cluster.get_node_status(node).unwrap());
+    assert!(statuses.iter().any(|status| status.history.archive_error.is_some()));
+    for node in 0..3 {
+        assert_eq!(scenario.get_replica(node, 0).damaged_objects, [""; 0]);
+    }
+}
+
+#[test]
+fn eviction_removes_the_damage_marker_with_its_segment() {
+    let (mut scenario, _) = create_scenario(|options| options.local_history_mib = Some(1));
+    let marker = format!("damaged-{}", get_segment_name(0, 0));
+    write_file(scenario.cluster.get_disk(0), &marker, &[]).unwrap();
+    update_map(&mut scenario, |map| map.archive.as_mut().unwrap().local_history_mib = 0);
+    scenario.wait_until(|harness| count_segment_files(harness) == 0);
+    assert!(!scenario.cluster.get_disk(0).list_files().unwrap().contains(&marker));
 }
 
 #[test]

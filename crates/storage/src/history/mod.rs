@@ -29,7 +29,7 @@ pub use self::lookup::{IdLookup, IdMatches, IdSearcher};
 pub use self::manifest::{ManifestUpdate, SegmentManifest};
 pub use self::segment::{
     RepairReport, Segment, SegmentInfo, SegmentWriter, get_segment_name, parse_segment_name,
-    read_segment_copy, split_segment_name,
+    read_segment_copy, remove_segment, split_segment_name, split_segment_or_marker_name,
 };
 pub use self::view::HistoryView;
 use crate::{Disk, StorageError};

@@ -231,7 +231,10 @@ impl HistoryView {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 let missing = || StorageError::from_required_read(&name, error);
                 let name = self.find_object(segment)?.ok_or_else(missing)?;
-                Source::Object { name, store: self.get_archive()?.share_store() }
+                Source::Object {
+                    name,
+                    archive: self.archive.clone().ok_or(StorageError::Archived)?,
+                }
             }
             Err(error) => return Err(StorageError::from_required_read(&name, error)),
         };

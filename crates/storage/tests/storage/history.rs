@@ -2,8 +2,8 @@ use std::sync::Arc;
 
 use bursa_protocol::{Record, RecordKind, Stamp, Transfer, TransferId};
 use bursa_storage::{
-    Disk, History, HistoryCache, HistoryOptions, OsDisk, StorageError, parse_segment_name,
-    read_file, write_file,
+    Disk, History, HistoryCache, HistoryOptions, OsDisk, StorageError, get_segment_name,
+    parse_segment_name, read_file, write_file,
 };
 use proptest::prelude::{ProptestConfig, any, prop, proptest};
 use rand::Rng;
@@ -167,6 +167,16 @@ fn damage_to_any_byte_names_the_file_and_a_copy_repairs_it() {
         write_file(&model.disk, &file, &payload).unwrap();
         model.check_settled(300).unwrap();
     }
+}
+
+#[test]
+fn rewriting_a_segment_removes_its_damage_marker() {
+    let mut model = create_written_model(0, 1000, 1000);
+    let marker = format!("damaged-{}", get_segment_name(SHARD, 1));
+    write_file(&model.disk, &marker, &[]).unwrap();
+    model.append(1000);
+    model.write_segments().unwrap();
+    assert!(!model.disk.list_files().unwrap().contains(&marker));
 }
 
 #[test]

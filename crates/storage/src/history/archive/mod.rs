@@ -6,6 +6,7 @@ mod verify;
 
 use std::io;
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -25,6 +26,7 @@ const CACHED_NODES_MAX: NonZeroUsize = NonZeroUsize::new(512).unwrap();
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     marker: String,
+    requires_marker: bool,
     nodes: Mutex<LruCache<ObjectDigest, Arc<Node>>>,
 }
 
@@ -32,7 +34,12 @@ impl Archive {
     /// Does no I/O. `id` names the marker object that identifies the store.
     pub fn new(store: Arc<dyn ObjectStore>, id: u128) -> Self {
         let nodes = Mutex::new(LruCache::new(CACHED_NODES_MAX));
-        Self { store, marker: format!("markers/{id:032x}"), nodes }
+        Self { store, marker: format!("markers/{id:032x}"), requires_marker: true, nodes }
+    }
+
+    /// For reading a backup, whose store need not have a marker.
+    pub fn for_backup(store: Arc<dyn ObjectStore>) -> Self {
+        Self { requires_marker: false, ..Self::new(store, 0) }
     }
 
     pub fn get_store(&self) -> &dyn ObjectStore {
@@ -60,8 +67,18 @@ impl Archive {
         })
     }
 
-    pub(super) fn share_store(&self) -> Arc<dyn ObjectStore> {
-        self.store.clone()
+    /// Reads `ranges` as one batch. A store that lacks the marker, such as an unmounted directory,
+    /// lacks every object, which is an outage and not damage.
+    pub(super) fn read_ranges(
+        &self,
+        ranges: &[(&str, Range<u64>)],
+    ) -> Result<Vec<Bytes>, StorageError> {
+        read_ranges(&*self.store, ranges).map_err(|error| match error {
+            StorageError::DamagedObject { .. } if self.requires_marker => {
+                self.check_marker().err().unwrap_or(error)
+            }
+            error => error,
+        })
     }
 
     /// Reads the headers that are not cached as one batch.
@@ -79,7 +96,7 @@ impl Archive {
         let ranges: Vec<_> = (missing.iter())
             .map(|(index, name)| (name.as_str(), infos[*index].header.clone()))
             .collect();
-        for ((index, name), header) in missing.iter().zip(read_ranges(&*self.store, &ranges)?) {
+        for ((index, name), header) in missing.iter().zip(self.read_ranges(&ranges)?) {
             let node = Node::decode(infos[*index], &header, layout)
                 .map_err(|error| StorageError::damaged_object(name, error))?;
             let node = nodes[*index].insert(Arc::new(node));

@@ -11,7 +11,6 @@ use crate::StorageError;
 use crate::history::key::IdRange;
 use crate::history::segment::IndexKind;
 use crate::history::{HistoryView, SegmentInfo};
-use crate::object_store::read_ranges;
 
 /// The most nodes that are read at once, and the most segments in a batch.
 const BATCH_LENGTH_MAX: usize = 64;
@@ -153,7 +152,7 @@ impl<F: Fn(&Child) -> bool> TreeSearch<'_, F> {
             .collect();
         let ranges: Vec<_> =
             pages.iter().map(|(_, name, page)| (name.as_str(), page.extent.clone())).collect();
-        let contents = read_ranges(self.view.get_archive()?.get_store(), &ranges)?;
+        let contents = self.view.get_archive()?.read_ranges(&ranges)?;
         let mut masks = vec![0; nodes.len()];
         for ((index, name, page), bytes) in pages.iter().zip(contents) {
             let mut entries =

@@ -19,7 +19,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 pub use self::index::{IndexInfo, IndexKind};
 pub use self::reader::{SegmentReader, search_indexes, visit_blocks};
-pub use self::repair::{RepairReport, Segment, read_segment_copy};
+pub use self::repair::{RepairReport, Segment, read_segment_copy, remove_segment};
 pub use self::source::Source;
 pub use self::writer::SegmentWriter;
 use super::Layout;
@@ -132,8 +132,12 @@ pub fn get_segment_name(shard: ShardId, number: u64) -> String {
 
 /// Returns the shard that `file` belongs to, if it names a segment or a segment's damage marker.
 pub fn parse_segment_name(file: &str) -> Option<ShardId> {
-    let file = file.strip_prefix(repair::MARKER_PREFIX).unwrap_or(file);
-    split_segment_name(file).map(|(shard, _)| shard)
+    split_segment_or_marker_name(file).map(|(shard, _)| shard)
+}
+
+/// Like [`split_segment_name`], but also accepts the name of a segment's damage marker.
+pub fn split_segment_or_marker_name(file: &str) -> Option<(ShardId, u64)> {
+    split_segment_name(file.strip_prefix(repair::MARKER_PREFIX).unwrap_or(file))
 }
 
 /// Returns the shard and the number of the segment that `file` names.

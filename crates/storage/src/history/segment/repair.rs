@@ -15,7 +15,9 @@ use crate::checksum::compute_checksum;
 use crate::file::PAYLOAD_OFFSET;
 use crate::history::Layout;
 use crate::history::block::EncodedBlock;
-use crate::{BLOCK_BYTES, Disk, OpenMode, StorageError, read_file, write_file};
+use crate::{
+    BLOCK_BYTES, Disk, OpenMode, StorageError, read_file, remove_file_if_present, write_file,
+};
 
 /// Starts the name of an empty file that keeps known damage known across a restart.
 pub const MARKER_PREFIX: &str = "damaged-";
@@ -84,8 +86,8 @@ impl Segment {
         if damaged_page_count == 0 || repaired_page_count > 0 {
             write_file(disk, &self.info.get_file_name(), &payload)?;
         }
-        if damaged_page_count == 0 && has_file(disk, &marker)? {
-            disk.remove_file(&marker)?;
+        if damaged_page_count == 0 {
+            remove_marker(disk, &self.info.get_file_name())?;
         }
         Ok(RepairReport { repaired_page_count, damaged_page_count })
     }
@@ -96,7 +98,7 @@ impl Segment {
     }
 
     fn get_marker_name(&self) -> String {
-        format!("{MARKER_PREFIX}{}", self.info.get_file_name())
+        get_marker_name(&self.info.get_file_name())
     }
 
     /// Returns where each page and its directory entry are in the file of the intact `payload`.
@@ -222,4 +224,23 @@ pub fn read_segment_copy(disk: &dyn Disk, shard: ShardId, number: u64) -> io::Re
         }
     }
     Ok(Bytes::from(bytes).slice(PAYLOAD_OFFSET.min(length)..))
+}
+
+/// Removes the file of a segment and its damage marker, if they exist.
+pub fn remove_segment(disk: &dyn Disk, shard: ShardId, number: u64) -> io::Result<()> {
+    let file = get_segment_name(shard, number);
+    remove_marker(disk, &file)?;
+    remove_file_if_present(disk, &file)
+}
+
+pub(super) fn remove_marker(disk: &dyn Disk, segment_file: &str) -> io::Result<()> {
+    let marker = get_marker_name(segment_file);
+    if has_file(disk, &marker)? {
+        disk.remove_file(&marker)?;
+    }
+    Ok(())
+}
+
+fn get_marker_name(segment_file: &str) -> String {
+    format!("{MARKER_PREFIX}{segment_file}")
 }

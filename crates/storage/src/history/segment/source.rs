@@ -7,13 +7,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::file::PAYLOAD_OFFSET;
-use crate::object_store::read_ranges;
-use crate::{DiskFile, ObjectStore, StorageError};
+use crate::{Archive, DiskFile, StorageError};
 
 /// Where the payload of a segment is read from.
 pub enum Source {
     File { name: String, file: Box<dyn DiskFile> },
-    Object { name: String, store: Arc<dyn ObjectStore> },
+    Object { name: String, archive: Arc<Archive> },
 }
 
 impl Source {
@@ -34,13 +33,13 @@ pub fn read_extents(extents: &[(&Source, Range<usize>)]) -> Result<Vec<Bytes>, S
             Source::File { file, .. } => {
                 file.prefetch((PAYLOAD_OFFSET + extent.start) as u64, extent.len() as u64);
             }
-            Source::Object { name, store } => {
-                archive = Some(store);
+            Source::Object { name, archive: object_archive } => {
+                archive = Some(object_archive);
                 object_ranges.push((name.as_str(), extent.start as u64..extent.end as u64));
             }
         }
     }
-    let objects = archive.map(|store| read_ranges(&**store, &object_ranges)).transpose()?;
+    let objects = archive.map(|archive| archive.read_ranges(&object_ranges)).transpose()?;
     let mut objects = objects.into_iter().flatten();
     let read_extent = |(source, extent): &(&Source, Range<usize>)| match source {
         _ if extent.is_empty() => Ok(Bytes::new()),

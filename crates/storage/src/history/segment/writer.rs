@@ -6,6 +6,7 @@ use zerocopy::IntoBytes;
 
 use super::index::{IndexEntry, encode_page, partition_entries};
 use super::indexer::Indexer;
+use super::repair::remove_marker;
 use super::{IndexKind, PageEntry, SegmentInfo};
 use crate::checksum::compute_checksum;
 use crate::history::HistoryView;
@@ -44,7 +45,10 @@ impl SegmentWriter {
     pub fn write(self) -> Result<SegmentInfo, StorageError> {
         let blocks = self.blocks.iter().map(|block| (&block.bytes[..], block.parse()));
         encode_segment(self.shard, self.number, blocks, |info, payload| {
-            write_file(&*self.disk, &info.get_file_name(), payload).map(|()| info)
+            write_file(&*self.disk, &info.get_file_name(), payload)?;
+            // After a restart, the log may rewrite a segment that was marked as damaged.
+            remove_marker(&*self.disk, &info.get_file_name())?;
+            Ok(info)
         })
     }
 
