@@ -217,7 +217,9 @@ fn backups_share_history_and_verify_names_each_damaged_or_missing_object() {
     let (cluster, store) = (start_cluster(""), Store::create());
     let [create, list, verify] =
         ["create", "list", "verify"].map(|verb| format!("backup {verb} {}", store.get_url()));
-    cluster.run_command(&verify).assert_code(2).assert_contains("holds no backup");
+    for command in [&list, &verify, &format!("{list}/mistyped")] {
+        cluster.run_command(command).assert_code(2).assert_contains("holds no backup");
+    }
     let early_transfers = pay(&cluster, SEGMENT_TRANSFER_COUNT);
     cluster.run_json("token create shop --scope transfer", 0);
     let first = cluster.run_json(&create, 0);

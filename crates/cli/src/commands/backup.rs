@@ -25,7 +25,7 @@ enum Action {
         #[arg(long)]
         full: bool,
     },
-    /// List the backups in a store, oldest first. Needs no cluster
+    /// List the backups in a store, oldest first, and exit with 2 if it has none. Needs no cluster
     List { url: String },
     /// Read every object of the backups, and exit with 1 if one is damaged or missing
     Verify {
@@ -70,6 +70,8 @@ async fn create(options: &ClientOptions, url: &str, is_full: bool) -> anyhow::Re
 
 fn list(url: &str, is_json: bool) -> anyhow::Result<Exit> {
     let store = BackupStore::open(url)?;
+    // A mistyped URL is an empty store, which must not look like a success.
+    store.find_id(None)?;
     let (mut manifests, mut exit) = (Vec::new(), Exit::Done);
     for id in store.list_ids()? {
         match store.read_manifest(&id) {
