@@ -5,7 +5,7 @@ import { createElement, createRow } from "./dom.js";
 import { formatCount, formatInteger, formatMoney, formatTime } from "./format.js";
 
 const PAGE_LENGTH = 20;
-const ACCOUNT_PATTERN = /^(\d+|issuer|fees:\d+)$/;
+const ACCOUNT_PATTERN = /^(\d+|issuer|recovery|fees:\d+)$/;
 const UUID_PATTERN = /(?:^|\s)([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})(?=\s|$)/gi;
 const STATEMENT_COLUMNS = ["Time", "Kind", "Counterparty", "Amount", "Fee", "Balance", "Transfer"];
 
@@ -104,6 +104,10 @@ function createSection(title, fields, ...children) {
 async function createAccountSection(account) {
   const fields = [["Balance", formatAmount(account.balance) + (account.frozen ? " (frozen)" : "")]];
   if (account.external_id != null) fields.push(["External id", createElement("bdi", null, account.external_id)]);
+  if (account.name === "recovery") {
+    const note = "It has no statement. `bursa cluster recovery-report` lists its payments.";
+    return createSection("Account recovery", fields, createElement("p", "note", note));
+  }
   return createSection(`Account ${getReference(account)}`, fields, ...(await createStatement(getReference(account))));
 }
 
@@ -156,7 +160,7 @@ async function createTraceSections(payerText, id) {
     fields.push(["Stage", (STAGE_DESCRIPTIONS[stage] ?? stage) + (result.reason ? `: ${result.reason}` : "")]);
     if (trace.receipts_ahead != null) {
       fields.push(["Receipts ahead", formatInteger(trace.receipts_ahead)]);
-      fields.push(["Blocks left", `at most ${formatInteger(trace.blocks_left_max)} after its arrival`]);
+      fields.push(["Blocks left", `at most ${formatInteger(trace.blocks_left_max)} after its save`]);
     }
     return createSection(title, fields);
   };

@@ -34,7 +34,7 @@ impl Visitor<'_> for AccountVisitor {
     type Value = AccountId;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("an account id as an integer, `issuer` or `fees:SHARD`")
+        formatter.write_str("an account id as an integer, `issuer`, `recovery` or `fees:SHARD`")
     }
 
     fn visit_u64<E: Error>(self, account: u64) -> Result<AccountId, E> {

@@ -44,12 +44,12 @@ define_schemas! {
         "not": {"minimum": RECOVERY_ACCOUNT, "maximum": get_fee_account(SHARD_COUNT_MAX - 1)},
     }),
     AnyAccount => json!({
-        "description": "An account's id, `issuer`, or `fees:SHARD` for the fees of a shard.",
+        "description": "An account's id, `issuer`, `recovery`, or `fees:SHARD` for the fees of a shard.",
         "anyOf": [
             {"type": "integer", "format": "uint64", "minimum": 0, "maximum": u64::MAX},
             {
                 "type": "string",
-                "pattern": format!("^(issuer|fees:{})$", create_range_pattern(u64::from(SHARD_COUNT_MAX) - 1)),
+                "pattern": format!("^(issuer|recovery|fees:{})$", create_range_pattern(u64::from(SHARD_COUNT_MAX) - 1)),
             },
         ],
     }),

@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::exit::NotFound;
 
-/// An id, `@EXTERNAL_ID`, `issuer` or `fees:SHARD`.
+/// An id, `@EXTERNAL_ID`, `issuer`, `recovery` or `fees:SHARD`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum AccountArgument {
     Id(AccountId),
@@ -36,7 +36,7 @@ impl FromStr for AccountArgument {
         }
         parse_account(text)
             .map(Self::Id)
-            .ok_or("expected an account id, @EXTERNAL_ID, issuer or fees:SHARD")
+            .ok_or("expected an account id, @EXTERNAL_ID, issuer, recovery or fees:SHARD")
     }
 }
 

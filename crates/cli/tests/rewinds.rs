@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use bursa_client::create_transfer_id;
 use bursa_protocol::{
-    AccountId, Amount, NodeId, Role, ShardId, Transfer, TransferResult, Wait, get_external_id_shard,
+    AccountId, Amount, NodeId, Role, SUPPLY_MAX, ShardId, Transfer, TransferResult, Wait,
+    get_external_id_shard,
 };
 use serde_json::json;
 use support::{TestCluster, TestDirectory, wait_until};
@@ -180,6 +181,10 @@ fn repeated_recoveries_keep_what_the_other_shard_holds_and_list_what_they_cannot
     let report = cluster.run_json("cluster recovery-report", 0);
     assert_eq!(report["recovered"][0]["shortfalls"], json!([{"account": 3, "amount": "250"}]));
     cluster.run_command("statement 3").assert_code(0).assert_contains("recovery");
+    let account = cluster.run_json("balance recovery", 0);
+    assert_eq!(account["balance"], (SUPPLY_MAX - 250).to_string());
+    assert_eq!(account["name"], "recovery");
+    cluster.run_command("statement recovery").assert_code(2).assert_contains("recovery-report");
 }
 
 #[test]

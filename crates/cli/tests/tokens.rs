@@ -158,6 +158,8 @@ fn both_protocols_enforce_scopes_and_accounts() {
     let reader = create_token(&cluster, "reader", "--scope read");
     let cancel =
         |account| format!("POST /v1/accounts/{account}/transfers/{}/cancel", create_transfer_id());
+    let other_mint = create_mint(2);
+    let mint_path = format!("/v1/accounts/issuer/transfers/{}", other_mint["id"].as_str().unwrap());
     let cases = [
         (&employer, "POST /v1/transfers", create_batch(&[1, 6]), 200),
         (&employer, "POST /v1/transfers", create_batch(&[1, 2]), 403),
@@ -174,6 +176,13 @@ fn both_protocols_enforce_scopes_and_accounts() {
         (&cluster.nodes.get_client_config().token, &cancel(99), Value::Null, 404),
         (&minter, "POST /v1/mint?wait=credited", create_mint(1), 200),
         (&minter, "POST /v1/mint", create_mint(2), 403),
+        (&minter, &format!("POST {mint_path}/cancel"), Value::Null, 403),
+        (&reader, &format!("GET {mint_path}"), Value::Null, 404),
+        (&cluster.nodes.get_client_config().token, "POST /v1/mint?wait=credited", other_mint, 200),
+        (&minter, &format!("GET {mint_path}"), Value::Null, 403),
+        (&reader, "GET /v1/accounts/recovery", Value::Null, 200),
+        (&reader, "GET /v1/accounts/18446462598732840959", Value::Null, 200),
+        (&employer, "GET /v1/accounts/recovery", Value::Null, 403),
         (&minter, "POST /v1/transfers", create_batch(&[1]), 403),
         (&minter, "GET /v1/accounts/1", Value::Null, 403),
         (&monitor, "GET /metrics", Value::Null, 200),
@@ -212,8 +221,8 @@ fn both_protocols_enforce_scopes_and_accounts() {
         cluster.block_on(employer.transfer(batch, Wait::Saved)),
         Err(RequestError::AccountForbidden(Some(5)).into())
     );
-    assert_eq!([1, 2, 5, 6].map(|account| cluster.get_balance(account)), [1000, 1001, 1000, 999]);
-    cluster.assert_audit(SUPPLY + 2);
+    assert_eq!([1, 2, 5, 6].map(|account| cluster.get_balance(account)), [1000, 1002, 1000, 999]);
+    cluster.assert_audit(SUPPLY + 3);
     cluster.run_command("token create a --scope admin --account 1").assert_code(2);
     cluster
         .run_command("token create a --account 99")

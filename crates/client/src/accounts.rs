@@ -2,7 +2,7 @@
 
 use bursa_protocol::{
     Account, AccountId, Amount, CreatedAccount, EXTERNAL_ID_BYTES_MAX, IdPadding, LedgerOperation,
-    Response, ShardId, get_external_id_shard,
+    RECOVERY_ACCOUNT, Response, SUPPLY_MAX, ShardId, get_external_id_shard,
 };
 
 use futures::future::try_join_all;
@@ -24,7 +24,30 @@ impl Client {
         let run_batch = |shard, accounts: Vec<AccountId>| {
             self.fetch_accounts(shard, accounts.len(), LedgerOperation::GetAccounts { accounts })
         };
-        Self::run_by_shard(accounts, |&account| self.get_shard(account), run_batch).await
+        let recovery_indexes = Vec::from_iter(
+            (0..accounts.len()).filter(|&index| accounts[index] == RECOVERY_ACCOUNT),
+        );
+        let mut found =
+            Self::run_by_shard(accounts, |&account| self.get_shard(account), run_batch).await?;
+        if !recovery_indexes.is_empty() {
+            let account = self.get_recovery_account().await?;
+            for index in recovery_indexes {
+                found[index] = Some(account.clone());
+            }
+        }
+        Ok(found)
+    }
+
+    /// Every shard pays from this account, so only an audit gives its balance.
+    async fn get_recovery_account(&self) -> Result<Account, ClientError> {
+        let balance = i128::from(SUPPLY_MAX) - self.audit().await?.recovery_adjustment;
+        Ok(Account {
+            id: RECOVERY_ACCOUNT,
+            balance: balance.clamp(0, Amount::MAX.into()) as Amount,
+            frozen: false,
+            external_id: None,
+            height: self.get_shard_status(self.get_shard(RECOVERY_ACCOUNT)).await?.summary.height,
+        })
     }
 
     /// Returns one element per external id, in order.

@@ -19,7 +19,7 @@ pub struct Trace {
 }
 
 /// `receipts_ahead` counts the earlier receipts of the pair that are not credited yet.
-/// `blocks_left_max` bounds the destination's blocks from the receipt's arrival to its credit.
+/// `blocks_left_max` bounds the destination's blocks from the transfer's save to its credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TraceStage {
     Rejected,

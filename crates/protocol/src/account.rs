@@ -17,8 +17,8 @@ pub const EXTERNAL_ID_BYTES_MAX: usize = 128;
 /// and a burn is a transfer to it, so both get the guarantees of an ordinary transfer.
 pub const ISSUER_ACCOUNT: AccountId = 0xFFFF_0000_0000_0000;
 
-/// The payer of `Shortfall` records. It cannot be read or paid: the audit's `recovery_adjustment` is
-/// what it has paid in all.
+/// The payer of `Shortfall` records. It cannot be paid, and no shard stores it: its balance is
+/// `SUPPLY_MAX` less the audit's `recovery_adjustment`.
 pub const RECOVERY_ACCOUNT: AccountId = ISSUER_ACCOUNT - 1;
 
 const FIRST_FEE_ACCOUNT: AccountId = ISSUER_ACCOUNT + 1;

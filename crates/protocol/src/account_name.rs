@@ -15,13 +15,14 @@ pub fn get_account_name(account: AccountId) -> Option<String> {
     }
 }
 
-/// The inverse of [`get_account_name`], for the accounts that a request can name.
+/// The inverse of [`get_account_name`].
 pub fn parse_account_name(name: &str) -> Option<AccountId> {
     match name.strip_prefix("fees:") {
         Some(shard) => parse_digits::<ShardId>(shard)
             .filter(|&shard| shard < SHARD_COUNT_MAX)
             .map(get_fee_account),
-        None => (name == "issuer").then_some(ISSUER_ACCOUNT),
+        None if name == "issuer" => Some(ISSUER_ACCOUNT),
+        None => (name == "recovery").then_some(RECOVERY_ACCOUNT),
     }
 }
 
@@ -46,7 +47,15 @@ mod tests {
 
     #[test]
     fn formatted_accounts_parse_to_the_same_id() {
-        for account in [0, 17, ISSUER_ACCOUNT, get_fee_account(0), get_fee_account(63), u64::MAX] {
+        for account in [
+            0,
+            17,
+            RECOVERY_ACCOUNT,
+            ISSUER_ACCOUNT,
+            get_fee_account(0),
+            get_fee_account(63),
+            u64::MAX,
+        ] {
             assert_eq!(parse_account(&format_account(account)), Some(account));
         }
         for text in

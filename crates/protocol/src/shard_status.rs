@@ -11,7 +11,7 @@ pub struct ShardSummary {
     pub backlog: u64,
     pub base_fee: Amount,
     pub receipt_quota: u64,
-    /// The bound of P4: the most blocks from a receipt's arrival to its credit.
+    /// The bound of P4: the most blocks from a transfer's save to its credit.
     pub delay_bound_blocks: u64,
     pub account_count: u64,
     pub fee_balance: Amount,

@@ -295,8 +295,10 @@ def _get_account_path(account: AccountReference) -> str:
     if not isinstance(account, str):
         return f"/v1/accounts/{account:d}"
     # An external id such as "123" would read another account.
-    if not re.fullmatch("issuer|fees:[0-9]+", account):
-        raise ValueError(f"account is {account!r}, but must be an int, 'issuer' or 'fees:SHARD'")
+    if not re.fullmatch("issuer|recovery|fees:[0-9]+", account):
+        raise ValueError(
+            f"account is {account!r}, but must be an int, 'issuer', 'recovery' or 'fees:SHARD'"
+        )
     return f"/v1/accounts/{account}"
 
 

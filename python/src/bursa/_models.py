@@ -13,7 +13,7 @@ from msgspec import Struct, field
 Wait = Literal["saved", "credited"]
 Status = Literal["saved", "credited", "rejected", "retry_later", "unknown"]
 Scope = Literal["read", "transfer", "admin", "mint", "metrics"]
-# An id, or the name of a system account: "issuer" or "fees:SHARD".
+# An id, or the name of a system account: "issuer", "recovery" or "fees:SHARD".
 AccountReference = int | str
 
 _VERSION_AND_VARIANT_MASK = 0xF << 76 | 0x3 << 62

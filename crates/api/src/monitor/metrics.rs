@@ -89,7 +89,7 @@ const SHARD_METRICS: &[Metric<ShardSummary>] = &[
     ("shard_quota_receipts", Gauge, "Receipts that can be credited per block.", |shard| shard.receipt_quota as f64),
     ("shard_outbox_receipts", Gauge, "Outgoing receipts that are not acknowledged yet.", |shard| shard.outbox_receipts as f64),
     ("shard_oldest_receipt_age_blocks", Gauge, "Age of the oldest such receipt.", |shard| shard.oldest_receipt_age_blocks as f64),
-    ("shard_delay_bound_blocks", Gauge, "The most blocks from a receipt's arrival to its credit.", |shard| shard.delay_bound_blocks as f64),
+    ("shard_delay_bound_blocks", Gauge, "The most blocks from a transfer's save to its credit.", |shard| shard.delay_bound_blocks as f64),
     ("shard_base_fee", Gauge, "Base fee in minor units.", |shard| shard.base_fee as f64),
     ("shard_fee_balance", Gauge, "Collected fees in minor units.", |shard| shard.fee_balance as f64),
     ("shard_halted_pairs", Gauge, "Pairs that wait for a reconciliation.", |shard| shard.halted_pair_count.into()),

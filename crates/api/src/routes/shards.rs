@@ -46,7 +46,7 @@ pub(super) struct SummaryView {
     base_fee: Decimal,
     /// Receipts that the shard credits per block.
     receipt_quota: u64,
-    /// The most blocks from a receipt's arrival to its credit.
+    /// The most blocks from a transfer's save to its credit.
     delay_bound_blocks: u64,
     account_count: u64,
     fee_balance: Decimal,

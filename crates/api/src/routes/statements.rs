@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bursa_client::{LineKind, Page, StatementLine, create_statement_lines};
-use bursa_protocol::{AccountId, Event, StatementPage, get_account_name};
+use bursa_protocol::{AccountId, Event, RECOVERY_ACCOUNT, StatementPage, get_account_name};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -148,7 +148,11 @@ pub(super) async fn export_statement(
     State(gateway): State<Gateway>,
     Path(AccountPath { id: AccountParameter(id) }): Path<AccountPath>,
 ) -> Result<Response, Problem> {
-    require_account(id, access.client.get_account(id).await?)?;
+    // Once the stream has begun, an error can only close the connection.
+    match id {
+        RECOVERY_ACCOUNT => drop(access.client.get_statement(id, None, 1).await?),
+        _ => drop(require_account(id, access.client.get_account(id).await?)?),
+    }
     let end_index = access.client.get_shard_status(access.client.get_shard(id)).await?.event_count;
     let state = Some((access, gateway, None));
     let rows = stream::try_unfold(state, move |state| async move {

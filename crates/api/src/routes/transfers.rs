@@ -254,7 +254,7 @@ pub(super) struct TraceView {
     unix_ms: u64,
     /// Earlier receipts of the pair that are not credited yet. For `in_outbox` and `queued`.
     receipts_ahead: Option<u64>,
-    /// The most blocks from the receipt's arrival to its credit. For `in_outbox` and `queued`.
+    /// The most blocks from the transfer's save to its credit. For `in_outbox` and `queued`.
     blocks_left_max: Option<u64>,
 }
 
@@ -311,7 +311,7 @@ pub(super) struct QuoteView {
     fee: Decimal,
     expected_delay_blocks: u64,
     expected_delay_ms: u64,
-    /// The most blocks from a receipt's arrival to its credit.
+    /// The most blocks from a transfer's save to its credit.
     delay_bound_blocks: u64,
 }
 

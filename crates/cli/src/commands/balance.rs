@@ -7,7 +7,7 @@ use crate::exit::Exit;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// An account id, @EXTERNAL_ID, issuer or fees:SHARD
+    /// An account id, @EXTERNAL_ID, issuer, recovery or fees:SHARD
     account: AccountArgument,
     #[command(flatten)]
     client: ClientOptions,

@@ -50,7 +50,7 @@ pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result
         json["receipts_ahead"] = json!(receipts_ahead);
         json["blocks_left_max"] = json!(blocks_left_max);
         fields.push(("receipts ahead", receipts_ahead.to_string()));
-        fields.push(("blocks left", format!("at most {blocks_left_max} after its arrival")));
+        fields.push(("blocks left", format!("at most {blocks_left_max} after its save")));
     }
     context.print_result(&json, || format_fields(fields))?;
     Ok(Exit::Done)
