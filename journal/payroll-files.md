@@ -58,8 +58,38 @@ would be paid as 1,234. So cells keep their type. Numbers are rounded to 15 digi
 `0.1 + 0.2` into 0.30 and leaves `1000 / 3` to be refused. `calamine` does not report hidden rows, so a second pass over the
 sheet's XML finds them. A row of formulas that a script wrote has no values, and would be skipped as blank.
 
+## Lost line breaks, and other delimiters
+
+A black-box check found two more readings. `a,e1,25.00,b,e2,3.00` under six columns paid one row, and `2<TAB>500.00`
+before a note paid 2.00. I had assumed that a joined row always has too many cells, and that only commas split amounts.
+
+| Option for joined rows | Why not |
+|---|---|
+| Refuse when the cells after the amount fit the columns | `hours,days,tax` and `name,team,hours` fit them |
+| Trust the header's names | `x` and `y` say nothing |
+| **Compare the candidate with its own row, and with the same columns of the other rows** | Chosen |
+
+An identifier with the row's own pattern (`e2` after `e1`) is strong evidence, which no flag overrides. Matching character
+classes are weak evidence, and count only if at most half of the rows have them. Columns that most rows fill, and that repeat
+a reference, are data.
+
+The generator now adds unused columns, turns thousands separators into delimiters, and deletes or replaces a line break.
+
+| Seed | Failure | Fix |
+|---|---|---|
+| 4 | Refused `436.22;160`, which is valid with Indian groups once joined by a space | An amount with cents is complete |
+| 236, 319, 3098 | Refused clean rows, since any amount ends like a numeric reference | Without a delimiter, the identifier must be the next in sequence |
+| 282, 671, 3175 | The header absorbed the first row | Test the header too |
+| 2884 | The account `2` and the next row's hours `160` became account 2160 | Test a row that starts inside the last used cell |
+| 14651, 17625 | Older gaps: a split amount between stray quotes, and a quoted row of two lines above the header | Test those readings |
+
+The lost line break is a property test of its own. Combined with a second kind of damage, 8 of 20,000 files passed
+with other payments in an earlier version of the detector. I fixed some of those, and did not repeat that run.
+
 ## Left open
 
 - A file that is cut off inside its last amount, and a file that is wholly in another currency.
-- A split amount that a spreadsheet has since saved with semicolons or as a workbook.
+- Split cents before a numeric column in a file without commas (`1234;50` under `hours`), and any split before a numeric
+  column of a workbook. Ordinary files look the same.
+- A lost line break among plain numbers, in columns that most rows fill.
 - A number that a cell format shows with leading zeros is read without them. The ledger refuses it if both accounts exist.
