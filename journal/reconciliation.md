@@ -72,6 +72,7 @@ random seeds find each: serving without reconciling, resuming without a comparis
 | Design review | An audit across a halted, diverged pair counts the wrong receipts as in flight | No capture while a pair is halted |
 | 3 seeds, in sweeps of tens of thousands | A rolled-back shard rejected a paid id, and recovery restored the debit. "The first record wins" then answered `rejected` for money that had moved, or `credited` while the older segment was archived. | A debit outranks a rejection in every lookup, and a rejection is final only if no candidate segment was unreadable |
 | Scripted test | A restored shard opened while its one replica was the only copy. The first fix kept the leader from serving at all, which also stalled the learners that it waited for. | It leads, but its recovery starts only once there is a second voter |
+| Review, then a scripted test | That wait was a flag in memory, so a restart of the one replica opened the shard | The ledger's snapshot says whether the recovery was automatic |
 | 2 of 600 seeds | The checker took a follower's late view of a recovery for the recovery itself | It counts only the sole voter's |
 | 1 of 600 seeds | Restoring all nodes forgot a node that had been added since. It kept an old epoch alive, alone. | The runbook stops the nodes that `status` no longer lists |
 

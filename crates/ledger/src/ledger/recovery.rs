@@ -25,6 +25,8 @@ pub struct RecoveryState {
     details: RecoveryDetails,
     /// The account indexes that recoveries of the peers have skipped.
     peer_gaps: BTreeMap<ShardId, Gaps>,
+    /// No operator has requested the latest recovery, and so none has accepted a single copy.
+    is_automatic: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,9 +102,19 @@ impl Ledger {
         };
         self.recovery.summary =
             RecoverySummary { recovery_count: previous.recovery_count + 1, ..unfinished };
+        self.recovery.is_automatic = false;
         if !is_planted(PlantedBug::RecoveryWithoutReconciliation) {
             self.close(RecoveryPhase::Copying);
         }
+    }
+
+    /// Records that no operator has requested the recovery that [`Self::mark_recovered`] began.
+    pub fn mark_recovery_automatic(&mut self) {
+        self.recovery.is_automatic = true;
+    }
+
+    pub fn is_recovery_automatic(&self) -> bool {
+        self.recovery.is_automatic
     }
 
     /// Removes the external ids of the accounts after the first `kept_count`, which an entry created

@@ -23,8 +23,6 @@ pub struct Files {
     is_checkpoint_requested: bool,
     pub is_snapshot_damaged: bool,
     pub recovery_request: Option<RecoveryCause>,
-    /// The replica has recovered its shard by itself, and no operator has accepted a single copy.
-    pub needs_second_voter: bool,
     is_deleted: bool,
 }
 
@@ -59,7 +57,6 @@ impl Files {
             is_checkpoint_requested: false,
             is_snapshot_damaged: false,
             recovery_request: None,
-            needs_second_voter: false,
             is_deleted: false,
         }
     }

@@ -101,7 +101,7 @@ impl ShardExecutor {
             unreachable!("a term is prepared once");
         };
         self.update_disk_state(context);
-        self.update_reopening();
+        self.update_reopening(context);
         for (id, operation) in operations {
             self.submit(id, Operation::Ledger(operation), context);
         }

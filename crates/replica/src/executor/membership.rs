@@ -35,7 +35,7 @@ impl ShardExecutor {
         leadership.join_requests.retain(|_, time| now < *time + JOIN_REQUEST_TIMEOUT);
         leadership.last_heard.retain(|_, time| now < *time + MEMBER_TIMEOUT);
         self.update_disk_state(context);
-        self.update_reopening();
+        self.update_reopening(context);
         self.hand_over_if_needed(context);
 
         let is_changing = self.raft.is_changing_membership() || self.raft.is_handing_over();

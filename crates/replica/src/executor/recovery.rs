@@ -63,6 +63,9 @@ impl ShardExecutor {
         }
         if let Some(machine) = &mut self.machine {
             machine.ledger.mark_recovered();
+            if let RecoveryCause::Restore = cause {
+                machine.ledger.mark_recovery_automatic();
+            }
             if let Some(count) = committed_account_count {
                 machine.ledger.remove_uncertain_external_ids(count);
             }
@@ -71,10 +74,11 @@ impl ShardExecutor {
         Ok(())
     }
 
-    /// Keeps the shard closed while a transfer would be saved on one disk only.
-    pub(super) fn update_reopening(&mut self) {
-        let is_alone =
-            self.files.needs_second_voter && self.raft.get_membership().voters.len() == 1;
+    /// Keeps an automatically recovered shard closed while a transfer would be saved on one disk only.
+    pub(super) fn update_reopening(&mut self, context: &NodeContext) {
+        let is_alone = self.raft.get_membership().voters.len() == 1
+            && context.map.get_replica_nodes(self.shard).len() > 1
+            && self.machine.as_ref().is_some_and(|machine| machine.ledger.is_recovery_automatic());
         if let Some(leader) = self.get_leader_mut() {
             leader.set_reopening_allowed(!is_alone);
         }
@@ -133,10 +137,7 @@ impl ShardExecutor {
             commit_index: index,
         };
         let stored = StoredReplica { state, snapshot, machine: Some(machine), entries: Vec::new() };
-        let is_automatic = matches!(self.files.recovery_request, Some(RecoveryCause::Restore));
         self.replace_replica(stored, context);
-        self.files.needs_second_voter =
-            is_automatic && context.map.get_replica_nodes(self.shard).len() > 1;
         self.start(context);
     }
 }

@@ -154,21 +154,46 @@ fn every_restore_of_all_nodes_from_one_copy_issues_other_account_ids() {
     assert_recovery(&mut scenario);
 }
 
-#[test]
-fn a_restored_shard_saves_nothing_on_a_single_disk() {
-    let mut scenario = Scenario::new(1, 3);
+/// Restores the files of all three nodes, and cuts off the one that recovers the shard.
+fn isolate_restored_leader(scenario: &mut Scenario) -> NodeId {
     scenario.pay(0, 1, 5);
-    let images = take_images(&mut scenario, &[0, 1, 2]);
+    let images = take_images(scenario, &[0, 1, 2]);
     scenario.expect_loss([0], Loss::Noticed).unwrap();
-    restore_images(&mut scenario, &images, MemoryDisk::copy_image);
+    restore_images(scenario, &images, MemoryDisk::copy_image);
     scenario.step_until(|harness| harness.cluster.find_leader(0).is_some());
     let leader = scenario.cluster.find_leader(0).unwrap();
     scenario.cluster.set_isolated(leader, true);
+    leader
+}
+
+#[track_caller]
+fn assert_closed_until_reconnected(scenario: &mut Scenario, leader: NodeId) {
     let transfers = scenario.create_transfers(0, 1, 1);
     let call = scenario.send_to_node(leader, 0, create_transfer_operation(transfers, Wait::Saved));
     assert!(!scenario.wait_for_call(call).unwrap().is_answered());
     scenario.cluster.set_isolated(leader, false);
-    assert_recovery(&mut scenario);
+    assert_recovery(scenario);
+}
+
+#[test]
+fn a_restored_shard_saves_nothing_on_a_single_disk() {
+    let mut scenario = Scenario::new(1, 3);
+    let leader = isolate_restored_leader(&mut scenario);
+    assert_closed_until_reconnected(&mut scenario, leader);
+}
+
+#[test]
+fn a_restored_shard_saves_nothing_on_a_single_disk_after_a_restart() {
+    for stop in [Stop::Kill, Stop::PowerLoss] {
+        let mut scenario = Scenario::new(1, 3);
+        let leader = isolate_restored_leader(&mut scenario);
+        scenario.advance(Duration::from_secs(1));
+        scenario.cluster.stop_node(leader, stop);
+        scenario.cluster.start_node(leader);
+        scenario.advance(Duration::from_secs(5));
+        assert_eq!(scenario.get_replica(leader, 0).role, Role::Leader);
+        assert_closed_until_reconnected(&mut scenario, leader);
+    }
 }
 
 #[test]
