@@ -79,7 +79,7 @@ impl Manifest {
     /// A new run must not get the name of a listed one.
     fn is_valid(&self) -> bool {
         let mut runs = self.sets.iter().flat_map(|set| &set.runs);
-        runs.all(|run| run.shape.serial < self.next_serial)
+        runs.all(|run| run.is_valid() && run.shape.serial < self.next_serial)
     }
 
     /// Keeps the longest prefix that is known to be `view`'s too. Returns whether that is less.

@@ -76,6 +76,18 @@ impl Run {
     }
 }
 
+impl RunInfo {
+    /// Whether the entries fit in a word, and the offsets of the pages in a file.
+    pub fn is_valid(&self) -> bool {
+        let Self { shape, page_count, .. } = *self;
+        shape.segment_bits <= SEGMENT_COUNT_MAX.ilog2()
+            && shape.first_segment <= self.segments.start
+            && (1..=page_count).contains(&shape.home_page_count)
+            && page_count <= u32::MAX.into()
+            && self.entry_count <= page_count * 8 * BLOCK_BYTES as u64
+    }
+}
+
 impl RunShape {
     /// `segments` has at most `SEGMENT_COUNT_MAX` elements.
     pub fn new(serial: u64, segments: &Range<u64>, entry_count: u64, fingerprint: u32) -> Self {
