@@ -239,3 +239,11 @@ fn a_format_1_cluster_opens_whole_after_kills_throughout_its_first_start() {
     cluster.run_command("status --wait 60s").assert_code(0);
     assert_fixture_with_payroll(&cluster);
 }
+
+#[test]
+fn a_format_2_directory_keeps_its_balances_history_ids_and_batches() {
+    let cluster = TestCluster::launch(unpack_fixture("format-2", 1, "."));
+    let batch = cluster.run_json("payroll show --from 2 --batch january", 0);
+    assert_eq!([&batch["status"], &batch["paid"]["amount"]], ["complete", "7"]);
+    assert_fixture_with_payroll(&cluster);
+}
