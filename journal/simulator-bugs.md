@@ -45,6 +45,7 @@ is flat apart from copying (15%) and allocation (8%), so it was not tuned.
 | 22 | **A transfer that had moved money could be rejected as `id_conflict`.** A shard that did not know of its rewind paid the id of a lost debit to another payee, and recovery restored that debit. Lookups returned one record per id: the first, or the second while the first was archived. A resend of the other one was a conflict. | Seed 40,010. It failed on a right answer, since the checker too knew one payment per id and demanded the conflict, against Finality and Idempotence. Making the first payment always win would have passed that checker, and kept the wrong answer. | Lookups return every payment, and a resend gets the one with its fields. On a shard that has recovered, any other answer needs every candidate segment. The checker requires the same. Tests: `each_payment_of_an_id_that_was_reused_across_a_rewind_is_replayed`, `a_restored_debit_does_not_answer_for_an_unreadable_payment_of_its_id`. |
 | 22 | **A second blocked path was never left.** While a pair uses another path than its default, it probes the corners every 0.8 s. Those probes shared a timer with the rounds that follow a timeout, and so suppressed them. | 1 of 12,000 seeds. Wrong guesses: that the leaderless replica behind the broken link hid the timeout, and that a probe redirected the replies. A log of every routed message showed timeouts without detours. | Two timers. Test: `a_second_blocked_link_is_avoided_while_another_path_is_in_use`. |
 | 23 | A resend of 7,000 to 9,000 transfers outlasted each call. A lookup job took as many ids as a block has events, which is 16 with the seeds' short segments. The default layout has 256, and was not affected. | 2 of about 30,000 seeds, after several recoveries. | A job takes at least 256 ids. Test: `a_resend_of_8000_transfers_is_answered_in_one_call_despite_short_segments`. |
+| 24 | **A move could still delete the last copy of a page,** if the replaced replica was away until the new one had stopped asking for it. It deleted its files as soon as it returned. | No seed, since their faults are too short. Found by reading the fix of seed 16615 (page-repair.md), and then scripted. | A replica verifies its own file when a peer asks for a copy, and a former member keeps its files until the leader has merged its copies. Test: `a_replica_that_was_moved_while_down_supplies_the_last_copy_of_a_page`. |
 
 Most showed as a shard that made no progress, so the liveness phase found more than the safety
 checks did, and it led to the one loss of data. No seed found a bug in the ledger's rules or in

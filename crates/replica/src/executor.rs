@@ -342,7 +342,7 @@ impl ShardExecutor {
             ShardMessage::Divergence { term } => self.receive_divergence(term, context),
             ShardMessage::SnapshotOffer(offer) => self.receive_snapshot_offer(offer, context),
             ShardMessage::Fetch(part) => self.serve_part(peer, part, context),
-            ShardMessage::Fetched { part, data } => self.receive_part(part, data),
+            ShardMessage::Fetched { part, data } => self.receive_part(peer, part, data),
         }
     }
 

@@ -146,6 +146,8 @@ pub struct MembershipReply {
     pub is_restored: bool,
     /// The replica leads, and every voter knows that `membership` is committed.
     pub is_membership_final: bool,
+    /// The replica leads, and lacks a page that the asker, a former member, may hold.
+    pub needs_copy: bool,
 }
 
 /// Asks the leader of `term` whether it holds the follower's last commit.

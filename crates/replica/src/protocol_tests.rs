@@ -139,6 +139,7 @@ impl TestNode {
             is_comparable: true,
             is_restored: false,
             is_membership_final: false,
+            needs_copy: false,
         }
     }
 

@@ -1,10 +1,10 @@
 //! Tracks a replica's damaged segments, and collects copies of one at a time until it is whole.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bursa_protocol::NodeId;
-use bursa_storage::Segment;
+use bursa_storage::{RepairReport, Segment};
 use bytes::Bytes;
 
 use crate::permits::{Permit, Permits};
@@ -31,6 +31,10 @@ struct Damage {
     /// In some round, every source answered.
     has_complete_round: bool,
     retry_at: Duration,
+    /// Nodes that have left the shard but still hold its files.
+    former_members: BTreeSet<NodeId>,
+    /// The peers whose copy a finished round has merged.
+    merged_peers: BTreeSet<NodeId>,
 }
 
 /// Asks one source after another for its copy. All copies are kept, since a page's bytes and its
@@ -41,6 +45,8 @@ struct Round {
     /// No source has timed out.
     is_complete: bool,
     copies: Vec<Bytes>,
+    /// The peers whose copy is in `copies`.
+    answered_peers: BTreeSet<NodeId>,
     phase: Phase,
     _permit: Permit,
 }
@@ -92,11 +98,26 @@ impl Repairer {
                         failed_round_count: 0,
                         has_complete_round: false,
                         retry_at: now,
+                        former_members: BTreeSet::new(),
+                        merged_peers: BTreeSet::new(),
                     },
                 );
                 true
             }
         }
+    }
+
+    /// Makes `node` a source for each damaged segment whose copy it has not supplied. Returns
+    /// whether there is one, in which case `node` must keep its files.
+    pub fn add_former_member(&mut self, node: NodeId) -> bool {
+        let mut needs_copy = false;
+        for damage in self.damaged.values_mut() {
+            if !damage.merged_peers.contains(&node) {
+                damage.former_members.insert(node);
+                needs_copy = true;
+            }
+        }
+        needs_copy
     }
 
     /// Forgets the segments that are no longer needed.
@@ -114,13 +135,24 @@ impl Repairer {
         get_sources: impl FnOnce() -> Vec<CopySource>,
     ) -> Option<(CopySource, Segment)> {
         let Some(round) = &mut self.round else {
-            let due = self.damaged.iter().filter(|(_, damage)| damage.retry_at <= now);
-            let (&number, _) = due.min_by_key(|(_, damage)| damage.retry_at)?;
+            let due = self.damaged.iter_mut().filter(|(_, damage)| damage.retry_at <= now);
+            let (&number, damage) = due.min_by_key(|(_, damage)| damage.retry_at)?;
             let _permit = permits.try_acquire()?;
-            // The first merge has no copies. It repairs a header or an index without help.
-            let (sources, is_complete, phase) = (get_sources(), true, Phase::ReadyToMerge);
-            self.round =
-                Some(Round { number, sources, is_complete, copies: Vec::new(), phase, _permit });
+            let mut sources = get_sources();
+            // Each is added again by its next membership query, unless it has gone.
+            sources.extend(
+                std::mem::take(&mut damage.former_members).into_iter().map(CopySource::Peer),
+            );
+            self.round = Some(Round {
+                number,
+                sources,
+                is_complete: true,
+                copies: Vec::new(),
+                answered_peers: BTreeSet::new(),
+                // The first merge has no copies. It repairs a header or an index without help.
+                phase: Phase::ReadyToMerge,
+                _permit,
+            });
             return None;
         };
         match round.phase {
@@ -133,12 +165,22 @@ impl Repairer {
         let Some(source) = round.sources.pop() else {
             damage.failed_round_count += 1;
             damage.has_complete_round |= round.is_complete;
+            damage.merged_peers.append(&mut round.answered_peers);
             damage.retry_at = now + RETRY_DELAY * factor;
             self.round = None;
             return None;
         };
         round.phase = Phase::Fetching { deadline: now + FETCH_TIMEOUT * factor };
         Some((source, damage.segment.clone()))
+    }
+
+    pub fn receive_peer_copy(&mut self, peer: NodeId, number: u64, copy: Bytes) {
+        let has_room =
+            |round: &&mut Round| round.number == number && round.copies.len() < COPIES_MAX;
+        if let Some(round) = self.round.as_mut().filter(has_room) {
+            round.answered_peers.insert(peer);
+        }
+        self.receive_copies(number, vec![copy]);
     }
 
     /// Also takes a copy that arrives after its timeout.
@@ -157,8 +199,12 @@ impl Repairer {
         Some((self.damaged[&round.number].segment.clone(), round.copies.clone()))
     }
 
-    pub fn complete_merge(&mut self, segment: &Segment, is_whole: bool) {
-        if is_whole {
+    /// `report` is absent if the merge failed.
+    pub fn complete_merge(&mut self, segment: &Segment, report: Option<RepairReport>) {
+        if let (None, Some(round)) = (report, &mut self.round) {
+            round.answered_peers.clear();
+        }
+        if report.is_some_and(|report| report.damaged_page_count == 0) {
             self.retain_segments(|damaged| damaged.info != segment.info);
         }
         if let Some(round) = self.round.as_mut().filter(|round| round.phase == Phase::Merging) {

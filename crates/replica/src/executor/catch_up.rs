@@ -24,6 +24,8 @@ pub struct SegmentRead {
     peer: NodeId,
     part: Part,
     result: std::io::Result<Bytes>,
+    /// Why this replica's own file fails verification.
+    damage: Option<StorageError>,
 }
 
 impl ShardExecutor {
@@ -117,7 +119,13 @@ impl ShardExecutor {
         context: &NodeContext,
     ) {
         let (disk, shard) = (context.store.disk.clone(), self.shard);
+        // The peer lacks a page. If this replica does too, it must know before a former member
+        // deletes its files.
+        let machine = self.machine.as_ref().filter(|_| matches!(part, Part::Copy { .. }));
+        let segment =
+            machine.and_then(|machine| machine.history.get_view().find_local_segment(number));
         self.output.run_job(JobClass::Read, move || {
+            let damage = segment.and_then(|segment| segment.read_payload(&*disk).err());
             let mut copy = read_segment_copy(&*disk, shard, number);
             if is_planted(PlantedBug::RepairByFile) {
                 copy = read_file(&*disk, &get_segment_name(shard, number))
@@ -125,12 +133,15 @@ impl ShardExecutor {
                     .and(copy);
             }
             let result = copy.map(|copy| [&prefix[..], &copy].concat().into());
-            ShardOutcome::SegmentRead(SegmentRead { peer, part, result })
+            ShardOutcome::SegmentRead(SegmentRead { peer, part, result, damage })
         });
     }
 
     pub(super) fn complete_segment_read(&mut self, read: SegmentRead, context: &NodeContext) {
-        let SegmentRead { peer, part, result } = read;
+        let SegmentRead { peer, part, result, damage } = read;
+        if let Some(error) = damage {
+            self.record_read_error(&error, context);
+        }
         match result {
             Ok(data) => self.output.send(peer, ShardMessage::Fetched { part, data }),
             Err(error) => self.record_read_error(&error.into(), context),
@@ -234,9 +245,9 @@ impl ShardExecutor {
         }
     }
 
-    pub(super) fn receive_part(&mut self, part: Part, data: Bytes) {
+    pub(super) fn receive_part(&mut self, peer: NodeId, part: Part, data: Bytes) {
         if let Part::Copy { number } = part {
-            self.repairer.receive_copies(number, vec![data]);
+            self.repairer.receive_peer_copy(peer, number, data);
         } else if let Some(receiver) = &mut self.snapshot_receiver {
             receiver.receive_part(part, data);
         }

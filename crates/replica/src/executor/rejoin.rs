@@ -131,7 +131,11 @@ impl ShardExecutor {
         if self.machine.is_none() {
             return;
         }
+        let is_former_member = self.is_leading()
+            && !self.raft.get_membership().contains(query.replica)
+            && !context.map.get_replica_nodes(self.shard).contains(&peer);
         let reply = MembershipReply {
+            needs_copy: is_former_member && self.repairer.add_former_member(peer),
             nonce: query.nonce,
             replica: self.raft.get_id(),
             term: self.raft.get_term(),
@@ -173,7 +177,7 @@ impl ShardExecutor {
                 self.hold_message(ShardMessage::MembershipReply(reply));
             } else if context.is_assigned(self.shard) {
                 self.mark_state_lost("it is no longer a member", context);
-            } else if !self.state.is_removed() {
+            } else if !self.state.is_removed() && !reply.needs_copy {
                 self.deactivate(ReplicaState::Removed, context);
             }
         } else if let ReplicaState::Suspect { replies, .. } = &mut self.state

@@ -126,7 +126,7 @@ impl ShardExecutor {
 
     pub(super) fn complete_repair(&mut self, segment: &Segment, report: Option<RepairReport>) {
         let is_whole = report.is_some_and(|report| report.damaged_page_count == 0);
-        self.repairer.complete_merge(segment, is_whole);
+        self.repairer.complete_merge(segment, report);
         let page_count = report.map_or(0, |report| report.repaired_page_count) as u64;
         self.output.add_count(|counters| &mut counters.pages_repaired, page_count);
         if is_whole {

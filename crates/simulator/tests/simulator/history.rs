@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    HistoryQuery, NodeCounters, NodeId, Operation, Response, ShardHealth, Transfer, TransferResult,
-    Wait,
+    HistoryQuery, NodeCounters, NodeId, Operation, Response, Role, ShardHealth, Transfer,
+    TransferResult, Wait,
 };
 use bursa_simulator::{ClusterOptions, Harness, Stop};
 use bursa_storage::{
@@ -86,6 +86,39 @@ fn a_moved_replica_hands_over_the_last_copy_of_a_page() {
     scenario.cluster.network.heal();
     scenario.wait_until(|harness| harness.find_lagging_replica().is_none() && harness.is_healthy());
     scenario.assert_replayed(&transfers);
+}
+
+/// Moves the replica of node 2 to node 0 while node 2 is down, and then waits until node 2 has
+/// returned and deleted its segments.
+fn move_absent_replica(damaged_blocks: &[(NodeId, usize)]) -> (Scenario, Vec<Transfer>) {
+    let (mut scenario, transfers) = create_scenario(|options| {
+        options.node_count = 4;
+        options.node.scrub.disk_bytes_per_second = 0;
+    });
+    flip_blocks(&mut scenario, damaged_blocks);
+    scenario.cluster.stop_node(2, Stop::Kill);
+    update_map(&mut scenario, |map| map.placement[0][2] = 0);
+    scenario.advance(Duration::from_secs(30));
+    assert_eq!(scenario.get_replica(0, 0).role, Role::Follower);
+    scenario.cluster.start_node(2);
+    scenario.wait_until(|harness| {
+        let files = harness.cluster.get_disk(2).list_files().unwrap();
+        files.iter().all(|file| parse_segment_name(file).is_none())
+    });
+    (scenario, transfers)
+}
+
+#[test]
+fn a_replica_that_was_moved_while_down_supplies_the_last_copy_of_a_page() {
+    let (mut scenario, transfers) = move_absent_replica(&[(3, 0), (1, 0)]);
+    scenario.wait_until(Harness::is_healthy);
+    scenario.assert_replayed(&transfers);
+}
+
+#[test]
+fn a_former_member_deletes_its_files_if_it_lacks_the_page_too() {
+    let (scenario, _) = move_absent_replica(&[(3, 0), (1, 0), (2, 0)]);
+    assert_eq!(scenario.get_health().shards, [ShardHealth::Damaged]);
 }
 
 #[test]
