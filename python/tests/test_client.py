@@ -19,7 +19,7 @@ def get_balance(client: Client, account_id: int) -> int:
     return account.balance
 
 
-def test_empty_tls_cluster_runs_from_mint_to_audit(data_directory: Path) -> None:
+def test_empty_tls_cluster_works_from_mint_to_audit(data_directory: Path) -> None:
     with (
         run_cluster(data_directory, "--shards 4 --tls") as cluster,
         Client.from_config(cluster.config_path) as client,
