@@ -46,6 +46,7 @@ is flat apart from copying (15%) and allocation (8%), so it was not tuned.
 | 22 | **A second blocked path was never left.** While a pair uses another path than its default, it probes the corners every 0.8 s. Those probes shared a timer with the rounds that follow a timeout, and so suppressed them. | 1 of 12,000 seeds. Wrong guesses: that the leaderless replica behind the broken link hid the timeout, and that a probe redirected the replies. A log of every routed message showed timeouts without detours. | Two timers. Test: `a_second_blocked_link_is_avoided_while_another_path_is_in_use`. |
 | 23 | A resend of 7,000 to 9,000 transfers outlasted each call. A lookup job took as many ids as a block has events, which is 16 with the seeds' short segments. The default layout has 256, and was not affected. | 2 of about 30,000 seeds, after several recoveries. | A job takes at least 256 ids. Test: `a_resend_of_8000_transfers_is_answered_in_one_call_despite_short_segments`. |
 | 24 | **A move could still delete the last copy of a page,** if the replaced replica was away until the new one had stopped asking for it. It deleted its files as soon as it returned. | No seed, since their faults are too short. Found by reading the fix of seed 16615 (page-repair.md), and then scripted. | A replica verifies its own file when a peer asks for a copy, and a former member keeps its files until the leader has merged its copies. Test: `a_replica_that_was_moved_while_down_supplies_the_last_copy_of_a_page`. |
+| 25 | **A partial restore onto a wiped node was trusted,** and its replica won an election without a commit. The old WAL started beyond the new markers, which passed for a release that had followed them. | 1 of 100,000 seeds; the shard stopped as diverged. | A release first replaces both markers and syncs the directory, so an earlier start is evidence. A log identity was rejected: it misses the abandoned future of the same log. Test: `the_files_of_a_longer_log_are_a_restore_although_they_start_after_the_markers`. |
 
 Most showed as a shard that made no progress, so the liveness phase found more than the safety
 checks did, and it led to the one loss of data. No seed found a bug in the ledger's rules or in

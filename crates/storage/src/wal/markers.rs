@@ -6,14 +6,15 @@
 //! restore either puts an older marker's bytes into that inode, or copies the marker to another
 //! one, or leaves a marker that the WAL does not match. See journal/restores.md.
 //!
-//! Markers are never synced, so they cost no disk write. A power loss leaves them older, missing
-//! or unreadable, and none of these counts as evidence.
+//! An append does not sync its marker, so it costs no disk write. A power loss leaves markers
+//! older, missing or unreadable, and none of these counts as evidence.
 
 use std::sync::Arc;
 
 use zerocopy::little_endian::{U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
+use super::recovery::RecoveredLog;
 use crate::checksum::Checksummed;
 use crate::{Disk, OpenMode, StorageError};
 
@@ -41,23 +42,26 @@ pub struct Markers {
     disk: Arc<dyn Disk>,
     /// Absent until the markers of the previous process are replaced.
     next_index: Option<usize>,
+    /// The markers on disk show a restore.
+    has_evidence: bool,
 }
 
 impl Markers {
-    pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, next_index: None }
+    /// Compares the markers with the recovered `log`.
+    pub fn open(disk: Arc<dyn Disk>, log: &RecoveredLog) -> Result<Self, StorageError> {
+        let mut markers = Self { disk, next_index: None, has_evidence: false };
+        markers.has_evidence = markers.detect_restore(log)?;
+        Ok(markers)
     }
 
-    /// Whether a marker shows that the WAL was restored. `extents` has one for each append from `start`.
-    pub fn detect_restore(&self, start: u64, extents: &[Extent]) -> Result<bool, StorageError> {
-        let is_matched = |extent: &Extent| match extent.start < start {
-            // A release has followed the marker.
-            true => extent.end <= extents.last().map_or(start, |last| last.end.get()),
-            false => extents.contains(extent),
-        };
+    pub fn has_evidence(&self) -> bool {
+        self.has_evidence
+    }
+
+    fn detect_restore(&self, log: &RecoveredLog) -> Result<bool, StorageError> {
         for name in MARKER_FILES {
             if let Some(marker) = self.read_marker(name)?
-                && (!is_matched(&marker.extent)
+                && (!log.contains_extent(marker.extent)
                     || marker.file_identity != self.disk.get_file_identity(name)?)
             {
                 return Ok(true);
@@ -68,6 +72,7 @@ impl Markers {
 
     /// Records `extent`, which must be durable. Erases the evidence of an earlier restore.
     pub fn record_extent(&mut self, extent: Extent) -> Result<(), StorageError> {
+        self.has_evidence = false;
         let indexes = self.next_index.map_or(0..MARKER_FILES.len(), |index| index..index + 1);
         self.next_index = Some(indexes.end % MARKER_FILES.len());
         for name in &MARKER_FILES[indexes] {
@@ -76,6 +81,17 @@ impl Markers {
                 Err(error) if error.is_disk_full() => {}
                 result => result?,
             }
+        }
+        Ok(())
+    }
+
+    /// Durably replaces both markers before the WAL's start advances to that of `extent`. A marker
+    /// with an earlier start then shows a restore of the files of another, longer log.
+    pub fn prepare_release(&mut self, extent: Extent) -> Result<(), StorageError> {
+        if !self.has_evidence {
+            self.next_index = None;
+            self.record_extent(extent)?;
+            self.disk.sync_directory()?;
         }
         Ok(())
     }

@@ -74,9 +74,10 @@ struct LiveFile {
     fingerprint: Wrapping<u32>,
 }
 
-fn get_extent(live_files: &VecDeque<LiveFile>, end: u64) -> Extent {
-    let start = live_files.front().map_or(end, |live| live.start);
-    let fingerprint: Wrapping<u32> = live_files.iter().map(|live| live.fingerprint).sum();
+fn get_extent<'a>(live_files: impl Iterator<Item = &'a LiveFile>, end: u64) -> Extent {
+    let mut live_files = live_files.peekable();
+    let start = live_files.peek().map_or(end, |live| live.start);
+    let fingerprint: Wrapping<u32> = live_files.map(|live| live.fingerprint).sum();
     Extent { start: start.into(), end: end.into(), fingerprint: fingerprint.0.into() }
 }
 
@@ -104,8 +105,8 @@ impl Wal {
         disk.sync_directory()?;
         let (mut bounds_file, bounds) = BoundsFile::open(&*disk)?;
         let mut log = recovery::recover_log(&*disk, &bounds)?;
-        let markers = Markers::new(disk.clone());
-        log.recovery.is_restored = markers.detect_restore(bounds.start, &log.extents)?;
+        let markers = Markers::open(disk.clone(), &log)?;
+        log.recovery.is_restored = markers.has_evidence();
         bounds_file.set_start(bounds.start)?;
         bounds_file.set_end(log.end)?;
 
@@ -146,7 +147,7 @@ impl Wal {
         self.position += length;
         let live = self.live_files.back_mut().expect("a range was reserved");
         live.fingerprint += append::get_fingerprint(&prefix);
-        self.markers.record_extent(get_extent(&self.live_files, self.position))
+        self.markers.record_extent(get_extent(self.live_files.iter(), self.position))
     }
 
     /// Returns the position of the next append.
@@ -164,6 +165,8 @@ impl Wal {
         let next_files = self.live_files.iter().skip(1);
         let released_count = next_files.take_while(|next| next.start <= position).count();
         if released_count > 0 {
+            let kept_files = self.live_files.iter().skip(released_count);
+            self.markers.prepare_release(get_extent(kept_files, self.position))?;
             self.bounds.set_start(self.live_files[released_count].start)?;
             for live in self.live_files.drain(..released_count) {
                 self.pool.add_file(live.file)?;

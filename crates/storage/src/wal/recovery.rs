@@ -17,14 +17,26 @@ pub struct RecoveredLog {
     pub live_files: VecDeque<LiveFile>,
     pub spare_files: Vec<DataFile>,
     pub end: u64,
-    /// The log as it was after each append.
-    pub extents: Vec<Extent>,
+    /// The log as it was when empty, and after each append.
+    extents: Vec<Extent>,
+}
+
+impl RecoveredLog {
+    /// Whether the log held the appends of `extent`, which may omit files that await their release.
+    pub fn contains_extent(&self, extent: Extent) -> bool {
+        let start = self.extents[0].start;
+        let omitted_files = self.live_files.iter().filter(|live| live.start < extent.start.get());
+        let omitted: Wrapping<u32> = omitted_files.map(|live| live.fingerprint).sum();
+        let fingerprint = extent.fingerprint.get().wrapping_add(omitted.0).into();
+        extent.start >= start && self.extents.contains(&Extent { start, fingerprint, ..extent })
+    }
 }
 
 /// Reads every append within `bounds`. Bytes beyond them were never acknowledged, and are ignored
 /// whether or not they are intact.
 pub fn recover_log(disk: &dyn Disk, bounds: &Bounds) -> Result<RecoveredLog, StorageError> {
     let mut log = RecoveredLog { end: bounds.start, ..RecoveredLog::default() };
+    log.extents.push(get_extent(log.live_files.iter(), log.end));
     let mut buffer = AlignedBuffer::default();
     let mut files = find_files(disk, bounds.start, &mut log.spare_files)?;
     // With a lost slot, the append that starts at `bounds.end` is required too.
@@ -43,7 +55,7 @@ pub fn recover_log(disk: &dyn Disk, bounds: &Bounds) -> Result<RecoveredLog, Sto
             log.live_files.back_mut().expect("it was pushed").fingerprint += get_fingerprint(bytes);
             bytes = &bytes[length..];
             log.end += length as u64;
-            log.extents.push(get_extent(&log.live_files, log.end));
+            log.extents.push(get_extent(log.live_files.iter(), log.end));
         }
     }
     if !bounds.has_lost_slot && log.end != bounds.end {

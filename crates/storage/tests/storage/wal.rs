@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use bursa_storage::{BLOCK_BYTES, Disk, MemoryDisk, OsDisk, Wal, WalOptions, WalRecord};
+use bursa_storage::{BLOCK_BYTES, CopyMode, Disk, MemoryDisk, OsDisk, Wal, WalOptions, WalRecord};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -286,4 +286,21 @@ fn released_files_are_reused_on_a_real_disk() {
     let (reopened, recovery) = Wal::open(disk, OPTIONS).unwrap();
     assert_eq!(reopened.get_position(), wal.get_position());
     assert!(recovery.records.len() >= 3 && expected.ends_with(&recovery.records));
+}
+
+#[test]
+fn the_files_of_a_longer_log_are_a_restore_although_they_start_after_the_markers() {
+    let (disk, options) = (MemoryDisk::new(), WalOptions { file_bytes: 8 << 10 });
+    let mut wal = Wal::create(Arc::new(disk.clone()), options).unwrap();
+    for _ in 0..20 {
+        wal.append(&[create_record(0, 100)]).unwrap();
+    }
+    wal.release(wal.get_position()).unwrap();
+    assert!(!Wal::open(Arc::new(disk.clone()), options).unwrap().1.is_restored);
+    let image = disk.get_image();
+
+    let mut wal = Wal::create(Arc::new(disk.clone()), options).unwrap();
+    wal.append(&[create_record(0, 100)]).unwrap();
+    disk.copy_files(&image, CopyMode::REPLACE_ALL, |name| name.starts_with("wal-"));
+    assert!(Wal::open(Arc::new(disk), options).unwrap().1.is_restored);
 }
