@@ -25,16 +25,10 @@ pub enum Input {
         request: Request,
     },
     Completion(Completion),
-    Load(Load),
-}
-
-/// The shares of recent time in which the node's threads were busy.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Load {
-    /// Of the thread that calls the node.
-    pub core_permille: u32,
-    /// Summed over the threads that run jobs of [`JobClass::Shard`].
-    pub worker_permille: u32,
+    /// The share of recent time in which the thread that calls the node was busy.
+    Load {
+        busy_permille: u32,
+    },
 }
 
 /// Effects carry no ordering duties: the node emits one only once what it reveals is durable.

@@ -39,7 +39,7 @@ mod wal_record;
 mod wal_writer;
 
 pub use checkpoint::Checkpoint;
-pub use io::{Completion, Effect, Input, Job, JobClass, Lane, Load};
+pub use io::{Completion, Effect, Input, Job, JobClass, Lane};
 pub use message::{PACKET_BYTES_MAX, PEER_PROTOCOL_VERSION, Packet};
 pub use node::{Node, create_state};
 pub use options::{NodeConfig, NodeOptions, OpenStore, Routing, ScrubOptions};

@@ -64,7 +64,7 @@ impl Node {
                 }
             }
             Input::Completion(completion) => self.complete_job(*completion.0),
-            Input::Load(load) => self.pacer.record_load(load),
+            Input::Load { busy_permille } => self.pacer.record_load(busy_permille),
         }
     }
 

@@ -2,18 +2,22 @@
 //!
 //! They all do so together, in a round, so that one WAL write and one packet per peer carry the
 //! entries of every shard. Frequent rounds cut latency; rare ones cut the cost per transfer. The
-//! interval follows the time that the node's threads are measured to be busy, so it suits fast and
-//! slow machines alike. See journal/pacing.md.
+//! interval follows the time that the core's thread is measured to be busy, so it suits fast and
+//! slow machines alike, and the rate of records. See journal/pacing.md.
 
 use std::time::Duration;
 
-use crate::Load;
+use crate::executor::TICK_INTERVAL;
 
 /// A round costs packets to and from every peer.
 const INTERVAL_PER_PEER: Duration = Duration::from_micros(400);
 const INTERVAL_MIN: Duration = Duration::from_millis(1);
 
-const INTERVAL_PER_BUSY_WORKER: Duration = Duration::from_millis(8);
+/// A round's wake-ups and pair messages mostly cost other threads and nodes, so the core's own load
+/// understates them. The rate of records also keeps the intervals of all nodes alike.
+const RECORDS_PER_SECOND_LOW: f64 = 400_000.0;
+const RECORDS_PER_SECOND_HIGH: f64 = 2_000_000.0;
+const INTERVAL_AT_HIGH_RATE: Duration = Duration::from_millis(32);
 
 /// A cross-shard transfer takes three rounds and up to four flushes, which must fit in 4 blocks.
 const ROUNDS_PER_BLOCK_MIN: u32 = 5;
@@ -32,7 +36,10 @@ pub struct Pacer {
     fixed_interval: Option<Duration>,
     interval_max: Duration,
     /// A moving average.
-    load: Load,
+    busy_permille: u32,
+    /// A moving average, with the time and the total of its last sample.
+    records_per_second: f64,
+    last_sample: (Duration, u64),
     peer_count: u32,
     next_append: Duration,
     pub last_round: Duration,
@@ -45,7 +52,9 @@ impl Pacer {
         Self {
             fixed_interval,
             interval_max: (block_interval / ROUNDS_PER_BLOCK_MIN).max(INTERVAL_MIN),
-            load: Load::default(),
+            busy_permille: 0,
+            records_per_second: 0.0,
+            last_sample: (Duration::ZERO, 0),
             peer_count: 0,
             next_append: Duration::ZERO,
             last_round: Duration::ZERO,
@@ -58,26 +67,37 @@ impl Pacer {
         self.peer_count = peer_count;
     }
 
-    pub fn record_load(&mut self, load: Load) {
-        let update = |average: &mut u32, sample: u32| *average = (3 * *average + sample) / 4;
-        update(&mut self.load.core_permille, load.core_permille.min(1000));
-        update(&mut self.load.worker_permille, load.worker_permille);
+    pub fn record_load(&mut self, busy_permille: u32) {
+        self.busy_permille = (3 * self.busy_permille + busy_permille.min(1000)) / 4;
     }
 
-    /// Returns the time in which the node can afford a packet to every peer. It grows with the busy
-    /// workers, and without bound as the core thread runs out of idle time.
+    /// Takes the total of the node's replicas, which jumps when one is installed or removed.
+    pub fn record_event_count(&mut self, event_count: u64, now: Duration) {
+        let (last_time, last_count) = std::mem::replace(&mut self.last_sample, (now, event_count));
+        let elapsed = (now - last_time).max(TICK_INTERVAL);
+        let rate = event_count.saturating_sub(last_count) as f64 / elapsed.as_secs_f64();
+        let average = (3.0 * self.records_per_second + rate) / 4.0;
+        self.records_per_second = average.min(RECORDS_PER_SECOND_HIGH);
+    }
+
+    /// Returns the time in which the node can afford a packet to every peer. It grows without bound
+    /// as the core thread runs out of idle time.
     fn get_packet_interval(&self) -> Duration {
-        let Load { core_permille, worker_permille } = self.load;
-        let unloaded = (INTERVAL_PER_PEER * self.peer_count).max(INTERVAL_MIN)
-            + INTERVAL_PER_BUSY_WORKER * worker_permille / 1000;
-        let idle_permille = (1000 - core_permille).max(1);
-        unloaded * 1_000_000 / idle_permille.pow(2)
+        let unloaded = (INTERVAL_PER_PEER * self.peer_count).max(INTERVAL_MIN);
+        unloaded * 1_000_000 / (1000 - self.busy_permille).max(1).pow(2)
+    }
+
+    fn get_rate_interval(&self) -> Duration {
+        let excess = (self.records_per_second - RECORDS_PER_SECOND_LOW).max(0.0);
+        INTERVAL_AT_HIGH_RATE.mul_f64(excess / (RECORDS_PER_SECOND_HIGH - RECORDS_PER_SECOND_LOW))
     }
 
     pub fn get_interval(&self) -> Duration {
         // A relayed message takes two flushes, so more rounds would not speed it up.
         let flush_count = if self.peer_count > SMALL_PEER_COUNT { 2 } else { 1 };
-        self.limit_interval(self.get_packet_interval() * flush_count)
+        self.limit_interval(
+            (self.get_packet_interval() * flush_count).max(self.get_rate_interval()),
+        )
     }
 
     fn limit_interval(&self, interval: Duration) -> Duration {
@@ -108,10 +128,13 @@ impl Pacer {
 mod tests {
     use super::*;
 
-    fn get_interval(peer_count: u32, core_permille: u32, worker_permille: u32) -> Duration {
+    fn get_interval(peer_count: u32, busy_permille: u32, records_per_tick: u64) -> Duration {
         let mut pacer = Pacer::new(None, Duration::from_millis(500));
         pacer.set_peer_count(peer_count);
-        (0..100).for_each(|_| pacer.record_load(Load { core_permille, worker_permille }));
+        for tick in 1..100 {
+            pacer.record_load(busy_permille);
+            pacer.record_event_count(records_per_tick * u64::from(tick), TICK_INTERVAL * tick);
+        }
         pacer.get_interval()
     }
 
@@ -121,7 +144,8 @@ mod tests {
         assert_eq!(get_interval(0, 0, 0), INTERVAL_MIN);
         assert!(get_interval(14, 200, 0) > base);
         assert!(get_interval(5, 400, 0) > base);
-        assert!(get_interval(5, 200, 1000) > base);
+        assert_eq!(get_interval(5, 200, 10_000), base);
+        assert_eq!(get_interval(5, 200, 1_000_000), INTERVAL_AT_HIGH_RATE);
         assert_eq!(get_interval(5, 1000, 0), Duration::from_millis(100));
     }
 }

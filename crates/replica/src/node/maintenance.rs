@@ -40,6 +40,8 @@ impl Node {
         self.raft_peers = summaries.iter().flat_map(|summary| summary.peer_nodes.clone()).collect();
         self.update_archive();
         self.pacer.set_peer_count(self.host.context.router.get_peer_count(&self.host.context.map));
+        let event_count = summaries.iter().map(|summary| summary.status.event_count).sum();
+        self.pacer.record_event_count(event_count, self.host.get_time());
         self.send_health(summaries);
         self.store_map();
         if self.tick_count % TICKS_PER_DISK_CHECK == 1 {

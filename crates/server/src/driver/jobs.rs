@@ -2,8 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
 
 use bursa_replica::{Input, Job, JobClass};
 use crossbeam_channel::Sender;
@@ -41,11 +39,6 @@ impl JobPools {
         })
     }
 
-    /// Returns the total duration of the jobs of `JobClass::Shard`.
-    pub fn get_worker_time(&self) -> Duration {
-        Duration::from_nanos(self.workers.busy_ns.load(Ordering::Relaxed))
-    }
-
     pub fn submit_job(&self, job: Job, get_flow: impl FnOnce(u64) -> Flow) {
         let pool = match job.get_class() {
             JobClass::Wal => &self.wal,
@@ -56,28 +49,21 @@ impl JobPools {
             JobClass::Prefetch => &self.prefetch,
             JobClass::Scan(request) => return self.scans.submit_scan(get_flow(request), job),
         };
-        pool.jobs.send(job).expect("job threads outlive their pool");
+        pool.send(job).expect("job threads outlive their pool");
     }
 }
 
-struct Pool {
-    jobs: Sender<Job>,
-    busy_ns: Arc<AtomicU64>,
-}
+type Pool = Sender<Job>;
 
 fn start_pool(name: &str, thread_count: usize, inbox: &Arc<Inbox>) -> io::Result<Pool> {
     let (sender, jobs) = crossbeam_channel::unbounded::<Job>();
-    let busy_ns = Arc::<AtomicU64>::default();
     for _ in 0..thread_count {
-        let (jobs, inbox, busy_ns) = (jobs.clone(), Arc::clone(inbox), Arc::clone(&busy_ns));
+        let (jobs, inbox) = (jobs.clone(), Arc::clone(inbox));
         spawn_thread(name, move || {
             for job in jobs {
-                let started_at = Instant::now();
-                let completion = job.run();
-                busy_ns.fetch_add(started_at.elapsed().as_nanos() as u64, Ordering::Relaxed);
-                inbox.push_event(Event::Input(Input::Completion(completion)));
+                inbox.push_event(Event::Input(Input::Completion(job.run())));
             }
         })?;
     }
-    Ok(Pool { jobs: sender, busy_ns })
+    Ok(sender)
 }

@@ -85,7 +85,7 @@ impl Driver {
     pub async fn run(mut self) -> StorageError {
         let mut batch = Batch::default();
         let mut effects = Vec::new();
-        let mut load = LoadMeter::new(&self.jobs);
+        let mut load = LoadMeter::new();
         loop {
             let now = self.clock.get_time();
             if let Err(error) = self.node.poll(now, &mut effects) {
@@ -107,8 +107,8 @@ impl Driver {
             self.inbox.take_batch(deadline, next_round, &mut batch).await;
             let now = self.clock.get_time();
             self.handle_batch(&mut batch, now);
-            if let Some(load) = load.take_report(&self.jobs) {
-                self.node.handle(Input::Load(load), now);
+            if let Some(busy_permille) = load.take_report() {
+                self.node.handle(Input::Load { busy_permille }, now);
             }
         }
     }

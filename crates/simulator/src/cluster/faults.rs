@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use bursa_protocol::{NodeId, Role, ShardId};
-use bursa_replica::{Input, Load, Node, NodeConfig};
+use bursa_replica::{Input, Node, NodeConfig};
 use bursa_storage::StorageError;
 use rand::Rng;
 
@@ -123,8 +123,8 @@ impl Cluster {
 
     /// Tells the node how busy its core is, which changes its pace of entries.
     pub fn report_load(&mut self, node: NodeId, busy_percent: u8) {
-        let load = Load { core_permille: 10 * u32::from(busy_percent), worker_permille: 0 };
-        self.schedule_input(self.now, node, Input::Load(load));
+        let busy_permille = 10 * u32::from(busy_percent);
+        self.schedule_input(self.now, node, Input::Load { busy_permille });
     }
 
     fn release_deferred_events(&mut self, node: NodeId) {
