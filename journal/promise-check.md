@@ -280,9 +280,10 @@ All runs were on one 32-core machine with a load average of 45 to 65 from other 
 | Run | Result |
 |---|---|
 | `history`, 3 nodes, 3 rounds, seed 2 | Failed: a new transfer stayed `unknown` through 120 s of an archive outage. **The check was wrong.** See below. |
-| `nodes`, 3 nodes, 2 rounds, seed 5 | Failed: a node handed its leaderships over and exited with 0, as it does on SIGTERM. The check sends no such signal, and the sender is unknown. |
+| `nodes`, 3 nodes, 2 rounds, seed 5 | Failed: a node handed its leaderships over and exited with 0, as it does on SIGTERM. The check sends no such signal, and the sender is unknown; the machine was shared, and its process ids wrap at 32,768. The same seed passed at `77fe349`, which does not explain it. |
 | All three disk images of one shard, and two of another, rolled back on loop devices under load, with `--rewound-shards` | 63,360 transfers had one debit and one credit. 1,367 restored debits had another sequence than their credit, and three account ids were issued twice, as the documented limits allow. One id was paid twice: with the amount 405 before the rollback and 406 after it. |
-| Payroll files by hand, 33 forms | Two were accepted with a doubtful reading: two short rows joined by a lost line break, under a header with three more columns; and `2`, a tab and `500.00`. |
+| `--config` with TLS, twice: a node added, drained and removed, and the archive moved; three archived objects damaged or deleted, then `repair-archive` | Passed, with 1,141,433 and 926,319 operations. A backup from the damaged archive was refused. |
+| Payroll files by hand, 33 forms | Two were accepted with a doubtful reading, and are refused now: two short rows joined by a lost line break, under a header with three more columns; and `2`, a tab and `500.00`. |
 
 I first reported the failed run as a shard that had stopped, and guessed that a wiped node led it before it had rebuilt its id
 index. The files' times refuted that: the shard sealed four more segments in those 120 s. The probe's id was version 7 and
