@@ -56,3 +56,22 @@ indicative. Each cell is the bystander's transfer p99 in ms, without and with th
 
 No bystander request failed in any of the three runs. The idle cases here have 20,000 descriptors; the test runs them
 with 1,024.
+
+## On a quiet machine
+
+The release build of `8beae88`, alone on a virtual machine with 8 cores, one run of 5 s per case. Each cell is the
+bystander's p99 in ms, without and with the load. No case had an error, and the largest ratio is 1.7.
+
+| Case | Transfer | Statement | Peak MiB |
+|---|---|---|---|
+| UnreadPages | 8.7 to 11.7 | 11.4 to 12.1 | 503 |
+| UnreadBinaryPages | 10.1 to 7.7 | 9.3 to 8.3 | 324 |
+| EmptyUploads | 6.6 to 7.1 | 7.7 to 6.9 | 111 |
+| StalledUploads | 6.8 to 10.9 | 7.1 to 12.3 | 319 |
+| StalledFrames | 6.7 to 8.0 | 6.9 to 7.3 | 306 |
+| IdleConnections | 6.0 to 9.4 | 7.3 to 11.3 | 120 |
+| IdleSessions | 7.6 to 5.8 | 8.7 to 6.7 | 134 |
+| FeedReaders | 6.6 to 10.1 | 6.3 to 10.8 | 547 |
+| StatementReaders | 8.2 to 10.2 | 9.6 to 10.6 | 346 |
+| BinaryReaders | 5.1 to 7.3 | 5.4 to 7.9 | 181 |
+| OversizedLists | 6.0 to 6.7 | 6.6 to 8.7 | 128 |

@@ -29,7 +29,7 @@ Those terms were tuned on one machine. On 64 one-core machines, 6 ms per peer he
 100 ms maximum, and a cross-shard credit took 450 ms. Records per second also stopped saying how busy the core
 thread is, once large steps had left it (shard-threads.md).
 
-The interval is now what the node can afford: 0.4 ms per peer, plus 8 ms per busy worker, divided by the square of
+The interval became what the node can afford: 0.4 ms per peer, plus 8 ms per busy worker, divided by the square of
 the core thread's idle share. The square makes it flat at low load and steep near saturation. Above 8 peers a
 round is two packet intervals, because a relayed message needs two flushes anyway.
 
@@ -39,6 +39,23 @@ round is two packet intervals, because a relayed message needs two flushes anywa
 | The same at 2,850,000/s, no kill | Not run; 3,000,000/s with the kill failed | Held, p99 1.38 s |
 
 The goal for the first row is a p99 of 150 ms, which is missed.
+
+## Wrong guess: load alone suffices
+
+Payday on one idle machine then took 14% more CPU than the release, in three alternated runs each. On six machines at
+4.05 million/s, 12 s each, by the transfers in flight:
+
+| Interval | Mean time in flight | CPU of a busy and of a quiet node |
+|---|---|---|
+| From load alone | 143 ms | 275%, 218% |
+| Fixed 12 ms | 145 ms | 315%, 314%, with much more stolen time |
+| Fixed 25 ms | 112 ms | 250%, 205% |
+| The release | 160 ms | 250%, 196% |
+
+By the formula, quiet nodes ran rounds of about 15 ms, which every peer pays for, and the hot leaders were slowed by
+their own workers. payday-rate.md had found the same once before. So the rate of records is back as a floor, rising to 32 ms at
+2 million a second, and busy workers no longer count. With the kill, the worst p99 went from 713 to 257 ms, and
+transfers per CPU-second from 508,000 to 523,000.
 
 ## Gathering WAL appends
 

@@ -58,9 +58,14 @@ Payday for 12 s without the kill, on six machines, with a quota of 1,500,000:
 | 6,600,000 | Held once with a p99 of 1.39 s, failed once | Held, p99 481 ms, 600,000 per CPU-second |
 | 8,400,000 | | Failed: payroll 26% on time, bystanders 97%, no violation |
 
+Short runs mislead again. With 60 s and the kill, 4.05 million/s held, and 4.95, 5.25 and 6 million/s failed. The last
+fell behind at 20 s, before the kill. The one at 5.25 did so at 40 s, as stolen time rose from 0.2 to 1.2 cores on both
+busy nodes; disk latency stayed under 1 ms. **So the threads have not raised the payday rate yet.**
+
 At 8.4 million/s the busiest node used 3.7 of its 8 cores. The limit is the payroll leader's cycle: build, replicate,
 apply. It took 250 to 330, 240 to 270 and 93 ns per transfer before hot-leader.md halved the first. Ten million/s
 needs 500 ns for all three with nothing to spare, so the next step is a second entry in flight.
 
 Goodput falls under that overload instead of staying level, and transfers wait for up to 15 s instead of being refused.
-page-faults.md has one suspect.
+page-faults.md has one suspect. Another is the id check: in the run at 6 million/s, prefetch jobs took 1.8 cores of a
+node once it was seconds behind, since late ids fall into the time ranges of many written segments.
