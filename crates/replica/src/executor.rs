@@ -405,6 +405,7 @@ impl ShardExecutor {
             }
             self.poll_tokens(context);
             self.process_ready(context);
+            self.poll_readiness(context);
         }
         self.poll_repairs(context);
         self.start_file_job(context);

@@ -35,6 +35,13 @@ impl ShardExecutor {
         self.get_leader_node().is_some() && self.raft.has_applied_current_term()
     }
 
+    /// Starts the grace with the readiness, because the leader may fail before the next tick.
+    pub(super) fn poll_readiness(&mut self, context: &NodeContext) {
+        if self.readiness.grace_end.is_none() && self.is_following_leader() {
+            self.tick_readiness(context);
+        }
+    }
+
     pub(super) fn tick_readiness(&mut self, context: &NodeContext) {
         let (now, voters) = (context.get_time(), &self.raft.get_membership().voters);
         let is_heard = |node| {

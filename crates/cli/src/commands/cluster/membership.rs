@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bursa_placement::evacuate_node;
@@ -14,7 +14,10 @@ use super::{Refusal, fetch_overview};
 use crate::context::Context;
 use crate::overview::{Overview, ShardLeader};
 
-const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Longer than an election.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub async fn add_node(
     context: &Context,
@@ -48,7 +51,7 @@ pub async fn add_node(
 }
 
 pub async fn drain_node(context: &Context, node: NodeId, should_wait: bool) -> anyhow::Result<()> {
-    let overview = fetch_overview(context).await?;
+    let overview = wait_for_leaders(context).await?;
     check_member(&overview.map, node)?;
     if overview.map.nodes[node as usize].state == NodeState::Active {
         check_drain(&overview, node)?;
@@ -66,7 +69,7 @@ pub async fn drain_node(context: &Context, node: NodeId, should_wait: bool) -> a
             }
             _ => {}
         }
-        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -80,7 +83,7 @@ pub async fn remove_node(
     config_path: &Path,
     node: NodeId,
 ) -> anyhow::Result<()> {
-    let overview = fetch_overview(context).await?;
+    let overview = wait_for_leaders(context).await?;
     if overview.map.nodes.get(node as usize).is_none_or(|info| info.state != NodeState::Removed) {
         check_member(&overview.map, node)?;
         check_removal(&overview, node)?;
@@ -96,6 +99,19 @@ pub async fn remove_node(
         eprintln!("warning: add {node} to removed_nodes in {}: {error:#}", config_path.display());
     }
     print_state(context, node, "removed")
+}
+
+/// Returns the first overview with a leader for every shard, or the last one at `LEADER_TIMEOUT`.
+/// Nodes answer at different times, so a shard looks leaderless during any handover.
+async fn wait_for_leaders(context: &Context) -> anyhow::Result<Overview> {
+    let deadline = Instant::now() + LEADER_TIMEOUT;
+    loop {
+        let overview = fetch_overview(context).await?;
+        if overview.leaders.iter().all(Option::is_some) || Instant::now() >= deadline {
+            return Ok(overview);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// A drain replaces one voter of each shard, so the others must be healthy.
