@@ -119,6 +119,7 @@ pub(super) async fn get_statement(
     Query(query): Query<PageQuery>,
 ) -> Result<Response, Problem> {
     let limit = validate_limit(query.limit)?;
+    require_statement(id)?;
     let (client, cursor) = (&access.client, &query.cursor);
     let read = |limit| async move {
         let page = client.get_statement_page(id, cursor, limit).await;
@@ -149,10 +150,8 @@ pub(super) async fn export_statement(
     Path(AccountPath { id: AccountParameter(id) }): Path<AccountPath>,
 ) -> Result<Response, Problem> {
     // Once the stream has begun, an error can only close the connection.
-    match id {
-        RECOVERY_ACCOUNT => drop(access.client.get_statement(id, None, 1).await?),
-        _ => drop(require_account(id, access.client.get_account(id).await?)?),
-    }
+    require_statement(id)?;
+    require_account(id, access.client.get_account(id).await?)?;
     let end_index = access.client.get_shard_status(access.client.get_shard(id)).await?.event_count;
     let state = Some((access, gateway, None));
     let rows = stream::try_unfold(state, move |state| async move {
@@ -177,6 +176,11 @@ pub(super) async fn export_statement(
         (CONTENT_DISPOSITION, format!("attachment; filename=\"statement-{id}.csv\"")),
     ];
     Ok((headers, Body::from_stream(header.chain(rows))).into_response())
+}
+
+fn require_statement(account: AccountId) -> Result<(), Problem> {
+    let detail = "the recovery account has no statement; its payments are the `shortfall` events";
+    if account == RECOVERY_ACCOUNT { Err(Problem::not_found("id", detail)) } else { Ok(()) }
 }
 
 fn encode_rows(account: AccountId, page: &StatementPage, output: &mut Vec<u8>) {
