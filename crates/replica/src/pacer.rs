@@ -145,6 +145,7 @@ mod tests {
         assert!(get_interval(14, 200, 0) > base);
         assert!(get_interval(5, 400, 0) > base);
         assert_eq!(get_interval(5, 200, 10_000), base);
+        assert_eq!(get_interval(5, 200, 121_000).as_millis(), 16);
         assert_eq!(get_interval(5, 200, 1_000_000), INTERVAL_AT_HIGH_RATE);
         assert_eq!(get_interval(5, 1000, 0), Duration::from_millis(100));
     }
