@@ -10,12 +10,16 @@ tests:
       - { series: 'bursa_replica_is_leader{instance="b",shard="0"}', values: 0x30 }
       - { series: 'bursa_shard_oldest_receipt_age_blocks{instance="a",shard="0"}', values: 9x30 }
       - { series: 'bursa_shard_delay_bound_blocks{instance="a",shard="0"}', values: 8x30 }
+      - { series: 'bursa_cluster_degraded{instance="a"}', values: 0x30 }
+      - { series: 'bursa_cluster_critical_zones{instance="a"}', values: 0x30 }
       - { series: 'bursa_audit_ok{instance="a"}', values: 1x30 }
       - { series: 'bursa_audit_age_seconds{instance="a"}', values: 15x30 }
       - { series: 'bursa_cluster_mismatched_shards{instance="a"}', values: 0x30 }
       - { series: 'bursa_disk_free_bytes{instance="a"}', values: 1000000-1x30 }
       - { series: 'bursa_history_cache_bytes{instance="a"}', values: 1000x30 }
       - { series: 'bursa_history_cache_required_bytes{instance="a"}', values: 800x30 }
+      - { series: 'bursa_last_backup_age_seconds{instance="a"}', values: 86400+60x30 }
+      - { series: 'bursa_last_backup_age_seconds{instance="b"}', values: 172800+60x30 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 25m, exp_samples: [] }
 
@@ -27,6 +31,8 @@ tests:
       - { series: 'bursa_shard_oldest_receipt_age_blocks{instance="a",shard="0"}', values: 17x30 }
       - { series: 'bursa_shard_delay_bound_blocks{instance="a",shard="0"}', values: 8x30 }
       - { series: 'bursa_shard_halted_pairs{instance="a",shard="0"}', values: 1x30 }
+      - { series: 'bursa_cluster_degraded{instance="a"}', values: 1x30 }
+      - { series: 'bursa_cluster_critical_zones{instance="a"}', values: 1x30 }
       - { series: 'bursa_audit_ok{instance="a"}', values: 0x30 }
       - { series: 'bursa_audit_age_seconds{instance="a"}', values: 0+60x30 }
       - { series: 'bursa_cluster_mismatched_shards{instance="a"}', values: 1 0x29 }
@@ -42,6 +48,7 @@ tests:
       - { series: 'bursa_archive_enabled{instance="a"}', values: 1x30 }
       - { series: 'bursa_archive_failing{instance="a"}', values: 1x30 }
       - { series: 'bursa_unarchived_segments{instance="a"}', values: 500x30 }
+      - { series: 'bursa_last_backup_age_seconds{instance="a"}', values: 93601+60x30 }
       - { series: 'up{instance="b",job="bursa"}', values: 0x30 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -53,6 +60,8 @@ tests:
           - { labels: '{alertname="BursaShardLeaderless"}', value: 1 }
           - { labels: '{alertname="BursaReceiptOverdue"}', value: 1 }
           - { labels: '{alertname="BursaPairHalted"}', value: 1 }
+          - { labels: '{alertname="BursaClusterDegraded"}', value: 1 }
+          - { labels: '{alertname="BursaZoneRedundancyLost"}', value: 1 }
           - { labels: '{alertname="BursaDiskFull"}', value: 1 }
           - { labels: '{alertname="BursaDiskFilling"}', value: 1 }
           - { labels: '{alertname="BursaDiskDaysLeft"}', value: 1 }
@@ -61,6 +70,21 @@ tests:
           - { labels: '{alertname="BursaArchiveFailing"}', value: 1 }
           - { labels: '{alertname="BursaArchiveBehind"}', value: 1 }
           - { labels: '{alertname="BursaArchiveDamaged"}', value: 1 }
+          - { labels: '{alertname="BursaBackupOverdue"}', value: 1 }
           - { labels: '{alertname="BursaDiskStalled"}', value: 1 }
           - { labels: '{alertname="BursaHistoryCacheOutgrown"}', value: 1 }
           - { labels: '{alertname="BursaNodeUnavailable"}', value: 1 }
+
+  - name: lasting overload raises an alert, and a burst does not
+    interval: 15s
+    input_series:
+      - { series: 'bursa_shard_shed_transfers_total{instance="a",shard="0"}', values: 0+100x20 }
+      - { series: 'bursa_shard_queueing_delay_seconds{instance="a",shard="1"}', values: 1.5x20 }
+      - { series: 'bursa_shard_shed_transfers_total{instance="a",shard="2"}', values: 0x17 5000x2 }
+      - { series: 'bursa_shard_queueing_delay_seconds{instance="a",shard="2"}', values: 0.5x17 3x2 }
+    promql_expr_test:
+      - expr: count by (shard) (ALERTS{alertname="BursaShardOverloaded",alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{shard="0"}', value: 1 }
+          - { labels: '{shard="1"}', value: 1 }

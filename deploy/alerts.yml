@@ -48,6 +48,30 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has halted a pair."
 
+      # A burst that is shed for some seconds is absorbed by the clients' resends.
+      - alert: BursaShardOverloaded
+        expr: >
+          sum by (shard) (rate(bursa_shard_shed_transfers_total[1m])) > 0
+          or max by (shard) (bursa_shard_queueing_delay_seconds) > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Shard {{ $labels.shard }} sheds transfers, or queues them for over a second."
+
+      - alert: BursaClusterDegraded
+        expr: max(bursa_cluster_degraded) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: Some transfers may fail now, or after the failure of one node.
+
+      - alert: BursaZoneRedundancyLost
+        expr: max(bursa_cluster_critical_zones) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The failure of any of {{ $value }} zone(s) would stop shards."
+
       - alert: BursaDiskFull
         expr: bursa_disk_full == 1
         labels: { severity: critical }
@@ -101,6 +125,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Archived history of shard {{ $labels.shard }} is damaged. Repair it from a backup."
+
+      # For a daily backup. The age is infinite until the first one, also after a restore.
+      - alert: BursaBackupOverdue
+        expr: min(bursa_last_backup_age_seconds) > 26 * 3600
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The cluster has no backup from the last 26 hours.
 
       - alert: BursaDiskStalled
         expr: bursa_disk_stalled == 1

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief's load fills 64 small machines in about a day. A month is 4 million segments, or 63,000 per shard. Each had a
+The normal load fills 64 small machines in about a day. A month is 4 million segments, or 63,000 per shard. Each had a
 description of 120 bytes in memory, one in every snapshot, a file name in every snapshot offer, and one index read in every statement.
 
 ## The manifest
@@ -56,3 +56,19 @@ All on a machine with a load average of 44 to 61 on 32 cores, in the dev profile
 The target of 50 ms is missed there, and met on a directory (6 to 23 ms up to 4,095 segments). One id takes four round trips and 14 ms, so a round trip was over
 3 ms. A line costs two requests for the index page and two for the block, because each needs its directory entry first. Not tried: block numbers in the
 lowest nodes, which would save two of the four for a larger index, and a cache of directories.
+
+## Moving the archive, seeing an outage, and keeping secrets
+
+At af38788 `set-archive` took a store with only the marker. Checking and refusing cannot succeed under load, since a segment is archived
+every second, and pausing eviction would not cover the manifest's nodes, which exist only in the store. So the command completes the copy
+itself, with the machinery of a backup: one pass that reads everything, the switch, and one pass by listing for what arrived in between. A
+replica now discards the result of an upload or read-back that started under another archive, which could otherwise commit after the second pass.
+
+An idle archive was never tried, and an error expired after 10 s while scrubs were 30 s apart. A longer lifetime would only have delayed
+the recovery too. Now each node probes, and an error ends only with a success of the same kind. Reading the marker misses a store that is
+full or read-only, so every fifth probe writes. It writes an object of its own: rewriting the marker just after an unmount would turn the
+mount point into a valid archive. A store that fails only segments passes both probes, so a replica retries the segment that failed.
+
+S3 repeats the request in some errors, session token included. Replacing the known secrets in the text was rejected, since it misses
+encoded and truncated forms. A message is now built from the status and a fixed list of codes. `LocalFileSystem` has no option for
+permissions, and the umask belongs to the whole process, so the crate writes files itself and reads them through the library.

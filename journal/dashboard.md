@@ -36,3 +36,17 @@ Sources now keep the prices of the last 5 s, like the backlog.
 With the peak backlog at 1,367, "In flight" still read 316, while the load generator counted 3,600 to 4,400: it has the
 same fixed phase. The poll interval is now random from 800 to 1,300 ms. At 320 px the page passed the test of its own
 width while a figure overflowed its panel, so the test now checks each panel too.
+
+## Search during an outage, and hidden tabs
+
+A number may be an id or an external id, on two different shards. The search waited for both, so one dead shard failed
+12 of 18 searches for accounts on live ones, after 10 s. Each reading now renders by itself. A new search aborts the last one's
+requests, because a browser has six connections per host and the status poll needs one.
+
+No index leads from a payee to a transfer, so the page searches the payee's newest 20,000 lines, and says how far it looked.
+
+A hidden tab stopped polling, and its title then reported the stale data as an alarm. Freezing the title would hide real alarms,
+so it polls every 10 s instead. Staleness is now the age of an unanswered poll, which no throttled timer can inflate.
+
+At 390 px the statement scrolled sideways, and `1,000.00` read `1,00`. The earlier test checked that the page did not overflow,
+which a scrolling table satisfies. The new one checks every cell against its panel, and also found the shard table's fee at 320 px.

@@ -138,3 +138,12 @@ the 1.6 GB run, which is not paced, but have not separated it from the machine's
 10 merged bytes per id, so no rewrite finished within it, and its 24 µs per id may lack part of one.
 
 Across a handover on three nodes at 10 times the cache, no transfer waited longer than 33 ms.
+
+## One id in 30 million was paid twice
+
+A test that resends 320,000 transfers after a restore failed about once in 40 runs, with one id debited again. A segment's ordered
+index stores 32 of a hash's 42 bits, and the writer chose the page from those, but the reader from all 42. Unless the page count is a
+power of two, about 512 hashes above each boundary were looked up one page too far. With 300 pages that is 3 ids in 100 million, so
+no simulator run, with its short segments, came near it. The first guesses were a race with the index that a restore rebuilds, and the
+entries in flight; a lookup on the kept directory missed the id again, which ruled both out. The test now inverts the hash function to
+put ids on the boundary.

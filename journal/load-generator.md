@@ -28,3 +28,25 @@ noise. The rest is spread thin: wake-ups of threads take a fifth, drawing a tran
 sixth. What removes the limit is the cores, not the cost.
 
 Not built: replaying one shard's history on several threads. The busiest shard still bounds the check.
+
+# Judging an overload
+
+The generator resent every `unknown` after 20 ms, ignored `retry_after_ms`, and at its limit of open transfers fell behind without saying so.
+At 24 bytes each, a minute at 50 million/s would have taken 72 GB.
+
+| Change | Why | Effect |
+|---|---|---|
+| A slot of 4 bytes per transfer, and 24 more once it is settled | Most transfers of an overload are shed or refused | 4 bytes against 28; a run without overload takes a sixth more |
+| Only the payer is drawn before the client admits it | The rest of a shed transfer is never needed | About 66 ns per shed transfer against 230 per sent one, from the CPU time of one run at 3 and one at 15 million/s |
+| Overdue transfers are logged as `unsent` | A backlog in the generator looks like a slow cluster | |
+| Counts by second and by route, not fractions | They add up over any window and over parts. A shard is hot if a stream names it, so no flag is needed | |
+| `hdrhistogram` holds the buckets | The same precision. Only the sparse encoding and the exact maximum remain ours | |
+
+**Wrong guess:** that skipping overdue new transfers bounds the backlog. With shedding in the client off, resends of shed transfers queued behind
+new ones without limit: latency reached 18 s, and 1.5 million ended `unknown`. Dropping overdue resends of refused transfers made that 5 s and none.
+
+**Wrong guess:** that the HTTP pool, sized for the average rate, could offer a surge. It left 5.9 of 7 million unsent, and the surge looked harmless.
+Clients with a timeout now open up to 4,096 connections, which found the collapse in client-overload.md.
+
+Not built: compacting settled outcomes, or checking during the run. The highest rate tried was 15 million/s on five shared cores, which took 18.6 CPU-seconds
+in 15 s and 6.9 GB, nearly all of it touched in advance.

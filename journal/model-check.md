@@ -49,3 +49,30 @@ changed the protocol code in nine ways:
 
 A scenario with two waiting sources and a leader change has 2,082,693 states and passed. It took too
 long for the regular tests and was replaced by one with a single active source.
+
+## The largest search has outgrown CI
+
+Two leader changes during a grant, with reordering, once had 4,985,600 states and needed 3.4 GB. Nothing ran it for many commits.
+When it was added to CI, it was stopped unfinished after 37 CPU-minutes at 24 GB, with no violation so far. Which change enlarged it
+is not known. CI then searched only its first 5 million transitions.
+
+## Probes at genesis
+
+Since a shard's first leader probes its peers too, the scenarios without a flood have 12 to 130 times as many states. That commit was
+identified by reading, not by bisection. Two leader changes during a receipt, with reordering, had 700,003 states and now passed 17 GB unfinished.
+For a while it was searched only in part.
+
+These attempts to make it exhaustive again are for that scenario, unless stated:
+
+| Change | States | Verdict |
+|---|---|---|
+| Start after the first leaders have confirmed each other | 5,023,383, in 3.5 GB | Kept, but not enough. In 0.2.0 a later leader of an empty shard sent no probes either. |
+| Instead, lose every probe of a leader with no block and no record | 2,980,248 | |
+| The same, for a leader with no block and no debit, as in 0.2.0 | 2,278,586 | A leader that awaits confirmation still resends |
+| Let an imaginary earlier leader of the peer confirm those probes | 1,734,425 | Rejected, like the two above: they hide what the product does |
+| Identify states by the order of their serials (one leader change, from genesis) | 892,287, from 3,639,691 | Kept. Both ends only compare serials, so it removes no behavior. It divides the other searches by 2 to 9. |
+| That, with the confirmed start | 1,202,772 | Chosen. The grant has 5,371,662 states, in 7 GB. |
+
+The serials are found in the `Debug` text, so a new one would be missed silently. A test therefore searches one scenario with and without
+the reduction, and requires the same states apart from their serials. What no search covers is the first probes together with both two
+leader changes and reordering. Each pair of those three is covered.

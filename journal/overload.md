@@ -77,3 +77,30 @@ The last row misses the target that reads do not slow transfers. It is one run, 
 timestamps of the debit and credit events, p50 is 1 block, p99 is 2 and the maximum is 3. The client
 hears of a credit only once the acknowledgement is committed at the source, which in this mode waits
 for a further seal. Reporting it earlier would let a status regress after a failover.
+
+## Admission by delay, on six machines
+
+The fixed limits above let a shard queue seconds of work, so a 5 s surge outlasted the run: every transfer waited behind
+ones that were already late. `AdmissionController` admits what the shard has lately answered within 500 ms. Its first version
+lowered the capacity at once when a sample was slow, below what was queued, and then shed light payers too. The capacity now
+falls more slowly than the queue drains. A payer's share was first 76% of the queue, which left 4% to the others on its connection.
+
+Each row adds to those above. These are single runs on hosts whose steal varied from 0 to 3 cores, at 4.05 to 4.95 million/s,
+so only large steps mean anything.
+
+| Build | Worst stream after the surge | Payroll beside congested merchants |
+|---|---|---|
+| af38788 | 0% | Not run |
+| Admission by delay, with the old client | 0% | 19% |
+| Bucketed auctions, the index of late ids, `ClientCore` | 99.8%, with 7 elections and half the goodput during the surge | 81% |
+| The pipeline and a larger prefault, with backlog credits as barriers | 61% | Not run |
+| Backlog credits pipelined, and request memory returned per credit | 97.0% | Not run |
+| A lane for large appends, no barrier for a short backlog, more memory for admitted transfers | 99.87% to 100% | 98.2%, which is all that goes to other shards |
+
+Admission alone changed nothing: the old client resent what was shed, and 27% of the nodes' samples were first touches of memory.
+
+### Still open
+
+At twice the payday rate a payroll leader can be idle while its client sheds 90%. The client measures a delay of 1 s, the node one of
+20 ms. A loaded connection shows a window of about 1.1 MB and a round trip of 20 to 33 ms, which allows 35 to 55 MB/s, and less as the link
+fills. Two of the six nodes hold replicas of all four hot shards. Neither placement by load nor several connections for one shard was built.

@@ -7,7 +7,7 @@ three; 13 and 14 failed once each), at 360,000 to 375,000 transfers per CPU-seco
 
 Unless said otherwise, the figures here are single 20-second runs of the payday mix on a 32-core
 virtual machine that was also compiling and testing (load average 25 to 90), with the benchmark
-given scheduling priority. They show directions. docs/performance.md has the alternated runs.
+given scheduling priority. They show directions. past-measurements.md has the alternated runs.
 
 ## Roofline
 

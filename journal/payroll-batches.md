@@ -69,6 +69,6 @@ Removing the check against the claims of the entry being built fails two of the 
 
 ## Left open
 
-- Content that differs in one row, under a new name, is another payout.
+- Content that differed in one row, under a new name, was another payout. [Comparing rows](payroll-repeats.md) replaced that.
 - An unrecorded batch is not found if it is over a day old and its name or all its references were changed beyond the probes.
 - A shard that is recovered from an old replica gets its lost debits back without their claims. Rerunning the file restores them.

@@ -53,6 +53,8 @@ Counting quotes, the rule of 0.1.0, was wrong in both directions: it also refuse
 
 ## Workbooks
 
+This was version 0.2.0. [payroll-workbooks.md](payroll-workbooks.md) has what replaced it.
+
 Converting a sheet to CSV text was the first plan. It fails with `--decimal-separator comma`, under which the number 1.234
 would be paid as 1,234. So cells keep their type. Numbers are rounded to 15 digits, as a spreadsheet shows them, which turns
 `0.1 + 0.2` into 0.30 and leaves `1000 / 3` to be refused. `calamine` does not report hidden rows, so a second pass over the
@@ -92,4 +94,3 @@ with other payments in an earlier version of the detector. I fixed some of those
 - Split cents before a numeric column in a file without commas (`1234;50` under `hours`), and any split before a numeric
   column of a workbook. Ordinary files look the same.
 - A lost line break among plain numbers, in columns that most rows fill.
-- A number that a cell format shows with leading zeros is read without them. The ledger refuses it if both accounts exist.

@@ -46,19 +46,42 @@ toward doing nothing while the cluster is unhealthy.
 A shard whose majority is dead is left alone. Its group cannot change membership, so a move would
 never finish and would use up the limit for good.
 
-Hot leaders move only for a 20% gain on the busier node, and cold ones only to even out counts. A
-shard between the two classes does not move, so neither rule undoes the other. A test adds 10% noise
-to the load and requires no move.
-
 Draining one of 6 idle nodes (32 replicas) took 19 s, and one of 128 nodes (3 replicas) 3.3 s. The
 time goes to waiting for the reports that follow each map change, not to copying.
 
-## Not solved: hot followers
+## Leaders follow the nodes' total load
 
-The four hot shards of `payday.toml` get four different leaders on 6 nodes, but by chance all four
-have a replica on nodes 1 and 2, where an even spread has two per node. (The ring puts all four on
-node 5.) Another hash constant would fix this one workload and no other, so it was left. The general
-fix is to move replicas by load. That was not built: it copies the busiest shards at their peak.
+The first rule moved hot leaders apart and evened out the counts of the others. But the four hot shards of `payday.toml`
+all have replicas on nodes 1 and 2 of six, by chance, and those also lead the payroll shards. At 7.2 million transfers/s they used
+4.2 to 4.4 cores and sent up to 159 MB/s, where node 0 used 2.6 and sent 59. Another hash constant would fix this one
+workload and no other.
+
+Moving hot followers was the obvious fix, and was not built: it copies the busiest shards at their peak. But cold shards are over half
+of the load, and moving their leaders copies nothing. So a node's load is now the sum over all its replicas, with a leader at
+seven times a follower, and cold leaders fill the gaps.
+
+| Busiest node over the mean, in the planner's own model | Median | 99th percentile | Worst | Leaders moved | Hot ones |
+|---|---|---|---|---|---|
+| Initial placement | 158% | 215% | 258% | | |
+| Hot leaders apart | 122% | 133% | 172% | 1.1 | 0.8 |
+| Total load | 101% | 104% | 140% | 21.5 | 0.8 |
+
+These are 2,000 random sets of four shards at 13 times the others' load.
+
+### What failed
+
+- **A leader at four times a follower,** which is the ratio of CPU time. Only leaders send, so the nodes that took the cold leaders then
+  sent as much as the hot nodes had: 45 against 46 MB/s at 2.4 million/s. The link is the limit more often than the CPU.
+- **Assuming equal machines.** On six machines, that version moved a payroll leader and 15 cold ones to the two whose hosts stole 1.3 cores.
+  Their links carried about 90 MB/s at a round trip of 40 ms, and the worst stream was 72% on time at 7.2 million/s, where the old rule had 89%.
+  The kill also hit another node than in that run. A node's records now count 20% more with each report of slow commits, up to 60%.
+- **Moving hot leaders off slow nodes too.** At twice the rate that the links carry, payroll's goodput dipped by half for seconds, and its p99 was
+  6 to 12 s against 2.8 s. Slowness now moves only cold leaders.
+- **Planning after every report.** That overload had over 100 handovers in 20 s, and 96% to 99.5% of the transfers between cold shards were on
+  time, against 99.7%. Cold leaders now stay for 5 s after a plan, and while most nodes have slow commits.
+- **Comparing moving averages of different ages.** While they rise, a report that is one second newer has up to twice the load, and a merchant's
+  leader moved onto a payroll node. Each average is now carried on to the time of the plan.
+- **One pass, coldest first.** The cold leaders filled the node that a second hot leader needed. Hot leaders are now judged first, without the cold ones.
 
 ## Bug found: flapping at the start of a burst
 
@@ -73,3 +96,24 @@ After the shard of the cluster map was recovered and its lost nodes were removed
 one voter for the test's whole 60 s. The nodes that should take the new replicas shared no shard with
 the survivor. The simulator found at the same time that such a node never received a new map. With
 that fix the test passed 24 runs of 24.
+
+## Total load on separate machines: no gain shown
+
+Six nodes in network namespaces, each limited to 55 MB/s, ran payday at 2.4 million/s with the kill. The worst stream was 94.3% on time with the old rule
+and 98.9% with the first version of the new one, in one run each on a busy machine.
+
+On six real machines the hosts decided more than the rule did. Each line is one run of 60 s, and only the last two shared their machines.
+
+| Rule | Million/s | Worst stream | What fell behind |
+|---|---|---|---|
+| Old | 7.2 | 93.3% | One payroll shard, when its node outgrew its touched memory (page-faults.md) |
+| New | 7.2 | 98.1% | Cold shards, twice for 7 s, on a node whose links had a round trip of 50 to 100 ms |
+| New | 6.6 | 83.6% | Three shards that had nodes 1 and 4 in common |
+| New | 6.0 | 100%, p99 297 ms | Nothing |
+| New | 6.0 | 69.0% | The leaders on a node whose link fell to 60 MB/s at 20 s |
+
+The third run may have been my own fault. I had kept a lagging follower on the lane of large appends, since a change of lane overtakes what is in flight. But
+it never had nothing in flight, so its backlog stayed ahead of other shards' appends. It now gets one append at a time until it has changed lanes.
+
+The last run shows what is left. A leader moves only if its shard has converged and a follower is nearly caught up, which a saturated link prevents, so two cold
+leaders credited almost nothing for 25 s. A hot leader never leaves a slow node. Both need a handover that first stops proposing and lets one follower catch up.

@@ -293,6 +293,116 @@ same timeout. The load still sends backdated ids, which must settle once the arc
 
 Disk images are not in `local`, since loop devices need root.
 
+### The last runs of 0.2.0
+
+Commit `0f3d14c`, with `local` in the dev profile, on one 32-core machine that other work kept busy. Each run was made
+once, and none had a violation. These figures include no run on separate machines.
+
+| Scenario | Seeds, on five nodes unless stated | Operations | Faults | Time per run |
+|---|---|---|---|---|
+| `nodes` | 10, 12; 11 on three nodes | 668,205 | 57 | 110 to 121 s |
+| `history` | 10, 12 | 750,180 | 10 | 41 to 44 s |
+| `rewinds` | 10, 12; 11 on six nodes | 653,216 | 12 | 89 to 101 s |
+| `archived-rewinds` | 10, 12 | 3,337,191 | 8 | 132 to 148 s |
+
+An operation is one read or one transfer of a batch, including those that fill history. The six erases count as one fault,
+as do the six leader kills. The form in `cargo test` took 161 s on two cores of that machine, at commit `77fe349`.
+
+## The promises of 0.3.0
+
+A sixth tester, who had not read the implementation either, compared the documents with the checks.
+
+| Promise | Gap | Change |
+|---|---|---|
+| A shed attempt saves nothing | `overloaded` was recorded as any other `unknown`, which excuses a debit, and no load caused it | It is an outcome of its own, and such transfers are never resent |
+| Several entries in flight give the same answers | No shard had more than about 1,000 transfers pending | `bursts` |
+| `insufficient_funds` is justified | The check allowed a balance below amount plus `max_fee`, and took any attempt with the id as the cause | It needs a balance below the amount, a payer that is not frozen, and an attempt with the logged fields that was neither refused nor shed |
+| WAL damage on every replica loses nothing | Only one node was damaged at a time | `DamageWalOfAllReplicas`, also during a burst |
+| No shard rewinds by itself | Only `status --wait` had to fail | No reply of such a shard may lie between the loss and the operator's command |
+| The refusal of `recover-shard`, the report's cursor, retained histories, `resume-shard`, `resend` | Not run | One step and one check each |
+
+The earlier faults, their order for a seed, and all timeouts are unchanged. New faults follow the shuffled ones.
+
+| Question | Options | Choice |
+|---|---|---|
+| How to overload a shard | Pin its node to a core; pause its majority; stop and continue its leader | The last, at 400 ms stopped and 20 ms running. It depends least on the machine's speed, and the leader stays. The other two were not tried for this. It shed 23% to 80% of 393,216 transfers, on 2 cores and on 32. |
+| Where to flip a bit of the WAL | At random; inside a known transfer's id; inside an entry, by the documented layout | The last. A random bit seldom hits one shard on all three replicas. I searched the WAL for the ids of three transfers, whole and by halves in both byte orders, and found none. |
+| How to know that a confirmed transfer was lost, although clients resend it | | The ledger lacks it, or accepted its id again without `replayed` |
+| Where the resend runs | As a fifth record of `rewinds`; as a scenario | A scenario. As a fifth record it added 106 s to `archived-rewinds`, the longest test. |
+
+### What these runs found
+
+All ran on one 32-core machine in the dev profile, with a load average of 40 to 135 from other work.
+
+| Run | Result |
+|---|---|
+| `nodes`, before the WAL was repaired by entry | Failed as it should: after two flipped bits on each of three nodes, no shard had a leader for 120 s. It passed once the repair was in. |
+| The resend, with and without an archive | **Failed both times.** `bursa resend --max-fee F` withheld a transfer whose payer had the amount but not amount + F, although no fee was due, and all that it funded. Repeating the command did not help. |
+| The same | Under congestion the command exited with 3 after about 400 transfers, so it needed 8 and 12 runs. |
+| A second restore from one store | Refused, since the store had backups of two clusters. The check was wrong, and now deletes the store after a restore. |
+| `bursts` on 3, 4 and 5 nodes, seeds 2, 0 and 3, six rounds in all | Passed, with 5,492,214 operations. 1,050,182 ids were shed in every attempt, and none landed. |
+| `rewinds` on 4, 5 and 6 nodes, seeds 0, 5 and 6 | Passed, with 710,890 operations |
+| The resend, once both faults were fixed (`cd33f2b`), with the same check | Passed three times, once with an archive. No run exited with 3. |
+| All of `local`, seed 1, at `cd33f2b` | Passed, with 5,062,419 operations and 45 faults, in 698 s |
+| All of `local`, seed 2, at `6e68613` | Passed, with 4,939,786 operations and 45 faults |
+| `cargo test --test promises` on two cores, at `fdde9f8` | Passed in 226 s. It took 161 s at `77fe349`, under another load. |
+
+The run at `6e68613`, by scenario, on one busy 32-core machine:
+
+| Scenario | Operations | Faults | Time |
+|---|---|---|---|
+| `nodes` | 235,562 | 22 | 134 s |
+| `bursts` | 847,304 | 7 | 54 s |
+| `history` | 537,782 | 5 | 76 s |
+| `rewinds` | 250,878 | 5 | 126 s |
+| `archived-rewinds` | 1,767,899 | 4 | 175 s |
+| `resend` | 72,692 | 1 | 21 s |
+| `archived-resend` | 1,227,669 | 1 | 84 s |
+
+## The wallet operations
+
+Holds, refunds, splits, references, closures, the feed, past times and exports each brought promises that no black-box run checked.
+The checks were written from the API's page and the replies of a running node.
+
+| Question | Options | Choice |
+|---|---|---|
+| Whose accounts the wallet clients use | Their own, outside the record, as payroll does; those of the payers | The payers'. Holds then compete with transfers for the accounts near zero and meet frozen payers, and captures and legs get P1 to P5 and linearizability from the existing checks. The price is a leg index in every event's key. |
+| How to check a hold's state | A model of its own; a condition on the log's position | The last. `held` is true between two events and an ending after one, so the existing search applies. |
+| Which times to read | The checker's clock; those of the account's own lines | The last, 1 ms either side. The bounds then fall on events, and clocks of other machines do not matter. |
+| How to get every required case on a slow machine | More clients; a scripted prelude; a longer load | The load continues until the clients have produced each case. A prelude would count cases that met no load. |
+| Whether CI runs the wallet through recoveries | In `rewinds`; in a scenario of its own | A scenario that CI does not run. CI gets no longer, and the exceptions below had too few runs to rule out a false alarm. |
+
+At a load average of 250, `history` met no congestion: the flooder's nine batches of 250 each took longer than the shard needed to
+credit them. A longer load would not have helped, so half of the floods are now one batch of 2,048.
+
+### What these runs found
+
+No run found lost or doubled money. Each alarm was traced to its cause:
+
+| Alarm | Cause |
+|---|---|
+| `id_conflict` for a hold came before the position that it needed | The check was wrong. It took the capture's debit for the id's first use, which is the creation. |
+| After a recovery, a resent split was accepted without `replayed` although it had debits | Documented: the resend pays the missing legs. The absence now applies to the last debit. |
+| After a recovery, a debit had no hold | Documented: the creation was lost and the capture restored. Its resend is `replayed`. A void of it answered `id_conflict` and not `hold_captured`. That was fixed, and is now checked. |
+| A hold expired 4 to 6 blocks late | No hold expires until the shard's recovery ends, and the shard serves nobody meanwhile. The API's page had no such exception, which was reported. The two blocks now count from the `recovered` event. |
+| After a recovery, two payments seemed to be accepted after a reply had shown them | The check was wrong. It took an `id_conflict` for proof of a split's last leg, which a later resend paid. |
+| A confirmed transfer was in no retained history | The check was wrong, and had been before the wallet. The call began before the loss, waited through the recovery, and replayed an acceptance of the new history. Such a reply no longer counts as a lost confirmation. |
+
+Two exceptions come from the documentation and not from an alarm: a restored capture has the recovery's time, and a split that lacks legs
+can reject a refund that its complete form would allow.
+
+All eight scenarios then passed side by side with seed 1 at `1d96e40` (5,234,063 operations, 49 faults), and with seed 2 at `981ffc7`
+(5,278,512 operations, 49 faults).
+
+Use through HTTP and the command line found what the load does not try:
+
+| Steps | Finding |
+|---|---|
+| A closure's target begins to close, and the request is repeated with another | `swept` was the total over both targets, and was reported as paid to the second |
+| A statement's cursor is sent with another period | It was accepted, and the page had a balance from outside that period |
+| A capture for a frozen payer | The command advised repeating it, which cannot help |
+| `transfer --leg issuer=1` with an admin token | It burned the money, although HTTP refuses a system account |
+
 ## Mistakes
 
 - I guessed that mint and burn were operations of their own. They are transfers with the issuer, so

@@ -19,3 +19,57 @@ merges effects in an order that it chooses.
 Limits that replicas share, such as the number of reads in flight, became counted permits in the context.
 
 The client and the server's admission were not split.
+
+## The second split
+
+The first split left one type that every feature added methods to. Each of its files was an `impl ShardExecutor`,
+so a file's name said what it did, but nothing limited what it could change, and none of it could be tested without
+a whole node.
+
+| `ShardExecutor` | Before | After |
+|---|---|---|
+| Fields | 26 | 15 |
+| Methods | 235 | 140 |
+| Files | 28 | 14 |
+| Lines | 5,385 | 2,701 |
+
+| Part | Takes | Gives |
+|---|---|---|
+| `HistoryMaintainer` | A `ReplicaView`: the state machine, the term, and whether the replica leads | `MaintenanceAction`s and file jobs |
+| `ShardPipeline` | A `PipelineContext`: the state machine, and Raft for proposals | Responses, messages and jobs in the `ReplicaOutput` |
+| `ConsensusReplica` | The id index's state, and whether a snapshot is installed | Records and messages in the `ReplicaOutput` |
+
+The maintainer has its own action type, because two of its actions need the executor: a proposal and a checkpoint.
+The other two parts are on the commit path, and write to the replica's output directly, since a second list would
+move every response twice.
+
+### How it was checked
+
+`bursa simulate --seed N --json` prints a digest of the history and every counter. Seeds 1 to 300 had to give the
+same report before and after each step. At the first step, 106 of them evicted segments, 36 repaired pages, 2 repaired
+objects and 164 merged the id index.
+
+One attempt failed that check, on seeds 53, 123 and 185. It called `update_leadership` after every tick and every
+poll of an early campaign, on the guess that the call is idempotent. It is not: `enter_term_without_vote` changes the
+term without one, so an extra call can start the election's grace period earlier, and draw its jitter earlier. Now
+`tick_raft` and `poll_early_campaign` return whether the call is due. Seeds 1 to 50 would have missed this.
+
+### What was not done
+
+- **The maintainer is a module and not a crate.** It needs the node's context, permits, bulk budget and
+  `Checkpoint`, which would all have had to move to a crate below both.
+- **The parts call each other through the executor, on one thread at a time.** A large entry still holds the whole
+  executor, heartbeats included. Separate threads would change the order of effects, so the check above could not
+  cover that step.
+- **Snapshots, rejoining, disposal and divergence stay in the executor.** Each needs Raft, the state machine and the
+  files together, and they use `ConsensusReplica`'s `raft` and `state` as public fields.
+- **The two fair queues stay,** and the replica's is now `LookupQueue`. They shared only a name: `budget::FairQueue`
+  pops whole items, while this one serves part of a request, removes requests, and finds the one to displace.
+  `budget` also depends on tokio, which the core must not.
+- **`logging.rs` stays.** The guard of `tracing-appender` prints to standard output if its queue is full at exit, which
+  blocks when both streams are one unread pipe.
+- **`http_connector.rs` stays.** It parses with `httparse` and `http` already. An HTTP client would replace about 35
+  lines, and the rest is discovery and the check of a node's certificate before the token is sent.
+- **The ledger does not use `Record::get_postings`.** The leader changes a balance through the index that its check
+  of funds has found, and applying checks an invariant and updates the digest per balance. A loop over postings would
+  repeat the lookup or lose the checks. This was judged from the code, and not measured.

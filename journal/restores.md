@@ -40,11 +40,16 @@ it needs a directory sync per append.
   again. A second restore, of WAL files only, brought back valid appends at the same positions, and
   with them erased the records that said the replica was suspect. 1 of 30,000 seeds found it.
   Markers now hold a fingerprint of the live appends.
+- **That a copied `wal-bounds` always contradicts a marker.** After one restore, a second brought in only the bounds of the
+  longer, abandoned log. The markers matched the start of that log, its end passed for a gap, and its summary replaced the records
+  that said the replica was lost. The node voted, and every shard diverged. Bounds in another inode are now evidence, unless the log has no gap and
+  ends in a file that a marker covers. Without that exception, hard links could no longer stand in for a disk image in tests.
 - **That an old snapshot always shows as a gap in the log.** It does only if an entry follows. The
   WAL's commit index must now be within the snapshot and its entries.
 - **That a comparison of logs clears any number of restored replicas.** If two were restored, a
-  commit may be in no log. They now nominate the best log, and its replica starts a new epoch. The
-  nomination needs a majority because an intact replica may have the best log, and its log can still
+  commit may be in no log. They then nominated the best log, whose replica started a new epoch; that forked a ledger, and
+  now [takes an operator](operator-recovery.md). The
+  nomination needed a majority because an intact replica may have the best log, and its log can still
   grow while the others look at it.
 
 ## A stale watermark
@@ -68,6 +73,36 @@ differs between histories. That costs one round trip per election and no stored 
 
 A table of term starts in the replicated state would have avoided the reads, but it is bounded, and
 needs a random value per term as well.
+
+## A leader that wins its term again
+
+The follower trusted its check of a leader and term until 0.7 s of silence. A rolled-back leader can win that term again sooner. The
+follower then mixed two logs of one term, and stopped on a digest mismatch, where the shard should have stopped as `diverged`. A closed
+connection or a watermark query now discards the check. The query is needed because a power loss closes no connection. The probe also
+gained the follower's last entry, which can be committed without its knowledge, if that entry was of the leader's term.
+
+A review doubted that last condition, and scripts confirmed two gaps:
+
+| Before the follower returns | Outcome | Fix |
+|---|---|---|
+| A later term begins | Raft kept the follower's entry of the repeated term, and the replica stopped on a digest mismatch | The probe lists every unapplied entry. The last alone is not enough, since Raft may replace it and keep an earlier one. |
+| The leader trims that index | A snapshot replaced the entry, and the loss went unnoticed | An entry of the same term as the leader's log base, and not after it, is committed. The leader says so, the follower applies it, and the next probe compares its last event. |
+
+Keeping the checksum of the log's base was rejected: it covers one index, and not a restart. A trimmed entry of an earlier term than
+the base still cannot be told from one that never committed.
+
+## A heartbeat that commits the wrong entry
+
+Raft's heartbeat carries a commit index without a term, since the leader knows what the follower has acknowledged. A restored copy
+can end in older, uncommitted entries at those indexes, and the replica applied one. The check for missing entries only compared the
+length of the log. A heartbeat now carries the term of the entry that it commits, and another term there is evidence of lost entries.
+If that entry has left the leader's log, the heartbeat commits nothing. The test restores an isolated leader 0 to 120 ms after it reconnects.
+
+## A copy that starts late
+
+Copies of a first state start after 3 s, and a suspect replica asked for a new id after the same 3 s. A copy that started 250 ms late
+so asked the new leader for admission in the tick in which it resumed, and the leader added a learner and removed it 4 s later. The request now
+waits one more second. Asking only while a voter has not answered was rejected, since a stale answer would then block the rejoin.
 
 ## A disk with no free byte
 

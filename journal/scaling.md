@@ -3,7 +3,7 @@
 ## Problem
 
 The goals were 1,500,000 transfers/s of payday on 64 one-core machines, and `scale.toml` on 1,000 at
-30,000,000/s and at least 70% of the 64-machine rate per machine. docs/scaling.md has the results.
+30,000,000/s and at least 70% of the 64-machine rate per machine. past-measurements.md has the results.
 The first round passed the absolute rate (43,500,000/s), but missed payday on 64 machines and did not
 demonstrate the 70%. The second, at the end of this file, passed both on up to 256 machines.
 

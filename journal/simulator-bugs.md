@@ -106,3 +106,16 @@ membership change, so `replica/src/protocol_tests.rs` plays the peers of one nod
 With source-based coverage, 4,000 seeds ran 96.5% of the lines of `replica`, `ledger` and
 `storage`. The rest was mostly input validation and the alternative congestion policies, but also
 the pacing under CPU load and on large clusters, for which a fault and a cluster size were added.
+
+## Directed searches for planted bugs
+
+A search for a planted bug stopped at its first detection, so nobody knew its rate. A rare one had 1,000 seeds, and failed after a change
+elsewhere. Counting showed two causes. A new check had stopped recognizing a recovery that opens at once, which was that very bug. And some
+searches were close to a coin flip: a reply before fsync was found by 5 of 200 seeds.
+
+More seeds would cost CI time, and accepting more promises would weaken the tests. A run can instead be directed to one fault and one
+shard count, and a data loss scenario then skips the earlier phases. All searches now have 200 seeds, and the rarest is found by 16.
+
+Directing alone was often not enough, because another check fired first. With two shards, 98 of 100 forks by restored files showed as a
+halted pair, and none as a lost commit; with one shard, 198 of 200 do. The late sync showed as a lost vote in 187 of 200 runs, until a map
+update ended that check.

@@ -125,7 +125,7 @@ second without any response, not after a fixed time: a busy caller would otherwi
 
 With 1,024 mock nodes the caller opens 32 connections. In the runs with 196 processes, `status` went
 from 0.68-1.76 s to 0.83-0.96 s for the first call and 0.27-0.34 s once the delegates were connected,
-and the audit from 1.07-1.75 s to 0.81-1.02 s. docs/scaling.md has the figures for 256 machines.
+and the audit from 1.07-1.75 s to 0.81-1.02 s. past-measurements.md has the figures for 256 machines.
 
 ## What remains
 

@@ -7,7 +7,7 @@ use bursa_fuzz::history::create_record;
 use bursa_fuzz::{Edit, apply_edits};
 
 libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
-    let (mut history, store) = create_archived_history();
+    let (history, store) = create_archived_history();
     store.edit_objects(|objects| {
         // The node, or one of the first two segments.
         let object = objects
@@ -22,7 +22,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
     let view = history.get_view().with_archive(archive.clone());
     let ids = (0..EVENT_COUNT).map(|index| create_record(index).id).collect();
     assert_only_damage(view.get_events(0, 1000));
-    assert_only_damage(view.get_account_events(0, 3, 1000));
+    assert_only_damage(view.get_account_events(0, 3..u64::MAX, 1000));
     assert_only_damage(history.plan_lookup(1, ids).with_archive(archive).run());
     assert_only_damage(view.verify_archived(0));
 });

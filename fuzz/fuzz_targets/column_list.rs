@@ -24,7 +24,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
         let (amount, fee, sequence) = (index % 5, index % 2, index);
         transfers.push(Transfer { id, from, to, amount, max_fee: fee });
         let record = Record { kind: RecordKind::Debit, id, from, to, amount, fee, sequence };
-        events.push(Event { index, stamp: Stamp::default(), record });
+        events.push(Event { index, stamp: Stamp::default(), record, details: Default::default() });
         let result = match index % 3 {
             0 => TransferResult::Unknown { reason: UnknownReason::NoLeader },
             _ => TransferResult::Saved { fee, sequence, replayed: false },

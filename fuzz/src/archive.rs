@@ -23,7 +23,8 @@ pub fn create_archived_history() -> (History, MemoryObjectStore) {
         history.append(Stamp { height: index / 7, unix_ms: index }, &create_record(index).into());
     }
     write_segments(&mut history);
-    while let Some(update) = history.get_view().with_archive(archive.clone()).upload_next().unwrap()
+    while let Some(update) =
+        history.get_view().with_archive(archive.clone()).upload_next(u64::MAX).unwrap()
     {
         history.apply_manifest_update(&update);
     }

@@ -37,7 +37,7 @@ pub fn check_operations(history: &mut History) {
     let view = history.get_view();
     let errors = [
         view.get_events(0, 1000).err(),
-        view.get_account_events(1, 3, 1000).err(),
+        view.get_account_events(1, 3..u64::MAX, 1000).err(),
         history.plan_lookup(1, ids.clone()).run().err(),
         run_id_index_jobs(history).err(),
         history.plan_lookup(1, ids).run().err(),

@@ -42,13 +42,13 @@ impl IdIndex for Records {
         &mut self,
         transfers: &[Transfer],
         _first_event: u64,
-        found: &mut Vec<(usize, Record)>,
+        found: &mut Vec<(usize, bursa_protocol::DetailedRecord)>,
     ) {
         for (index, transfer) in transfers.iter().enumerate() {
             let record = self.0.iter().find(|record| {
                 record.kind.settles_id() && (record.from, record.id) == (transfer.from, transfer.id)
             });
-            found.extend(record.map(|record| (index, *record)));
+            found.extend(record.map(|record| (index, (*record).into())));
         }
     }
 }
@@ -69,12 +69,12 @@ impl Shard {
 
     pub fn submit(&mut self, operation: LedgerOperation) {
         self.request_count += 1;
-        self.leader.submit(self.request_count, operation, self.now, &mut Output::default());
+        self.leader.submit(self.request_count, operation, &mut Output::default());
     }
 
     pub fn receive(&mut self, peer: ShardId, message: PairMessage) {
         let mut output = Output::default();
-        self.leader.receive(&self.ledger, peer, message, self.now, &mut output);
+        self.leader.receive(&self.ledger, peer, message, &mut output);
         self.take_output(output);
     }
 
@@ -83,7 +83,9 @@ impl Shard {
         while let Some(read) = output.stream_reads.pop() {
             let records = &self.records.0;
             let Ok(page) = read.run(records.len() as u64, |indexes| {
-                Ok::<_, Infallible>(records[indexes.start as usize..indexes.end as usize].to_vec())
+                Ok::<_, Infallible>(
+                    records[indexes.start as usize..indexes.end as usize].iter().copied().collect(),
+                )
             });
             self.leader.complete_stream_read(&self.ledger, &read, Some(page), &mut output);
         }
@@ -91,7 +93,7 @@ impl Shard {
     }
 
     fn recover(&mut self) {
-        self.ledger.mark_recovered();
+        self.ledger.mark_recovered(None);
         self.leader = Leader::new(&self.ledger, LeaderOptions::default(), 2, self.now);
     }
 
@@ -103,7 +105,7 @@ impl Shard {
         self.ledger.apply(&entry, &mut |_, applied| records.extend(applied.iter())).unwrap();
         self.records.0.append(&mut records);
         let mut output = Output::default();
-        self.leader.complete_entry(&self.ledger, self.now, &mut output);
+        self.leader.complete_entry(&self.ledger, &mut output);
         self.take_output(output);
         (entry, std::mem::take(&mut self.messages))
     }
@@ -113,14 +115,18 @@ impl Shard {
 fn create_payroll_operation(payer: u64, round: u64) -> LedgerOperation {
     let (batch_name, digest) = ((round / 4).to_string(), [(round / 4) as u8; 32]);
     let action = match round % 4 {
-        0 => PayrollAction::Open(PayrollOpening {
-            normalized_name: batch_name.clone(),
-            content: PayrollContent { row_count: 2, total: 2, digest },
-            paid: PayrollPayments::default(),
-            has_pending_rows: true,
-            allows_similar_name: false,
-            allows_same_content: false,
-        }),
+        0 => PayrollAction::Open {
+            opening: PayrollOpening {
+                normalized_name: batch_name.clone(),
+                content: PayrollContent { row_count: 2, total: 2, digest },
+                paid: PayrollPayments::default(),
+                has_pending_rows: true,
+                allows_similar_name: false,
+                allows_same_content: true,
+            },
+            chunk_count: 0,
+            compared_revision: 0,
+        },
         1 => {
             let id = |to| TransferId::from_u64_pair(round << 16 | 0x8000, to);
             let create_row = |to| Transfer { id: id(to), from: payer, to, amount: 1, max_fee: 9 };

@@ -1,5 +1,6 @@
 """A cluster of `bursa node` processes on loopback."""
 
+import atexit
 import os
 import random
 import signal
@@ -16,9 +17,12 @@ import httpx
 from bursa import Client
 
 WAIT_TIMEOUT_SECONDS = 60
-# Below the ephemeral range, so that no outgoing connection takes a port before a node binds it.
-PORT_RANGE = range(10_000, 30_000)
 PORTS_PER_NODE = 2
+# Below the ephemeral range, so that no outgoing connection takes a port before a node binds it.
+BASE_PORTS = range(10_000, 30_000, PORTS_PER_NODE)
+
+port_reservations = ExitStack()
+atexit.register(port_reservations.close)
 
 
 class LocalCluster:
@@ -45,6 +49,11 @@ class LocalCluster:
 
     def resume_node(self, node: int) -> None:
         self.processes[node].send_signal(signal.SIGCONT)
+
+    def run_command(self, arguments: str) -> subprocess.CompletedProcess[str]:
+        """Run a client command of `bursa`. `arguments` is split at white space."""
+        command = [get_binary(), *arguments.split(), "--config", str(self.config_path)]
+        return subprocess.run(command, capture_output=True, text=True, check=False)
 
     def get_path(self, path: str, node: int = 0) -> httpx.Response:
         """Send a GET request to a cluster that serves plain HTTP."""
@@ -77,12 +86,19 @@ def get_binary() -> str:
 
 
 def find_free_ports(count: int) -> int:
-    """Return the first of `count` consecutive free ports."""
+    """Return the first of `count` consecutive free ports, and reserve them until exit.
+
+    As in the server's `find_free_base_port`, the reservation is a UDP socket. It keeps concurrent
+    tests from taking the TCP ports of a node that is stopped.
+    """
     while True:
-        first = random.choice(PORT_RANGE)
-        with suppress(OSError), ExitStack() as listeners:
+        first = random.choice(BASE_PORTS)
+        with suppress(OSError), ExitStack() as reservations:
             for port in range(first, first + count):
-                listeners.enter_context(socket.create_server(("127.0.0.1", port)))
+                reservation = reservations.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+                reservation.bind(("127.0.0.1", port))
+                socket.create_server(("127.0.0.1", port)).close()
+            port_reservations.push(reservations.pop_all())
             return first
 
 

@@ -25,8 +25,11 @@ def filter_failure(
     length = re.match(r"external_id\S*: has (\d+) bytes", detail)
     return not (
         (length and int(length[1]) > EXTERNAL_ID_BYTES_MAX)
+        or re.search(r"reference: .* but this one has \d+$", detail)
         # JSON Schema counts 12.0 as an integer, but its sender may mean major units.
         or re.search(r"invalid type: floating point `\d+\.0`", detail)
         or detail.startswith("cursor: the cursor is not a next_cursor")
+        or re.match(r"as_of: \S+ is in the future|to: the period ends", detail)
+        or re.fullmatch(r"sweep_to: .* account \d+ itself", detail)
         or re.fullmatch("name: .*a token named .* already exists", detail)
     )

@@ -43,6 +43,20 @@ def test_empty_tls_cluster_works_from_mint_to_audit(data_directory: Path) -> Non
         assert (audit.ok, audit.supply) == (True, minted - 250)
 
 
+def test_closed_account_is_swept_and_refused(client: Client) -> None:
+    assert client.get_closure(0) is None
+    assert client.close_account(0, 1, wait="closing").status == "closing"
+    wait_until(lambda: client.close_account(0, 1).status == "closed")
+    closure = client.get_closure(0)
+    assert closure is not None
+    assert (closure.swept, closure.pending_shards) == (INITIAL_BALANCE, [])
+    assert get_balance(client, 1) == 2 * INITIAL_BALANCE
+    assert client.send_transfer(Transfer(2, 0, 5)).reason == "account_closed"
+    with pytest.raises(ApiError) as error:
+        client.close_account(2, 0)
+    assert (error.value.status, error.value.field) == (409, "sweep_to")
+
+
 def test_transfer_is_found_traced_and_cancelled(client: Client) -> None:
     transfer = Transfer(0, 1, 5)
     assert client.get_transfer(0, transfer.id) is None
@@ -177,3 +191,15 @@ def test_the_certificate_of_a_removed_node_is_refused(data_directory: Path) -> N
             pytest.raises(UnavailableError, match="removed node 0"),
         ):
             client.get_account(0)
+
+
+def test_statement_is_read_newest_first(client: Client) -> None:
+    client.send_transfers([Transfer(1, 2, amount) for amount in range(1, 401)], wait="credited")
+    expected = list(client.iterate_statement(2))[::-1]
+    assert len(expected) == 400
+    assert list(client.iterate_statement(2, order="desc")) == expected
+    page = client.get_statement(2, limit=3, order="desc")
+    assert (page.lines, page.closing_balance) == (expected[:3], get_balance(client, 2))
+    assert list(client.iterate_statement(2, cursor=page.next_cursor, order="desc")) == expected[3:]
+    with pytest.raises(ApiError, match="cursor"):
+        client.get_statement(2, cursor=page.next_cursor)

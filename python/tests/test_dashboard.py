@@ -1,6 +1,7 @@
 """The dashboard in headless Chromium."""
 
 import re
+import shutil
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ from typing import Any
 
 import httpx
 import pytest
+from dashboard_page import assert_page_fits_320_pixels, open_dashboard
 from local_cluster import LocalCluster, run_cluster, wait_until
 from playwright.sync_api import Locator, Page, Route, expect
 
@@ -17,11 +19,6 @@ from bursa import Client, Transfer, create_transfer_id
 
 GREEN = "rgb(61, 219, 176)"
 SMALL_QUOTA_OPTIONS = "--shards 4 --accounts 100 --initial-balance 1000000000 --receipt-quota 64"
-
-
-def open_dashboard(page: Page, cluster: LocalCluster) -> None:
-    page.goto(f"{cluster.endpoints[0]}/#token={cluster.token}")
-    expect(page.get_by_role("status")).to_have_text("All shards serving")
 
 
 def get_green_texts(page: Page) -> list[str]:
@@ -37,15 +34,6 @@ def get_green_texts(page: Page) -> list[str]:
 def get_shard_cells(page: Page, shard: int) -> Locator:
     """The shard, its state, leader, credit rate, peak backlog and fee."""
     return page.locator(f"#shards tr:has(> td:first-child:text-is('{shard}')) > td")
-
-
-def assert_page_fits_320_pixels(page: Page) -> None:
-    page.set_viewport_size({"width": 320, "height": 640})
-    assert page.evaluate("document.documentElement.scrollWidth") <= 320
-    overflowing_count = page.locator(".panel").evaluate_all(
-        "(panels) => panels.filter((panel) => panel.scrollWidth > panel.clientWidth).length"
-    )
-    assert overflowing_count == 0
 
 
 def wait_for_polls(page: Page, count: int) -> list[dict[str, Any]]:
@@ -141,6 +129,40 @@ def test_limited_tokens_are_told_why_they_get_no_status(
     cluster.kill_node(2)
     expect(page.get_by_role("status")).to_contain_text("Payments are stopped here")
     assert get_green_texts(page) == []
+    expect(page.locator("#problems")).to_contain_text("enter a metrics or admin token")
+    expect(page.locator("#problems")).to_contain_text("could not reach node 1 and node 2")
+    expect(page.get_by_role("link")).to_have_count(0)
+
+
+def test_title_of_a_hidden_tab_shows_only_real_problems(page: Page, cluster: LocalCluster) -> None:
+    def set_hidden(is_hidden: bool) -> None:
+        """Headless Chromium shows every tab."""
+        page.evaluate(
+            """(value) => {
+                Object.defineProperty(document, "hidden", { value, configurable: true });
+                document.dispatchEvent(new Event("visibilitychange"));
+            }""",
+            is_hidden,
+        )
+
+    open_dashboard(page, cluster)
+    page.evaluate(
+        """() => {
+            window.titles = new Set();
+            const observer = new MutationObserver(() => titles.add(document.title));
+            observer.observe(document.querySelector("title"), { childList: true });
+        }"""
+    )
+    set_hidden(True)
+    page.wait_for_timeout(8000)
+    set_hidden(False)
+    wait_for_polls(page, 2)
+    assert page.evaluate("[...titles]") == ["Bursa"]
+
+    set_hidden(True)
+    wait_for_polls(page, 1)
+    cluster.kill_node(2)
+    expect(page).to_have_title(re.compile("Node 2: down"))
 
 
 def test_frozen_or_dead_node_shows_age_and_other_nodes(page: Page, cluster: LocalCluster) -> None:
@@ -242,11 +264,26 @@ def test_full_disks_stop_payments(page: Page, cluster: LocalCluster) -> None:
         settings = path.read_text().split("[tuning]")[0]
         path.write_text(f"{settings}\n[tuning]\ndisk_reserve_mib = {2**24}\n")
         cluster.start_node(node)
-    expect(page.get_by_role("status")).to_have_text(
-        "Payments are stopped · 3 nodes: disk full · Degraded"
-    )
-    expect(get_shard_cells(page, 0).nth(1)).to_have_text("disk full, degraded")
+    expect(page.get_by_role("status")).to_have_text("Payments are stopped · 3 nodes: disk full")
+    expect(get_shard_cells(page, 0).nth(1)).to_have_text("disk full")
     expect(page.locator("#problems")).to_contain_text("Disk full: node 0")
+
+
+def test_moved_replicas_name_their_command(page: Page, cluster: LocalCluster) -> None:
+    open_dashboard(page, cluster)
+    for node in range(3):
+        cluster.kill_node(node)
+    for node in range(3):
+        state = cluster.directory / f"node-{node}" / "state"
+        shutil.copytree(state.rename(state.with_name("original")), state)
+        cluster.start_node(node)
+    expect(page.locator("#problems")).to_contain_text("Copied files: every shard.")
+    expect(page.locator("#problems")).to_contain_text("bursa cluster resume-shard --all")
+    assert cluster.run_command("cluster resume-shard --all").returncode == 0
+    expect(page.get_by_role("status")).to_have_text("All shards serving")
+
+    edit_statuses(page, lambda status: status["nodes"][1].update(retained_history_count=1))
+    expect(page.locator("#problems")).to_contain_text("Retained histories: node 1.")
 
 
 def test_halted_pair_and_audit_mismatch_are_critical(page: Page, cluster: LocalCluster) -> None:
@@ -285,6 +322,8 @@ def test_stopped_shard_is_named(
     ("fields", "label", "severity"),
     [
         ({"serving": False}, "Leader starting", "warning"),
+        ({"nodes_without_id_index": [2]}, "Id index incomplete", "warning"),
+        ({"receipts_overdue": True}, "Receipts overdue", "warning"),
         ({"replica_mismatch": True}, "Replica mismatch", "critical"),
     ],
 )
@@ -329,6 +368,23 @@ def test_damage_and_archive_errors_are_named(page: Page, cluster: LocalCluster) 
     expect(page.locator("#problems li")).to_contain_text(problems)
 
 
+@pytest.mark.parametrize(
+    ("zones", "label", "problem"),
+    [
+        (["east", "west"], "No redundancy", "survives no node's failure"),
+        (["east", "east", "<west>"], "No zone redundancy", "Losing east stops 4 shards."),
+    ],
+)
+def test_missing_redundancy_is_named(
+    page: Page, data_directory: Path, zones: list[str], label: str, problem: str
+) -> None:
+    hosts = ",".join(f"127.0.0.1/{zone}" for zone in zones)
+    with run_cluster(data_directory, f"--shards 4 --hosts {hosts}", len(zones)) as cluster:
+        page.goto(f"{cluster.endpoints[0]}/#token={cluster.token}")
+        expect(page.get_by_role("status")).to_have_text(label)
+        expect(page.locator("#problems")).to_contain_text(problem)
+
+
 def test_down_node_of_a_large_cluster_is_named(page: Page, data_directory: Path) -> None:
     with run_cluster(data_directory, "--shards 8", node_count=10) as cluster:
         open_dashboard(page, cluster)
@@ -337,40 +393,6 @@ def test_down_node_of_a_large_cluster_is_named(page: Page, data_directory: Path)
         expect(page.locator("#nodes b").first).to_have_text("node 9")
         page.get_by_label("Show all nodes").press("Space")
         expect(page.locator("#nodes .node")).to_have_count(10)
-
-
-def test_search_finds_accounts_and_transfers(
-    page: Page, cluster: LocalCluster, client: Client
-) -> None:
-    markup = "<img src=x> & b"
-    alice, seven, other = (account.id for account in client.create_accounts(["alice", "7", markup]))
-    mint_id, transfer = create_transfer_id(), Transfer(alice, other, 1250)
-    client.mint_money(mint_id, alice, 10_000, wait="credited")
-    client.send_transfer(transfer, wait="credited")
-    client.send_transfers([Transfer(1, 2, 1) for _ in range(25)], wait="credited")
-    open_dashboard(page, cluster)
-    results = page.locator("#results")
-
-    def assert_search(text: str, *expected_texts: str) -> None:
-        page.get_by_role("searchbox").fill(text)
-        page.keyboard.press("Enter")
-        for expected_text in expected_texts:
-            expect(results).to_contain_text(expected_text)
-
-    assert_search("7", "Account 7", f"Account {seven}")
-    assert_search(markup, f"External id{markup}", "Balance12.50")
-    assert_search("fees:3", "Account fees:3")
-    assert_search("nobody", "No account matches")
-    assert_search(str(transfer.id), "needs its payer")
-    assert_search(f"@alice {transfer.id}", "StageCredited", "Amount12.50")
-    assert_search(f"{transfer.id} 7", "No outcome for this payer")
-    assert_search("2", "The oldest 20 lines")
-    results.get_by_role("button", name="Show more").click()
-    expect(results.locator("tbody tr")).to_have_count(25)
-    assert_search("alice", "Balance87.50", "-12.50")
-    assert_page_fits_320_pixels(page)
-    results.get_by_role("button", name=str(mint_id)).click()
-    expect(results).to_contain_text("Payerissuer")
 
 
 def test_refresh_keeps_the_selection_and_updates_the_tooltip(

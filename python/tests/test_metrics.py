@@ -40,8 +40,10 @@ def test_metrics_follow_transfers_and_failures(cluster: LocalCluster, client: Cl
     wait_until(lambda: sum(get_values(cluster, "bursa_replica_is_leader")) == 4)
     wait_until(lambda: get_values(cluster, "bursa_cluster_mismatched_shards") == [0])
     assert min(get_values(cluster, "bursa_disk_free_bytes")) > 0
+    wait_until(lambda: get_values(cluster, "bursa_cluster_degraded") == [0])
 
     cluster.kill_node(0)
+    wait_until(lambda: get_values(cluster, "bursa_cluster_degraded") == [1])
     wait_until(lambda: get_values(cluster, "bursa_cluster_down_nodes") == [1])
     cluster.kill_node(1)
     wait_until(lambda: sum(get_values(cluster, "bursa_replica_is_leader")) == 0)

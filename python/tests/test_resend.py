@@ -1,16 +1,28 @@
 """The resend rules, against scripted answers."""
 
+import time
+from collections.abc import Iterator
+
 import pytest
 
-from bursa import Status, TransferResult, create_transfer_id
+from bursa import Client, Status, TransferResult, UnavailableError, create_transfer_id
 from bursa._resend import settle_transfers
-from bursa._transport import AttemptError
+from bursa._transport import AttemptError, AttemptSchedule, Transport
 
 NOT_SENT = AttemptError("connection refused", was_sent=False)
 RESPONSE_LOST = AttemptError("connection reset")
 
 # The statuses that an attempt returns, by the index of each transfer that it must contain.
 Attempt = dict[int, Status] | AttemptError
+
+
+class FixedSchedule(AttemptSchedule):
+    def __init__(self, attempt_count: int) -> None:
+        super().__init__(timeout=1.0)
+        self._attempt_count = attempt_count
+
+    def __iter__(self) -> Iterator[float]:
+        return iter([1.0] * self._attempt_count)
 
 
 @pytest.mark.parametrize(
@@ -36,12 +48,67 @@ def test_reported_statuses(attempts: list[Attempt], expected: list[Status]) -> N
         assert indexes == list(attempt)
         return [TransferResult(ids[index], status) for index, status in attempt.items()]
 
-    results = settle_transfers(ids, [1.0] * len(attempts), send_attempt)
+    results = settle_transfers(ids, FixedSchedule(len(attempts)), send_attempt)
     assert [result.status for result in results] == expected
     assert [result.id for result in results] == ids
+
+
+@pytest.mark.parametrize(
+    ("reasons", "expected_reason"),
+    [
+        (["overloaded", "overloaded"], "overloaded"),
+        (["overloaded", "congested"], "congested"),
+        (["timeout", "overloaded"], "timeout"),
+        (["overloaded", "no_leader", "congested"], "timeout"),
+    ],
+)
+def test_overloaded_is_reported_only_if_every_attempt_was_shed(
+    reasons: list[str], expected_reason: str
+) -> None:
+    id = create_transfer_id()
+    remaining = iter(reasons)
+
+    def send_attempt(_indexes: list[int], _seconds_left: float) -> list[TransferResult]:
+        reason = next(remaining)
+        return [TransferResult(id, "retry_later" if reason == "congested" else "unknown", reason)]
+
+    [result] = settle_transfers([id], FixedSchedule(len(reasons)), send_attempt)
+    assert result.reason == expected_reason
+
+
+def test_a_resend_waits_for_retry_after_ms() -> None:
+    id = create_transfer_id()
+    # The second hint is beyond the timeout, so it is returned to the caller.
+    hints_ms = iter([200, 120_000])
+    send_times = []
+
+    def send_attempt(_indexes: list[int], _seconds_left: float) -> list[TransferResult]:
+        send_times.append(time.monotonic())
+        return [TransferResult(id, "unknown", "overloaded", retry_after_ms=next(hints_ms))]
+
+    [result] = settle_transfers([id], AttemptSchedule(timeout=60), send_attempt)
+    assert send_times[1] - send_times[0] >= 0.2
+    assert (result.reason, result.retry_after_ms) == ("overloaded", 120_000)
 
 
 def test_ids_are_distinct_version_7_uuids() -> None:
     ids = {create_transfer_id() for _ in range(1000)}
     assert len(ids) == 1000
     assert {id.version for id in ids} == {7}
+
+
+def test_timeout_of_the_last_attempt_does_not_hide_the_cause(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    errors = iter([NOT_SENT, AttemptError("timed out")])
+
+    def fail_attempt(*_arguments: object) -> None:
+        raise next(errors)
+
+    monkeypatch.setattr(Transport, "schedule_attempts", lambda _: FixedSchedule(2))
+    monkeypatch.setattr(Transport, "send_once", fail_attempt)
+    with (
+        Client(["http://unused.invalid"], "token") as client,
+        pytest.raises(UnavailableError, match="connection refused; then timed out"),
+    ):
+        client.get_account(0)

@@ -39,11 +39,12 @@ export function signOut() {
   location.reload();
 }
 
-export async function fetchJson(path) {
+export async function fetchJson(path, abortSignal) {
   const token = sessionStorage.getItem(TOKEN_KEY);
   if (!token) throw new ApiError(401, "no token");
   const headers = { Authorization: `Bearer ${encodeURIComponent(token)}` };
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const signal = AbortSignal.any([AbortSignal.timeout(REQUEST_TIMEOUT_MS), abortSignal].filter(Boolean));
+  const response = await fetch(path, { headers, signal });
   const body = await response.json();
   if (!response.ok) throw new ApiError(response.status, body.detail);
   return body;

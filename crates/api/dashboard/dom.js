@@ -7,6 +7,12 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+export function createButton(label, handleClick) {
+  const button = createElement("button", "link", label);
+  button.addEventListener("click", handleClick);
+  return button;
+}
+
 export function createRow(...cells) {
   return createElement("tr", null, ...cells.map((cell) => createElement("td", null, cell)));
 }

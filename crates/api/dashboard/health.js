@@ -17,11 +17,18 @@ const SHARD_CONDITIONS = [
     advice: "Its replicas hold conflicting commits. Run bursa cluster recover-shard.",
   },
   {
+    name: "copied files",
+    severity: "critical",
+    stopsPayments: true,
+    isPresent: (shard) => shard.awaits_resume,
+    advice: "If you moved the replicas, run bursa cluster resume-shard --all. If they are old copies, stop them.",
+  },
+  {
     name: "no leader",
     severity: "critical",
     stopsPayments: true,
-    isPresent: (shard) => shard.health === "leaderless",
-    advice: "Bring back a majority of each shard's nodes.",
+    isPresent: (shard) => shard.health === "leaderless" && !shard.awaits_resume,
+    advice: "Bring back a majority of each shard's nodes. If their disks are gone, see bursa cluster recover-shard.",
   },
   {
     name: "rewound",
@@ -64,6 +71,27 @@ const SHARD_CONDITIONS = [
     severity: "warning",
     isPresent: (shard) => shard.health === "damaged",
     advice: "A history file or an archived object is not repaired yet. Erase no node until it is.",
+  },
+  {
+    name: "id index incomplete",
+    label: "Id index incomplete",
+    severity: "warning",
+    isPresent: (shard) => shard.nodes_without_id_index.length > 0,
+    advice: "A replica needs the archive or a repair to check random transfer ids. Erase no node until it can.",
+  },
+  {
+    name: "receipts overdue",
+    label: "Receipts overdue",
+    severity: "warning",
+    isPresent: (shard) => shard.receipts_overdue && shard.serving,
+    advice: "Their destination is down, cut off or halted. It is the bright column of the heat map.",
+  },
+  {
+    name: "overloaded",
+    label: "Overloaded",
+    severity: "warning",
+    isPresent: (shard) => shard.shedding,
+    advice: "The leader gets more transfers than it can save, and sheds some as overloaded, the heaviest payers' first.",
   },
   {
     name: "congested",
@@ -118,6 +146,8 @@ export function findProblems(cluster, status) {
     ...findNodeProblems(cluster, status),
     ...findShardProblems(status),
     ...findArchiveProblems(status),
+    ...findRetainedHistories(status),
+    ...findRedundancyProblems(status),
     ...findRefusals(status),
   ];
   return problems.toSorted((first, second) => SEVERITIES.indexOf(second.severity) - SEVERITIES.indexOf(first.severity));
@@ -166,6 +196,23 @@ function findArchiveProblems({ nodes }) {
   const names = formatList(failingNodes.map(({ index }) => `node ${index}`));
   const text = `Archive unavailable: ${names}. History stays on local disk. ${failingNodes[0].archive_error}`;
   return [{ label: "Archive unavailable", severity: "warning", text }];
+}
+
+function findRetainedHistories({ nodes }) {
+  const names = nodes.filter((node) => node.retained_history_count > 0).map(({ index }) => `node ${index}`);
+  if (names.length === 0) return [];
+  const text = `Retained histories: ${formatList(names)}. They may hold confirmed transfers that the ledger lacks. See bursa cluster retained list.`;
+  return [{ label: "Retained histories", severity: "warning", text }];
+}
+
+function findRedundancyProblems({ shards, critical_zones: zones }) {
+  if (shards.some((shard) => shard.health === "no_redundancy")) {
+    return [{ label: "No redundancy", severity: "warning", text: "With fewer than 3 nodes, the cluster survives no node's failure." }];
+  }
+  const losses = Object.entries(zones ?? {}).map(([zone, count]) => `losing ${zone} stops ${formatCount(count, "shard")}`);
+  if (losses.length === 0) return [];
+  const text = `${capitalizeText(formatList(losses))}. To survive the failure of a zone, the cluster needs working nodes in 3 zones.`;
+  return [{ label: "No zone redundancy", severity: "warning", text }];
 }
 
 /** Congestion has its own label, but a burst between two polls shows only in the refusals. */

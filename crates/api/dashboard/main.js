@@ -9,22 +9,26 @@ import { createSample, renderCharts, renderDashboard, renderStale } from "./view
 const POLL_INTERVAL_MS = 800;
 /** At a fixed interval, every poll would see the same moment of a block. */
 const POLL_JITTER_MS = 500;
+/** A hidden tab polls too, so that its title stays true. */
+const HIDDEN_POLL_INTERVAL_MS = 10_000;
 const AGE_INTERVAL_MS = 250;
 const HISTORY_MS = 180_000;
-/** A live node answers within the poll interval plus the 3 s that it waits for a silent peer. */
-const STALE_MS = 4500;
+/** A live node answers a poll within the 3 s that it waits for a silent peer. */
+const STALE_MS = 3700;
 
 let cluster;
 let status;
 let samples = [];
 let receivedMs;
+/** When the outstanding poll started. Browsers delay the timers of hidden tabs, so only this says that a node is slow. */
+let pollStartMs;
 /** Why the latest poll failed, if it did. */
 let failure;
 
 async function refreshDashboard() {
   const newStatus = await fetchJson("v1/status");
   if (cluster?.map_version !== newStatus.map_version) cluster = await fetchJson("v1/cluster");
-  [status, receivedMs, failure] = [newStatus, Date.now(), undefined];
+  [status, receivedMs, pollStartMs, failure] = [newStatus, Date.now(), undefined, undefined];
   // A cached status repeats its time, and a clock that jumped back makes later samples obsolete.
   const isKept = ({ timeMs }) => timeMs < status.unix_ms && timeMs >= status.unix_ms - HISTORY_MS;
   samples = [...samples.filter(isKept), createSample(status)];
@@ -37,14 +41,15 @@ function isTokenError({ status }) {
 
 /** A node that reaches no shard cannot know whether a token is revoked, so it refuses most. */
 function describeFailure(error) {
-  if (isTokenError(error)) return "Token required";
-  if (error.status == null) return "This node does not answer";
-  const isIsolated = error.message.includes("contact with no shard");
-  return `${isIsolated ? "Payments are stopped here" : "No status"}: ${error.message}`;
+  if (isTokenError(error)) return { label: "Token required" };
+  if (error.status == null) return { label: "This node does not answer" };
+  if (!error.message.includes("contact with no shard")) return { label: `No status: ${error.message}` };
+  const advice = "This node is in contact with no shard. To see its status, sign out and enter a metrics or admin token.";
+  return { label: "Payments are stopped here", advice };
 }
 
 function getStaleReason() {
-  return failure ?? (Date.now() - receivedMs > STALE_MS ? "No update from this node" : undefined);
+  return failure ?? (status && Date.now() - pollStartMs > STALE_MS ? { label: "No update from this node" } : undefined);
 }
 
 function renderPage() {
@@ -63,6 +68,15 @@ function renderAge() {
   if (reason && !wasStale) renderCharts(cluster, status, samples);
 }
 
+/** Resolves when the next poll is due, which is at once when the tab is shown again. */
+function waitForNextPoll() {
+  const delayMs = (document.hidden ? HIDDEN_POLL_INTERVAL_MS : POLL_INTERVAL_MS) + Math.random() * POLL_JITTER_MS;
+  return new Promise((resolve) => {
+    document.onvisibilitychange = () => document.hidden || resolve();
+    setTimeout(resolve, delayMs);
+  });
+}
+
 addEventListener("hashchange", storeFragmentToken);
 addEventListener("resize", renderPage);
 document.getElementById("sign-out").addEventListener("click", signOut);
@@ -72,9 +86,10 @@ storeFragmentToken();
 setInterval(renderAge, AGE_INTERVAL_MS);
 
 for (;;) {
-  const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS + Math.random() * POLL_JITTER_MS));
+  const interval = waitForNextPoll();
   try {
-    if (!document.hidden) await refreshDashboard();
+    pollStartMs = Date.now();
+    await refreshDashboard();
   } catch (error) {
     failure = describeFailure(error);
     renderAge();

@@ -2,7 +2,7 @@
 
 import { HEAT_COLORS, drawHeatMap, drawShardBars, drawTimeSeries } from "./charts.js";
 import { createElement, createRow, setContent } from "./dom.js";
-import { formatBytes, formatCompact, formatCount, formatDuration, formatInteger, formatMoney } from "./format.js";
+import { formatBytes, formatCompact, formatCount, formatDuration, formatInteger, formatList, formatMoney } from "./format.js";
 import { SEVERITIES, findProblems, getHealthName, getNodeAddress, getNodeSeverity, getShardConditions, isAuditCurrent } from "./health.js";
 
 const NODE_CARD_COUNT = 9;
@@ -13,6 +13,7 @@ const CHART_SPAN_MS_MIN = 20_000;
 const THROUGHPUT_SERIES = [
   { key: "credited", label: "credited", color: "info", isFilled: true },
   { key: "refused", label: "refused", color: "critical" },
+  { key: "shed", label: "shed", color: "warning" },
 ];
 const LATENCY_SERIES = [
   { key: "p99", label: "p99", color: "accent", isFilled: true },
@@ -31,7 +32,7 @@ function getClientLatency({ save_latency_ms: save, credit_latency_ms: credit }) 
 /** Returns the part of `status` that the time series keep. */
 export function createSample(status) {
   const { p50, p99 } = getClientLatency(status) ?? {};
-  return { timeMs: status.unix_ms, credited: status.credited_per_second, refused: status.refused_per_second, p50, p99 };
+  return { timeMs: status.unix_ms, credited: status.credited_per_second, refused: status.refused_per_second, shed: status.shed_per_second, p50, p99 };
 }
 
 function renderBadge(text, severity) {
@@ -40,19 +41,25 @@ function renderBadge(text, severity) {
   document.title = severity === "good" ? "Bursa" : `${text} · Bursa`;
 }
 
-/** Replaces the verdict on the cluster, which is unknown now, with links to its other nodes. */
-export function renderStale(reason, cluster, status) {
-  renderBadge(reason, "critical");
-  if (!status) return;
+/** Replaces the verdict on the cluster, which is unknown now, with links to the nodes that were up. */
+export function renderStale({ label, advice }, cluster, status) {
+  renderBadge(label, "critical");
   const createLink = ({ index }) => {
     const link = createElement("a", null, `node ${index}`);
     link.href = `${location.protocol}//${getNodeAddress(cluster, index)}/`;
     return link;
   };
-  const otherNodes = status.nodes.filter((node) => node.index !== status.node);
-  const links = sortByRank(otherNodes, (node) => Number(node.health !== "down")).slice(0, NODE_LINK_COUNT).map(createLink);
-  const text = `Everything below is the last report of node ${status.node}.${links.length > 0 ? " Try " : ""}`;
-  setContent("problems", createElement("li", "critical", text, ...links.flatMap((link) => [link, " "])));
+  const otherNodes = status?.nodes.filter((node) => node.index !== status.node) ?? [];
+  const downNames = otherNodes.filter((node) => node.health === "down").map(({ index }) => `node ${index}`);
+  const links = otherNodes.filter((node) => node.health !== "down").slice(0, NODE_LINK_COUNT).map(createLink);
+  const sentences = [
+    advice,
+    status && `Everything below is the last report of node ${status.node}.`,
+    downNames.length > 0 && `It could not reach ${formatList(downNames)}.`,
+    links.length > 0 && "Try ",
+  ];
+  const text = sentences.filter(Boolean).join(" ");
+  if (text) setContent("problems", createElement("li", "critical", text, ...links.flatMap((link) => [link, " "])));
 }
 
 export function renderDashboard(cluster, status) {
@@ -83,6 +90,7 @@ function renderFigures(status) {
   setContent("latency", formatDuration(latency?.p99));
   setContent("latency-note", latency ? `until ${latency.stage}; median ${formatDuration(latency.p50)}` : "no transfer completed");
   setContent("refused", formatInteger(status.refused_per_second));
+  setContent("shed", formatInteger(status.shed_per_second));
 
   // Ages are in blocks, which a shard without a leader does not produce.
   const leaderlessCount = status.shards.filter((shard) => shard.leader == null).length;
@@ -158,7 +166,7 @@ function renderShards(cluster, { shards }) {
     [
       (shard) => shard.credited_per_second ?? 0,
       (shard) => shard.backlog_peak,
-      (shard) => Number(shard.congested),
+      (shard) => Number(shard.congested || shard.shedding),
       (shard) => SEVERITIES.indexOf(getSeverity(shard)),
     ].reduce(sortByRank, shards);
   const createShardRow = (shard) => {
@@ -187,6 +195,7 @@ export function renderCharts(cluster, status, samples) {
 
   for (const [id, key, color, format] of [
     ["credited-bars", "credited_per_second", "info", formatCompact],
+    ["delay-bars", "queueing_delay_ms", "critical", formatDuration],
     ["backlog-bars", "backlog_peak", "accent", formatCompact],
     ["fee-bars", "current_fee", "warning", (fee) => formatMoney(fee, cluster.currency_decimals)],
   ]) {

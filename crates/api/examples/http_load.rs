@@ -1,4 +1,4 @@
-//! Closed-loop load on `POST /v1/transfers` of an otherwise idle plain-HTTP cluster.
+//! Closed-loop load on `POST /v1/transfers` of an otherwise idle plain-HTTP cluster, or on holds.
 //!
 //! Ids are unique, and account ranks are log-uniform, which approximates Zipf with exponent 1.
 //! Every result is checked, and at the end every balance is compared with the paid transfers.
@@ -35,14 +35,26 @@ struct Arguments {
     connections: usize,
     #[arg(long, default_value_t = 5)]
     seconds: u64,
+    /// Creates each batch as holds, and then captures them. Each of the two counts as an operation.
+    #[arg(long)]
+    holds: bool,
 }
 
 struct Load {
     config: ClientConfig,
     batch_length: usize,
+    steps: &'static [Step],
     deadline: Instant,
     /// By account.
     expected_balances: Vec<AtomicI64>,
+}
+
+/// One request for a batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Transfer,
+    Hold,
+    Capture,
 }
 
 #[derive(Deserialize)]
@@ -69,29 +81,30 @@ async fn main() -> anyhow::Result<()> {
     let load = Arc::new(Load {
         config,
         batch_length: arguments.batch_length,
+        steps: if arguments.holds { &[Step::Hold, Step::Capture] } else { &[Step::Transfer] },
         deadline,
         expected_balances,
     });
 
     let tasks =
         (0..arguments.connections).map(|index| tokio::spawn(run_connection(load.clone(), index)));
-    let (mut paid_count, mut latencies_us) = (0, Histogram::<u64>::new(2)?);
+    let (mut done_count, mut latencies_us) = (0, Histogram::<u64>::new(2)?);
     for outcome in try_join_all(tasks).await? {
         let (count, latencies) = outcome?;
-        paid_count += count;
+        done_count += count;
         latencies_us += latencies;
     }
-    let rate = paid_count as f64 / start.elapsed().as_secs_f64();
+    let rate = done_count as f64 / start.elapsed().as_secs_f64();
 
     let expected: Vec<_> =
         load.expected_balances.iter().map(|balance| balance.load(Ordering::Relaxed)).collect();
     while read_balances(&client).await? != expected {
         ensure!(deadline.elapsed() < SETTLE_TIMEOUT, "the balances differ from the paid transfers");
     }
-    let refused_count = latencies_us.len() * load.batch_length as u64 - paid_count;
+    let refused_count = latencies_us.len() * load.batch_length as u64 - done_count;
     let [p50, p99] =
         [0.5, 0.99].map(|quantile| latencies_us.value_at_quantile(quantile) as f64 / 1e3);
-    println!("{rate:.0} transfers/s, p50 {p50:.1} ms, p99 {p99:.1} ms, {refused_count} refused");
+    println!("{rate:.0} operations/s, p50 {p50:.1} ms, p99 {p99:.1} ms, {refused_count} refused");
     Ok(())
 }
 
@@ -112,25 +125,27 @@ async fn read_balances(client: &Client) -> anyhow::Result<Vec<i64>> {
     Ok(balances)
 }
 
-/// Returns the number of paid transfers and the requests' latencies in microseconds.
+/// Returns the number of successful operations and the requests' latencies in microseconds.
 async fn run_connection(load: Arc<Load>, index: usize) -> anyhow::Result<(u64, Histogram<u64>)> {
     let endpoint = &load.config.endpoints[index % load.config.endpoints.len()];
     let address = endpoint.strip_prefix("http://").context("the endpoints must be plain HTTP")?;
     let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
     let mut stream = BufReader::new(stream);
-    let (mut paid_count, mut latencies_us) = (0, Histogram::new(2)?);
+    let (mut done_count, mut latencies_us) = (0, Histogram::new(2)?);
     let mut buffer = Vec::new();
     while Instant::now() < load.deadline {
         let transfers = create_transfers(&load);
-        encode_request(&load.config.token, &transfers, &mut buffer)?;
-        let start = Instant::now();
-        stream.write_all(&buffer).await?;
-        read_response(&mut stream, &mut buffer).await?;
-        latencies_us += start.elapsed().as_micros() as u64;
-        paid_count += check_results(&load, &transfers, &buffer)?;
+        for &step in load.steps {
+            encode_request(&load.config.token, step, &transfers, &mut buffer)?;
+            let start = Instant::now();
+            stream.write_all(&buffer).await?;
+            read_response(&mut stream, &mut buffer).await?;
+            latencies_us += start.elapsed().as_micros() as u64;
+            done_count += check_results(&load, step, &transfers, &buffer)?;
+        }
     }
-    Ok((paid_count, latencies_us))
+    Ok((done_count, latencies_us))
 }
 
 fn create_transfers(load: &Load) -> Vec<Transfer> {
@@ -154,21 +169,28 @@ fn create_transfers(load: &Load) -> Vec<Transfer> {
 
 fn encode_request(
     token: &str,
+    step: Step,
     transfers: &[Transfer],
     request: &mut Vec<u8>,
 ) -> anyhow::Result<()> {
     let mut body = Vec::with_capacity(100 * transfers.len() + 16);
-    let mut separator = r#"{"transfers":["#;
+    let (path, mut separator) = match step {
+        Step::Transfer => ("/v1/transfers", r#"{"transfers":["#),
+        Step::Hold => ("/v1/holds", r#"{"holds":["#),
+        Step::Capture => ("/v1/holds/capture", r#"{"captures":["#),
+    };
     for Transfer { id, from, to, amount, .. } in transfers {
-        write!(body, r#"{separator}{{"id":"{id}","from":{from},"to":{to},"amount":"{amount}"}}"#)?;
+        write!(body, r#"{separator}{{"id":"{id}","from":{from},"amount":"{amount}""#)?;
+        match step {
+            Step::Transfer => write!(body, r#","to":{to}}}"#)?,
+            Step::Hold => write!(body, r#","to":{to},"expires_in_ms":60000}}"#)?,
+            Step::Capture => body.push(b'}'),
+        }
         separator = ",";
     }
     body.extend(b"]}");
     request.clear();
-    write!(
-        request,
-        "POST /v1/transfers HTTP/1.1\r\nHost: bursa\r\nAuthorization: Bearer {token}\r\n"
-    )?;
+    write!(request, "POST {path} HTTP/1.1\r\nHost: bursa\r\nAuthorization: Bearer {token}\r\n")?;
     write!(request, "Content-Type: application/json\r\nContent-Length: {}\r\n\r\n", body.len())?;
     request.append(&mut body);
     Ok(())
@@ -189,8 +211,13 @@ async fn read_response(
     Ok(())
 }
 
-/// Applies the paid transfers to the expected balances, and returns their number.
-fn check_results(load: &Load, transfers: &[Transfer], body: &[u8]) -> anyhow::Result<u64> {
+/// Applies the paid transfers to the expected balances, and returns how many succeeded.
+fn check_results(
+    load: &Load,
+    step: Step,
+    transfers: &[Transfer],
+    body: &[u8],
+) -> anyhow::Result<u64> {
     let Results { results } = serde_json::from_str(str::from_utf8(body)?)?;
     ensure!(
         results.len() == transfers.len(),
@@ -198,15 +225,18 @@ fn check_results(load: &Load, transfers: &[Transfer], body: &[u8]) -> anyhow::Re
         results.len(),
         transfers.len()
     );
-    let mut paid_count = 0;
+    let mut done_count = 0;
     for (&Transfer { id, from, to, amount, .. }, result) in transfers.iter().zip(results) {
         ensure!(result.id == id && !result.replayed, "wrong result for transfer {id}");
-        if result.status != "retry_later" {
+        if step == Step::Hold {
+            ensure!(result.status == "held", "{id} is {}", result.status);
+            done_count += 1;
+        } else if result.status != "retry_later" {
             ensure!(matches!(result.status, "saved" | "credited"), "{id} is {}", result.status);
             load.expected_balances[from as usize].fetch_sub(amount as i64, Ordering::Relaxed);
             load.expected_balances[to as usize].fetch_add(amount as i64, Ordering::Relaxed);
-            paid_count += 1;
+            done_count += 1;
         }
     }
-    Ok(paid_count)
+    Ok(done_count)
 }

@@ -81,6 +81,17 @@ pub(crate) async fn read_page<T, Read: Future<Output = Result<T, Problem>>>(
     }
 }
 
+/// Awaits `read`, which returns at most `length` records.
+pub(crate) async fn read_planned_page<T>(
+    memory: &Arc<ConnectionMemory>,
+    length: u32,
+    read: impl Future<Output = Result<T, Problem>>,
+) -> Result<ReservedPage<T>, Problem> {
+    let bytes = length as usize * RECORD_BYTES;
+    let reservation = reserve_memory(memory, MemoryClass::Page, bytes).await?;
+    Ok(ReservedPage { content: read.await?, reservation })
+}
+
 impl<T: Send + 'static> ReservedPage<T> {
     pub fn get_content(&self) -> &T {
         &self.content

@@ -21,6 +21,8 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/dashboard/dom.js", JAVASCRIPT, include_str!("../dashboard/dom.js")),
     ("/dashboard/health.js", JAVASCRIPT, include_str!("../dashboard/health.js")),
     ("/dashboard/search.js", JAVASCRIPT, include_str!("../dashboard/search.js")),
+    ("/dashboard/lookup.js", JAVASCRIPT, include_str!("../dashboard/lookup.js")),
+    ("/dashboard/statement.js", JAVASCRIPT, include_str!("../dashboard/statement.js")),
     ("/dashboard/view.js", JAVASCRIPT, include_str!("../dashboard/view.js")),
     ("/dashboard/charts.js", JAVASCRIPT, include_str!("../dashboard/charts.js")),
     ("/dashboard/format.js", JAVASCRIPT, include_str!("../dashboard/format.js")),

@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 /// parsers.
 #[derive(Clone, Copy, Debug, ToSchema)]
 #[schema(as = Amount, value_type = String, pattern = "^-?[0-9]+$")]
-pub(crate) struct Decimal(pub i128);
+pub struct Decimal(pub i128);
 
 impl From<u64> for Decimal {
     fn from(amount: u64) -> Self {
@@ -25,6 +25,13 @@ impl Serialize for Decimal {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_str(itoa::Buffer::new().format(self.0))
     }
+}
+
+/// For a field that may be absent, but not null.
+pub fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
 }
 
 /// An amount in a request: a decimal string or an integer.
@@ -78,31 +85,33 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for ObjectVisitor<T> {
     }
 }
 
-/// An array that is refused as soon as it exceeds [`BATCH_LENGTH_MAX`].
+/// An array that is refused as soon as it exceeds `LENGTH_MAX`.
 #[derive(Serialize)]
 #[serde(transparent)]
-pub(crate) struct Batch<T>(pub Vec<T>);
+pub(crate) struct Batch<T, const LENGTH_MAX: usize = BATCH_LENGTH_MAX>(pub Vec<T>);
 
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for Batch<T> {
+impl<'de, T: Deserialize<'de>, const LENGTH_MAX: usize> Deserialize<'de> for Batch<T, LENGTH_MAX> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_seq(BatchVisitor(PhantomData)).map(Self)
+        deserializer.deserialize_seq(BatchVisitor::<T, LENGTH_MAX>(PhantomData)).map(Self)
     }
 }
 
-struct BatchVisitor<T>(PhantomData<T>);
+struct BatchVisitor<T, const LENGTH_MAX: usize>(PhantomData<T>);
 
-impl<'de, T: Deserialize<'de>> Visitor<'de> for BatchVisitor<T> {
+impl<'de, T: Deserialize<'de>, const LENGTH_MAX: usize> Visitor<'de>
+    for BatchVisitor<T, LENGTH_MAX>
+{
     type Value = Vec<T>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "an array of at most {BATCH_LENGTH_MAX} items")
+        write!(formatter, "an array of at most {LENGTH_MAX} items")
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Vec<T>, A::Error> {
         let mut items = Vec::new();
         while let Some(item) = sequence.next_element()? {
-            if items.len() == BATCH_LENGTH_MAX {
-                return Err(A::Error::custom(format_args!("more than {BATCH_LENGTH_MAX} items")));
+            if items.len() == LENGTH_MAX {
+                return Err(A::Error::custom(format_args!("more than {LENGTH_MAX} items")));
             }
             items.push(item);
         }

@@ -2,18 +2,22 @@
 
 mod account_input;
 mod auth;
+mod batch_gate;
 mod budget;
 mod cache;
 mod dashboard;
+mod details_view;
 mod extract;
 mod json;
 mod lease;
+mod long_polls;
 mod merger;
 mod monitor;
 mod openapi;
 mod problem;
 mod routes;
 mod schemas;
+mod transfer_input;
 mod undeclared;
 
 use std::convert::Infallible;
@@ -36,6 +40,7 @@ pub use crate::lease::TokenLease;
 use crate::merger::Merger;
 use crate::monitor::Monitor;
 pub use crate::problem::Problem;
+pub use crate::routes::{FeedEvent, FeedView, create_feed_events};
 use crate::undeclared::{Declarations, refuse_undeclared_input};
 
 pub struct ApiState {
@@ -54,6 +59,8 @@ struct GatewayState {
     /// No shard checks its requests. Handlers use the client of their `Access` instead.
     node_client: Client,
     merger: Arc<Merger>,
+    batch_gate: Arc<batch_gate::BatchGate>,
+    long_polls: long_polls::LongPolls,
     monitor: Monitor,
     encoders: Encoders,
     token_lease: Arc<TokenLease>,
@@ -72,6 +79,8 @@ impl Api {
         let document = openapi::complete_document(document);
         let gateway = Arc::new(GatewayState {
             merger: Arc::default(),
+            batch_gate: Arc::default(),
+            long_polls: long_polls::LongPolls::default(),
             monitor: Monitor::new(&state.client, state.node),
             node_client: state.client,
             encoders: state.encoders,
@@ -93,6 +102,10 @@ impl Api {
             .with_state(Arc::clone(&gateway))
             .merge(extra_routes);
         Self { router, gateway }
+    }
+
+    pub fn get_shard_count(&self) -> u32 {
+        self.gateway.node_client.get_shard_count()
     }
 
     /// Calls the handler of transfers directly, because the router adds 4% to the CPU time of a

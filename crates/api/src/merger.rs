@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_budget::Reservation;
-use bursa_client::{Client, ClientError};
+use bursa_client::{Client, ClientError, TransferOutcomes};
 use bursa_protocol::{
-    BATCH_LENGTH_MAX, RequestError, ShardId, Transfer, TransferResult, TransferUpdates,
+    BATCH_LENGTH_MAX, HoldAction, RequestError, ShardId, Transfer, TransferResult, TransferUpdates,
     UnknownReason, Wait,
 };
 use futures::StreamExt;
@@ -30,10 +30,11 @@ const OPEN_COUNT_MIN: u32 = 8;
 const DELAY_PER_OPEN_BATCH: Duration = Duration::from_micros(300);
 const DELAY_MAX: Duration = Duration::from_millis(25);
 
-type Results = Result<Vec<TransferResult>, ClientError>;
+type Results = Result<TransferOutcomes, ClientError>;
 
-/// Shards check a request's token, so only batches of one token can share a request.
-type QueueKey = ([u8; 32], Wait);
+/// Shards check a request's token, so only batches of one token can share a request. The
+/// action is present for the rows of holds.
+type QueueKey = ([u8; 32], Option<HoldAction>, Wait);
 
 #[derive(Default)]
 pub(crate) struct Merger {
@@ -55,7 +56,7 @@ struct OpenBatch<'a> {
 
 /// One of the merged batches.
 struct Member {
-    results: Vec<TransferResult>,
+    outcomes: TransferOutcomes,
     /// The transfers that are not at the requested stage yet.
     pending_count: usize,
     /// Absent once the batch is answered. Its memory stays reserved until then, even if its
@@ -72,32 +73,32 @@ struct Origin {
 }
 
 impl Merger {
-    /// Like [`Client::transfer`]. `client` must act for the token of `token_digest`. A batch is
+    /// Like [`Client::submit_transfers`]. `client` must act for the token of `key`. A batch is
     /// answered as soon as its own transfers are, whatever becomes of the others.
     pub async fn submit_transfers(
         self: &Arc<Self>,
         client: &Client,
-        token_digest: [u8; 32],
+        key: QueueKey,
         transfers: Vec<Transfer>,
-        wait: Wait,
         reservation: &Arc<Reservation>,
     ) -> Results {
         let get_shard = |transfer: &Transfer| client.get_shard(transfer.from);
         if !MERGED_LENGTHS.contains(&transfers.len())
             || transfers.iter().all(|transfer| get_shard(transfer) == get_shard(&transfers[0]))
         {
-            return client.transfer(transfers, wait).await;
+            return submit_alone(client, key, transfers).await;
         }
-        let (open_batch, open_count) = OpenBatch::new(self, (token_digest, wait));
+        let (open_batch, open_count) = OpenBatch::new(self, key);
         if open_count < OPEN_COUNT_MIN {
-            return client.transfer(transfers, wait).await;
+            return submit_alone(client, key, transfers).await;
         }
         let (sender, results) = oneshot::channel();
+        let timed_out = TransferResult::Unknown { reason: UnknownReason::Timeout };
         let member = Member {
-            results: vec![
-                TransferResult::Unknown { reason: UnknownReason::Timeout };
-                transfers.len()
-            ],
+            outcomes: TransferOutcomes {
+                results: vec![timed_out; transfers.len()],
+                retry_after_ms: 0,
+            },
             pending_count: transfers.len(),
             handler: Some((sender, Arc::clone(reservation))),
         };
@@ -121,11 +122,7 @@ impl Merger {
                     length <= BATCH_LENGTH_MAX
                 })
             };
-            tokio::spawn(send_group(
-                client.clone(),
-                std::iter::from_fn(take_batch).collect(),
-                key.1,
-            ));
+            tokio::spawn(send_group(client.clone(), std::iter::from_fn(take_batch).collect(), key));
         }
     }
 }
@@ -159,8 +156,20 @@ impl Drop for OpenBatch<'_> {
     }
 }
 
+async fn submit_alone(
+    client: &Client,
+    (_, action, wait): QueueKey,
+    rows: Vec<Transfer>,
+) -> Results {
+    match action {
+        Some(action) => client.submit_hold_rows(action, rows, wait).await,
+        None => client.submit_transfers(rows, wait).await,
+    }
+}
+
 /// Sends at most `BATCH_LENGTH_MAX` transfers, in one request per shard.
-async fn send_group(client: Client, batches: Vec<(Vec<Transfer>, Member)>, wait: Wait) {
+async fn send_group(client: Client, batches: Vec<(Vec<Transfer>, Member)>, key: QueueKey) {
+    let (_, action, wait) = key;
     let mut requests = BTreeMap::<ShardId, (Vec<Transfer>, Vec<Origin>)>::new();
     let mut members = Vec::with_capacity(batches.len());
     let shard_count = client.get_shard_count();
@@ -176,7 +185,12 @@ async fn send_group(client: Client, batches: Vec<(Vec<Transfer>, Member)>, wait:
     let (client, members) = (&client, &Mutex::new(members));
     let send_request = |(shard, (transfers, mut origins)): (_, (_, Vec<Origin>))| async move {
         let on_updates = |updates| record_updates(&mut members.lock(), &mut origins, updates, wait);
-        let result = client.stream_transfers(shard, transfers, wait, on_updates).await;
+        let result = match action {
+            Some(action) => {
+                client.stream_hold_rows(action, shard, transfers, wait, on_updates).await
+            }
+            None => client.stream_transfers(shard, transfers, wait, on_updates).await,
+        };
         // After a timeout, these keep their last result.
         let mut members = members.lock();
         for origin in origins.iter().filter(|origin| origin.is_pending) {
@@ -201,8 +215,14 @@ fn record_updates(
         let origin = &mut origins[index as usize];
         let member = &mut members[usize::from(origin.member)];
         // A batch that has failed has no results.
-        let Some(stored) = member.results.get_mut(usize::from(origin.index)) else { continue };
+        let Some(stored) = member.outcomes.results.get_mut(usize::from(origin.index)) else {
+            continue;
+        };
         *stored = result.unwrap_or_else(|| stored.into_credited());
+        if matches!(stored, TransferResult::Unknown { .. }) {
+            let retry_after_ms = &mut member.outcomes.retry_after_ms;
+            *retry_after_ms = updates.retry_after_ms.max(*retry_after_ms);
+        }
         if wait == Wait::Saved || !matches!(stored, TransferResult::Saved { .. }) {
             origin.is_pending = false;
             member.finish_transfer();
@@ -214,14 +234,14 @@ impl Member {
     fn finish_transfer(&mut self) {
         self.pending_count -= 1;
         if self.pending_count == 0 {
-            let results = std::mem::take(&mut self.results);
-            self.send_results(Ok(results));
+            let outcomes = std::mem::take(&mut self.outcomes);
+            self.send_results(Ok(outcomes));
         }
     }
 
     /// Only the first call has an effect.
     fn send_results(&mut self, results: Results) {
-        self.results = Vec::new();
+        self.outcomes.results = Vec::new();
         if let Some((sender, _reservation)) = self.handler.take() {
             // The connection may have closed.
             let _ = sender.send(results);

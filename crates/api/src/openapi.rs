@@ -45,6 +45,10 @@ pub(crate) fn complete_document(mut document: OpenApi) -> Value {
     }
     document["components"]["schemas"]["Token"]["not"] =
         json!({"required": ["accounts"], "properties": {"scope": {"enum": ["admin", "metrics"]}}});
+    // utoipa makes an optional body nullable too.
+    let capture = &mut document["paths"]["/v1/accounts/{id}/holds/{uuid}/capture"]["post"];
+    capture["requestBody"]["content"]["application/json"]["schema"] =
+        json!(Ref::from_schema_name("Capture"));
     add_integer_bounds(&mut document);
     document
 }

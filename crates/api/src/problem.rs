@@ -6,7 +6,7 @@ use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bursa_client::ClientError;
-use bursa_protocol::RequestError;
+use bursa_protocol::{CloseError, RequestError};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -86,6 +86,15 @@ impl From<ClientError> for Problem {
             ClientError::Request(RequestError::UnknownAccount(_)) => {
                 return Self::not_found("id", error);
             }
+            ClientError::Request(RequestError::Close(cause)) => match cause {
+                CloseError::AccountFrozen(_) => StatusCode::FORBIDDEN,
+                CloseError::SweepTargetUnknown(_) => return Self::not_found("sweep_to", error),
+                CloseError::SweepTargetClosed(_) | CloseError::SweepTargetConflict { .. } => {
+                    return Self::for_field(StatusCode::CONFLICT, "sweep_to", error);
+                }
+                CloseError::TooManyClosures => StatusCode::SERVICE_UNAVAILABLE,
+            },
+            ClientError::NotPayer(_) => return Self::for_field(StatusCode::CONFLICT, "id", error),
             ClientError::Config(_) | ClientError::Protocol(_) => {
                 tracing::error!(%error, "HTTP request failed");
                 StatusCode::INTERNAL_SERVER_ERROR

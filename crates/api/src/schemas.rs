@@ -1,6 +1,8 @@
 //! The JSON Schemas that no Rust type's derive can express, with the bounds that handlers enforce.
 
-use bursa_protocol::{RECOVERY_ACCOUNT, SHARD_COUNT_MAX, Scope, get_fee_account};
+use bursa_protocol::{
+    LEG_COUNT_MAX, RECOVERY_ACCOUNT, REFERENCE_BYTES_MAX, SHARD_COUNT_MAX, Scope, get_fee_account,
+};
 use serde_json::{Value, json};
 use utoipa::openapi::{Ref, RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
@@ -53,9 +55,58 @@ define_schemas! {
             },
         ],
     }),
+    AccountStatusName => create_enum(&["open", "closing", "closed"]),
+    ClosureStage => create_enum(&["closing", "closed"]),
+    NewPayment => json!({"oneOf": [NewTransfer::schema(), NewSplit::schema()]}),
+    NewTransfer => create_payment_schema(&["to", "amount"], json!({
+        "to": OrdinaryAccount::schema(),
+        "amount": MinorUnits::schema(),
+        "refund_of": {
+            "description": "The id of a transfer from `to` to `from`. Its refunds never total more than it.",
+            "type": ["string", "null"],
+            "format": "uuid",
+        },
+    })),
+    NewSplit => create_payment_schema(&["legs"], json!({
+        "legs": {
+            "description": "All are saved, or none.",
+            "type": "array",
+            "items": NewLeg::schema(),
+            "minItems": 1,
+            "maxItems": LEG_COUNT_MAX,
+        },
+        "refund_of": {"type": "null"},
+    })),
+    NewLeg => json!({
+        "type": "object",
+        "required": ["to", "amount"],
+        "properties": {"to": OrdinaryAccount::schema(), "amount": MinorUnits::schema()},
+        "additionalProperties": false,
+    }),
     WaitStage => create_enum(&["saved", "credited"]),
     TokenScope => create_enum(&Scope::ALL.map(Scope::get_name)),
-    TransferStatus => create_enum(&["saved", "credited", "rejected", "retry_later", "unknown"]),
+    TransferStatus => create_enum(&["saved", "credited", "rejected", "retry_later", "unknown", "held", "voided"]),
+    HoldState => create_enum(&["held", "captured", "voided", "expired"]),
+}
+
+/// Adds what every transfer has to the `required` names and the `properties` of one kind.
+fn create_payment_schema(required: &[&str], mut properties: Value) -> Value {
+    properties["id"] = json!({
+        "description": "Chosen by the caller and scoped to the payer. Version 7 is fastest.",
+        "type": "string",
+        "format": "uuid",
+    });
+    properties["from"] = json!(OrdinaryAccount::schema());
+    properties["max_fee"] = json!(MinorUnits::schema());
+    properties["max_fee"]["description"] =
+        json!("The highest total congestion fee that the payer accepts. Defaults to 0.");
+    properties["reference"] = json!({
+        "description": format!("Up to {REFERENCE_BYTES_MAX} bytes of UTF-8, shown on both statements."),
+        "type": ["string", "null"],
+        "maxLength": REFERENCE_BYTES_MAX,
+    });
+    let required = [&["id", "from"], required].concat();
+    json!({"type": "object", "required": required, "properties": properties, "additionalProperties": false})
 }
 
 fn create_enum(values: &[&str]) -> Value {

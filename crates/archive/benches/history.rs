@@ -54,7 +54,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         if is_measured || count % 16 == 0 {
             let start = get_cpu_time();
             while let Some(update) =
-                history.get_view().with_archive(archive.clone()).upload_next()?
+                history.get_view().with_archive(archive.clone()).upload_next(u64::MAX)?
             {
                 history.apply_manifest_update(&update);
             }
@@ -65,7 +65,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         if is_measured {
             let view = history.get_view().with_archive(archive.clone());
             let statements = measure_ms(&QUIET_ACCOUNTS, |&account| {
-                assert_eq!(view.get_account_events(account, 0, 100).unwrap().len(), samples.len());
+                assert_eq!(
+                    view.get_account_events(account, 0..u64::MAX, 100).unwrap().len(),
+                    samples.len()
+                );
             });
             let plan_lookup = |record: &Record| {
                 history.plan_lookup(record.from, vec![record.id]).with_archive(archive.clone())

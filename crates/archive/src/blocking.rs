@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,27 +11,42 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, executor};
 use object_store::path::Path;
-use object_store::{DynObjectStore, ObjectStoreExt, PutMode};
+use object_store::{DynObjectStore, GetResultPayload, ObjectStoreExt, PutMode};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+
+use crate::directory::write_object;
+use crate::error::{convert_bucket_error, convert_directory_error};
 
 /// A client waits for these reads.
 const RANGE_TIMEOUT: Duration = Duration::from_secs(4);
-const OBJECT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// For a response, and for each further part of it. A slow download therefore never times out.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// An upload and the read of a file report no progress, so their timeout assumes this rate.
+const BYTES_PER_SECOND_MIN: u64 = 16 << 10;
 
 /// Bounds the sockets, or the threads and files, of ranged reads.
 const CONCURRENT_RANGES_MAX: usize = 64;
 
-#[derive(Debug)]
 pub struct BlockingStore {
-    store: Arc<DynObjectStore>,
+    backend: Backend,
     range_permits: Arc<Semaphore>,
     /// Absent only while the store is dropped.
     runtime: Option<Runtime>,
 }
 
+#[derive(Clone)]
+pub struct Backend {
+    pub store: Arc<DynObjectStore>,
+    /// The root of a store in the file system.
+    pub directory: Option<PathBuf>,
+}
+
 impl BlockingStore {
-    pub fn new(store: Arc<DynObjectStore>) -> io::Result<Self> {
+    pub fn new(backend: Backend) -> io::Result<Self> {
         let runtime = Builder::new_multi_thread()
             .worker_threads(2)
             .max_blocking_threads(CONCURRENT_RANGES_MAX)
@@ -38,63 +54,52 @@ impl BlockingStore {
             .enable_all()
             .build()?;
         let range_permits = Arc::new(Semaphore::new(CONCURRENT_RANGES_MAX));
-        Ok(Self { store, range_permits, runtime: Some(runtime) })
+        Ok(Self { backend, range_permits, runtime: Some(runtime) })
     }
 
     fn run_task<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> T {
         let runtime = self.runtime.as_ref().expect("the store is not being dropped");
         executor::block_on(runtime.spawn(task)).expect("a store's task does not panic")
     }
-
-    fn put(&self, name: &str, contents: Bytes, mode: PutMode) -> io::Result<()> {
-        let (store, path) = (self.store.clone(), Path::from(name));
-        self.run_task(limit_time(OBJECT_TIMEOUT, async move {
-            store.put_opts(&path, contents.into(), mode.into()).await.map(drop)
-        }))
-    }
 }
 
 impl ObjectStore for BlockingStore {
     fn create(&self, name: &str, contents: Bytes) -> io::Result<()> {
-        self.put(name, contents, PutMode::Create)
+        self.run_task(self.backend.clone().put_object(name.into(), contents, PutMode::Create))
     }
 
     fn replace(&self, name: &str, contents: Bytes) -> io::Result<()> {
-        self.put(name, contents, PutMode::Overwrite)
+        self.run_task(self.backend.clone().put_object(name.into(), contents, PutMode::Overwrite))
     }
 
     fn get(&self, name: &str) -> io::Result<Bytes> {
-        let (store, path) = (self.store.clone(), Path::from(name));
-        self.run_task(limit_time(
-            OBJECT_TIMEOUT,
-            async move { store.get(&path).await?.bytes().await },
-        ))
+        self.run_task(self.backend.clone().get_object(name.into()))
     }
 
     fn get_ranges(&self, ranges: &[(&str, Range<u64>)]) -> Vec<io::Result<Bytes>> {
         let reads = ranges.iter().map(|(name, range)| {
-            let (store, permits) = (self.store.clone(), self.range_permits.clone());
+            let (backend, permits) = (self.backend.clone(), self.range_permits.clone());
             let (path, range) = (Path::from(*name), range.clone());
-            limit_time(RANGE_TIMEOUT, async move {
-                let _permit = permits.acquire().await;
-                store.get_range(&path, range).await
-            })
+            async move {
+                let read = async {
+                    let _permit = permits.acquire().await;
+                    backend.store.get_range(&path, range).await
+                };
+                backend.run_request(RANGE_TIMEOUT, read).await
+            }
         });
         self.run_task(join_all(reads))
     }
 
     fn list(&self, directory: &str) -> io::Result<Vec<String>> {
-        let (store, directory) = (self.store.clone(), Path::from(directory));
-        self.run_task(async move {
-            let (mut objects, mut names) = (store.list(Some(&directory)), Vec::new());
-            while let Some(object) =
-                limit_time(OBJECT_TIMEOUT, async { objects.next().await.transpose() }).await?
-            {
-                names.push(object.location.to_string());
-            }
-            names.sort_unstable();
-            Ok(names)
-        })
+        self.run_task(self.backend.clone().list_objects(directory.into()))
+    }
+}
+
+/// The derived form would print the credentials' provider.
+impl std::fmt::Debug for BlockingStore {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.debug_struct("BlockingStore").finish_non_exhaustive()
     }
 }
 
@@ -107,19 +112,62 @@ impl Drop for BlockingStore {
     }
 }
 
-async fn limit_time<T>(
-    timeout: Duration,
-    request: impl Future<Output = object_store::Result<T>>,
-) -> io::Result<T> {
-    let result = tokio::time::timeout(timeout, request).await.map_err(|_| {
-        io::Error::new(io::ErrorKind::TimedOut, format!("no response within {timeout:?}"))
-    })?;
-    result.map_err(|error| {
-        let kind = match error {
-            object_store::Error::NotFound { .. } => io::ErrorKind::NotFound,
-            object_store::Error::AlreadyExists { .. } => io::ErrorKind::AlreadyExists,
-            _ => io::ErrorKind::Other,
+impl Backend {
+    async fn put_object(self, path: Path, contents: Bytes, mode: PutMode) -> io::Result<()> {
+        let timeout = get_transfer_timeout(contents.len() as u64);
+        if let Some(root) = self.directory {
+            let write = move || write_object(&root, path.as_ref(), &contents, &mode);
+            return limit_time(timeout, spawn_blocking(write)).await??;
+        }
+        let request = self.store.put_opts(&path, contents.into(), mode.into());
+        self.run_request(timeout, request).await.map(drop)
+    }
+
+    async fn get_object(self, path: Path) -> io::Result<Bytes> {
+        let response = self.run_request(IDLE_TIMEOUT, self.store.get(&path)).await?;
+        let GetResultPayload::Stream(mut chunks) = response.payload else {
+            return self
+                .run_request(get_transfer_timeout(response.meta.size), response.bytes())
+                .await;
         };
-        io::Error::new(kind, error)
+        let mut contents = Vec::new();
+        while let Some(chunk) =
+            self.run_request(IDLE_TIMEOUT, async { chunks.next().await.transpose() }).await?
+        {
+            contents.extend_from_slice(&chunk);
+        }
+        Ok(contents.into())
+    }
+
+    async fn list_objects(self, directory: Path) -> io::Result<Vec<String>> {
+        let (mut objects, mut names) = (self.store.list(Some(&directory)), Vec::new());
+        while let Some(object) =
+            self.run_request(IDLE_TIMEOUT, async { objects.next().await.transpose() }).await?
+        {
+            names.push(object.location.to_string());
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    async fn run_request<T>(
+        &self,
+        timeout: Duration,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> io::Result<T> {
+        limit_time(timeout, request).await?.map_err(match self.directory {
+            Some(_) => convert_directory_error,
+            None => convert_bucket_error,
+        })
+    }
+}
+
+fn get_transfer_timeout(size_bytes: u64) -> Duration {
+    IDLE_TIMEOUT + Duration::from_secs(size_bytes / BYTES_PER_SECOND_MIN)
+}
+
+async fn limit_time<T>(timeout: Duration, request: impl Future<Output = T>) -> io::Result<T> {
+    tokio::time::timeout(timeout, request).await.map_err(|_| {
+        io::Error::new(io::ErrorKind::TimedOut, format!("no response within {timeout:?}"))
     })
 }

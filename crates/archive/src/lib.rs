@@ -1,6 +1,8 @@
 //! Directories and S3 buckets behind the blocking [`ObjectStore`] trait.
 
 mod blocking;
+mod directory;
+mod error;
 mod location;
 
 use std::io;
@@ -21,5 +23,5 @@ pub fn open_store_with(
     location: &StoreLocation,
     credentials: Option<Credentials>,
 ) -> io::Result<Arc<dyn ObjectStore>> {
-    Ok(Arc::new(BlockingStore::new(location.build_store(credentials)?)?))
+    Ok(Arc::new(BlockingStore::new(location.build_backend(credentials)?)?))
 }

@@ -9,8 +9,10 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ClientOptions, DynObjectStore, RetryConfig};
+use object_store::{BackoffConfig, ClientOptions, RetryConfig};
 use url::Url;
+
+use crate::blocking::Backend;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -104,8 +106,9 @@ fn parse_location(text: &str) -> Result<StoreLocation, String> {
 fn parse_endpoint(text: &str) -> Result<Url, String> {
     let url = parse_url(text)?;
     match url.scheme() {
-        "http" | "https" => Ok(url),
-        _ => Err("endpoint must be an http or https URL".into()),
+        // A query could hold a signature, and every token can read the URL.
+        "http" | "https" if url.query().is_none() => Ok(url),
+        _ => Err("endpoint must be an http or https URL without a query".into()),
     }
 }
 
@@ -118,20 +121,27 @@ fn parse_url(text: &str) -> Result<Url, String> {
 }
 
 impl StoreLocation {
-    pub(crate) fn build_store(
-        &self,
-        credentials: Option<Credentials>,
-    ) -> io::Result<Arc<DynObjectStore>> {
+    pub(crate) fn build_backend(&self, credentials: Option<Credentials>) -> io::Result<Backend> {
         let prefix = self.prefix.clone();
         let Some(bucket) = &self.bucket else {
-            return Ok(Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix)));
+            let directory = Some(format!("/{prefix}").into());
+            let store = Arc::new(PrefixStore::new(LocalFileSystem::new(), prefix));
+            return Ok(Backend { store, directory });
         };
         let Credentials { access_key_id, secret_access_key, session_token } = credentials
             .ok_or_else(|| {
                 io::Error::other("an s3 URL needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
             })?;
+        // These are sent in headers, and `object_store` panics on a value that no header can hold.
+        let header_values = [&access_key_id].into_iter().chain(&session_token);
+        if !header_values.flat_map(|value| value.bytes()).all(|byte| byte.is_ascii_graphic()) {
+            let message =
+                "AWS_ACCESS_KEY_ID and AWS_SESSION_TOKEN must be ASCII without white space";
+            return Err(io::Error::other(message));
+        }
         let is_plain_http = bucket.endpoint.as_ref().is_some_and(|url| url.scheme() == "http");
         let options = ClientOptions::new()
+            .with_timeout_disabled()
             .with_connect_timeout(CONNECT_TIMEOUT)
             .with_allow_http(is_plain_http)
             .with_no_system_certificates(is_plain_http);
@@ -151,6 +161,7 @@ impl StoreLocation {
         // It fails only if a provider is installed already.
         #[expect(deprecated, reason = "the other providers need a C toolchain")]
         let _ = rustls::crypto::ring::default_provider().install_default();
-        Ok(Arc::new(PrefixStore::new(builder.build().map_err(io::Error::other)?, prefix)))
+        let store = Arc::new(PrefixStore::new(builder.build().map_err(io::Error::other)?, prefix));
+        Ok(Backend { store, directory: None })
     }
 }

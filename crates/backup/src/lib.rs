@@ -4,14 +4,24 @@
 //! has in the archive, so backups share it with each other, and can repair the archive. A backup
 //! exists once its [`Manifest`] does, which is written last.
 
+mod archive_move;
 mod create;
+mod cut;
+mod later_history;
 mod manifest;
+mod resend;
 mod restore;
+mod store;
 mod verify;
 
-pub use create::{BackupFailure, create_backup};
-pub use manifest::{BackupStore, Manifest};
-pub use restore::{RestoreOptions, restore_backup};
+pub use archive_move::complete_archive_copy;
+pub use create::{create_backup, record_backup};
+pub use cut::UploadFailure;
+pub use later_history::{LaterHistory, LaterSummary};
+pub use manifest::Manifest;
+pub use resend::{ResendOutcome, resend_transfers};
+pub use restore::restore_shards;
+pub use store::BackupStore;
 pub use verify::{Verification, verify_backups};
 
 /// Shards that are read at once. The work is mostly waiting for the store.

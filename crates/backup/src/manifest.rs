@@ -1,19 +1,14 @@
-//! The object that describes one backup, and the store that holds it.
+//! The object that describes one backup.
 
-use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, bail, ensure};
-use bursa_protocol::{
-    Audit, AuditCapture, ClusterMap, LedgerConfig, ShardBackup, ShardId, TokenInfo,
-};
-use bursa_replica::Checkpoint;
-use bursa_storage::{Archive, Disk, ObjectStore, StorageError, get_object, put_object};
+use anyhow::{Context, ensure};
+use bursa_protocol::{Audit, AuditCapture, ClusterMap, LedgerConfig, ShardBackup, TokenInfo};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-const FORMAT: u32 = 1;
-const DIRECTORY: &str = "backups";
+/// Format 1 lacks `archive_url` and `recovery_count`.
+const FORMAT: u32 = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
@@ -28,29 +23,51 @@ pub struct Manifest {
     pub currency_decimals: u8,
     /// The valid tokens. Only their digests are stored.
     pub tokens: Vec<TokenInfo>,
+    /// Where the cluster went on to archive its history. A restore does not depend on it.
+    #[serde(default)]
+    pub archive_url: Option<String>,
+    /// The sum over the shards. A copy of a cluster's files has the same id, but runs only after a
+    /// recovery.
+    #[serde(default)]
+    pub(crate) recovery_count: u64,
     /// Indexed by shard.
     pub shards: Vec<ShardBackup>,
 }
 
 impl Manifest {
-    pub(crate) fn new(
-        backup: Uuid,
-        map: &ClusterMap,
-        cut_time: SystemTime,
-        shards: Vec<ShardBackup>,
-    ) -> Self {
+    pub(crate) fn new(map: &ClusterMap, cut_time: SystemTime, shards: Vec<ShardBackup>) -> Self {
         let time =
             humantime::format_rfc3339_millis(cut_time).to_string().replace(['-', ':', '.'], "");
         Self {
             format: FORMAT,
-            id: format!("{time}-{:04x}", backup.as_u128() as u16),
+            id: format!("{time}-{:04x}", Uuid::new_v4().as_u128() as u16),
             cut_unix_ms: cut_time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64,
             cluster_id: map.cluster_id,
             ledger: map.ledger,
             currency_decimals: map.currency_decimals,
             tokens: map.tokens.iter().filter(|token| !token.is_revoked).cloned().collect(),
+            archive_url: map.archive.as_ref().map(|archive| archive.url.clone()),
+            recovery_count: 0,
             shards,
         }
+    }
+
+    pub(crate) fn decode(contents: &[u8]) -> anyhow::Result<Self> {
+        let format = serde_json::from_slice::<serde_json::Value>(contents)?["format"].clone();
+        ensure!(
+            (1..=FORMAT).any(|known| format == known),
+            "it has format {format}, but this version reads formats 1 to {FORMAT}"
+        );
+        let manifest: Self = serde_json::from_slice(contents)?;
+        manifest.ledger.validate()?;
+        let (count, expected) = (manifest.shards.len(), manifest.ledger.shard_count as usize);
+        ensure!(count == expected, "it lists {count} of {expected} shards");
+        Ok(manifest)
+    }
+
+    /// Whether the cluster may have had an archive although `archive_url` is absent.
+    pub fn may_omit_archive(&self) -> bool {
+        self.format == 1
     }
 
     pub fn get_event_count(&self) -> u64 {
@@ -61,87 +78,21 @@ impl Manifest {
         self.shards.iter().map(|shard| shard.written_bytes).sum()
     }
 
+    /// Whether any shard has fewer events than in `other`.
+    pub(crate) fn is_behind(&self, other: &Self) -> bool {
+        self.shards
+            .iter()
+            .zip(&other.shards)
+            .any(|(own, other)| own.event_count < other.event_count)
+    }
+
     /// Sums the checkpoints' `captures`, which are indexed by shard, and fails unless they balance.
     pub(crate) fn check_audit(&self, captures: Vec<Option<AuditCapture>>) -> anyhow::Result<Audit> {
         let captures: Option<Vec<_>> = captures.into_iter().collect();
-        let audit = captures.map(|captures| Audit::from_captures(&captures)).filter(Audit::is_ok);
+        let audit =
+            captures.map(|captures| Audit::from_captures(&captures)).filter(Audit::is_balanced);
         audit.with_context(|| {
             format!("the checkpoints of backup {} do not sum to the supply", self.id)
         })
-    }
-}
-
-/// Every call blocks.
-#[derive(Clone)]
-pub struct BackupStore {
-    pub(crate) url: String,
-    store: Arc<dyn ObjectStore>,
-    /// Reads the history's objects.
-    archive: Arc<Archive>,
-}
-
-impl BackupStore {
-    pub fn open(url: &str) -> anyhow::Result<Self> {
-        let store = bursa_archive::open_store(url)?;
-        Ok(Self { url: url.into(), archive: Arc::new(Archive::for_backup(store.clone())), store })
-    }
-
-    /// Returns the ids of the backups, oldest first.
-    pub fn list_ids(&self) -> anyhow::Result<Vec<String>> {
-        let names =
-            self.store.list(DIRECTORY).with_context(|| format!("cannot list {}", self.url))?;
-        let mut ids: Vec<_> =
-            names.iter().filter_map(|name| Some(name.split('/').nth(1)?.to_owned())).collect();
-        ids.dedup();
-        Ok(ids)
-    }
-
-    /// Returns `id` if the store has it, or without one that of the newest backup.
-    pub fn find_id(&self, id: Option<&str>) -> anyhow::Result<String> {
-        let mut ids = self.list_ids()?.into_iter();
-        match (ids.rfind(|found| id.is_none_or(|id| id == found)), id) {
-            (Some(found), _) => Ok(found),
-            (None, Some(id)) => bail!("{} holds no backup {id}", self.url),
-            (None, None) => bail!("{} holds no backup", self.url),
-        }
-    }
-
-    pub fn read_manifest(&self, id: &str) -> anyhow::Result<Manifest> {
-        let name = self.store.list(&format!("{DIRECTORY}/{id}"))?.pop();
-        let name = name.with_context(|| format!("{} holds no backup {id}", self.url))?;
-        let contents = get_object(&*self.store, &name)?;
-        let format = serde_json::from_slice::<serde_json::Value>(&contents)?["format"].clone();
-        ensure!(
-            format == FORMAT,
-            "backup {id} has format {format}, but this version reads {FORMAT}"
-        );
-        let manifest: Manifest =
-            serde_json::from_slice(&contents).with_context(|| format!("{name} is invalid"))?;
-        manifest.ledger.validate()?;
-        let (count, expected) = (manifest.shards.len(), manifest.ledger.shard_count as usize);
-        ensure!(count == expected, "backup {id} lists {count} of {expected} shards");
-        Ok(manifest)
-    }
-
-    pub(crate) fn write_manifest(&self, manifest: &Manifest) -> anyhow::Result<()> {
-        let contents = serde_json::to_vec_pretty(manifest)?;
-        put_object(&*self.store, &format!("{DIRECTORY}/{}", manifest.id), contents.into())?;
-        Ok(())
-    }
-
-    /// Lets each node check that it sees this store, and not a directory of its own.
-    pub(crate) fn write_marker(&self, cluster_id: Uuid) -> anyhow::Result<()> {
-        let result = Archive::new(self.store.clone(), cluster_id.as_u128()).write_marker();
-        result.with_context(|| format!("cannot write to {}", self.url))
-    }
-
-    pub(crate) fn read_checkpoint(
-        &self,
-        manifest: &Manifest,
-        shard: ShardId,
-        disk: Arc<dyn Disk>,
-    ) -> Result<Checkpoint, StorageError> {
-        let name = &manifest.shards[shard as usize].checkpoint;
-        Checkpoint::download(&self.archive, name, (manifest.ledger, shard), disk)
     }
 }

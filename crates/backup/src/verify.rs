@@ -1,14 +1,13 @@
 //! Reads every object that backups need.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bursa_protocol::ShardId;
-use bursa_storage::{MemoryDisk, StorageError};
+use bursa_storage::StorageError;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::manifest::BackupStore;
+use crate::store::BackupStore;
 
 #[derive(Debug, Serialize)]
 pub struct Verification {
@@ -17,11 +16,11 @@ pub struct Verification {
     pub problems: Vec<String>,
 }
 
-/// Reads an object that several of `ids` share only once. Fails if the store does not answer.
+/// Reads a segment that several of `ids` share only once. Fails if the store does not answer.
 pub fn verify_backups(store: &BackupStore, ids: Vec<String>) -> anyhow::Result<Vec<Verification>> {
     let pool = crate::create_reader_pool()?;
-    // By shard, the problem with each object that has been read, if any.
-    let mut verdicts: Vec<BTreeMap<String, Vec<String>>> = Vec::new();
+    // By shard, the problem with each segment that has been read, if any.
+    let mut verdicts: Vec<BTreeMap<String, Option<String>>> = Vec::new();
     let verify_backup = |id: String| {
         let manifest = match store.read_manifest(&id) {
             Ok(manifest) => manifest,
@@ -29,20 +28,14 @@ pub fn verify_backups(store: &BackupStore, ids: Vec<String>) -> anyhow::Result<V
             Err(error) => return Ok(Verification { id, problems: vec![format!("{error:#}")] }),
         };
         verdicts.resize_with(verdicts.len().max(manifest.shards.len()), BTreeMap::new);
-        let verify_shard = |(shard, verdicts)| {
-            // The history has no local file, so nothing reads this disk.
-            match store.read_checkpoint(
-                &manifest,
-                shard as ShardId,
-                Arc::new(MemoryDisk::default()),
-            ) {
-                Ok(checkpoint) => Ok((
-                    checkpoint.ledger.capture_audit(),
-                    checkpoint.history.verify_copy(verdicts)?,
-                )),
-                Err(error @ StorageError::StoreUnavailable(_)) => Err(error),
-                Err(error) => Ok((None, vec![error.to_string()])),
+        let verify_shard = |(shard, verdicts)| match store
+            .inspect_checkpoint(&manifest, shard as ShardId)
+        {
+            Ok(checkpoint) => {
+                Ok((checkpoint.ledger.capture_audit(), checkpoint.history.verify_copy(verdicts)?))
             }
+            Err(error @ StorageError::StoreUnavailable(_)) => Err(error),
+            Err(error) => Ok((None, vec![error.to_string()])),
         };
         let shards = verdicts[..manifest.shards.len()].par_iter_mut().enumerate();
         let results = pool.install(|| shards.map(verify_shard).collect::<Result<Vec<_>, _>>())?;

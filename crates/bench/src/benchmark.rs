@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use bursa_client::Client;
+use bursa_client::{Client, FlowPolicy};
 use bursa_protocol::{Audit, BlockSummary, ShardId};
 use bursa_server::prefault_heap;
 use bursa_workload::{
-    Baseline, FaultWindow, HandoverLimit, OperationLog, Outcome, Plan, PlanOptions, Promise,
-    Source, SourceTally, Tally, Workload, format_count,
+    Baseline, FaultWindow, HandoverLimit, OperationLog, Outcome, OutcomeLog, Plan, PlanOptions,
+    Promise, Source, SourceTally, Tally, Workload, format_count,
 };
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -23,14 +23,21 @@ use crate::check::{check_shard, collect_blocks, fetch_baseline, wait_until_idle}
 use crate::clock::{Clock, get_unix_time};
 use crate::faults::{FaultInjector, validate_targets};
 use crate::http_client::HttpClient;
-use crate::http_load::{HttpSender, get_connection_count};
+use crate::http_load::{CONNECTION_COUNT_MAX, HttpSender, get_connection_count};
 use crate::load::Sender;
 use crate::progress::{print_progress, print_status};
 use crate::usage::{UsageMeter, find_replica_failures};
 use crate::{Cluster, Part, get_core_count, write_history_rows};
 
-/// The most transfers that one process logs, at 24 bytes each.
+/// The most transfers that one process logs, at 4 bytes each and 24 more if they are settled.
 const TRANSFER_COUNT_MAX: u64 = 1 << 31;
+
+/// Memory is touched in advance for at most this many settled transfers. A run that offers more
+/// probably sheds them.
+const PREFAULTED_OUTCOMES_MAX: u64 = 1 << 28;
+
+/// With `FlowPolicy::Unlimited`, what one shard may have open. More would only queue for the socket.
+const UNLIMITED_IN_FLIGHT_COUNT_MAX: u64 = 1 << 21;
 
 /// Shared by the shards in proportion to their load, at about 120 bytes each.
 const IN_FLIGHT_COUNT_MAX: u64 = 1 << 25;
@@ -73,6 +80,9 @@ pub struct Options {
     pub send_interval: Duration,
     /// Present to send the load through HTTP and JSON, in batches of this length.
     pub http_batch_length: Option<usize>,
+    /// Present to abandon an HTTP request after this long, and to resend everything at once.
+    pub http_timeout: Option<Duration>,
+    pub flow_policy: FlowPolicy,
     /// How long after the last block open transfers are still resent and awaited.
     pub drain_timeout: Duration,
     pub history_file: Option<PathBuf>,
@@ -117,6 +127,8 @@ impl Default for Options {
             start_unix_ms: None,
             send_interval: Duration::from_millis(2),
             http_batch_length: None,
+            http_timeout: None,
+            flow_policy: FlowPolicy::default(),
             drain_timeout: Duration::from_secs(20),
             history_file: None,
         }
@@ -191,13 +203,17 @@ impl<'a> Benchmark<'a> {
         let sizing_plan = options.create_plan(workload, 0)?;
         let transfer_count: u64 = shards.iter().map(|&it| sizing_plan.get_transfer_count(it)).sum();
         prefault_heap(
-            transfer_count * size_of::<Outcome>() as u64 + BUFFER_BYTES.min(transfer_count * 32),
+            transfer_count * OutcomeLog::SLOT_BYTES as u64
+                + transfer_count.min(PREFAULTED_OUTCOMES_MAX) * size_of::<Outcome>() as u64
+                + BUFFER_BYTES.min(transfer_count * 32),
+            u64::MAX,
             get_core_count(),
-        );
+        )?;
         let mut http_client = None;
         if let Some(batch_length) = options.http_batch_length {
             let rate = transfer_count as f64 / workload.get_duration().as_secs_f64();
-            let client = http_client.insert(Arc::new(HttpClient::new(&cluster.config)?));
+            let client = http_client
+                .insert(Arc::new(HttpClient::new(&cluster.config, options.http_timeout)?));
             client.open_connections(get_connection_count(rate, batch_length)).await;
         }
         let start_unix_ms = options.get_start_unix_ms()?;
@@ -209,7 +225,8 @@ impl<'a> Benchmark<'a> {
             let count = shared_count.unwrap_or_else(|| plan.get_transfer_count(shard));
             let rate = count as f64 / workload.get_duration().as_secs_f64();
             let lane_count = ((rate / LANE_RATE_MAX).ceil() as usize).min(get_core_count());
-            let lanes = Source::create_lanes(&plan, shard, lane_count);
+            let mut lanes = Source::create_lanes(&plan, shard, lane_count);
+            lanes.iter_mut().for_each(|it| it.set_resends_at_once(options.http_timeout.is_some()));
             let lanes = lanes.into_iter().map(|source| Arc::new(Mutex::new(source))).collect();
             ShardRun { shard, baseline, first_term, lanes, blocks: Vec::new() }
         };
@@ -243,7 +260,7 @@ impl<'a> Benchmark<'a> {
         usage.elections = self.count_elections().await?;
 
         print_status("Checking every transfer against the shards' histories");
-        self.settle().await?;
+        self.wait_for_histories().await?;
         let mut tally = self.check_shards(&windows).await?;
         tally.usage = usage;
         let audit = self.check_cluster().await?;
@@ -287,15 +304,21 @@ impl<'a> Benchmark<'a> {
 
     fn spawn_senders(&self) -> Senders {
         let total_count = self.count_transfers().max(1);
+        let policy = self.options.flow_policy;
+        let client = self.cluster.client.with_flow_policy(policy);
+        let client = client.with_overload_timeout(Duration::ZERO);
         let create_task = |(run, source): (&ShardRun, _)| {
             let transfer_count = self.plan.get_transfer_count(run.shard);
-            let share = IN_FLIGHT_COUNT_MAX * transfer_count / run.lanes.len() as u64;
+            let mut share = (IN_FLIGHT_COUNT_MAX * transfer_count).div_ceil(total_count);
+            if policy == FlowPolicy::Unlimited {
+                share = share.min(UNLIMITED_IN_FLIGHT_COUNT_MAX);
+            }
             let sender = Sender {
-                client: self.cluster.client.clone(),
+                client: client.clone(),
                 clock: self.clock,
                 source: Arc::clone(source),
                 send_interval: self.options.send_interval,
-                in_flight_count_max: share.div_ceil(total_count) as usize,
+                in_flight_count_max: share.div_ceil(run.lanes.len() as u64) as usize,
             };
             sender.run(self.get_deadline())
         };
@@ -307,6 +330,11 @@ impl<'a> Benchmark<'a> {
         let lane_count = self.shards.first().map_or(0, |run| run.lanes.len());
         let duration = self.plan.get_workload().get_duration();
         let rate = self.count_transfers() as f64 / duration.as_secs_f64();
+        let connection_count = match self.options.http_timeout {
+            // Such clients do not wait for a free connection.
+            Some(_) => CONNECTION_COUNT_MAX,
+            None => get_connection_count(rate, batch_length),
+        };
         let create_task = |lane: usize| {
             let sender = HttpSender {
                 client: Arc::clone(client),
@@ -314,7 +342,7 @@ impl<'a> Benchmark<'a> {
                 sources: self.shards.iter().map(|run| Arc::clone(&run.lanes[lane])).collect(),
                 batch_length,
                 rate: rate / lane_count as f64,
-                request_count_max: get_connection_count(rate, batch_length).div_ceil(lane_count),
+                request_count_max: connection_count.div_ceil(lane_count),
             };
             sender.run(self.get_deadline())
         };
@@ -339,7 +367,7 @@ impl<'a> Benchmark<'a> {
     }
 
     /// Waits until the histories of this part's shards are complete.
-    async fn settle(&mut self) -> anyhow::Result<()> {
+    async fn wait_for_histories(&mut self) -> anyhow::Result<()> {
         let mut is_drained =
             self.shards.iter().flat_map(|run| &run.lanes).all(|source| source.lock().is_done());
         if self.options.part != Part::WHOLE {

@@ -54,6 +54,7 @@ impl Cluster {
             base_port: find_free_base_port(options.node_count)?,
             ledger,
             currency_decimals: 2,
+            tls_names: Default::default(),
             tls: options.tls,
         })?;
         write_tuning(directory, &options.tuning)?;

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use bursa_client::{ClientConfig, DEFAULT_TIMEOUT};
+use bursa_client::{ClientConfig, DEFAULT_TIMEOUT, TransferOutcomes, create_crypto_provider};
 use bursa_protocol::{AccountId, Amount, Transfer, TransferId, TransferResult};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -67,16 +67,17 @@ struct ResultView<'a> {
 }
 
 impl HttpClient {
-    pub fn new(config: &ClientConfig) -> anyhow::Result<Self> {
+    /// A request that takes longer than `timeout` is abandoned, and its connection closed.
+    pub fn new(config: &ClientConfig, timeout: Option<Duration>) -> anyhow::Result<Self> {
         // It fails only if a provider is installed already.
-        #[expect(deprecated, reason = "the other providers need a C toolchain")]
-        let _ = rustls::crypto::ring::default_provider().install_default();
+        let _ = create_crypto_provider().install_default();
         let roots = match &config.ca_file {
             Some(path) => Certificate::from_pem_bundle(&std::fs::read(path)?)?,
             None => Vec::new(),
         };
-        // A node answers `unknown` at its own timeout, so this one is only for a silent node.
-        let builder = reqwest::Client::builder().no_proxy().timeout(DEFAULT_TIMEOUT * 3 / 2);
+        // A node answers `unknown` at its own timeout, so the default is only for a silent node.
+        let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT * 3 / 2);
+        let builder = reqwest::Client::builder().no_proxy().timeout(timeout);
         let parse_endpoint = |endpoint: &String| {
             let url = Url::parse(endpoint)?.join("/v1/transfers?wait=credited")?;
             anyhow::Ok((url, Mutex::new(Instant::now())))
@@ -104,7 +105,7 @@ impl HttpClient {
     pub async fn submit_transfers(
         &self,
         transfers: &[Transfer],
-    ) -> Result<Vec<TransferResult>, HttpError> {
+    ) -> Result<TransferOutcomes, HttpError> {
         let (url, excluded_until) = self.select_endpoint();
         let request = self.client.post(url.clone()).bearer_auth(&self.token);
         let exchange = async {
@@ -150,14 +151,18 @@ fn encode_request(transfers: &[Transfer]) -> Vec<u8> {
     serde_json::to_vec(&body).expect("writing to a Vec cannot fail")
 }
 
-fn decode_response(body: &[u8], transfers: &[Transfer]) -> anyhow::Result<Vec<TransferResult>> {
+fn decode_response(body: &[u8], transfers: &[Transfer]) -> anyhow::Result<TransferOutcomes> {
     let ResponseBody { results } = serde_json::from_str(str::from_utf8(body)?)?;
     ensure!(results.len() == transfers.len(), "{} results for {}", results.len(), transfers.len());
     let convert_view = |(view, transfer): (&ResultView, &Transfer)| {
         let result = view.get_result().filter(|_| view.id == transfer.id);
         result.with_context(|| format!("{transfer:?} got {view:?}"))
     };
-    results.iter().zip(transfers).map(convert_view).collect()
+    let unknown_views = results.iter().filter(|view| view.status == "unknown");
+    Ok(TransferOutcomes {
+        retry_after_ms: unknown_views.filter_map(|view| view.retry_after_ms).max().unwrap_or(0),
+        results: results.iter().zip(transfers).map(convert_view).collect::<Result<_, _>>()?,
+    })
 }
 
 impl ResultView<'_> {

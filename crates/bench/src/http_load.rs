@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 
 use crate::clock::Clock;
 use crate::http_client::{HttpClient, HttpError};
+use crate::load::skip_overdue_transfers;
 
 /// The longest that a batch waits to be filled. Latency includes the wait.
 const FILL_DURATION_MAX: Duration = Duration::from_millis(20);
@@ -17,9 +18,11 @@ const FILL_DURATION_MAX: Duration = Duration::from_millis(20);
 /// The pool of connections suffices for requests that take this long.
 const POOL_LATENCY_SECONDS: f64 = 0.6;
 
+pub const CONNECTION_COUNT_MAX: usize = 4096;
+
 /// Returns the size of the pool for `rate` transfers per second.
 pub fn get_connection_count(rate: f64, batch_length: usize) -> usize {
-    ((rate / batch_length as f64 * POOL_LATENCY_SECONDS) as usize).clamp(128, 4096)
+    ((rate / batch_length as f64 * POOL_LATENCY_SECONDS) as usize).clamp(128, CONNECTION_COUNT_MAX)
 }
 
 pub struct HttpSender {
@@ -30,7 +33,8 @@ pub struct HttpSender {
     pub batch_length: usize,
     /// Transfers per second, on average.
     pub rate: f64,
-    /// Each open request takes a connection. Above this, due transfers wait ungenerated.
+    /// Each open request takes a connection. Above this, due transfers wait ungenerated
+    /// and are then skipped.
     pub request_count_max: usize,
 }
 
@@ -49,12 +53,14 @@ impl HttpSender {
         let step = Duration::from_secs_f64(step_seconds.min(FILL_DURATION_MAX.as_secs_f64() / 2.0));
         let (mut time, mut started_at) = (Duration::ZERO, Duration::ZERO);
         let (mut batch, mut requests) = (MixedBatch::default(), JoinSet::new());
-        let mut contradiction = None;
+        let (mut contradiction, mut is_blocked) = (None, false);
         while self.clock.get_time() < deadline && !self.sources.iter().all(|it| it.lock().is_done())
         {
             time += step;
             self.clock.sleep_until(time).await;
+            let now = self.clock.get_time();
             for source in &self.sources {
+                skip_overdue_transfers(&mut source.lock(), now, is_blocked);
                 while batch.take_transfers(source, time, self.batch_length) {
                     requests.spawn(self.send_batch(std::mem::take(&mut batch)));
                     started_at = time;
@@ -64,6 +70,7 @@ impl HttpSender {
                 requests.spawn(self.send_batch(std::mem::take(&mut batch)));
                 started_at = time;
             }
+            is_blocked = requests.len() >= self.request_count_max;
             loop {
                 let result = match requests.len() >= self.request_count_max {
                     true => requests.join_next().await,
@@ -87,16 +94,19 @@ impl HttpSender {
     fn send_batch(&self, batch: MixedBatch) -> impl Future<Output = Result<(), HttpError>> + use<> {
         let (client, clock) = (Arc::clone(&self.client), self.clock);
         async move {
-            let results = client.submit_transfers(&batch.transfers).await;
-            let (mut remaining, now) = (results.iter().flatten().copied(), clock.get_time());
+            let outcomes = client.submit_transfers(&batch.transfers).await;
+            let retry_after_ms = outcomes.as_ref().map_or(0, |it| it.retry_after_ms);
+            let mut remaining = outcomes.iter().flat_map(|it| &it.results).copied();
+            let now = clock.get_time();
             for (source, mut part, length) in batch.parts {
                 let results = (0..).zip(remaining.by_ref().take(length)).collect();
-                let updates = TransferUpdates { results, ..TransferUpdates::default() };
+                let updates =
+                    TransferUpdates { results, retry_after_ms, ..TransferUpdates::default() };
                 let mut source = source.lock();
                 source.record_updates(&mut part, &updates, now);
                 source.finish_batch(part, now);
             }
-            results.map(drop)
+            outcomes.map(drop)
         }
     }
 }

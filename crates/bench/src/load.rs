@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_client::{Client, ClientError};
+use bursa_client::{CallUpdates, Client, ClientError, Submission};
 use bursa_protocol::{BATCH_LENGTH_MAX, RequestError, Transfer, Wait};
-use bursa_workload::{Batch, Source};
+use bursa_workload::{AdmissionFilter, Batch, Shedder, Source};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -16,12 +16,17 @@ use crate::clock::Clock;
 /// fraction of the latency while a slow shard gets larger batches. Latency includes the wait.
 const REQUESTS_PER_INTERVAL_STEP: usize = 8;
 
+/// A transfer that is overdue by this much is logged as unsent, so that no backlog hides in the
+/// generator. The shorter limit applies while a sender is at its limit of open transfers.
+const LAG_MAX: Duration = Duration::from_secs(5);
+const BLOCKED_LAG_MAX: Duration = Duration::from_millis(500);
+
 pub struct Sender {
     pub client: Client,
     pub clock: Clock,
     pub source: Arc<Mutex<Source>>,
     pub send_interval: Duration,
-    /// Above this, due transfers wait ungenerated, which bounds memory under overload.
+    /// Above this, due transfers wait ungenerated and are then skipped, which bounds memory under overload.
     pub in_flight_count_max: usize,
 }
 
@@ -65,7 +70,17 @@ impl Sender {
     fn take_batch(&self) -> Option<(Batch, Vec<Transfer>)> {
         let mut source = self.source.lock();
         let capacity = self.in_flight_count_max.saturating_sub(source.get_in_flight_count());
-        source.take_batch(self.clock.get_time(), capacity.min(BATCH_LENGTH_MAX))
+        let now = self.clock.get_time();
+        skip_overdue_transfers(
+            &mut source,
+            now,
+            capacity < BATCH_LENGTH_MAX.min(self.in_flight_count_max / 2),
+        );
+        let admission = self.client.copy_admission(source.get_shard());
+        let mut filter =
+            admission.map(|mut it| move |payer, is_resend| it.try_admit(payer, is_resend));
+        let filter = filter.as_mut().map(|filter| filter as AdmissionFilter<'_>);
+        source.take_filtered_batch(now, capacity.min(BATCH_LENGTH_MAX), filter)
     }
 
     /// Ticks are multiples of the interval, so that all shards' requests share socket writes.
@@ -81,14 +96,22 @@ impl Sender {
         transfers: Vec<Transfer>,
     ) -> Result<(), ClientError> {
         let shard = self.source.lock().get_shard();
-        let record_updates = |updates| {
-            self.source.lock().record_updates(&mut batch, &updates, self.clock.get_time());
+        let resend_count = batch.get_resend_count();
+        let submission = Submission { shard, transfers, wait: Wait::Credited, resend_count };
+        let record_updates = |CallUpdates { updates, is_shed_by_client }| {
+            let shedder = if is_shed_by_client { Shedder::Client } else { Shedder::Node };
+            let now = self.clock.get_time();
+            self.source.lock().record_updates_from(shedder, &mut batch, &updates, now);
         };
-        let result =
-            self.client.stream_transfers(shard, transfers, Wait::Credited, record_updates).await;
+        let result = self.client.stream_submission(submission, record_updates).await;
         self.source.lock().finish_batch(batch, self.clock.get_time());
         result
     }
+}
+
+pub fn skip_overdue_transfers(source: &mut Source, now: Duration, is_blocked: bool) {
+    let lag_max = if is_blocked { BLOCKED_LAG_MAX } else { LAG_MAX };
+    source.skip_overdue_transfers(now, lag_max);
 }
 
 fn is_permanent(error: &ClientError) -> bool {

@@ -35,14 +35,27 @@ pub async fn print_progress(sources: &[Arc<Mutex<Source>>], clock: Clock, durati
         }
         let filled = BAR_WIDTH.min((time.div_duration_f64(duration) * BAR_WIDTH as f64) as usize);
         print_status(format_args!(
-            "{:>4} s  {}{}  {:>9} credited/s  {:>7} refused/s  {:>7} in flight",
+            "{:>4} s  {}{}  {:>9} credited/s  {:>7} refused/s  {:>7} in flight{}",
             time.as_secs(),
             "█".repeat(filled),
             "░".repeat(BAR_WIDTH - filled),
             format_count((progress.credited - previous.credited) / interval_seconds),
             format_count((progress.refusals - previous.refusals) / interval_seconds),
             format_count(in_flight_count),
+            format_drops(progress, previous, interval_seconds),
         ));
         previous = progress;
     }
+}
+
+fn format_drops(current: Progress, previous: Progress, interval_seconds: u64) -> String {
+    let counts = [
+        ("client-shed", current.client_shed - previous.client_shed),
+        ("node-shed", current.node_shed - previous.node_shed),
+        ("unsent", current.unsent - previous.unsent),
+    ];
+    let format_rate = |(name, count): (_, u64)| {
+        format!("  {} {name}/s", format_count(count.div_ceil(interval_seconds)))
+    };
+    counts.into_iter().filter(|&(_, count)| count > 0).map(format_rate).collect()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{NodeId, NodeStatus, ProcessUsage, RequestError, Role};
-use bursa_server::ClusterUsage;
+use bursa_server::{ClusterUsage, measure_process};
 use bursa_workload::Usage;
 use futures::future::join_all;
 use rustix::time::{ClockId, clock_gettime};
@@ -68,7 +68,9 @@ impl UsageMeter {
         let local_usage = cluster.nodes.as_ref().map(|nodes| nodes.get_usage());
         let statuses = fetch_statuses(&self.client, &self.nodes, STATUS_RETRY_DURATION).await;
         self.record_statuses(&statuses);
-        let mut usage = Usage { generator_cpu_ms, ..Usage::default() };
+        let generator = measure_process(std::process::id()).unwrap_or_default();
+        let generator_peak_rss_bytes = generator.peak_rss_bytes;
+        let mut usage = Usage { generator_cpu_ms, generator_peak_rss_bytes, ..Usage::default() };
         for status in &statuses {
             usage.peak_rss_bytes += status.process.peak_rss_bytes;
             usage.disk_bytes += status.process.disk_bytes;

@@ -20,9 +20,11 @@ const WAITERS_PER_CONNECTION_MAX: usize = 256;
 
 const ANONYMOUS_CLIENT: u64 = 0;
 
+const CLASS_COUNT: usize = MemoryClass::ALL.len();
+
 pub struct MemoryBudget {
-    /// Of each class.
-    capacity_bytes: usize,
+    /// Indexed by `MemoryClass`.
+    capacity_bytes: [usize; CLASS_COUNT],
     connection_count: AtomicU64,
     state: Mutex<BudgetState>,
 }
@@ -30,9 +32,9 @@ pub struct MemoryBudget {
 #[derive(Default)]
 struct BudgetState {
     /// Indexed by `MemoryClass`.
-    used_bytes: [usize; 2],
+    used_bytes: [usize; CLASS_COUNT],
     /// Indexed by `MemoryClass`. The flows are clients.
-    waiters: [FairQueue<u64, Waiter>; 2],
+    waiters: [FairQueue<u64, Waiter>; CLASS_COUNT],
     has_refused: bool,
 }
 
@@ -48,6 +50,8 @@ pub enum MemoryClass {
     Request,
     /// The response to a large read.
     Page,
+    /// Transfers that a shard has admitted, until their last result is sent.
+    Transfer,
 }
 
 /// One connection's share of a budget.
@@ -66,20 +70,27 @@ pub struct ConnectionMemory {
 pub struct Reservation {
     connection: Arc<ConnectionMemory>,
     /// Indexed by `MemoryClass`.
-    bytes: [usize; 2],
+    bytes: [usize; CLASS_COUNT],
 }
 
 impl MemoryClass {
+    const ALL: [Self; 3] = [Self::Request, Self::Page, Self::Transfer];
+
     /// A request that waits holds part of its memory already, so a short timeout ends deadlocks.
     fn get_wait_timeout(self) -> Duration {
-        Duration::from_secs(if self == Self::Request { 3 } else { 30 })
+        Duration::from_secs(if self == Self::Page { 30 } else { 3 })
     }
 }
 
 impl MemoryBudget {
+    /// Gives each class `capacity_bytes`.
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
+        Self::with_transfer_capacity(capacity_bytes, capacity_bytes)
+    }
+
+    pub fn with_transfer_capacity(capacity_bytes: usize, transfer_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
-            capacity_bytes,
+            capacity_bytes: [capacity_bytes, capacity_bytes, transfer_bytes],
             connection_count: AtomicU64::new(0),
             state: Mutex::default(),
         })
@@ -106,19 +117,26 @@ impl MemoryBudget {
         is_short
     }
 
-    fn has_room(&self, used_bytes: usize, held_bytes: usize, bytes: usize) -> bool {
-        let headroom = (self.capacity_bytes / 4).min(HEADROOM_FACTOR * (held_bytes + bytes));
-        used_bytes + bytes + headroom <= self.capacity_bytes
+    fn has_room(
+        &self,
+        class: MemoryClass,
+        used_bytes: usize,
+        held_bytes: usize,
+        bytes: usize,
+    ) -> bool {
+        let capacity_bytes = self.capacity_bytes[class as usize];
+        let headroom = (capacity_bytes / 4).min(HEADROOM_FACTOR * (held_bytes + bytes));
+        used_bytes + bytes + headroom <= capacity_bytes
     }
 
     fn serve_waiters(&self, mut state: MutexGuard<BudgetState>) {
         let BudgetState { used_bytes, waiters, .. } = &mut *state;
         let mut grants = Vec::new();
-        for class in [MemoryClass::Request, MemoryClass::Page] {
+        for class in MemoryClass::ALL {
             while let Some(waiter) = waiters[class as usize].pop_item_if(|waiter| {
                 let held_bytes = waiter.connection.get_held_bytes();
                 waiter.sender.is_closed()
-                    || self.has_room(used_bytes[class as usize], held_bytes, waiter.bytes)
+                    || self.has_room(class, used_bytes[class as usize], held_bytes, waiter.bytes)
             }) {
                 if !waiter.sender.is_closed() {
                     grants.push((
@@ -164,8 +182,12 @@ impl ConnectionMemory {
 
     pub fn try_reserve(self: &Arc<Self>, class: MemoryClass, bytes: usize) -> Option<Reservation> {
         let mut state = self.budget.state.lock();
-        let has_room =
-            self.budget.has_room(state.used_bytes[class as usize], self.get_held_bytes(), bytes);
+        let has_room = self.budget.has_room(
+            class,
+            state.used_bytes[class as usize],
+            self.get_held_bytes(),
+            bytes,
+        );
         state.has_refused |= !has_room;
         has_room.then(|| self.take_bytes(&mut state.used_bytes, class, bytes))
     }
@@ -202,11 +224,11 @@ impl ConnectionMemory {
 
     fn take_bytes(
         self: &Arc<Self>,
-        used_bytes: &mut [usize; 2],
+        used_bytes: &mut [usize; CLASS_COUNT],
         class: MemoryClass,
         bytes: usize,
     ) -> Reservation {
-        let mut reservation = Reservation { connection: Arc::clone(self), bytes: [0; 2] };
+        let mut reservation = Reservation { connection: Arc::clone(self), bytes: [0; CLASS_COUNT] };
         reservation.bytes[class as usize] = bytes;
         used_bytes[class as usize] += bytes;
         self.held_bytes.fetch_add(bytes, Relaxed);
@@ -222,8 +244,8 @@ impl Reservation {
     /// `other` must belong to the same connection.
     pub fn merge(&mut self, mut other: Self) {
         assert!(Arc::ptr_eq(&self.connection, &other.connection), "other has another connection");
-        let [request_bytes, page_bytes] = std::mem::take(&mut other.bytes);
-        self.bytes = [self.bytes[0] + request_bytes, self.bytes[1] + page_bytes];
+        let added_bytes = std::mem::take(&mut other.bytes);
+        self.bytes = std::array::from_fn(|class| self.bytes[class] + added_bytes[class]);
     }
 
     /// Moves up to `bytes` into a new reservation, those of the request first.
@@ -257,7 +279,8 @@ impl Drop for Reservation {
         if self.get_bytes() > 0 {
             let budget = &self.connection.budget;
             let mut state = budget.state.lock();
-            state.used_bytes = [0, 1].map(|class| state.used_bytes[class] - self.bytes[class]);
+            state.used_bytes =
+                std::array::from_fn(|class| state.used_bytes[class] - self.bytes[class]);
             self.connection.held_bytes.fetch_sub(self.get_bytes(), Relaxed);
             budget.serve_waiters(state);
         }
@@ -283,6 +306,13 @@ mod tests {
     }
 
     #[test]
+    fn transfers_have_their_own_capacity() {
+        let budget = MemoryBudget::with_transfer_capacity(64 * MIB, 256 * MIB);
+        let reservations = MemoryClass::ALL.map(|class| fill_budget(&budget, class, 4 * MIB));
+        assert_eq!(reservations.each_ref().map(Vec::len), [12, 12, 48]);
+    }
+
+    #[test]
     fn large_reservations_leave_room_for_small_ones_and_for_the_other_class() {
         let budget = MemoryBudget::new(256 * MIB);
         let steps = [(Page, 16 * MIB), (Page, MIB / 2), (Request, 4 * MIB), (Request, MIB / 4)];
@@ -291,7 +321,7 @@ mod tests {
         assert!(budget.add_connection().try_reserve(Request, 1024).is_some());
         assert_eq!([budget.take_shortage(), budget.take_shortage()], [true, false]);
         drop(reservations);
-        assert_eq!(budget.state.lock().used_bytes, [0; 2]);
+        assert_eq!(budget.state.lock().used_bytes, [0; CLASS_COUNT]);
     }
 
     #[test]

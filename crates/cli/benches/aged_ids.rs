@@ -83,6 +83,7 @@ impl Bench {
                 ..LedgerConfig::new(1, 500)
             },
             currency_decimals: 2,
+            tls_names: Default::default(),
             tls: false,
         })?;
         let mut nodes = LocalCluster::start(env!("CARGO_BIN_EXE_bursa").as_ref(), directory)?;

@@ -16,3 +16,17 @@ pub fn disable_purging() {
     // accesses, and the process has only one thread.
     unsafe { mi_option_set(PURGE_DELAY_OPTION, -1) }
 }
+
+/// For a command that reads a large file, whose freed buffers would otherwise double its peak
+/// memory (journal/payroll-workbooks.md). Call it before starting any thread.
+#[expect(unsafe_code, reason = "the options have no safe binding")]
+pub fn minimize_footprint() {
+    // SAFETY: As in `disable_purging`.
+    unsafe { mi_option_set(PURGE_DELAY_OPTION, 0) }
+    // glibc reserves 64 MiB of address space per thread, which exhausts a limit such as `ulimit -v`.
+    #[cfg(target_env = "gnu")]
+    // SAFETY: The call sets a parameter of the C allocator, and the process has only one thread.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::anyhow;
+pub use bursa_client::format_time;
 use bursa_client::{Client, ClientConfig, Currency};
 use bursa_protocol::Amount;
 use serde::Serialize;
@@ -86,11 +87,4 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
         Err(_) => humantime::parse_duration(text).map_err(|error| error.to_string()),
     }?;
     if duration.is_zero() { Err("the duration must be positive".into()) } else { Ok(duration) }
-}
-
-pub fn format_time(unix_ms: u64) -> String {
-    // RFC 3339 ends with the year 9999, and a leader's clock can be wrong by any amount.
-    let unix_ms = unix_ms.min(253_402_300_799_999);
-    humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + Duration::from_millis(unix_ms))
-        .to_string()
 }

@@ -3,7 +3,7 @@
 use std::io;
 
 use bursa_client::ClientError;
-use bursa_protocol::{RequestError, TransferResult};
+use bursa_protocol::{CloseError, RequestError, TransferResult};
 
 pub const EXIT_CODE_HELP: &str = "Exit codes: 0 done, 1 rejected or check failed, \
     2 usage or bad input, 3 retry later, 4 outcome unknown.";
@@ -63,7 +63,11 @@ impl Exit {
             | ClientError::Request(
                 Invalid(_) | Unauthorized | Forbidden { .. } | AccountForbidden(_),
             ) => Self::BadInput,
-            ClientError::Request(UnknownAccount(_)) => Self::Failed,
+            ClientError::Request(RequestError::Close(CloseError::TooManyClosures)) => {
+                Self::RetryLater
+            }
+            ClientError::Request(UnknownAccount(_) | RequestError::Close(_))
+            | ClientError::NotPayer(_) => Self::Failed,
             ClientError::Request(RequestError::HistoryUnavailable(_)) => Self::Unknown,
             ClientError::Request(_) => Self::RetryLater,
             ClientError::ClusterUnreachable(_)

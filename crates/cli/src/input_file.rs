@@ -13,12 +13,21 @@ use crate::context::Context;
 const FILE_BYTES_MAX: u64 = 1 << 30;
 
 pub fn read_input_file(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let describe_failure = || format!("cannot read {}", path.display());
+    let check_size = |byte_count: u64| {
+        let size_max = FILE_BYTES_MAX >> 20;
+        ensure!(byte_count <= FILE_BYTES_MAX, "{} exceeds {size_max} MiB", path.display());
+        Ok(byte_count)
+    };
+    let file = File::open(path).with_context(describe_failure)?;
+    let byte_count = check_size(file.metadata().with_context(describe_failure)?.len())?;
     let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes))
-        .with_context(|| format!("cannot read {}", path.display()))?;
-    let size_max = FILE_BYTES_MAX >> 20;
-    ensure!(bytes.len() as u64 <= FILE_BYTES_MAX, "{} exceeds {size_max} MiB", path.display());
+    bytes.try_reserve_exact(byte_count as usize).with_context(describe_failure)?;
+    // A pipe has no size in advance.
+    check_size(
+        file.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes).with_context(describe_failure)?
+            as u64,
+    )?;
     Ok(bytes)
 }
 

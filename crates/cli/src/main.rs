@@ -4,6 +4,7 @@ mod account_argument;
 mod allocator;
 mod commands;
 mod context;
+mod details;
 mod exit;
 mod input_file;
 mod overview;
@@ -27,8 +28,12 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    allocator::disable_purging();
-    let exit = run_command(Arguments::parse().command).unwrap_or_else(|error| {
+    let command = Arguments::parse().command;
+    match command {
+        Command::Account(_) | Command::Payroll(_) => allocator::minimize_footprint(),
+        _ => allocator::disable_purging(),
+    }
+    let exit = run_command(command).unwrap_or_else(|error| {
         let exit = Exit::from_error(&error);
         if exit != Exit::BrokenPipe {
             eprintln!("error: {error:#}");

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    Amount, ClusterHealth, ClusterMap, NodeId, NodeInfo, NodeState, NodeStatus, ReplicaStatus,
-    Request, RequestError, Response, Role, ShardId, ShardLoad, ShardSummary,
+    AdmissionStatus, Amount, ClusterHealth, ClusterMap, NodeId, NodeInfo, NodeState, NodeStatus,
+    ReplicaStatus, Request, RequestError, Response, RetainedId, Role, ShardId, ShardLoad,
+    ShardSummary, ShardSurvey,
 };
 
 /// A silent node is reported as down after this long.
@@ -92,6 +93,17 @@ impl Overview {
         (0..).zip(self.leaders.iter().map(Option::as_ref))
     }
 
+    pub fn survey_shard(&self, shard: ShardId) -> ShardSurvey<'_> {
+        ShardSurvey::new(&self.map, shard, self.nodes.iter().flat_map(|node| &node.status))
+    }
+
+    pub fn get_retained_histories(&self) -> impl Iterator<Item = (NodeId, RetainedId)> {
+        let statuses = self.nodes.iter().flat_map(|node| &node.status);
+        statuses.flat_map(|status| {
+            status.history.retained_histories.iter().map(|&id| (status.node, id))
+        })
+    }
+
     /// Sums one field of the summary over the shards that have a leader.
     pub fn sum_summaries(&self, get_value: impl Fn(&ShardSummary) -> u64) -> u64 {
         self.leaders.iter().flatten().map(|leader| get_value(&leader.summary)).sum()
@@ -105,30 +117,16 @@ impl Overview {
         self.congestion_fees.iter().flatten().count()
     }
 
+    pub fn get_overloaded_shard_count(&self) -> usize {
+        self.leaders.iter().flatten().filter(|leader| leader.get_admission().is_shedding).count()
+    }
+
     pub fn get_ready_node_count(&self) -> usize {
         self.nodes.iter().filter(|node| node.is_ready()).count()
     }
 
     pub fn get_halted_pair_count(&self) -> u64 {
         self.sum_summaries(|summary| summary.halted_pair_count.into())
-    }
-
-    /// Whether every shard has a leader and no pair is halted.
-    pub fn is_available(&self) -> bool {
-        self.get_led_shard_count() == self.leaders.len() && self.get_halted_pair_count() == 0
-    }
-
-    /// Whether the cluster is available, and any one node may now fail.
-    pub fn is_healthy(&self) -> bool {
-        self.is_available() && self.health.is_healthy()
-    }
-
-    pub fn get_health_name(&self) -> &'static str {
-        match self.is_available() {
-            false => "unavailable",
-            true if self.is_healthy() => "healthy",
-            true => "degraded",
-        }
     }
 }
 
@@ -168,6 +166,14 @@ impl ShardLeader {
     /// The backlog itself falls to zero early in each block, so a poll can miss it every time.
     pub fn get_backlog_peak(&self) -> u64 {
         self.replica.load.as_ref().map_or(self.summary.backlog, |load| load.backlog_peak)
+    }
+
+    pub fn get_admission(&self) -> AdmissionStatus {
+        self.replica.load.as_ref().map(|load| load.admission).unwrap_or_default()
+    }
+
+    pub fn format_queueing_delay(&self) -> String {
+        format!("{} ms", self.get_admission().queueing_delay_us.div_ceil(1000))
     }
 
     pub fn get_caught_up_count(&self) -> usize {

@@ -1,9 +1,10 @@
-//! Submitting one transfer and reporting its result, for `transfer`, `mint` and `burn`.
+//! Submitting one transfer and reporting its result, for `transfer`, `refund`, `mint` and `burn`.
 
 use anyhow::ensure;
 use bursa_client::create_transfer_id;
 use bursa_protocol::{
-    AccountId, Transfer, TransferId, TransferResult, Wait, format_account, is_system_account,
+    AccountId, Amount, DetailedTransfer, Transfer, TransferId, TransferResult, Wait,
+    format_account, is_system_account,
 };
 use serde_json::{Value, json};
 
@@ -15,7 +16,13 @@ use crate::exit::Exit;
 pub struct Submission {
     /// The amount in major units, such as 12.50
     #[arg(long, allow_negative_numbers = true)]
-    amount: String,
+    pub amount: String,
+    #[command(flatten)]
+    pub options: SubmissionOptions,
+}
+
+#[derive(clap::Args)]
+pub struct SubmissionOptions {
     /// The highest congestion fee to pay, in major units
     #[arg(long, value_name = "AMOUNT", default_value = "0")]
     max_fee: String,
@@ -26,7 +33,7 @@ pub struct Submission {
     #[arg(long, default_value = "credited", value_parser = ["saved", "credited"])]
     wait: String,
     #[command(flatten)]
-    client: ClientOptions,
+    pub client: ClientOptions,
 }
 
 impl Submission {
@@ -35,15 +42,36 @@ impl Submission {
         from: AccountArgument,
         to: AccountArgument,
     ) -> anyhow::Result<Exit> {
-        let context = self.client.connect().await?;
-        let amount = context.parse_amount("--amount", &self.amount)?;
-        ensure!(amount > 0, "--amount {:?} must be greater than zero", self.amount);
-        let max_fee = context.parse_amount("--max-fee", &self.max_fee)?;
+        self.submit_detailed(from, to, |transfer| transfer).await
+    }
+
+    pub async fn submit_detailed(
+        self,
+        from: AccountArgument,
+        to: AccountArgument,
+        add_details: impl FnOnce(DetailedTransfer) -> DetailedTransfer,
+    ) -> anyhow::Result<Exit> {
+        let context = self.options.client.connect().await?;
+        let amount = parse_positive_amount(&context, "--amount", &self.amount)?;
         let client = &context.client;
         let (from, to) = tokio::try_join!(from.resolve_id(client), to.resolve_id(client))?;
+        let create_transfer =
+            |id, max_fee| add_details(Transfer { id, from, to, amount, max_fee }.into());
+        self.options.send_transfer(&context, create_transfer).await
+    }
+}
 
+impl SubmissionOptions {
+    /// `create_transfer` takes the id and `max_fee`.
+    pub async fn send_transfer(
+        &self,
+        context: &Context,
+        create_transfer: impl FnOnce(TransferId, Amount) -> DetailedTransfer,
+    ) -> anyhow::Result<Exit> {
+        let max_fee = context.parse_amount("--max-fee", &self.max_fee)?;
+        let transfer = create_transfer(self.id.unwrap_or_else(create_transfer_id), max_fee);
+        let Transfer { id, from, .. } = transfer.transfer;
         // If the process dies from here on, the id is the only way to learn the outcome.
-        let id = self.id.unwrap_or_else(create_transfer_id);
         let mut announcement = format!("id {id}");
         // The command line of a mint does not show its payer.
         if is_system_account(from) {
@@ -55,10 +83,15 @@ impl Submission {
             false => print_line(&announcement)?,
         }
         let wait = if self.wait == "saved" { Wait::Saved } else { Wait::Credited };
-        let results =
-            client.transfer(vec![Transfer { id, from, to, amount, max_fee }], wait).await?;
-        report_result(&context, from, id, &results[0])
+        let results = context.client.transfer_detailed(vec![transfer], wait).await?;
+        report_result(context, from, id, &results[0])
     }
+}
+
+pub fn parse_positive_amount(context: &Context, flag: &str, text: &str) -> anyhow::Result<Amount> {
+    let amount = context.parse_amount(flag, text)?;
+    ensure!(amount > 0, "{flag} {text:?} must be greater than zero");
+    Ok(amount)
 }
 
 pub fn report_result(

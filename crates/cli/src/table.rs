@@ -13,13 +13,17 @@ pub fn format_fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) ->
     format_rows(fields.into_iter().map(|(name, value)| [name.into(), value]).collect())
 }
 
+/// A user's text must not move the cursor or start a line of its own.
+pub fn escape_controls(text: &mut String) {
+    if text.contains(char::is_control) {
+        *text = text.escape_debug().to_string();
+    }
+}
+
 fn format_rows<const N: usize>(mut rows: Vec<[String; N]>) -> String {
     let mut widths = [0; N];
     for (index, cell) in rows.iter_mut().flat_map(|row| row.iter_mut().enumerate()) {
-        // A user's text must not move the cursor or start a line of its own.
-        if cell.contains(char::is_control) {
-            *cell = cell.escape_debug().to_string();
-        }
+        escape_controls(cell);
         widths[index] = widths[index].max(cell.chars().count());
     }
     let mut text = String::new();

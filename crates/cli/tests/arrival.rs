@@ -105,12 +105,18 @@ fn receipts_are_credited_after_their_source_loses_its_majority_and_their_destina
     let (source, destination) = (get_shard(from, 2), get_shard(to, 2));
     for survivor_index in 0..3 {
         let mut source_nodes = cluster.client.get_map().get_replica_nodes(source).to_vec();
-        source_nodes.remove(survivor_index);
+        let survivor = source_nodes.remove(survivor_index);
         let targets: Vec<NodeId> =
             source_nodes.into_iter().chain([cluster.get_leader(destination)]).collect();
         let expected_balance = cluster.get_balance(to) + 100;
         let request = cluster.client.transfer(create_transfers(from, to, 100), Wait::Saved);
         let results = cluster.block_on(request).unwrap();
+        // A majority saves without the survivor, which delivers only what it knows to be committed.
+        wait_until("the survivor has applied the debits", || {
+            let status = cluster.block_on(cluster.client.get_node_status(survivor)).unwrap();
+            let replica = status.replicas.iter().find(|replica| replica.shard == source).unwrap();
+            replica.event_count >= 100 * (survivor_index as u64 + 1)
+        });
         targets.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
         assert!(results.iter().all(|result| matches!(result, TransferResult::Saved { .. })));
 

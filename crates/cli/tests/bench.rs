@@ -119,6 +119,30 @@ fn a_run_through_http_survives_a_killed_node() {
     assert!(report["faults"][0]["resume_ms"].as_u64().is_some(), "{}", report["faults"]);
 }
 
+/// A paused node is an overload that does not depend on the machine's speed. The load starts
+/// during the pause, so that the window has its initial size.
+#[test]
+fn an_overload_is_shed_and_checked_with_each_kind_of_client() {
+    let fault = format_fault(0, "pause", "node = 0").replace("blocks = 10", "blocks = 30");
+    let workload = WORKLOAD
+        .replace("2_000", "1_000_000_000")
+        .replace("start_block = 0", "start_block = 5")
+        .replace("source = { shards = \"all\"", "source = { shards = [0]");
+    let directory = create_directory(&(workload + &fault));
+    let run_bench = |flags| {
+        let arguments = format!("bench load.toml --nodes 1 --json --scale 100 {flags}");
+        let output = directory.run_command(&arguments).assert_code(0);
+        let report: Value = serde_json::from_str(&output.stdout).unwrap();
+        let stream = &report["streams"]["retail"];
+        assert_eq!((&stream["offered"], &stream["unknown"]), (&250_000.into(), &stream["unsent"]));
+        assert!(report["generator_peak_rss_bytes"].as_u64().unwrap() > 0);
+        ["client_shed", "unsent"].map(|name| stream[name].as_u64().unwrap() > 0)
+    };
+    assert_eq!(run_bench(""), [true, false]);
+    assert_eq!(run_bench("--no-client-shedding"), [false, false]);
+    assert!(!run_bench("--http --http-timeout-ms")[0]);
+}
+
 #[test]
 fn every_fault_is_injected_and_survived() {
     let actions = ["kill", "pause", "partition", "wipe"];

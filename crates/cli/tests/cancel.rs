@@ -1,10 +1,32 @@
-//! `bursa cancel` does not report "never paid" for an id that the named account received.
+//! No interface's cancel reports "never paid" for an id that the named account received.
 
 mod support;
 
-use bursa_client::create_transfer_id;
-use serde_json::json;
+use bursa_client::{ClientError, create_transfer_id};
+use bursa_protocol::{AccountId, Transfer, TransferId, TransferResult, Wait};
+use serde_json::{Value, json};
 use support::TestCluster;
+
+fn cancel_over_http(cluster: &TestCluster, account: &str, id: TransferId) -> (u16, Value) {
+    let config = cluster.nodes.get_client_config();
+    let url = format!("{}/v1/accounts/{account}/transfers/{id}/cancel", config.endpoints[0]);
+    let request = ureq::post(url).config().http_status_as_error(false).proxy(None).build();
+    let request = request.header("Authorization", format!("Bearer {}", config.token));
+    let mut response = request.send_empty().unwrap();
+    (response.status().as_u16(), response.body_mut().read_json().unwrap())
+}
+
+fn create_transfer(from: AccountId, to: AccountId) -> Transfer {
+    Transfer { id: create_transfer_id(), from, to, amount: 1, max_fee: 0 }
+}
+
+#[track_caller]
+fn assert_not_payer(cluster: &TestCluster, transfer: Transfer) {
+    let result = cluster.block_on(cluster.client.cancel(transfer.to, transfer.id));
+    let is_refused =
+        matches!(result, Err(ClientError::NotPayer(record)) if record.from == transfer.from);
+    assert!(is_refused, "{result:?}");
+}
 
 #[test]
 fn cancel_that_names_the_payee_reports_the_payer() {
@@ -19,6 +41,13 @@ fn cancel_that_names_the_payee_reports_the_payer() {
     for (payee, id, payer) in
         [("1", mint, "issuer"), ("issuer", burn, "3"), ("1", remote, "2"), ("1", local, "5")]
     {
+        let (status, problem) = cancel_over_http(&cluster, payee, id);
+        let detail = problem["detail"].as_str().unwrap_or_default();
+        assert!(
+            status == 409 && detail.ends_with(&format!("payer is account {payer}")),
+            "{problem}"
+        );
+        assert_eq!(cancel_over_http(&cluster, payer, id).1["status"], "credited");
         let advice = format!("cancel {payer} {id}");
         cluster
             .run_command(&format!("cancel {payee} {id}"))
@@ -29,7 +58,33 @@ fn cancel_that_names_the_payee_reports_the_payer() {
     let result = cluster.run_json(&format!("cancel 1 {remote}"), 1);
     assert_eq!(result["incoming_transfer"], json!({"from": 2, "amount": "500"}));
     assert_eq!(cluster.run_json(&format!("cancel 1 {unused}"), 0)["reason"], "cancelled");
+    assert_eq!(cancel_over_http(&cluster, "1", create_transfer_id()).1["reason"], "cancelled");
     assert_eq!(cluster.run_json(&format!("cancel 6 {mint}"), 0)["reason"], "cancelled");
+}
+
+#[test]
+fn cancel_finds_an_old_credit_whatever_its_id() {
+    let cluster = TestCluster::start("--shards 2 --accounts 4 --initial-balance 100000");
+    let future_id = TransferId::from_u128(create_transfer_id().as_u128() + (3_600_000 << 80));
+    let payments = [create_transfer_id(), future_id, TransferId::new_v4()]
+        .map(|id| Transfer { id, ..create_transfer(0, 1) });
+    let later = (0..10_000).map(|_| create_transfer(2, 1)).collect();
+    for transfers in [payments.to_vec(), later] {
+        cluster.block_on(cluster.client.transfer(transfers, Wait::Credited)).unwrap();
+    }
+    payments.into_iter().for_each(|transfer| assert_not_payer(&cluster, transfer));
+}
+
+#[test]
+fn cancel_finds_a_transfer_that_waits_in_the_backlog_of_its_payee() {
+    let cluster =
+        TestCluster::start("--shards 2 --accounts 4 --initial-balance 100 --receipt-quota 5");
+    let transfers = Vec::from_iter((0..10).map(|_| create_transfer(0, 1)));
+    let results =
+        cluster.block_on(cluster.client.transfer(transfers.clone(), Wait::Saved)).unwrap();
+    let index =
+        results.iter().position(|it| matches!(it, TransferResult::Saved { sequence: 9, .. }));
+    assert_not_payer(&cluster, transfers[index.unwrap()]);
 }
 
 #[test]

@@ -89,6 +89,15 @@ fn unpack_fixture(name: &str, node_count: usize, destination: &str) -> TestDirec
     directory
 }
 
+/// Unpacked files are a copy, which waits for the operator.
+fn launch_copy(directory: TestDirectory) -> TestCluster {
+    let nodes = LocalCluster::start(EXECUTABLE.as_ref(), &directory.get_data_directory()).unwrap();
+    let command = "cluster resume-shard --all --timeout 60s";
+    support::wait_until("the shards are resumed", || directory.run_command(command).code == 0);
+    drop(nodes);
+    TestCluster::launch(directory)
+}
+
 fn get_node_path(directory: &TestDirectory, node: usize, name: &str) -> PathBuf {
     directory.get_data_directory().join(format!("node-{node}")).join(name)
 }
@@ -193,6 +202,29 @@ fn assert_fixture(cluster: &TestCluster, payroll_transfers: &[Transfer]) {
     transfers.push(new);
     assert_accounts(cluster, &transfers);
     assert_history(cluster, &transfers);
+    assert_past_times(cluster);
+}
+
+/// Checks a past balance, a period and an export at a time in the middle of shard 0's segment.
+fn assert_past_times(cluster: &TestCluster) {
+    let (client, events) = (&cluster.client, read_events(cluster, 0));
+    let unix_ms = events[events.len() / 2].stamp.unix_ms;
+    let (earlier, later) =
+        events.split_at(events.partition_point(|it| it.stamp.unix_ms <= unix_ms));
+    let postings = earlier.iter().flat_map(|event| event.record.get_account_postings(0, 0));
+    let balance = postings.fold(INITIAL_BALANCE, |balance, posting| posting.apply_to(balance));
+    assert_eq!(cluster.block_on(client.get_balance_as_of(0, unix_ms)), Ok(Some(balance)));
+
+    let time = bursa_client::format_time(unix_ms + 1);
+    let page = cluster.run_json(&format!("statement 0 --from {time} --limit 1"), 0);
+    let first_line = later.iter().find(|it| it.record.get_account_postings(0, 0).count() > 0);
+    assert_eq!(page["opening_balance"], balance.to_string());
+    assert_eq!(page["lines"][0]["id"], first_line.unwrap().record.id.to_string());
+
+    let directory = format!("export-{}", uuid::Uuid::new_v4());
+    cluster.run_json(&format!("export {directory} --format csv --only balances --to {time}"), 0);
+    let rows = cluster.directory.read_file(&format!("{directory}/balances.csv"));
+    assert!(rows.contains(&format!("\n0,0,,,{balance}\n")), "{rows}");
 }
 
 /// Runs the fixture's payroll file again first. Its exit code depends on the fixture's age.
@@ -205,7 +237,7 @@ fn assert_fixture_with_payroll(cluster: &TestCluster) {
 
 #[test]
 fn a_format_1_directory_keeps_its_balances_history_and_ids() {
-    assert_fixture(&TestCluster::launch(unpack_fixture("format-1", 1, "node-0")), &[]);
+    assert_fixture(&launch_copy(unpack_fixture("format-1", 1, "node-0")), &[]);
 }
 
 #[test]
@@ -240,10 +272,64 @@ fn a_format_1_cluster_opens_whole_after_kills_throughout_its_first_start() {
     assert_fixture_with_payroll(&cluster);
 }
 
-#[test]
-fn a_format_2_directory_keeps_its_balances_history_ids_and_batches() {
-    let cluster = TestCluster::launch(unpack_fixture("format-2", 1, "."));
+fn assert_fixture_with_batch(name: &str) {
+    let cluster = launch_copy(unpack_fixture(name, 1, "."));
     let batch = cluster.run_json("payroll show --from 2 --batch january", 0);
     assert_eq!([&batch["status"], &batch["paid"]["amount"]], ["complete", "7"]);
     assert_fixture_with_payroll(&cluster);
+}
+
+#[test]
+fn a_format_2_directory_keeps_its_balances_history_ids_and_batches() {
+    assert_fixture_with_batch("format-2");
+}
+
+#[test]
+fn a_format_3_directory_keeps_its_balances_history_ids_and_batches() {
+    assert_fixture_with_batch("format-3");
+}
+
+/// Checks one of the three runs of the operations in `create_wallet_fixture.py`.
+fn assert_wallet_operations(cluster: &TestCluster, number: u64) {
+    let [order, refund, split, captured, held] =
+        [0, 1, 2, 3, 4].map(|index| create_transfer(300_000 + 10 * number + index, 0, 0, 0).id);
+    for command in [
+        format!("transfer --from 0 --to 1 --amount 1 --reference order-{number} --id {order}"),
+        format!("refund --from 1 --to 0 --amount 0.60 --refund-of {order} --id {refund}"),
+        format!("transfer --from 0 --leg 1=0.05 --leg 3=0.02 --id {split}"),
+        format!("hold capture 0 {captured} --amount 0.20"),
+    ] {
+        assert_eq!(cluster.run_json(&command, 0)["replayed"], true, "{command}");
+    }
+    let rejections = [
+        (
+            format!("refund --from 1 --to 0 --amount 0.41 --refund-of {order}"),
+            "refund_exceeds_original",
+        ),
+        (format!("transfer --from 0 --to 1 --amount 1 --id {order}"), "id_conflict"),
+        (format!("hold void 0 {captured}"), "hold_captured"),
+        (format!("transfer --from 1 --to @closed-{number} --amount 1"), "account_closed"),
+    ];
+    for (command, reason) in rejections {
+        assert_eq!(cluster.run_json(&command, 1)["reason"], reason, "{command}");
+    }
+    cluster.run_json(&format!("refund --from 1 --to 0 --amount 0.40 --refund-of {order}"), 0);
+
+    // The open hold has expired, unless the fixture is new.
+    cluster.run_command(&format!("hold void 0 {held}"));
+    let reason = cluster.run_json(&format!("hold capture 0 {held}"), 1)["reason"].clone();
+    assert!(reason == "hold_voided" || reason == "hold_expired", "{reason}");
+}
+
+#[test]
+fn a_format_4_directory_keeps_its_holds_references_refunds_splits_and_closures() {
+    let cluster = launch_copy(unpack_fixture("format-4", 1, "."));
+    (0..3).for_each(|number| assert_wallet_operations(&cluster, number));
+    let changes: [i64; 5] = [264_000 - 3 * 36, 3 * 25 - 132_000, -132_000, 3 * 2, 3 * 9];
+    for (id, change) in (0..).zip(changes) {
+        let account = cluster.block_on(cluster.client.get_account(id)).unwrap().unwrap();
+        let expected_balance = INITIAL_BALANCE.strict_add_signed(change);
+        assert_eq!((account.balance, account.held), (expected_balance, 0), "{id}");
+    }
+    cluster.assert_audit(INITIAL_ACCOUNT_COUNT * INITIAL_BALANCE);
 }

@@ -1,4 +1,4 @@
-//! Runs the commands of the getting-started guide, and compares their output with the guide's.
+//! Runs the commands of the guides, and compares their output with the guides'.
 
 mod support;
 
@@ -8,15 +8,22 @@ use std::process::Command;
 use bursa_server::find_free_base_port;
 use support::{EXECUTABLE, TestDirectory};
 
-const GUIDE: &str = include_str!("../../../docs/getting-started.md");
-
 /// Stops the nodes that the guide started, even if one of its commands fails.
 const PRELUDE: &str = "set -e; trap 'kill -9 $(jobs -p) 2>/dev/null || true; wait' EXIT\n";
 
 #[test]
 fn the_guide_leads_from_an_empty_directory_to_a_clean_audit() {
+    assert_guide(include_str!("../../../docs/getting-started.md"));
+}
+
+#[test]
+fn the_wallet_guide_leads_from_sign_up_to_a_clean_audit() {
+    assert_guide(include_str!("../../../docs/wallet.md"));
+}
+
+fn assert_guide(guide: &str) {
     let (mut script, mut expected_lines) = (PRELUDE.to_owned(), Vec::new());
-    let blocks = GUIDE.split("```console\n").skip(1).flat_map(|rest| rest.split("```").next());
+    let blocks = guide.split("```console\n").skip(1).flat_map(|rest| rest.split("```").next());
     for line in blocks.flat_map(str::lines) {
         match line.strip_prefix("$ ").or(line.strip_prefix("> ")) {
             Some(command) => script.extend([command, "\n"]),

@@ -23,21 +23,24 @@ const SEGMENT_LENGTH: usize = 131_072;
 const FIRST_SEGMENT: &str = "segment-0000-00000000";
 const INIT_FLAGS: &str = "--shards 1 --accounts 1000 --initial-balance 100000000";
 
-/// Receives only the first transfer of each call of [`pay`].
+/// Receives only the first transfer of each call of [`send_credited_transfers`].
 const QUIET_ACCOUNT: AccountId = 999;
 
 /// Ends a request that cannot be answered.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
 
-fn launch_cluster(directory: TestDirectory) -> TestCluster {
-    let tuning = Tuning {
-        // Otherwise a restart would write the segments anew from the WAL.
-        wal_max_mib: Some(1),
+fn create_scrub_tuning() -> Tuning {
+    Tuning {
         scrub_interval_ms: Some(200),
         scrub_mib_per_second: Some(40),
         archive_scrub_mib_per_second: Some(40),
         ..Tuning::default()
-    };
+    }
+}
+
+fn launch_cluster(directory: TestDirectory) -> TestCluster {
+    // With a longer WAL, a restart would write the segments anew from it.
+    let tuning = Tuning { wal_max_mib: Some(1), ..create_scrub_tuning() };
     write_tuning(&directory.get_data_directory(), &tuning).unwrap();
     TestCluster::launch(directory)
 }
@@ -46,7 +49,11 @@ fn create_random_id() -> TransferId {
     TransferId::from_u128(rand::random())
 }
 
-fn pay(cluster: &TestCluster, count: usize, create_id: fn() -> TransferId) -> Vec<Transfer> {
+fn send_credited_transfers(
+    cluster: &TestCluster,
+    count: usize,
+    create_id: fn() -> TransferId,
+) -> Vec<Transfer> {
     let create_transfer = |index: u64| {
         let to = if index == 0 { QUIET_ACCOUNT } else { 500 + index % 499 };
         Transfer { id: create_id(), from: index % 500, to, amount: 1, max_fee: 0 }
@@ -122,7 +129,7 @@ fn wait_for_status(cluster: &TestCluster, text: &str) {
 /// Returns a cluster with four segments of random ids, its transfers, and the first segment's file.
 fn create_aged_cluster() -> (TestCluster, Vec<Transfer>, Vec<u8>) {
     let cluster = launch_cluster(TestDirectory::init_cluster(3, INIT_FLAGS));
-    let transfers = pay(&cluster, 600_000, create_random_id);
+    let transfers = send_credited_transfers(&cluster, 600_000, create_random_id);
     wait_until("the segments are written", || count_segment_files(&cluster) == 3 * 4);
     let intact = fs::read(get_state_path(&cluster, 0, FIRST_SEGMENT)).unwrap();
     (cluster, transfers, intact)
@@ -165,11 +172,13 @@ fn a_segment_that_is_damaged_on_every_node_is_repaired_page_by_page() {
         restart_all(&mut cluster, |_| {
             paths.iter().zip(offsets).for_each(|(path, at)| flip_bit(path, at))
         });
-        pay(&cluster, 100, create_random_id);
+        send_credited_transfers(&cluster, 100, create_random_id);
         wait_for_repair(&cluster, &intact);
     }
 
-    restart_all(&mut cluster, |_| {
+    restart_all(&mut cluster, |cluster| {
+        // With the default WAL limit, no routine snapshot replaces the one that is damaged below.
+        write_tuning(&cluster.directory.get_data_directory(), &create_scrub_tuning()).unwrap();
         fs::remove_file(&paths[0]).unwrap();
         fs::write(&paths[1], &intact[..1_000_001]).unwrap();
         flip_bit(&paths[2], 500_000);
@@ -186,7 +195,7 @@ fn a_segment_that_is_damaged_on_every_node_is_repaired_page_by_page() {
     assert_credited(&cluster, &transfers[..SEGMENT_LENGTH], true);
     cluster.run_command("status").assert_contains("0 damaged files");
     wait_until("status shows the days of disk left", || {
-        pay(&cluster, 100, create_random_id);
+        send_credited_transfers(&cluster, 100, create_random_id);
         cluster.run_command("status").stdout.contains("days on node")
     });
 }
@@ -207,7 +216,7 @@ fn a_page_that_no_node_has_fails_only_the_requests_that_need_it() {
     assert_eq!(cluster.run_json("status", 0)["health"], "degraded");
     assert_unknown(&cluster, get_transfer(&events[0]));
     assert_credited(&cluster, &[get_transfer(&events[999])], true);
-    pay(&cluster, 1000, create_random_id);
+    send_credited_transfers(&cluster, 1000, create_random_id);
 
     // One good copy, as from a backup, repairs them all.
     flip_bit(&get_state_path(&cluster, 1, FIRST_SEGMENT), 100);
@@ -221,9 +230,13 @@ fn check_archive(
     store: &dyn ObjectStore,
     mut set_available: impl FnMut(bool),
 ) -> Vec<Transfer> {
-    let mut transfers = pay(cluster, SEGMENT_LENGTH, create_random_id);
+    let mut transfers = send_credited_transfers(cluster, SEGMENT_LENGTH, create_random_id);
     for _ in 0..4 {
-        transfers.extend(pay(cluster, 4 * SEGMENT_LENGTH + 10, create_transfer_id));
+        transfers.extend(send_credited_transfers(
+            cluster,
+            4 * SEGMENT_LENGTH + 10,
+            create_transfer_id,
+        ));
     }
     let samples: Vec<_> = transfers.iter().copied().step_by(20_011).collect();
     let is_archived = |cluster: &TestCluster, count| {
@@ -252,8 +265,8 @@ fn check_archive(
 
     set_available(false);
     assert_unknown(cluster, samples[1]);
-    pay(cluster, SEGMENT_LENGTH, create_transfer_id);
-    pay(cluster, 100, create_random_id);
+    send_credited_transfers(cluster, SEGMENT_LENGTH, create_transfer_id);
+    send_credited_transfers(cluster, 100, create_random_id);
     wait_for_status(cluster, "cannot use the archive");
     wait_until("the new segment is on each disk", || count_segment_files(cluster) == 3);
     set_available(true);

@@ -1,5 +1,6 @@
 //! The HTTP API on real node processes.
 
+mod holds;
 mod support;
 
 use std::io::{BufRead, BufReader, Write};
@@ -174,7 +175,8 @@ fn statement_export_and_events_agree() {
     let csv = api.send_request("GET /v1/accounts/0/statement.csv", &Value::Null).into_body();
     let columns: Vec<_> = csv.lines().next().unwrap().split(',').collect();
     let rows = lines.iter().map(|line| {
-        let cells: Vec<_> = columns.iter().map(|column| line[column].to_string()).collect();
+        let get_cell = |column: &&str| line.get(column).map_or(String::new(), Value::to_string);
+        let cells: Vec<_> = columns.iter().map(get_cell).collect();
         cells.join(",").replace('"', "")
     });
     assert_eq!(csv.lines().skip(1).collect::<Vec<_>>(), rows.collect::<Vec<_>>());
@@ -482,6 +484,37 @@ fn node_without_a_majority_is_healthy_but_not_ready() {
     std::thread::scope(|scope| {
         scope.spawn(|| api.assert_problem("GET /v1/accounts/0", Value::Null, 503, None));
         assert_eq!(api.submit_transfers(&[create_transfer(0, 1, 1)])[0]["status"], "unknown");
+    });
+}
+
+#[test]
+fn a_batch_beyond_the_gateways_window_is_shed_and_saves_nothing() {
+    let mut cluster = TestCluster::start(&INIT_FLAGS.replace("1000", "1000000"));
+    let api = Api::new(&cluster, 0);
+    cluster.nodes.kill_node(1).unwrap();
+    cluster.nodes.kill_node(2).unwrap();
+    // A new window holds four batches, and no leader frees it.
+    let batches =
+        [(); 5].map(|()| Vec::from_iter((0..BATCH_LENGTH_MAX).map(|_| create_transfer(0, 4, 1))));
+    let (sender, answers) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        for batch in &batches {
+            scope.spawn(|| sender.send((batch.as_slice(), api.submit_transfers(batch))));
+        }
+        let (batch, results) = answers.recv_timeout(TIMEOUT).unwrap();
+        for result in &results {
+            assert_eq!(
+                (&result["status"], &result["reason"]),
+                (&json!("unknown"), &json!("overloaded"))
+            );
+            assert!(result["retry_after_ms"].as_u64().unwrap() > 0);
+        }
+        cluster.nodes.start_node(1).unwrap();
+        cluster.nodes.start_node(2).unwrap();
+        cluster.wait_until_ready();
+        assert_eq!(answers.iter().take(4).count(), 4);
+        let results = api.submit_transfers(batch);
+        assert!(results.iter().all(|it| it["status"] == "credited" && it["replayed"] == false));
     });
 }
 

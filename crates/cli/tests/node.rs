@@ -53,7 +53,7 @@ fn open_binary_connection(cluster: &TestCluster) -> TcpStream {
 
 fn encode_request(request: Request) -> Vec<u8> {
     let mut frame = Vec::new();
-    wire::encode_frame(&RequestFrame { tag: 7, request }, &mut frame);
+    wire::encode_frame(&RequestFrame::without_timeout(7, request), &mut frame);
     frame
 }
 

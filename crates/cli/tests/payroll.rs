@@ -5,7 +5,7 @@ mod support;
 use std::process::Stdio;
 
 use bursa_protocol::{AccountId, Amount};
-use serde_json::Value;
+use serde_json::{Value, json};
 use support::{TestCluster, TestDirectory, wait_until};
 
 const ACCOUNT_COUNT: u64 = 1001;
@@ -213,6 +213,11 @@ fn a_dead_destination_delays_only_its_own_rows() {
             Some((dead, killed, others.next()?, others.next()?))
         })
         .unwrap();
+    // A handover to a node that started late would leave the waiting rows `unknown`.
+    wait_until("the payer's shard has its preferred leader", || {
+        let status = cluster.block_on(cluster.client.get_shard_status(payer as u32));
+        status.is_ok_and(|status| status.leader == placement[payer as usize][0])
+    });
     // Opens the pair, so that the source holds a window when the destination dies.
     cluster.run_json(&format!("transfer --from {payer} --to {dead} --amount 1"), 0);
     killed.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
@@ -234,4 +239,30 @@ fn a_dead_destination_delays_only_its_own_rows() {
     cluster.run_json(&run, 0);
     wait_until("every row is credited", || cluster.get_balance(dead) == 1_050_100);
     assert_eq!([payer, alive].map(|account| cluster.get_balance(account)), [939_900, 1_010_000]);
+}
+
+#[test]
+fn a_report_with_its_own_headers_is_paid_and_its_skipped_rows_are_listed() {
+    let cluster = start_cluster("1000", "");
+    let rows =
+        "Sales\nE-1,1,USD 50.100000000000364\nE-2,2,0\nE-3,3,USD 7\nTotal,,57.10\nApproved by: Ann";
+    cluster.directory.write_file("pay.csv", format!("Employee,account,Net-Pay\n{rows}"));
+    let report = cluster.run_json(&format!("payroll run {BATCH}"), 2);
+    let message = report["problems"][0]["message"].as_str().unwrap();
+    assert!(message.ends_with(r#"--column reference="Employee" --column amount="Net-Pay""#));
+
+    let arguments = format!("{BATCH} --column reference=Employee --column amount=Net-Pay");
+    let expected = json!([
+        {"line": 2, "reason": "no_amount", "text": "Sales"},
+        {"line": 4, "reason": "zero_amount", "text": "E-2 2 0"},
+        {"line": 6, "reason": "control_total", "text": "Total 57.10"},
+        {"line": 7, "reason": "no_amount", "text": "Approved by: Ann"},
+    ]);
+    for action in ["check", "run", "status"] {
+        let command = format!("payroll {action} {arguments} --expected-rows 2");
+        assert_eq!(cluster.run_json(&command, 0)["skipped"], expected);
+        let output = cluster.directory.run_command(&command).assert_code(0);
+        assert!(output.stdout.contains("Approved by: Ann"), "{}", output.stdout);
+    }
+    assert_eq!(get_payee_balances(&cluster)[..4], [5010, 0, 700, 0]);
 }

@@ -5,8 +5,10 @@ mod support;
 use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
+use bursa_client::create_transfer_id;
 use bursa_payroll::{FileOptions, Overrides, Payroll, read_rows};
 use bursa_protocol::{AccountId, Amount, Role, Transfer, Wait};
+use bursa_server::{Tuning, write_tuning};
 use ring::digest::{SHA256, digest};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -94,14 +96,7 @@ fn a_batch_that_was_completed_over_a_day_ago_is_not_this_months_payout() {
     let cluster = start_cluster("");
     run_payroll(&cluster, "run", "salaries", JANUARY).assert_code(0);
     let find_problems = |hours, rows: &str, overrides| {
-        let options = FileOptions {
-            currency: cluster.client.get_currency(),
-            sheet_name: None,
-            trusts_columns: false,
-            decimal_separator: None,
-            expected_row_count: None,
-            expected_total: None,
-        };
+        let options = FileOptions::new(cluster.client.get_currency());
         let rows =
             read_rows(format!("reference,account,amount\n{rows}").as_bytes(), &options).unwrap();
         let now = SystemTime::now() + Duration::from_hours(hours);
@@ -335,4 +330,156 @@ fn concurrent_runs_of_one_file_both_succeed_without_a_flag() {
         }
     });
     assert_eq!(get_balances(&cluster), [100; 2000]);
+}
+
+/// Returns a row for each of `payees`, with an amount of its own.
+fn create_rows(prefix: &str, payees: impl IntoIterator<Item = AccountId>) -> String {
+    payees
+        .into_iter()
+        .map(|payee| format!("{prefix}{payee},{payee},1.{:02}\n", payee % 100))
+        .collect()
+}
+
+#[track_caller]
+fn assert_repeat(cluster: &TestCluster, name: &str, rows: &str, count: usize, other: &str) {
+    let show_batch =
+        || cluster.run_command(&format!("payroll show --from 0 --batch {name}")).stdout;
+    let record = show_batch();
+    for action in
+        ["check", "run", "run --allow-partial --allow-repeated-payee --allow-similar-name"]
+    {
+        run_payroll(cluster, action, name, rows)
+            .assert_code(1)
+            .assert_contains(&format!("{count} of the {} pending rows", rows.lines().count()))
+            .assert_contains(&format!("same payees and amounts as {other}"));
+    }
+    assert_eq!(show_batch(), record, "the refused run changed its batch");
+}
+
+#[test]
+fn a_file_that_repeats_half_of_the_smaller_batch_is_refused() {
+    let mut cluster = start_cluster("");
+    run_payroll(&cluster, "run", "2027-01", &create_rows("E", 1..=200)).assert_code(0);
+    (0..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+    (0..3).for_each(|node| cluster.nodes.start_node(node).unwrap());
+    cluster.wait_until_ready();
+    for (payees, count) in [(1..=201, 200), (7..=9, 3), (200..=201, 1), (101..=2000, 100)] {
+        assert_repeat(
+            &cluster,
+            "2027-01-v2",
+            &create_rows("x", payees),
+            count,
+            "batch \"2027-01\"",
+        );
+    }
+    for rows in [create_rows("x", 102..=2000), create_rows("x", 200..=202), "a,1,5\nb,2,5\n".into()]
+    {
+        run_payroll(&cluster, "check", "2027-01-v2", &rows).assert_code(0);
+    }
+
+    // A batch is all of its files together, and only a run's pending rows count.
+    run_payroll(&cluster, "run", "2027-01", &create_rows("E", 201..=210)).assert_code(0);
+    run_payroll(&cluster, "run", "interns", &create_rows("I", 301..=400)).assert_code(0);
+    let rows = create_rows("x", [1, 2, 201, 202, 501, 502, 503, 504]);
+    assert_repeat(&cluster, "late", &rows, 4, "batch \"2027-01\"");
+    run_payroll(&cluster, "run", "interns", &create_rows("I", (301..=400).chain([1])))
+        .assert_code(1)
+        .assert_contains("1 of the 1 pending rows");
+    run_payroll(&cluster, "run --allow-same-content", "late", &rows).assert_code(0);
+    assert_eq!(cluster.get_balance(1), 202);
+}
+
+#[test]
+fn the_unpaid_rows_of_an_interrupted_batch_count_and_it_resumes_without_a_flag() {
+    // The quota keeps the last rows unpaid until the kill.
+    let cluster = start_cluster("--receipt-quota 50");
+    let rows = create_rows("E", (1..=2000).filter(|payee| payee % 2 == 1));
+    cluster.directory.write_file("jan.csv", format!("reference,account,amount\n{rows}"));
+    let mut command = cluster.directory.create_command("payroll run jan.csv --from 0 --batch jan");
+    let mut run = command.stdout(Stdio::null()).spawn().unwrap();
+    wait_until("the run has started", || cluster.get_balance(0) < 100_000_000);
+    run.kill().unwrap();
+    run.wait().unwrap();
+    let last_rows = create_rows("x", [1997, 1999]);
+    assert_repeat(&cluster, "rest", &last_rows, 2, "batch \"jan\"");
+
+    run_payroll(&cluster, "run --allow-same-content", "bonus", &create_rows("B", [1999]))
+        .assert_code(0);
+    run_payroll(&cluster, "run", "jan", &rows).assert_code(0);
+    assert_eq!([1, 1997, 1999].map(|payee| cluster.get_balance(payee)), [101, 197, 398]);
+}
+
+#[test]
+fn of_concurrent_runs_those_that_overlap_pay_once_and_the_others_all_pay() {
+    let cluster = start_cluster("");
+    let overlapping = (0..5).map(|index| 1..=900 + index);
+    let disjoint = (5..10).map(|index| 200 * index + 1..=200 * index + 200);
+    let mut commands = Vec::new();
+    for (name, payees) in ('a'..).zip(overlapping.chain(disjoint)) {
+        let rows = create_rows("E", payees);
+        cluster
+            .directory
+            .write_file(&format!("{name}.csv"), format!("reference,account,amount\n{rows}"));
+        commands.push(format!("payroll run {name}.csv --from 0 --batch {name}"));
+    }
+    let codes = std::thread::scope(|scope| {
+        let directory = &cluster.directory;
+        let spawn_run = |command: String| scope.spawn(move || directory.run_command(&command).code);
+        let runs = Vec::from_iter(commands.into_iter().map(spawn_run));
+        Vec::from_iter(runs.into_iter().map(|run| run.join().unwrap()))
+    });
+    assert_eq!((codes[..5].iter().sum::<i32>(), &codes[5..]), (4, &[0; 5][..]), "{codes:?}");
+    let balances: [Amount; 2000] = get_balances(&cluster);
+    for payee in (1..=900).chain(1001..=2000) {
+        assert_eq!(balances[payee - 1], 100 + payee as Amount % 100, "payee {payee}");
+    }
+}
+
+#[test]
+fn a_corrected_file_does_not_repeat_a_batch_of_version_0_1_0() {
+    let cluster = start_cluster("");
+    let references = Vec::from_iter((0..=1000).map(|payee| format!("E-{payee}")));
+    let pay_accounts = |name, payees: std::ops::RangeInclusive<AccountId>| {
+        let rows = payees.map(|payee| (&references[payee as usize][..], payee, 100 + payee % 100));
+        pay_unrecorded(&cluster, name, &Vec::from_iter(rows));
+    };
+    pay_accounts("2027-01", 1..=200);
+    std::thread::sleep(Duration::from_millis(500));
+    pay_accounts("contractors", 301..=1000);
+    let corrected = create_rows("e", 1..=199) + "e200,200,9\n";
+    assert_repeat(&cluster, "2027-01", &corrected, 199, "an unrecorded batch");
+
+    // A later batch hides neither, and each is compared by itself.
+    run_payroll(&cluster, "run", "bonus", "a,1,7\n").assert_code(0);
+    assert_repeat(&cluster, "2027-01", &corrected, 199, "an unrecorded batch");
+    let extended = create_rows("e", (1..=200).chain(1001..=2000));
+    assert_repeat(&cluster, "everyone", &extended, 200, "an unrecorded batch");
+}
+
+#[test]
+fn a_first_payroll_needs_no_archive() {
+    let directory =
+        TestDirectory::init_cluster(1, "--shards 1 --accounts 10 --initial-balance 1000000");
+    let tuning = Tuning { wal_max_mib: Some(1), ..Tuning::default() };
+    write_tuning(&directory.get_data_directory(), &tuning).unwrap();
+    let mut cluster = TestCluster::launch(directory);
+    let archive = cluster.directory.get_path().join("archive");
+    std::fs::create_dir(&archive).unwrap();
+    let command = format!("cluster set-archive file://{} --local-history-mib 1", archive.display());
+    cluster.run_command(&command).assert_code(0);
+    let create_transfer =
+        |_| Transfer { id: create_transfer_id(), from: 0, to: 9, amount: 1, max_fee: 0 };
+    let transfers = (0..400_000).map(create_transfer).collect();
+    cluster.block_on(cluster.client.transfer(transfers, Wait::Credited)).unwrap();
+    wait_until("two segments are evicted", || {
+        cluster.block_on(cluster.client.get_node_status(0)).unwrap().counters.segments_evicted >= 2
+    });
+    cluster.nodes.stop_node(0).unwrap();
+    std::fs::rename(&archive, archive.with_extension("down")).unwrap();
+    cluster.nodes.start_node(0).unwrap();
+    wait_until("the node serves", || cluster.run_command("balance 0").code == 0);
+    cluster.run_command("statement 0").assert_code(4);
+
+    run_payroll(&cluster, "run", "jan", JANUARY).assert_code(0);
+    assert_repeat(&cluster, "jan-v2", "a,1,100\n", 1, "batch \"jan\"");
 }

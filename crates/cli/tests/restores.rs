@@ -38,7 +38,7 @@ fn restart_with(cluster: &mut TestCluster, node: NodeId, script: &str) {
 }
 
 /// Has 100 transfers of 1 credited from account 0 to account 1.
-fn pay(cluster: &TestCluster) {
+fn send_credited_transfers(cluster: &TestCluster) {
     let create_transfer =
         |_| Transfer { id: create_transfer_id(), from: 0, to: 1, amount: 1, max_fee: 0 };
     let transfers = (0..100).map(create_transfer).collect();
@@ -63,7 +63,7 @@ fn restore_behind_absent_peer(copy: &str, restore: &str, delay: Duration) -> Tes
     let mut cluster = TestCluster::start(FLAGS);
     cluster.nodes.kill_node(2).unwrap();
     run_paused(&mut cluster, 0, copy);
-    pay(&cluster);
+    send_credited_transfers(&cluster);
     std::thread::sleep(delay);
     cluster.nodes.kill_node(1).unwrap();
     restart_with(&mut cluster, 0, restore);
@@ -122,15 +122,17 @@ fn a_disk_image_that_lost_commits_stops_the_shard_when_the_absent_peer_returns()
 }
 
 #[test]
-fn a_cluster_that_is_moved_as_a_whole_resumes_by_itself() {
+fn a_cluster_that_is_moved_as_a_whole_resumes_by_one_command() {
     let mut cluster = TestCluster::start(FLAGS);
-    pay(&cluster);
+    send_credited_transfers(&cluster);
     (0..3).for_each(|node| cluster.nodes.pause_node(node).unwrap());
     for node in 0..3 {
         restart_with(&mut cluster, node, "cp -r state copy; rm -r state; mv copy state");
     }
+    let command = "cluster resume-shard --all --timeout 60s";
+    wait_until("the shards are resumed", || cluster.run_command(command).code == 0);
     wait_until_healthy(&cluster);
-    pay(&cluster);
+    send_credited_transfers(&cluster);
     assert_eq!([0, 1].map(|account| cluster.get_balance(account)), [800, 1200]);
 }
 
@@ -138,7 +140,7 @@ fn a_cluster_that_is_moved_as_a_whole_resumes_by_itself() {
 fn a_restored_node_does_not_disqualify_an_intact_one() {
     const RESTORE: &str = "rm -r state; mv copy state";
     let mut cluster = TestCluster::start(FLAGS);
-    pay(&cluster);
+    send_credited_transfers(&cluster);
     let restart_node_1 = |cluster: &mut TestCluster, count, script| {
         for _ in 0..count {
             restart_with(cluster, 1, script);

@@ -1,6 +1,7 @@
 //! Shards on real nodes that lose committed entries. With 6 nodes, the two shards share no node.
 //! Account K is on shard K modulo 2.
 
+mod operator_commands;
 mod support;
 
 use std::fs;
@@ -9,8 +10,8 @@ use std::time::Duration;
 
 use bursa_client::create_transfer_id;
 use bursa_protocol::{
-    AccountId, Amount, NodeId, Role, SUPPLY_MAX, ShardId, Transfer, TransferResult, Wait,
-    get_external_id_shard,
+    AccountId, Amount, LedgerOperation, NodeId, Operation, RejectReason, Role, SUPPLY_MAX, ShardId,
+    Transfer, TransferResult, Wait, get_external_id_shard,
 };
 use serde_json::json;
 use support::{TestCluster, TestDirectory, wait_until};
@@ -18,11 +19,13 @@ use support::{TestCluster, TestDirectory, wait_until};
 const BALANCE: Amount = 100_000;
 const RECOVER: &str = "cluster recover-shard 1 --accept-data-loss --timeout 60s";
 
+fn get_init_flags() -> String {
+    format!("--shards 2 --accounts 4 --initial-balance {BALANCE} --block-interval-ms 100")
+}
+
 /// Returns the cluster and the nodes of shard 1.
 fn start_cluster(node_count: usize) -> (TestCluster, [NodeId; 3]) {
-    let flags =
-        format!("--shards 2 --accounts 4 --initial-balance {BALANCE} --block-interval-ms 100");
-    let cluster = TestCluster::launch(TestDirectory::init_cluster(node_count, &flags));
+    let cluster = TestCluster::launch(TestDirectory::init_cluster(node_count, &get_init_flags()));
     let nodes = cluster.client.get_map().get_replica_nodes(1).try_into().unwrap();
     (cluster, nodes)
 }
@@ -34,7 +37,7 @@ fn create_transfers(from: AccountId, to: AccountId, amount: Amount, count: usize
 }
 
 #[track_caller]
-fn settle(cluster: &TestCluster, transfers: &[Transfer]) -> Vec<TransferResult> {
+fn settle_transfers(cluster: &TestCluster, transfers: &[Transfer]) -> Vec<TransferResult> {
     let results =
         cluster.block_on(cluster.client.transfer(transfers.to_vec(), Wait::Credited)).unwrap();
     let unpaid = results.iter().find(|result| !matches!(result, TransferResult::Credited { .. }));
@@ -43,15 +46,20 @@ fn settle(cluster: &TestCluster, transfers: &[Transfer]) -> Vec<TransferResult> 
 }
 
 #[track_caller]
-fn pay(cluster: &TestCluster, from: AccountId, to: AccountId, amount: Amount) -> Vec<Transfer> {
+fn settle_new_transfer(
+    cluster: &TestCluster,
+    from: AccountId,
+    to: AccountId,
+    amount: Amount,
+) -> Vec<Transfer> {
     let transfers = create_transfers(from, to, amount, 1);
-    settle(cluster, &transfers);
+    settle_transfers(cluster, &transfers);
     transfers
 }
 
 #[track_caller]
 fn assert_replayed(cluster: &TestCluster, transfers: &[Transfer]) {
-    for result in settle(cluster, transfers) {
+    for result in settle_transfers(cluster, transfers) {
         assert!(matches!(result, TransferResult::Credited { replayed: true, .. }), "{result:?}");
     }
 }
@@ -69,8 +77,8 @@ fn create_account(cluster: &TestCluster, prefix: &str) -> AccountId {
     cluster.block_on(cluster.client.create_accounts(keys)).unwrap()[0].id
 }
 
-fn get_node_path(cluster: &TestCluster, node: NodeId, name: &str) -> PathBuf {
-    cluster.directory.get_data_directory().join(format!("node-{node}")).join(name)
+fn get_node_path(directory: &TestDirectory, node: NodeId, name: &str) -> PathBuf {
+    directory.get_data_directory().join(format!("node-{node}")).join(name)
 }
 
 fn copy_files(source: &Path, destination: &Path) {
@@ -91,18 +99,42 @@ fn start_nodes(cluster: &mut TestCluster, nodes: &[NodeId]) {
 /// Stops `nodes`, copies each one's `state` to `copy`, and starts them again.
 fn take_copies(cluster: &mut TestCluster, nodes: &[NodeId]) {
     stop_nodes(cluster, nodes);
-    for &node in nodes {
-        copy_files(&get_node_path(cluster, node, "state"), &get_node_path(cluster, node, "copy"));
-    }
+    nodes.iter().for_each(|&node| copy_state(cluster, node));
     start_nodes(cluster, nodes);
     wait_until_healthy(cluster);
+}
+
+fn copy_state(cluster: &TestCluster, node: NodeId) {
+    let [state, copy] = ["state", "copy"].map(|name| get_node_path(&cluster.directory, node, name));
+    copy_files(&state, &copy);
+}
+
+/// Copies the state of a stopped node to `image`. Hard links keep the inodes of the files that record
+/// their own, as the image of a block device would.
+fn take_image(directory: &TestDirectory, node: NodeId) {
+    let script = "rm -rf image; cp -a state image; ln -f state/node state/marker-* image";
+    let mut command = std::process::Command::new("sh");
+    command.args(["-ec", script]).current_dir(get_node_path(directory, node, ""));
+    assert!(command.status().unwrap().success());
+}
+
+fn restore_images(cluster: &mut TestCluster, nodes: &[NodeId]) {
+    for &node in nodes {
+        cluster.nodes.wipe_node(node).unwrap();
+        let [image, state] =
+            ["image", "state"].map(|name| get_node_path(&cluster.directory, node, name));
+        fs::rename(image, state).unwrap();
+    }
+    start_nodes(cluster, nodes);
 }
 
 /// Replaces each node's `state` with a copy of its `copy`.
 fn restore_copies(cluster: &mut TestCluster, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
     for &node in nodes {
-        copy_files(&get_node_path(cluster, node, "copy"), &get_node_path(cluster, node, "state"));
+        let [copy, state] =
+            ["copy", "state"].map(|name| get_node_path(&cluster.directory, node, name));
+        copy_files(&copy, &state);
     }
     start_nodes(cluster, nodes);
 }
@@ -139,7 +171,7 @@ fn a_payment_to_a_lost_account_reaches_no_other_customer() {
     let (mut cluster, nodes) = start_cluster(6);
     let lost = lose_work(&mut cluster, nodes, |cluster| {
         let lost = create_account(cluster, "first");
-        pay(cluster, 0, lost, 1);
+        settle_new_transfer(cluster, 0, lost, 1);
         lost
     });
     let transfers = create_transfers(0, lost, 9, 1);
@@ -151,7 +183,7 @@ fn a_payment_to_a_lost_account_reaches_no_other_customer() {
     let second = create_account(&cluster, "second");
     cluster.run_json("cluster resume-pair 1 --all", 0);
     assert_replayed(&cluster, &transfers);
-    pay(&cluster, 0, second, 5);
+    settle_new_transfer(&cluster, 0, second, 5);
     assert_eq!([lost, second].map(|account| cluster.get_balance(account)), [10, 5]);
     assert_adjustment(&cluster, 0);
 }
@@ -160,7 +192,7 @@ fn a_payment_to_a_lost_account_reaches_no_other_customer() {
 fn repeated_recoveries_keep_what_the_other_shard_holds_and_list_what_they_cannot() {
     let (mut cluster, mut nodes) = start_cluster(6);
     let mut transfers = lose_work(&mut cluster, nodes, |cluster| {
-        [pay(cluster, 1, 0, 700), pay(cluster, 0, 1, 30)].concat()
+        [settle_new_transfer(cluster, 1, 0, 700), settle_new_transfer(cluster, 0, 1, 30)].concat()
     });
     let report = &cluster.run_json(RECOVER, 0)["recovered"][0];
     assert_eq!([&report["restored_debit_count"], &report["replayed_credit_count"]], [1, 1]);
@@ -170,8 +202,8 @@ fn repeated_recoveries_keep_what_the_other_shard_holds_and_list_what_they_cannot
 
     nodes.rotate_left(1);
     transfers.extend(lose_work(&mut cluster, nodes, |cluster| {
-        pay(cluster, 1, 3, 250);
-        pay(cluster, 3, 2, BALANCE + 250)
+        settle_new_transfer(cluster, 1, 3, 250);
+        settle_new_transfer(cluster, 3, 2, BALANCE + 250)
     }));
     cluster.run_command(RECOVER).assert_code(0).assert_contains("paid 2.50: 2.50 for account 3");
     assert_replayed(&cluster, &transfers);
@@ -185,6 +217,18 @@ fn repeated_recoveries_keep_what_the_other_shard_holds_and_list_what_they_cannot
     assert_eq!(account["balance"], (SUPPLY_MAX - 250).to_string());
     assert_eq!(account["name"], "recovery");
     cluster.run_command("statement recovery").assert_code(2).assert_contains("recovery-report");
+
+    // An export fails unless it sums to the supply. A restored debit follows its credit.
+    let get_events = |shard| cluster.block_on(cluster.client.get_events(shard, 0, 100)).unwrap();
+    let mut totals = std::collections::BTreeSet::new();
+    for (index, event) in [0, 1].into_iter().flat_map(get_events).enumerate() {
+        let time = bursa_client::format_time(event.stamp.unix_ms + 1);
+        let summary = cluster.run_json(&format!("export {index} --only balances --to {time}"), 0);
+        totals.insert(json!([summary["in_flight"], summary["recovery_adjustment"]]).to_string());
+    }
+    for expected in [json!(["-700", "0"]), json!(["0", "250"])] {
+        assert!(totals.contains(&expected.to_string()), "{expected} is not among {totals:?}");
+    }
 }
 
 #[test]
@@ -207,9 +251,14 @@ fn a_restored_shard_saves_nothing_until_its_peers_are_back() {
     let other_nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
     take_copies(&mut cluster, &nodes);
     let mut transfers = create_transfers(1, 0, 1, 5);
-    settle(&cluster, &transfers);
+    settle_transfers(&cluster, &transfers);
     stop_nodes(&mut cluster, &other_nodes);
     restore_copies(&mut cluster, &nodes);
+    let command = "cluster resume-shard 1 --timeout 100ms";
+    wait_until("the shard is resumed", || {
+        cluster.run_command(command).stdout.contains("opens once")
+    });
+    cluster.run_command(command).assert_code(3);
     wait_until("status explains the shard", || {
         cluster.run_command("status").stdout.contains("shard 1 was recovered, and opens once")
     });
@@ -222,7 +271,7 @@ fn a_restored_shard_saves_nothing_until_its_peers_are_back() {
     );
 
     start_nodes(&mut cluster, &other_nodes);
-    settle(&cluster, &transfers);
+    settle_transfers(&cluster, &transfers);
     assert_eq!([0, 1].map(|account| cluster.get_balance(account)), [BALANCE + 25, BALANCE - 25]);
     assert_adjustment(&cluster, 0);
 
@@ -230,33 +279,21 @@ fn a_restored_shard_saves_nothing_until_its_peers_are_back() {
     wait_until_healthy(&cluster);
     let leader = cluster.get_leader(1);
     cluster.nodes.kill_node(leader).unwrap();
-    pay(&cluster, 0, 1, 7);
+    settle_new_transfer(&cluster, 0, 1, 7);
 }
 
-/// Moving the original directories back leaves the files as they were, like a block-level rollback.
 #[test]
 fn a_rolled_back_shard_stops_at_first_contact_and_pays_everything_after_its_recovery() {
     let (mut cluster, nodes) = start_cluster(6);
     let other_nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
     stop_nodes(&mut cluster, &nodes);
-    for node in nodes {
-        let [state, original] =
-            ["state", "original"].map(|name| get_node_path(&cluster, node, name));
-        fs::rename(&state, &original).unwrap();
-        copy_files(&original, &state);
-    }
+    nodes.iter().for_each(|&node| take_image(&cluster.directory, node));
     start_nodes(&mut cluster, &nodes);
     let mut transfers = create_transfers(1, 0, 1, 5);
-    settle(&cluster, &transfers);
+    settle_transfers(&cluster, &transfers);
 
     stop_nodes(&mut cluster, &other_nodes);
-    for node in nodes {
-        cluster.nodes.wipe_node(node).unwrap();
-        let [state, original] =
-            ["state", "original"].map(|name| get_node_path(&cluster, node, name));
-        fs::rename(original, state).unwrap();
-    }
-    start_nodes(&mut cluster, &nodes);
+    restore_images(&mut cluster, &nodes);
     transfers.extend(create_transfers(1, 0, 1, 20));
     let results =
         cluster.block_on(cluster.client.transfer(transfers[3..].to_vec(), Wait::Saved)).unwrap();
@@ -283,20 +320,41 @@ fn a_restore_of_all_nodes_reuses_no_account_id_and_refuses_later_cursors() {
     let get_cursor = |cluster: &TestCluster, cursor: &str| {
         cluster.block_on(cluster.client.get_event_page(1, cursor, 100)).map(|page| page.next_cursor)
     };
-    pay(&cluster, 1, 3, 1);
+    // A page leaves out a shard that answers late.
+    let read_feed = |cluster: &TestCluster, cursor: &str| {
+        let mut result = Ok(cursor.to_owned());
+        wait_until("the feed ends or fails", || {
+            let Ok(cursor) = &result else { return true };
+            match cluster.block_on(cluster.client.get_feed_page(cursor, 100, Default::default())) {
+                Ok(page) if page.is_caught_up() => return true,
+                Err(bursa_client::ClientError::Timeout { .. }) => {}
+                page => result = page.map(|page| page.next_cursor),
+            }
+            false
+        });
+        result
+    };
+    settle_new_transfer(&cluster, 1, 3, 1);
     let early_cursor = get_cursor(&cluster, "").unwrap();
+    let early_feed_cursor = read_feed(&cluster, "").unwrap();
     cluster.run_json("token create leaked --scope transfer", 0);
     take_copies(&mut cluster, &nodes);
     cluster.run_command("token revoke leaked").assert_code(0);
     let mut ids = vec![create_account(&cluster, "first")];
     for prefix in ["second", "third"] {
         let late_cursor = get_cursor(&cluster, "").unwrap();
+        let late_feed_cursor = read_feed(&cluster, "").unwrap();
         restore_copies(&mut cluster, &nodes);
+        let command = "cluster resume-shard --all --timeout 60s";
+        wait_until("the shards are resumed", || cluster.run_command(command).code == 0);
         ids.push(create_account(&cluster, prefix));
-        settle(&cluster, &create_transfers(1, 3, 1, 10));
+        settle_transfers(&cluster, &create_transfers(1, 3, 1, 10));
         let error = get_cursor(&cluster, &late_cursor).unwrap_err();
         assert!(error.to_string().contains("does not match the history"), "{error}");
         get_cursor(&cluster, &early_cursor).unwrap();
+        let error = read_feed(&cluster, &late_feed_cursor).unwrap_err();
+        assert!(error.to_string().contains("does not match the history of shard"), "{error}");
+        read_feed(&cluster, &early_feed_cursor).unwrap();
     }
     assert!(ids.is_sorted_by(|earlier, later| earlier < later), "{ids:?}");
     wait_until_healthy(&cluster);
@@ -306,18 +364,18 @@ fn a_restore_of_all_nodes_reuses_no_account_id_and_refuses_later_cursors() {
 #[test]
 fn the_later_of_two_recoveries_replaces_the_earlier() {
     let (mut cluster, [first, second, third]) = start_cluster(6);
-    pay(&cluster, 1, 0, 1);
+    settle_new_transfer(&cluster, 1, 0, 1);
     stop_nodes(&mut cluster, &[first, second, third]);
     start_candidate(&mut cluster, first);
     cluster.run_json(RECOVER, 0);
-    let mut transfers = pay(&cluster, 1, 0, 20);
+    let mut transfers = settle_new_transfer(&cluster, 1, 0, 20);
     stop_nodes(&mut cluster, &[first]);
     cluster.nodes.start_node(second).unwrap();
     wait_until("the second node has started", || {
         cluster.run_command("cluster recover-shard 1").stderr.contains(&format!("on node {second}"))
     });
     wait_until("the second recovery succeeds", || cluster.run_command(RECOVER).code == 0);
-    transfers.extend(pay(&cluster, 1, 3, 300));
+    transfers.extend(settle_new_transfer(&cluster, 1, 3, 300));
 
     start_nodes(&mut cluster, &[first, third]);
     wait_until_healthy(&cluster);
@@ -331,7 +389,7 @@ fn the_later_of_two_recoveries_replaces_the_earlier() {
 fn recover_shard_ranks_the_copies_by_their_whole_logs() {
     let (mut cluster, [newer, older, erased]) = start_cluster(6);
     for node in [older, newer] {
-        settle(&cluster, &create_transfers(1, 3, 1, 16_000));
+        settle_transfers(&cluster, &create_transfers(1, 3, 1, 16_000));
         wait_until_healthy(&cluster);
         let event_count = cluster.block_on(cluster.client.get_shard_status(1)).unwrap().event_count;
         wait_until("the node has every transfer", || {
@@ -345,7 +403,7 @@ fn recover_shard_ranks_the_copies_by_their_whole_logs() {
     let mut plan = String::new();
     wait_until("both copies are listed", || {
         plan = cluster.run_command("cluster recover-shard 1").stderr;
-        plan.matches("shard 1 on node").count() == 2
+        plan.matches("log index").count() == 2
     });
     let lines: Vec<_> = plan.lines().filter(|line| line.contains("shard 1 on node")).collect();
     assert!(lines[0].starts_with(&format!("* shard 1 on node {newer}:")), "{plan}");

@@ -4,7 +4,7 @@
 use std::error::Error;
 use std::time::Instant;
 
-use bursa_client::protocol::{Transfer, TransferResult, Wait};
+use bursa_client::protocol::{Capture, Hold, HoldResult, Transfer, TransferResult, Wait};
 use bursa_client::{Client, ClientConfig, ClientError, create_transfer_id};
 use tokio::task::JoinSet;
 
@@ -26,6 +26,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
         };
         let transfer = || send_transfers(client, create_transfers(count));
         time_call(&format!("transfer x {count}"), repeat_count, transfer).await?;
+        let hold = || hold_and_capture(client, create_transfers(count));
+        time_call(&format!("hold and capture x {count}"), repeat_count, hold).await?;
         let get_accounts = || client.get_accounts((0..count).collect());
         time_call(&format!("get_accounts x {count}"), repeat_count, get_accounts).await?;
         let create_accounts = || client.create_accounts(create_keys());
@@ -69,6 +71,26 @@ async fn send_transfers(client: &Client, transfers: Vec<Transfer>) -> Result<(),
         assert!(matches!(result, TransferResult::Credited { .. }), "{result:?}");
     }
     Ok(())
+}
+
+fn hold_and_capture(
+    client: &Client,
+    transfers: Vec<Transfer>,
+) -> impl Future<Output = Result<(), ClientError>> {
+    let split_transfer = |Transfer { id, from, to, amount, max_fee }| {
+        let hold = Hold { id, from, to, amount, expires_in_ms: 60_000 };
+        (hold, Capture { id, from, amount: None, max_fee })
+    };
+    let (holds, captures) = transfers.into_iter().map(split_transfer).unzip();
+    async {
+        for result in client.create_holds(holds).await? {
+            assert!(matches!(result, HoldResult::Held { .. }), "{result:?}");
+        }
+        for result in client.capture_holds(captures, Wait::Credited).await? {
+            assert!(matches!(result, TransferResult::Credited { .. }), "{result:?}");
+        }
+        Ok(())
+    }
 }
 
 /// Prints the median and the longest duration. Building the input is not timed.

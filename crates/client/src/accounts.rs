@@ -1,8 +1,8 @@
 //! Creating, reading and freezing accounts.
 
 use bursa_protocol::{
-    Account, AccountId, Amount, CreatedAccount, EXTERNAL_ID_BYTES_MAX, IdPadding, LedgerOperation,
-    RECOVERY_ACCOUNT, Response, SUPPLY_MAX, ShardId, get_external_id_shard,
+    Account, AccountId, AccountStatus, Amount, CreatedAccount, EXTERNAL_ID_BYTES_MAX, IdPadding,
+    LedgerOperation, RECOVERY_ACCOUNT, Response, SUPPLY_MAX, ShardId, get_external_id_shard,
 };
 
 use futures::future::try_join_all;
@@ -44,7 +44,9 @@ impl Client {
         Ok(Account {
             id: RECOVERY_ACCOUNT,
             balance: balance.clamp(0, Amount::MAX.into()) as Amount,
+            held: 0,
             frozen: false,
+            status: AccountStatus::Open,
             external_id: None,
             height: self.get_shard_status(self.get_shard(RECOVERY_ACCOUNT)).await?.summary.height,
         })
@@ -64,43 +66,36 @@ impl Client {
         Self::run_by_shard(external_ids, get_shard, run_batch).await
     }
 
-    /// Returns each id whose account exists, in order. A token that is limited to certain accounts
-    /// may use this and [`Self::resolve_external_ids`] for any payee.
+    /// Returns the status of each account that exists, in order. A token that is limited to certain
+    /// accounts may use this for any payee.
     pub async fn resolve_accounts(
         &self,
         accounts: Vec<AccountId>,
-    ) -> Result<Vec<Option<AccountId>>, ClientError> {
-        let run_batch = |shard, accounts: Vec<AccountId>| {
-            self.fetch_ids(shard, accounts.len(), LedgerOperation::ResolveAccounts { accounts })
+    ) -> Result<Vec<Option<AccountStatus>>, ClientError> {
+        let run_batch = |shard, accounts: Vec<AccountId>| async move {
+            let count = accounts.len();
+            let response =
+                self.execute_ledger(shard, LedgerOperation::ResolveAccounts { accounts }).await?;
+            match_response!(response, Response::AccountStatuses(found) if found.len() == count => found)
         };
         Self::run_by_shard(accounts, |&account| self.get_shard(account), run_batch).await
     }
 
-    /// Returns the account id of each external id, in order.
+    /// Returns the account id of each external id, in order. A token that is limited to certain
+    /// accounts may resolve others only if it has the `transfer` scope.
     pub async fn resolve_external_ids(
         &self,
         external_ids: Vec<String>,
     ) -> Result<Vec<Option<AccountId>>, ClientError> {
         validate_external_ids(&external_ids)?;
-        let run_batch = |shard, external_ids: Vec<String>| {
-            self.fetch_ids(
-                shard,
-                external_ids.len(),
-                LedgerOperation::ResolveExternalIds { external_ids },
-            )
+        let run_batch = |shard, external_ids: Vec<String>| async move {
+            let count = external_ids.len();
+            let operation = LedgerOperation::ResolveExternalIds { external_ids };
+            let response = self.execute_ledger(shard, operation).await?;
+            match_response!(response, Response::ResolvedExternalIds(ids) if ids.len() == count => ids)
         };
         let get_shard = |id: &String| get_external_id_shard(id, self.get_shard_count());
         Self::run_by_shard(external_ids, get_shard, run_batch).await
-    }
-
-    async fn fetch_ids(
-        &self,
-        shard: ShardId,
-        count: usize,
-        operation: LedgerOperation,
-    ) -> Result<Vec<Option<AccountId>>, ClientError> {
-        let response = self.execute_ledger(shard, operation).await?;
-        match_response!(response, Response::AccountIds(ids) if ids.len() == count => ids)
     }
 
     /// Returns the account of each external id, in order, and creates those that are missing.

@@ -7,12 +7,11 @@ use bursa_protocol::{
     Caller, NodeId, Operation, Request, RequestError, Response, ShardId, UnknownReason,
 };
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::pool::create_closed_error;
 use crate::router::{Router, STALL_INTERVAL};
-use crate::window::WindowPermit;
 use crate::{Client, ClientError};
 
 /// This many changes of leader are followed with no delay. More suggest a loop of stale hints.
@@ -28,20 +27,24 @@ pub struct Attempts<'a> {
     deadline: Instant,
     backoff: Backoff,
     needs_backoff: bool,
+    /// The least delay before the next request.
+    retry_after: Duration,
     redirect_count: u32,
     /// What to report if the deadline passes now.
     unknown_reason: UnknownReason,
-    /// Held across resends until a leader accepts the transfers, so that later ones do not overtake.
-    permit: Option<WindowPermit<'a>>,
+    /// How long a healthy leader may hold the request. It is not probed meanwhile.
+    pub hold_time: Duration,
 }
 
-/// How an attempt ended.
+/// How one request to one node ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum AttemptEnd {
+pub enum RequestEnd {
     /// The leader sent its last response.
     Answered,
-    /// The request was not sent, or the node has dropped it.
-    Refused,
+    /// The node is overloaded, and has saved nothing. Zero stands for no hint.
+    Shed { retry_after_ms: u32 },
+    /// The request was not sent, or the node has dropped it since it does not lead.
+    Redirected,
     /// The request was sent and not answered, so it may still reach a leader later.
     Abandoned,
 }
@@ -49,12 +52,7 @@ pub enum AttemptEnd {
 impl<'a> Attempts<'a> {
     pub fn new(client: &'a Client, shard: ShardId, deadline: Instant) -> Result<Self, ClientError> {
         let router = &client.router;
-        let shard_count = router.get_shard_count();
-        if shard >= shard_count {
-            return Err(ClientError::from_invalid_argument(format!(
-                "shard is {shard}, but must be below {shard_count}"
-            )));
-        }
+        client.validate_shard(shard)?;
         Ok(Self {
             router,
             caller: client.caller,
@@ -63,14 +61,11 @@ impl<'a> Attempts<'a> {
             deadline,
             backoff: Backoff::new(RETRY_DELAY_MAX),
             needs_backoff: false,
+            retry_after: Duration::ZERO,
             redirect_count: 0,
             unknown_reason: UnknownReason::Timeout,
-            permit: None,
+            hold_time: Duration::ZERO,
         })
-    }
-
-    pub fn set_unknown_reason(&mut self, reason: UnknownReason) {
-        self.unknown_reason = reason;
     }
 
     /// Sends `operation` to the leader once, and passes each successful response to
@@ -79,26 +74,21 @@ impl<'a> Attempts<'a> {
         &mut self,
         operation: Operation,
         mut on_response: impl FnMut(Response) -> Result<(), ClientError>,
-    ) -> Result<AttemptEnd, ClientError> {
+    ) -> Result<RequestEnd, ClientError> {
         if std::mem::replace(&mut self.needs_backoff, true) {
-            sleep_until(self.deadline.min(Instant::now() + self.backoff.take_delay())).await;
-        }
-        if let Operation::Ledger(operation) = &operation
-            && let Some(transfers) = operation.get_transfers()
-        {
-            self.wait_for_window(transfers.len()).await?;
+            let delay = self.backoff.take_delay().max(std::mem::take(&mut self.retry_after));
+            sleep_until(self.deadline.min(Instant::now() + delay)).await;
         }
         let node = self.wait_for_leader().await?;
 
-        let (router, shard, caller) = (self.router, self.shard, self.caller);
+        let Self { router, shard, caller, deadline, .. } = *self;
         let mut is_sent = false;
-        let mut permit = self.permit.take();
         let exchange = async {
             let request = match caller {
                 Some(caller) => Request::Forwarded { shard, caller, operation },
                 None => Request::Shard { shard, operation },
             };
-            let mut responses = router.pool.send_request(node, request).await?;
+            let mut responses = router.pool.send_request(node, request, Some(deadline)).await?;
             is_sent = true;
             loop {
                 let response = match responses.receive_response().await {
@@ -106,9 +96,6 @@ impl<'a> Attempts<'a> {
                     Some(Response::Failed(error)) => return Err(error.into()),
                     Some(response) => response,
                 };
-                if let Some(permit) = permit.take() {
-                    permit.grow_window();
-                }
                 if response.is_last() {
                     return on_response(response);
                 }
@@ -120,9 +107,8 @@ impl<'a> Attempts<'a> {
             result = exchange => result,
             result = self.wait_for_replacement(node) => result.and(Err(create_closed_error(node))),
         };
-        self.permit = permit;
         match result {
-            Ok(()) => Ok(AttemptEnd::Answered),
+            Ok(()) => Ok(RequestEnd::Answered),
             Err(error) => self.handle_failure(node, error, is_sent),
         }
     }
@@ -132,25 +118,31 @@ impl<'a> Attempts<'a> {
         node: NodeId,
         error: ClientError,
         is_sent: bool,
-    ) -> Result<AttemptEnd, ClientError> {
+    ) -> Result<RequestEnd, ClientError> {
         match error {
             ClientError::NodeUnreachable { .. } => {
                 self.redirect_request(node, None);
                 if is_sent {
-                    return Ok(AttemptEnd::Abandoned);
+                    return Ok(RequestEnd::Abandoned);
                 }
             }
             ClientError::Request(RequestError::NotLeader { leader }) => {
                 self.redirect_request(node, leader);
             }
             ClientError::Request(RequestError::Unavailable(_)) => self.redirect_request(node, None),
-            ClientError::Request(RequestError::Overloaded) => {
-                self.unknown_reason = UnknownReason::Overloaded;
-                self.permit = self.permit.take().and_then(WindowPermit::shrink_window);
+            ClientError::Request(RequestError::Overloaded) => return Ok(self.record_shed(0)),
+            ClientError::Request(RequestError::Shed { retry_after_ms }) => {
+                return Ok(self.record_shed(retry_after_ms));
             }
             error => return Err(error),
         }
-        Ok(AttemptEnd::Refused)
+        Ok(RequestEnd::Redirected)
+    }
+
+    fn record_shed(&mut self, retry_after_ms: u32) -> RequestEnd {
+        self.unknown_reason = UnknownReason::Overloaded;
+        self.retry_after = Duration::from_millis(retry_after_ms.into());
+        RequestEnd::Shed { retry_after_ms }
     }
 
     fn redirect_request(&mut self, failed: NodeId, hint: Option<NodeId>) {
@@ -158,22 +150,6 @@ impl<'a> Attempts<'a> {
         self.needs_backoff = self.redirect_count > IMMEDIATE_REDIRECTS_MAX;
         self.unknown_reason = UnknownReason::NoLeader;
         self.router.report_failure(self.shard, failed, hint.filter(|_| !self.needs_backoff));
-    }
-
-    /// Waits for at most half of the remaining time. Under sustained overload, every batch would
-    /// otherwise be sent just before its deadline, and none would be answered in time.
-    async fn wait_for_window(&mut self, transfer_count: usize) -> Result<(), ClientError> {
-        if self.permit.is_none() {
-            let wait_max = self.deadline.saturating_duration_since(Instant::now()) / 2;
-            let permit = self.router.get_window(self.shard).acquire(transfer_count);
-            self.permit = Some(timeout(wait_max, permit).await.map_err(|_| {
-                let has_leader = self.leader.borrow().is_some();
-                self.unknown_reason =
-                    if has_leader { UnknownReason::Overloaded } else { UnknownReason::NoLeader };
-                self.create_timeout_error()
-            })?);
-        }
-        Ok(())
     }
 
     async fn wait_for_leader(&mut self) -> Result<NodeId, ClientError> {
@@ -191,8 +167,10 @@ impl<'a> Attempts<'a> {
 
     /// Returns once a node other than `node` is the leader, or fails at the deadline.
     async fn wait_for_replacement(&mut self, node: NodeId) -> Result<(), ClientError> {
+        let mut hold_time = self.hold_time;
         loop {
-            let next_check = self.get_next_check();
+            let next_check =
+                self.deadline.min(self.get_next_check() + std::mem::take(&mut hold_time));
             let replacement = self.leader.wait_for(|leader| leader.is_some_and(|id| id != node));
             if timeout_at(next_check, replacement).await.is_ok() {
                 return Ok(());

@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_client_core::{Admission, FlowPolicy};
 use bursa_protocol::{
     AccountId, BATCH_LENGTH_MAX, Caller, ClusterMap, LedgerOperation, NodeId, Operation, Request,
     Response, ShardId,
@@ -9,6 +10,8 @@ use bursa_protocol::{
 use tokio::time::Instant;
 
 use crate::attempts::Attempts;
+use crate::feed::FeedHeads;
+use crate::flow::Flow;
 use crate::http_connector::HttpConnector;
 use crate::router::Router;
 use crate::{ClientConfig, ClientError, Connector, Currency};
@@ -22,7 +25,11 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 #[derive(Clone)]
 pub struct Client {
     pub(crate) router: Arc<Router>,
+    /// Indexed by shard.
+    flows: Arc<[Flow]>,
+    pub(crate) feed_heads: Arc<FeedHeads>,
     timeout: Duration,
+    pub(crate) overload_timeout: Duration,
     pub(crate) caller: Option<Caller>,
 }
 
@@ -35,8 +42,11 @@ impl Client {
 
     pub fn with_connector(map: Arc<ClusterMap>, connector: Arc<dyn Connector>) -> Self {
         Self {
+            flows: create_flows(&map, FlowPolicy::default()),
+            feed_heads: Arc::new(FeedHeads::new(map.placement.len())),
             router: Arc::new(Router::new(map, connector)),
             timeout: DEFAULT_TIMEOUT,
+            overload_timeout: TIMEOUT_MAX,
             caller: None,
         }
     }
@@ -44,6 +54,23 @@ impl Client {
     /// Returns a clone whose calls give up after `timeout`, resends included.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout: timeout.min(TIMEOUT_MAX), ..self.clone() }
+    }
+
+    /// Returns a clone that resends shed transfers for at most `timeout`, and then reports them as
+    /// `Unknown` with `Overloaded`. By default they are resent until the call's timeout.
+    pub fn with_overload_timeout(&self, timeout: Duration) -> Self {
+        Self { overload_timeout: timeout.min(TIMEOUT_MAX), ..self.clone() }
+    }
+
+    /// Returns a clone with its own windows and queues, which follow `policy`.
+    pub fn with_flow_policy(&self, policy: FlowPolicy) -> Self {
+        Self { flows: create_flows(&self.get_map(), policy), ..self.clone() }
+    }
+
+    /// While the client is short of room for `shard`, returns a copy of its admission state. A
+    /// caller that tests payers against it need not create the transfers that would be shed.
+    pub fn copy_admission(&self, shard: ShardId) -> Option<Admission> {
+        self.flows.get(shard as usize)?.copy_admission()
     }
 
     /// Returns a clone whose requests each shard checks against the token of `caller`. For the
@@ -89,7 +116,18 @@ impl Client {
         shard: ShardId,
         operation: Operation,
     ) -> Result<Response, ClientError> {
+        self.execute_with_hold(shard, operation, Duration::ZERO).await
+    }
+
+    /// Like [`Self::execute`], for an operation that a healthy leader may hold for `hold_time`.
+    pub(crate) async fn execute_with_hold(
+        &self,
+        shard: ShardId,
+        operation: Operation,
+        hold_time: Duration,
+    ) -> Result<Response, ClientError> {
         let mut attempts = Attempts::new(self, shard, self.get_deadline())?;
+        attempts.hold_time = hold_time;
         loop {
             let mut last_response = None;
             let on_response = |response: Response| {
@@ -114,6 +152,20 @@ impl Client {
             let detail = format!("no answer within {:?}", self.timeout);
             Err(ClientError::NodeUnreachable { node, detail })
         })
+    }
+
+    pub(crate) fn validate_shard(&self, shard: ShardId) -> Result<(), ClientError> {
+        let shard_count = self.get_shard_count();
+        if shard >= shard_count {
+            return Err(ClientError::from_invalid_argument(format!(
+                "shard is {shard}, but must be below {shard_count}"
+            )));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_flow(&self, shard: ShardId) -> Result<&Flow, ClientError> {
+        self.validate_shard(shard).map(|()| &self.flows[shard as usize])
     }
 
     pub(crate) fn get_deadline(&self) -> Instant {
@@ -166,4 +218,8 @@ impl Client {
         let outputs = shards.iter().map(|shard| outputs_by_shard.get_mut(shard)?.next());
         Ok(outputs.collect::<Option<_>>().expect("run_batch returns one output per input"))
     }
+}
+
+fn create_flows(map: &ClusterMap, policy: FlowPolicy) -> Arc<[Flow]> {
+    map.placement.iter().map(|_| Flow::new(policy)).collect()
 }

@@ -1,6 +1,7 @@
 //! A stream of frames to one node, independent of the transport.
 
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use bursa_protocol::wire::{self, RESPONSE_FRAME_BYTES_MAX, RequestFrame, ResponseFrame};
@@ -12,6 +13,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::codec::LengthDelimitedCodec;
+
+use crate::write_queue::WriteQueue;
 
 /// Frames queued in each direction. A full queue makes senders wait.
 const QUEUE_LENGTH_MAX: usize = 1024;
@@ -68,28 +71,48 @@ async fn write_requests(
     mut requests: mpsc::Receiver<RequestFrame>,
     write_interval: Duration,
 ) -> io::Result<()> {
-    let mut buffer = Vec::new();
+    let (mut queue, mut buffer) = (WriteQueue::default(), Vec::new());
     let mut bucket = TokenBucket { refill_interval: write_interval, full_at: Instant::now() };
-    while let Some(frame) = requests.recv().await {
+    loop {
+        if queue.is_empty() {
+            let Some(frame) = requests.recv().await else { return Ok(()) };
+            queue.push_frame(frame, Instant::now());
+        }
         buffer.clear();
-        wire::encode_frame(&frame, &mut buffer);
-        encode_queued_frames(&mut requests, &mut buffer);
+        encode_queued_frames(&mut requests, &mut queue, &mut buffer);
         if buffer.len() < UNPACED_BYTES_MIN {
             bucket.take_token().await;
-            encode_queued_frames(&mut requests, &mut buffer);
+            encode_queued_frames(&mut requests, &mut queue, &mut buffer);
         }
-        writer.write_all(&buffer).await?;
-        writer.flush().await?;
+        let mut write = pin!(async {
+            writer.write_all(&buffer).await?;
+            writer.flush().await
+        });
+        // The time that a frame waits for a blocked socket must count against its timeout.
+        loop {
+            tokio::select! {
+                biased;
+                result = &mut write => break result?,
+                Some(frame) = requests.recv(), if !queue.is_full() => {
+                    queue.push_frame(frame, Instant::now());
+                }
+            }
+        }
     }
-    Ok(())
 }
 
-fn encode_queued_frames(requests: &mut mpsc::Receiver<RequestFrame>, buffer: &mut Vec<u8>) {
-    while buffer.len() < WRITE_BYTES_TARGET
+fn encode_queued_frames(
+    requests: &mut mpsc::Receiver<RequestFrame>,
+    queue: &mut WriteQueue,
+    buffer: &mut Vec<u8>,
+) {
+    let now = Instant::now();
+    while !queue.is_full()
         && let Ok(frame) = requests.try_recv()
     {
-        wire::encode_frame(&frame, buffer);
+        queue.push_frame(frame, now);
     }
+    queue.encode_frames(buffer, WRITE_BYTES_TARGET, now);
 }
 
 /// Holds up to `BURST_WRITE_COUNT` tokens.
@@ -170,7 +193,7 @@ mod tests {
         async fn send_request(&self, account_count: usize) -> usize {
             let operation = LedgerOperation::GetAccounts { accounts: vec![0; account_count] };
             let request = Request::Shard { shard: 0, operation: Operation::Ledger(operation) };
-            let (frame, mut bytes) = (RequestFrame { tag: 0, request }, Vec::new());
+            let (frame, mut bytes) = (RequestFrame::without_timeout(0, request), Vec::new());
             wire::encode_frame(&frame, &mut bytes);
             self.connection.requests.send(frame).await.unwrap();
             bytes.len()

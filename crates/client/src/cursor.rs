@@ -4,14 +4,23 @@
 //! for. The other, its anchor, covers the event just before its position, and is compared with
 //! the history on every use. So a cursor is valid exactly as long as what its reader has seen is
 //! still a prefix of the history, whichever way the history was rewound or replaced.
+//!
+//! The event before a statement's position is usually another account's, so that anchor covers
+//! only its stamp.
+
+mod descending;
 
 use bursa_protocol::{
-    AccountId, Event, EventChecksum, HistoryQuery, Operation, PAGE_LENGTH_MAX, Response, ShardId,
-    StatementCursor, StatementPage, format_account, parse_digits,
+    AccountId, Event, EventChecksum, HistoryQuery, Operation, PAGE_LENGTH_MAX, Period,
+    RequestError, Response, ShardId, Stamp, StatementCursor, StatementPage, format_account,
+    parse_digits,
 };
 
 use crate::error::match_response;
 use crate::{Client, ClientError};
+
+/// The last field of a statement cursor, which tells it from those of version 0.2.0.
+const STATEMENT_CURSOR_VERSION: u64 = 3;
 
 /// A page, and the cursor that resumes after it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,8 +32,17 @@ pub struct Page<T> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Position {
     event_index: u64,
-    /// Absent at the start of a history, and in the cursors that version 0.1.0 issued.
-    anchor: Option<u64>,
+    anchor: Anchor,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Anchor {
+    /// At the start of a history, and in the cursors that version 0.1.0 issued.
+    #[default]
+    Absent,
+    /// Of an event cursor, and of the statement cursors that version 0.2.0 issued.
+    Event(u64),
+    Stamp(u64),
 }
 
 impl Client {
@@ -43,19 +61,30 @@ impl Client {
         let first_index = position.event_index - u64::from(overlap);
         let length = if limit == PAGE_LENGTH_MAX { limit } else { limit.saturating_add(overlap) };
         let mut events = self.get_events(shard, first_index, length).await?;
-        self.verify_position(
-            shard,
-            position,
-            events.first().filter(|_| overlap > 0).map(Event::get_checksum),
-        )
-        .await?;
+        let previous = events.first().filter(|_| overlap > 0).map(Event::get_checksum);
+        let expected = Anchor::Event(self.get_event_anchor(previous));
+        self.verify_position(shard, position, previous.map(|it| it.stamp), expected).await?;
         let next_index = first_index + events.len() as u64;
-        let next_cursor = encode_cursor(
-            shard.into(),
-            &[next_index, self.get_anchor(events.last().map(Event::get_checksum))],
-        );
+        let anchor = self.get_event_anchor(events.last().map(Event::get_checksum));
+        let next_cursor = encode_cursor(shard.into(), &[next_index, anchor]);
         events.drain(..overlap as usize);
         Ok(Page { content: events, next_cursor })
+    }
+
+    /// Returns the cursor after the first `event_count` events of `shard`.
+    pub async fn get_event_cursor(
+        &self,
+        shard: ShardId,
+        event_count: u64,
+    ) -> Result<String, ClientError> {
+        let events = match event_count.checked_sub(1) {
+            Some(index) => self.get_events(shard, index, 1).await?,
+            None => Vec::new(),
+        };
+        Ok(encode_cursor(
+            shard.into(),
+            &[event_count, self.get_event_anchor(events.last().map(Event::get_checksum))],
+        ))
     }
 
     /// Like [`Self::get_event_page`], for a statement. Returns `None` for an unknown account.
@@ -65,38 +94,75 @@ impl Client {
         cursor: &str,
         limit: u32,
     ) -> Result<Option<Page<StatementPage>>, ClientError> {
-        let start = self.resolve_statement_cursor(account, cursor).await?;
-        let Some(content) = self.get_statement(account, start, limit).await? else {
+        self.get_ascending_page(account, Period::ALL, cursor, limit).await
+    }
+
+    async fn get_ascending_page(
+        &self,
+        account: AccountId,
+        period: Period,
+        cursor: &str,
+        limit: u32,
+    ) -> Result<Option<Page<StatementPage>>, ClientError> {
+        let start = self.resolve_statement_cursor(account, period, cursor).await?;
+        let Some(content) = self.get_period_statement(account, period, start, limit).await? else {
             return Ok(None);
         };
         let StatementCursor { event_index, balance } = content.next_cursor;
         let previous = match content.events.last() {
-            Some(last) if last.index + 1 == event_index => Some(last.get_checksum()),
-            _ => self.get_previous_checksum(self.get_shard(account), event_index).await?,
+            Some(last) if last.index + 1 == event_index => Some(last.stamp),
+            _ => self.get_previous_stamp(account, event_index).await?,
         };
-        let anchor = self.get_anchor(previous);
+        let fields =
+            [event_index, balance, self.get_stamp_anchor(previous), STATEMENT_CURSOR_VERSION];
         Ok(Some(Page {
             content,
-            next_cursor: encode_cursor(account, &[event_index, balance, anchor]),
+            next_cursor: encode_cursor(get_statement_owner(account, period), &fields),
         }))
     }
 
     /// Checks `cursor` against the history and returns its position, or `None` if it is empty.
-    pub async fn resolve_statement_cursor(
+    async fn resolve_statement_cursor(
         &self,
         account: AccountId,
+        period: Period,
         cursor: &str,
     ) -> Result<Option<StatementCursor>, ClientError> {
         if cursor.is_empty() {
             return Ok(None);
         }
-        let (position, balance) = decode_statement_cursor(account, cursor).ok_or_else(|| {
-            create_foreign_error(&format!("the statement of account {}", format_account(account)))
-        })?;
+        let (mut position, balance) =
+            decode_statement_cursor(get_statement_owner(account, period), cursor).ok_or_else(
+                || {
+                    create_foreign_error(&format!(
+                        "the statement of account {} for this period",
+                        format_account(account)
+                    ))
+                },
+            )?;
         let shard = self.get_shard(account);
-        let previous = self.get_previous_checksum(shard, position.event_index).await?;
-        self.verify_position(shard, position, previous).await?;
+        let previous = self.get_previous_stamp(account, position.event_index).await?;
+        let mut expected = Anchor::Stamp(self.get_stamp_anchor(previous));
+        if let Anchor::Event(_) = position.anchor {
+            match self.get_previous_checksum(shard, position.event_index).await {
+                // Even a yes or no would let a limited token test guesses of another's amount.
+                Err(ClientError::Request(RequestError::AccountForbidden(_))) => {
+                    position.anchor = Anchor::Absent;
+                }
+                checksum => expected = Anchor::Event(self.get_event_anchor(checksum?)),
+            }
+        }
+        self.verify_position(shard, position, previous, expected).await?;
         Ok(Some(StatementCursor { event_index: position.event_index, balance }))
+    }
+
+    async fn get_previous_stamp(
+        &self,
+        account: AccountId,
+        event_index: u64,
+    ) -> Result<Option<Stamp>, ClientError> {
+        let Some(previous_index) = event_index.checked_sub(1) else { return Ok(None) };
+        self.get_event_stamp(account, previous_index).await
     }
 
     async fn get_previous_checksum(
@@ -110,19 +176,22 @@ impl Client {
         match_response!(response, Response::EventChecksum(checksum) => checksum)
     }
 
-    /// `previous` is the checksum of the event that the history has just before `position`.
+    /// `previous` and `expected` are of the event that the history has just before `position`.
     async fn verify_position(
         &self,
         shard: ShardId,
         position: Position,
-        previous: Option<EventChecksum>,
+        previous: Option<Stamp>,
+        expected: Anchor,
     ) -> Result<(), ClientError> {
         let fault = match (position.anchor, previous) {
             (_, None) if position.event_index > 0 => "is past the end of",
-            (Some(anchor), _) if anchor != self.get_anchor(previous) => "does not match",
-            (None, Some(event)) if !self.precedes_every_recovery(shard, event).await? => {
-                "is of version 0.1.0 and follows a recovery in"
+            (Anchor::Absent, Some(stamp))
+                if !self.precedes_every_recovery(shard, stamp).await? =>
+            {
+                "is of an earlier version and follows a recovery in"
             }
+            (anchor, _) if anchor != Anchor::Absent && anchor != expected => "does not match",
             _ => return Ok(()),
         };
         Err(ClientError::from_invalid_argument(format!(
@@ -135,21 +204,27 @@ impl Client {
     async fn precedes_every_recovery(
         &self,
         shard: ShardId,
-        event: EventChecksum,
+        stamp: Stamp,
     ) -> Result<bool, ClientError> {
         let recovery = self.get_shard_status(shard).await?.summary.recovery;
         Ok(match (recovery.recovery_count, recovery.last_intact_entry) {
             (0, _) => true,
-            (1, Some(intact)) => event.stamp.height < intact.height || event.stamp == intact,
+            (1, Some(intact)) => stamp.height < intact.height || stamp == intact,
             _ => false,
         })
     }
 
     /// Before the first event, the cluster's id distinguishes a history from others.
-    fn get_anchor(&self, previous: Option<EventChecksum>) -> u64 {
+    fn get_event_anchor(&self, previous: Option<EventChecksum>) -> u64 {
         previous.map(|checksum| checksum.value).unwrap_or_else(|| {
             compute_checksum(<[u64; 2]>::from(self.get_map().cluster_id.as_u64_pair()))
         })
+    }
+
+    fn get_stamp_anchor(&self, previous: Option<Stamp>) -> u64 {
+        let Stamp { height, unix_ms } = previous.unwrap_or_default();
+        let (id_high, id_low) = self.get_map().cluster_id.as_u64_pair();
+        compute_checksum([id_high, id_low, height, unix_ms])
     }
 }
 
@@ -162,7 +237,13 @@ fn compute_checksum(values: impl IntoIterator<Item = u64>) -> u64 {
     crc32fast::hash(&bytes).into()
 }
 
-/// `owner` is the shard or the account. The number of `fields` tells the two apart.
+/// A cursor carries a balance, which would be wrong for another period.
+fn get_statement_owner(account: AccountId, period: Period) -> u64 {
+    let bounds = [period.from_unix_ms, period.to_unix_ms].map(|it| it.map_or(0, |ms| !ms));
+    if period == Period::ALL { account } else { account ^ compute_checksum(bounds) << 32 }
+}
+
+/// `owner` is the shard or the statement. The number of `fields` tells the two apart.
 fn encode_cursor(owner: u64, fields: &[u64]) -> String {
     let checksum = compute_checksum([&[owner], fields].concat());
     let texts: Vec<_> =
@@ -183,23 +264,30 @@ fn parse_fields<const COUNT: usize>(text: &str, separator: char) -> Option<[u64;
 
 fn decode_event_cursor(shard: ShardId, text: &str) -> Option<Position> {
     match decode_cursor(shard.into(), text) {
-        Some([event_index, anchor]) => Some(Position { event_index, anchor: Some(anchor) }),
+        Some([event_index, anchor]) => {
+            Some(Position { event_index, anchor: Anchor::Event(anchor) })
+        }
         None if text.is_empty() => Some(Position::default()),
         // Version 0.1.0 issued the bare index.
-        None => Some(Position { event_index: parse_digits(text)?, anchor: None }),
+        None => Some(Position { event_index: parse_digits(text)?, anchor: Anchor::Absent }),
     }
 }
 
 /// Returns the position and the account's balance at it.
-fn decode_statement_cursor(account: AccountId, text: &str) -> Option<(Position, u64)> {
-    if let Some([event_index, balance, anchor]) = decode_cursor(account, text) {
-        return Some((Position { event_index, anchor: Some(anchor) }, balance));
+fn decode_statement_cursor(owner: u64, text: &str) -> Option<(Position, u64)> {
+    if let Some([event_index, balance, anchor, STATEMENT_CURSOR_VERSION]) =
+        decode_cursor(owner, text)
+    {
+        return Some((Position { event_index, anchor: Anchor::Stamp(anchor) }, balance));
+    }
+    if let Some([event_index, balance, anchor]) = decode_cursor(owner, text) {
+        return Some((Position { event_index, anchor: Anchor::Event(anchor) }, balance));
     }
     // The form that version 0.1.0 issued.
     let [event_index, balance] = parse_fields(text, '-')?;
-    let checksum = compute_checksum([account, event_index, balance]);
+    let checksum = compute_checksum([owner, event_index, balance]);
     (format!("{event_index:x}-{balance:x}-{checksum:08x}") == text)
-        .then_some((Position { event_index, anchor: None }, balance))
+        .then_some((Position { event_index, anchor: Anchor::Absent }, balance))
 }
 
 #[cfg(test)]
@@ -208,11 +296,15 @@ mod tests {
 
     #[test]
     fn cursor_is_valid_only_unchanged_and_for_its_owner() {
-        let position = Position { event_index: 0x12, anchor: Some(0xab) };
+        let position = Position { event_index: 0x12, anchor: Anchor::Event(0xab) };
         let (events, statement) =
             (encode_cursor(7, &[0x12, 0xab]), encode_cursor(7, &[0x12, 0x345, 0xab]));
         assert_eq!(decode_event_cursor(7, &events), Some(position));
         assert_eq!(decode_statement_cursor(7, &statement), Some((position, 0x345)));
+        assert_eq!(
+            decode_statement_cursor(7, &encode_cursor(7, &[0x12, 0x345, 0xab, 3])),
+            Some((Position { anchor: Anchor::Stamp(0xab), ..position }, 0x345))
+        );
 
         assert_eq!(decode_event_cursor(8, &events), None);
         assert_eq!(decode_event_cursor(7, &statement), None);
@@ -225,7 +317,7 @@ mod tests {
 
     #[test]
     fn cursors_of_version_0_1_0_are_decoded() {
-        let position = Position { event_index: 0x12, anchor: None };
+        let position = Position { event_index: 0x12, anchor: Anchor::Absent };
         assert_eq!(decode_event_cursor(7, "18"), Some(position));
         assert_eq!(decode_statement_cursor(7, "12-345-a3cb30be"), Some((position, 0x345)));
         assert_eq!(decode_statement_cursor(8, "12-345-a3cb30be"), None);

@@ -1,4 +1,4 @@
-use bursa_protocol::{NodeId, RequestError, ShardId, UnknownReason};
+use bursa_protocol::{NodeId, Record, RequestError, ShardId, UnknownReason, format_account};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
@@ -16,6 +16,15 @@ pub enum ClientError {
     /// The request was refused. Bad arguments are reported as `RequestError::Invalid`.
     #[error(transparent)]
     Request(#[from] RequestError),
+    /// A cancel named the payee of this transfer, which stays paid.
+    #[error(
+        "account {payee} will never pay {id}, but is the payee of a transfer with that id, which \
+         stays paid; its payer is account {payer}",
+        id = .0.id,
+        payer = format_account(.0.from),
+        payee = format_account(.0.to)
+    )]
+    NotPayer(Record),
     /// A node's response breaks the protocol.
     #[error("protocol violation: {0}")]
     Protocol(String),

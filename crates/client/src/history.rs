@@ -2,7 +2,7 @@
 
 use bursa_protocol::{
     AccountId, BlockSummary, Event, HistoryQuery, LedgerOperation, Operation, Response, ShardId,
-    TransferId, TransferStatus,
+    Stamp, TransferId, TransferStatus,
 };
 
 use crate::error::match_response;
@@ -45,6 +45,17 @@ impl Client {
     ) -> Result<Vec<Event>, ClientError> {
         let operation = Operation::History(HistoryQuery::GetEvents { first_index, limit });
         match_response!(self.execute(shard, operation).await?, Response::Events(events) => events)
+    }
+
+    /// Returns when the shard of `account` recorded its event `index`, or `None` if it has not yet.
+    pub async fn get_event_stamp(
+        &self,
+        account: AccountId,
+        index: u64,
+    ) -> Result<Option<Stamp>, ClientError> {
+        let operation = Operation::History(HistoryQuery::GetEventStamp { account, index });
+        let response = self.execute(self.get_shard(account), operation).await?;
+        match_response!(response, Response::EventStamp(stamp) => stamp)
     }
 
     /// Returns the sealed blocks from `first_height` that the shard still retains.

@@ -20,7 +20,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::identity::verify_identity;
 use crate::pool::{CONNECT_TIMEOUT, get_refusal};
-use crate::{ClientConfig, ClientError, Connection, Connector};
+use crate::{ClientConfig, ClientError, Connection, Connector, create_crypto_provider};
 
 /// How long an endpoint may stay silent before the next one is tried as well.
 const ENDPOINT_STAGGER: Duration = Duration::from_millis(100);
@@ -94,7 +94,9 @@ impl Dialer {
         })
     }
 
-    /// Tries `endpoints` in random order, so that clients spread over the nodes.
+    /// Tries `endpoints` in random order, so that clients spread over the nodes. A map that may be
+    /// older than the configuration is the last resort: it can come from a removed node that runs
+    /// on restored files, and lead to no current member.
     async fn fetch_any_map(
         &self,
         mut endpoints: Vec<Address>,
@@ -102,12 +104,16 @@ impl Dialer {
         endpoints.shuffle(&mut rand::rng());
         let mut failure = ClientError::Config("endpoints is empty".into());
         let mut fetches = FuturesUnordered::new();
+        let (endpoint_count, mut old_maps) = (endpoints.len(), Vec::new());
         while !endpoints.is_empty() || !fetches.is_empty() {
             fetches.extend(endpoints.pop().map(|address| async move {
                 let result = timeout(CONNECT_TIMEOUT, self.fetch_map(&address)).await;
                 (address, result.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())))
             }));
             match timeout(ENDPOINT_STAGGER, fetches.next()).await {
+                Ok(Some((_, Ok(map)))) if self.is_outdated(&map, endpoint_count) => {
+                    old_maps.push(map)
+                }
                 Ok(Some((_, Ok(map)))) => return Ok(map),
                 // One node's refusal is not final: its map may predate the token.
                 Ok(Some((address, Err(error)))) if !matches!(failure, ClientError::Request(_)) => {
@@ -119,12 +125,17 @@ impl Dialer {
                 _ => {}
             }
         }
-        Err(failure)
+        old_maps.into_iter().max_by_key(|map| map.version).ok_or(failure)
+    }
+
+    fn is_outdated(&self, map: &ClusterMap, endpoint_count: usize) -> bool {
+        map.nodes.len() < endpoint_count
+            || self.removed_nodes.iter().any(|&node| map.is_member(node))
     }
 
     async fn fetch_map(&self, address: &Address) -> io::Result<Arc<ClusterMap>> {
         let (mut connection, certificate) = self.open_connection(address, None).await?;
-        let frame = RequestFrame { tag: 0, request: Request::GetClusterMap };
+        let frame = RequestFrame::without_timeout(0, Request::GetClusterMap);
         connection.requests.send(frame).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
         match connection.responses.recv().await.ok_or(io::ErrorKind::UnexpectedEof)?.response {
             Response::ClusterMap(map) => {
@@ -218,8 +229,7 @@ fn create_tls_connector(ca_file: &Path) -> Result<TlsConnector, Box<dyn std::err
     if roots.is_empty() {
         return Err("it holds no PEM certificate".into());
     }
-    #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let provider = Arc::new(create_crypto_provider());
     let config = rustls::ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)

@@ -1,13 +1,16 @@
 //! Recording and reading payroll batches. The `bursa-payroll` crate builds a payout from these.
 
 use bursa_protocol::{
-    AccountId, BATCH_LENGTH_MAX, ContentDigest, LedgerOperation, PAYROLL_PAGE_LENGTH_MAX,
-    PayrollAction, PayrollBatch, PayrollConflict, PayrollOpening, PayrollPage, PayrollRequest,
-    PayrollResponse, Response, Transfer, TransferResult, Wait,
+    AccountId, BATCH_LENGTH_MAX, ChunkKey, ContentDigest, EncodedRows, LedgerOperation,
+    PAYROLL_PAGE_LENGTH_MAX, PayrollAction, PayrollBatch, PayrollOpening, PayrollPage,
+    PayrollRequest, PayrollResponse, PayrollReview, Response, RowChunk, Transfer, Wait,
 };
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::error::match_response;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, TransferOutcomes};
+
+const CONCURRENT_CHUNK_COUNT: usize = 16;
 
 /// A handle to one batch of one payer, which need not be recorded yet.
 #[derive(Clone)]
@@ -56,22 +59,52 @@ impl PayrollClient {
         Ok(page)
     }
 
-    /// Returns what [`Self::open_batch`] would, but changes nothing.
-    pub async fn check_batch(
-        &self,
-        opening: PayrollOpening,
-    ) -> Result<Vec<(PayrollConflict, PayrollBatch)>, ClientError> {
+    /// Compares `opening` with the payer's other batches. Changes nothing.
+    pub async fn check_batch(&self, opening: PayrollOpening) -> Result<PayrollReview, ClientError> {
         let response = self.execute(PayrollAction::Check(opening)).await?;
-        match_response!(response, Response::Payroll(PayrollResponse::Conflicts(found)) => found)
+        match_response!(response, Response::Payroll(PayrollResponse::Review(review)) => *review)
     }
 
-    /// Records the batch, or else returns the other batches that it conflicts with.
+    /// Records the batch, or else returns the review that forbids it. See [`PayrollAction::Open`].
     pub async fn open_batch(
         &self,
         opening: PayrollOpening,
-    ) -> Result<Vec<(PayrollConflict, PayrollBatch)>, ClientError> {
-        let response = self.execute(PayrollAction::Open(opening)).await?;
-        match_response!(response, Response::Payroll(PayrollResponse::Conflicts(found)) => found)
+        chunk_count: u32,
+        compared_revision: u64,
+    ) -> Result<Option<PayrollReview>, ClientError> {
+        match self.execute(PayrollAction::Open { opening, chunk_count, compared_revision }).await? {
+            Response::Payroll(PayrollResponse::Review(review)) => Ok(Some(*review)),
+            response => match_response!(response, Response::Payroll(PayrollResponse::Done) => None),
+        }
+    }
+
+    /// Stores the rows of the file with `digest`, for a later [`Self::open_batch`].
+    pub async fn store_chunks(
+        &self,
+        digest: ContentDigest,
+        chunks: &[EncodedRows],
+    ) -> Result<(), ClientError> {
+        let store_chunk = async |(index, rows)| {
+            self.execute(PayrollAction::StoreChunk { digest, index, rows }).await.map(drop)
+        };
+        let chunks = stream::iter((0..).zip(chunks.iter().cloned())).map(Ok);
+        chunks.try_for_each_concurrent(CONCURRENT_CHUNK_COUNT, &store_chunk).await
+    }
+
+    /// Returns the rows of the payer's other recent batches that were opened after
+    /// `compared_revision`, in key order.
+    pub async fn read_chunks(&self, compared_revision: u64) -> Result<Vec<RowChunk>, ClientError> {
+        let (mut all_chunks, mut cursor) = (Vec::new(), Some(ChunkKey::default()));
+        while let Some(first_key) = cursor {
+            let action = PayrollAction::ReadChunks { compared_revision, first_key };
+            let (chunks, next_key) = match_response!(
+                self.execute(action).await?,
+                Response::Payroll(PayrollResponse::Chunks { chunks, next_key }) => (chunks, next_key)
+            )?;
+            all_chunks.extend(chunks);
+            cursor = next_key;
+        }
+        Ok(all_chunks)
     }
 
     /// Returns those of `payees` that the batch has paid, as far as it has its claims.
@@ -97,16 +130,16 @@ impl PayrollClient {
         Ok(())
     }
 
-    /// Like [`Client::transfer`] with `Wait::Credited`, but each debit claims its payee.
+    /// Like [`Client::submit_transfers`] with `Wait::Credited`, but each debit claims its payee.
     pub async fn pay_rows(
         &self,
         transfers: Vec<Transfer>,
         allows_repeated_payee: bool,
-    ) -> Result<Vec<TransferResult>, ClientError> {
-        let create_operation = |transfers, wait| {
+    ) -> Result<TransferOutcomes, ClientError> {
+        let create_operation = |transfers, _: &[u32], wait| {
             self.create_operation(PayrollAction::Pay { transfers, wait, allows_repeated_payee })
         };
-        self.client.settle_transfers(transfers, Wait::Credited, &create_operation).await
+        self.client.collect_outcomes(transfers, Wait::Credited, &create_operation).await
     }
 
     /// Marks the batch as fully paid, unless it was since opened with other content.

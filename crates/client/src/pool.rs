@@ -1,10 +1,12 @@
-//! The cached cluster map, and one lazily opened connection per node.
+//! The cached cluster map, and lazily opened connections to each node.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{ClusterMap, NodeId, NodeInfo, Request, RequestError, Response};
+use bursa_protocol::{
+    ClusterMap, LedgerOperation, NodeId, NodeInfo, Operation, Request, RequestError, Response,
+};
 use foldhash::HashMap;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -19,11 +21,18 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A failed connection attempt answers for this long, which limits the rate of attempts.
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
+/// Large batches have connections of their own, so that they do not delay other requests.
+const LARGE_BATCH_LENGTH_MIN: usize = 1024;
+const LARGE_BATCH_LINK_COUNT: u32 = 4;
+
 pub struct Pool {
     map: RwLock<Arc<ClusterMap>>,
     connector: Arc<dyn Connector>,
-    links: RwLock<HashMap<NodeId, Link>>,
+    links: RwLock<HashMap<LinkKey, Link>>,
 }
+
+/// A node, and the index of a connection to it.
+type LinkKey = (NodeId, u32);
 
 /// A connection attempt, whose outcome all requests to the node share.
 type Link = Shared<BoxFuture<'static, Result<Arc<Session>, ConnectFailure>>>;
@@ -56,9 +65,11 @@ impl Pool {
         &self,
         node: NodeId,
         request: Request,
+        deadline: Option<Instant>,
     ) -> Result<ResponseStream, ClientError> {
-        let session = self.get_link(node)?.await.map_err(|failure| failure.error)?;
-        session.send_request(request).await.ok_or_else(|| create_closed_error(node))
+        let link = self.get_link((node, get_link_index(&request)))?;
+        let session = link.await.map_err(|failure| failure.error)?;
+        session.send_request(request, deadline).await.ok_or_else(|| create_closed_error(node))
     }
 
     /// Sends `request` once, with no timeout, and returns its first response.
@@ -67,16 +78,16 @@ impl Pool {
         node: NodeId,
         request: Request,
     ) -> Result<Response, ClientError> {
-        match self.send_request(node, request).await?.receive_response().await {
+        match self.send_request(node, request, None).await?.receive_response().await {
             Some(Response::Failed(error)) => Err(error.into()),
             Some(response) => Ok(response),
             None => Err(create_closed_error(node)),
         }
     }
 
-    fn get_link(&self, node: NodeId) -> Result<Link, ClientError> {
-        let find_link = |links: &HashMap<NodeId, Link>| {
-            links.get(&node).filter(|link| is_current(link)).cloned()
+    fn get_link(&self, key @ (node, _): LinkKey) -> Result<Link, ClientError> {
+        let find_link = |links: &HashMap<LinkKey, Link>| {
+            links.get(&key).filter(|link| is_current(link)).cloned()
         };
         if let Some(link) = find_link(&self.links.read()) {
             return Ok(link);
@@ -91,7 +102,7 @@ impl Pool {
             return Err(ClientError::NodeUnreachable { node, detail });
         }
         let link = self.open_link(node, &map.nodes[node as usize]);
-        links.insert(node, link.clone());
+        links.insert(key, link.clone());
         Ok(link)
     }
 
@@ -113,6 +124,22 @@ impl Pool {
         // The attempt must finish even if every request that waits for it is dropped.
         tokio::spawn(link.clone().map(drop));
         link
+    }
+}
+
+fn get_link_index(request: &Request) -> u32 {
+    let (Request::Shard { shard, operation } | Request::Forwarded { shard, operation, .. }) =
+        request
+    else {
+        return 0;
+    };
+    match operation {
+        Operation::Ledger(
+            LedgerOperation::Transfer { transfers, .. }
+            | LedgerOperation::DetailedTransfer { transfers, .. }
+            | LedgerOperation::Hold { rows: transfers, .. },
+        ) if transfers.len() >= LARGE_BATCH_LENGTH_MIN => 1 + shard % LARGE_BATCH_LINK_COUNT,
+        _ => 0,
     }
 }
 

@@ -18,7 +18,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::pool::Pool;
-use crate::window::Window;
 use crate::{ClientError, Connector};
 
 /// A request that is outstanding for this long has its leader verified.
@@ -46,7 +45,6 @@ struct Route {
     /// `None` from the leader's failure until a search finds the next one.
     leader: watch::Sender<Option<NodeId>>,
     search: Mutex<SearchState>,
-    window: Window,
 }
 
 #[derive(Clone, Copy)]
@@ -61,7 +59,6 @@ impl Router {
         let create_route = |nodes: &Vec<NodeId>| Route {
             leader: watch::Sender::new(nodes.first().copied()),
             search: Mutex::new(SearchState::Idle { next_verification: now }),
-            window: Window::new(),
         };
         let routes = map.placement.iter().map(create_route).collect();
         Self { pool: Pool::new(map, connector), routes, next_map_refresh: Mutex::new(now) }
@@ -69,10 +66,6 @@ impl Router {
 
     pub fn get_shard_count(&self) -> u32 {
         self.routes.len() as u32
-    }
-
-    pub fn get_window(&self, shard: ShardId) -> &Window {
-        &self.routes[shard as usize].window
     }
 
     /// A search runs only while the shard has a subscriber.

@@ -8,7 +8,7 @@ use bursa_protocol::{Request, Response};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::Connection;
 
@@ -73,11 +73,20 @@ impl Session {
 
     /// Returns `None` if the connection is closed. In that case, or if the future is dropped,
     /// nothing was sent.
-    pub async fn send_request(self: Arc<Self>, request: Request) -> Option<ResponseStream> {
+    pub async fn send_request(
+        self: Arc<Self>,
+        request: Request,
+        deadline: Option<Instant>,
+    ) -> Option<ResponseStream> {
         let permit = self.requests.reserve().await.ok()?;
         let (sender, receiver) = oneshot::channel();
         let tag = self.table.lock().register_sender(sender)?;
-        permit.send(RequestFrame { tag, request });
+        let mut frame = RequestFrame::without_timeout(tag, request);
+        if let Some(deadline) = deadline {
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            frame.timeout_ms = timeout.as_millis().try_into().unwrap_or(frame.timeout_ms);
+        }
+        permit.send(frame);
         Some(ResponseStream { session: self, tag, receiver: Some(receiver) })
     }
 }

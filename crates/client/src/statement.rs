@@ -2,8 +2,8 @@
 
 pub use bursa_protocol::PostingKind as LineKind;
 use bursa_protocol::{
-    AccountId, Amount, Event, HistoryQuery, Operation, Posting, RECOVERY_ACCOUNT, RequestError,
-    Response, SHARD_COUNT_MAX, StatementCursor, StatementPage, get_shard,
+    AccountId, Amount, Event, HistoryQuery, Operation, Period, Posting, RECOVERY_ACCOUNT,
+    RequestError, Response, SHARD_COUNT_MAX, StatementCursor, StatementPage, get_shard,
 };
 use futures::{Stream, stream};
 
@@ -30,8 +30,19 @@ impl Client {
         cursor: Option<StatementCursor>,
         limit: u32,
     ) -> Result<Option<StatementPage>, ClientError> {
+        self.get_period_statement(account, Period::ALL, cursor, limit).await
+    }
+
+    pub(crate) async fn get_period_statement(
+        &self,
+        account: AccountId,
+        period: Period,
+        cursor: Option<StatementCursor>,
+        limit: u32,
+    ) -> Result<Option<StatementPage>, ClientError> {
         check_statement_account(account)?;
-        let operation = Operation::History(HistoryQuery::GetStatement { account, cursor, limit });
+        let operation =
+            Operation::History(HistoryQuery::GetStatement { account, period, cursor, limit });
         let response = self.execute(self.get_shard(account), operation).await?;
         match_response!(response, Response::Statement(page) => page)
     }
@@ -58,7 +69,7 @@ impl Client {
 }
 
 /// Fails for the recovery account, whose payments are spread over the histories of all shards.
-fn check_statement_account(account: AccountId) -> Result<(), ClientError> {
+pub(crate) fn check_statement_account(account: AccountId) -> Result<(), ClientError> {
     let message = "the recovery account has no statement; its payments are the shards' `shortfall` \
                    events, which `bursa cluster recovery-report` and each payee's statement list";
     match account {

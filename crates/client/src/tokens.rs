@@ -74,9 +74,9 @@ impl Client {
         let info =
             TokenInfo { accounts, ..TokenInfo::new(name.into(), scope, get_token_digest(&token)) };
         self.update_map(|map| {
-            map.tokens.retain(|existing| !existing.is_revoked || existing.name != name);
+            map.clear_revoked_name(name);
             match map.tokens.iter().find(|existing| existing.name == name) {
-                None => map.tokens.push(info.clone()),
+                None => map.add_token(info.clone()),
                 Some(existing) if *existing == info => {}
                 Some(_) => return Err(format!("a token named {name:?} already exists")),
             }
@@ -96,7 +96,9 @@ impl Client {
     pub async fn revoke_token(&self, name: &str) -> Result<Revocation, ClientError> {
         let mut is_found = false;
         let map = self.update_map(|map| {
-            for token in map.tokens.iter_mut().filter(|token| token.name == name) {
+            for token in
+                map.tokens.iter_mut().filter(|token| token.name == name && !name.is_empty())
+            {
                 (is_found, token.is_revoked) = (true, true);
             }
             Ok(())
@@ -124,12 +126,12 @@ impl Client {
         if !pending_shards.is_empty() {
             return Ok(Revocation::Pending(pending_shards));
         }
-        let forget_token = |map: &mut ClusterMap| {
-            map.tokens.retain(|token| !token.is_revoked || token.name != name);
+        let forget_name = |map: &mut ClusterMap| {
+            map.clear_revoked_name(name);
             Ok(())
         };
-        // The entry only lets a pending revocation be repeated, so a failure leaves no harm.
-        let _ = client.update_map(forget_token).await;
+        // The name only lets a pending revocation be repeated, so a failure leaves no harm.
+        let _ = client.update_map(forget_name).await;
         Ok(Revocation::Complete)
     }
 }

@@ -2,20 +2,34 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{AccountId, ShardId, ShardStatus, TransferId, TransferResult, TransferStatus};
+use bursa_protocol::{
+    AccountId, Amount, ShardId, ShardStatus, TransferId, TransferResult, TransferStatus,
+};
+use futures::future::try_join_all;
 
 use crate::{Client, ClientError};
 
 /// An unavailable destination is itself an answer, so it is not awaited for the whole timeout.
 const DESTINATION_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Trace {
-    /// The source shard's record of the transfer.
+    /// The source shard's record of the transfer, or of a split's first leg.
     pub status: TransferStatus,
     pub source_shard: ShardId,
     pub destination_shard: ShardId,
+    /// For a split, the stage of the leg that is furthest from its credit.
     pub stage: TraceStage,
+    /// Empty unless the transfer is a paid split.
+    pub legs: Vec<Trace>,
+}
+
+impl Trace {
+    /// Returns the transfer's amount, or the total of its legs.
+    pub fn get_amount(&self) -> Amount {
+        let leg_amounts = self.legs.iter().map(Self::get_amount);
+        leg_amounts.reduce(Amount::saturating_add).unwrap_or(self.status.event.record.amount)
+    }
 }
 
 /// `receipts_ahead` counts the earlier receipts of the pair that are not credited yet.
@@ -38,6 +52,8 @@ pub enum TraceStage {
     /// The destination has no reachable leader.
     DestinationUnavailable,
     Credited,
+    /// A recovery has lost some legs of the split, and a resend pays them.
+    Incomplete,
 }
 
 impl TraceStage {
@@ -49,6 +65,18 @@ impl TraceStage {
             Self::PairHalted => "pair_halted",
             Self::DestinationUnavailable => "destination_unavailable",
             Self::Credited => "credited",
+            Self::Incomplete => "incomplete",
+        }
+    }
+
+    /// Orders the stages of a split's legs.
+    const fn get_distance(self) -> (u8, u64) {
+        match self {
+            Self::Rejected | Self::Credited => (0, 0),
+            Self::Queued { receipts_ahead, .. } => (1, receipts_ahead),
+            Self::InOutbox { receipts_ahead, .. } => (2, receipts_ahead),
+            Self::DestinationUnavailable => (3, 0),
+            Self::PairHalted | Self::Incomplete => (4, 0),
         }
     }
 }
@@ -61,7 +89,26 @@ impl Client {
         id: TransferId,
     ) -> Result<Option<Trace>, ClientError> {
         let Some(status) = self.get_transfer(from, id).await? else { return Ok(None) };
-        let source_shard = self.get_shard(from);
+        if status.event.details.leg.is_none() || status.event.record.is_rejection() {
+            return match status.result {
+                // An open hold.
+                TransferResult::Unknown { .. } => Ok(None),
+                _ => self.trace_record(status).await.map(Some),
+            };
+        }
+        let statuses = self.get_legs(from, id).await?;
+        let legs =
+            try_join_all(statuses.iter().flatten().map(|&leg| self.trace_record(leg))).await?;
+        let stages = legs.iter().map(|leg| leg.stage).filter(|_| legs.len() == statuses.len());
+        let stage =
+            stages.max_by_key(|stage| stage.get_distance()).unwrap_or(TraceStage::Incomplete);
+        let [source_shard, destination_shard] =
+            [from, status.event.record.to].map(|id| self.get_shard(id));
+        Ok(Some(Trace { status, source_shard, destination_shard, stage, legs }))
+    }
+
+    async fn trace_record(&self, status: TransferStatus) -> Result<Trace, ClientError> {
+        let source_shard = self.get_shard(status.event.record.from);
         let destination_shard = self.get_shard(status.event.record.to);
         let stage = match status.result {
             TransferResult::Saved { sequence, .. } => {
@@ -75,7 +122,7 @@ impl Client {
             TransferResult::Credited { .. } => TraceStage::Credited,
             _ => TraceStage::Rejected,
         };
-        Ok(Some(Trace { status, source_shard, destination_shard, stage }))
+        Ok(Trace { status, source_shard, destination_shard, stage, legs: Vec::new() })
     }
 }
 

@@ -30,7 +30,7 @@ impl Connector for MockGrid {
         let (sender, responses) = mpsc::channel(ROW_LENGTH);
         let get_delay = self.get_delay;
         tokio::spawn(async move {
-            while let Some(RequestFrame { tag, request }) = receiver.recv().await {
+            while let Some(RequestFrame { tag, request, .. }) = receiver.recv().await {
                 let ((target, response), sender) = (create_response(node, request), sender.clone());
                 tokio::spawn(async move {
                     tokio::time::sleep(get_delay(node, target)?).await;
@@ -71,6 +71,7 @@ fn create_client(get_delay: GetDelay) -> (Client, Arc<MockGrid>) {
         placement: (0..MEMBER_COUNT as NodeId).map(|node| vec![node]).collect(),
         tokens: Vec::new(),
         archive: None,
+        last_backup_unix_ms: None,
     };
     let grid = Arc::new(MockGrid { get_delay, connected_nodes: Mutex::default() });
     (Client::with_connector(Arc::new(map), grid.clone()), grid)

@@ -41,7 +41,8 @@ async fn a_large_call_is_split_by_shard_and_answered_in_order() {
     let transfers = amounts.clone().map(|amount| create_transfer(amount % 7, amount)).collect();
     let results = client.transfer(transfers, Wait::Saved).await.unwrap();
     assert_eq!(results, Vec::from_iter(amounts.map(create_credited)));
-    assert_eq!(cluster.lock_state().connect_count, 1);
+    // The batches of a shard share a connection, however many they are.
+    assert_eq!(cluster.lock_state().connect_count, 4);
     assert_eq!(client.transfer(Vec::new(), Wait::Saved).await, Ok(Vec::new()));
 }
 
@@ -186,6 +187,48 @@ async fn refusals_end_with_their_reason_after_few_requests() {
         let request_count = cluster.lock_state().request_count;
         assert!(request_count <= request_count_max, "{refusal}: {request_count} requests");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shed_transfer_is_resent_after_the_hint_unless_the_caller_declines_to_wait() {
+    let (cluster, client) = MockCluster::start();
+    let shed = vec![Response::Failed(RequestError::Shed { retry_after_ms: 800 })];
+    cluster.lock_state().scripts.extend([shed.clone(), shed.clone()]);
+    let started_at = Instant::now();
+    assert_eq!(spawn_transfer(&client).await.unwrap(), Ok(create_credited(7)));
+    assert!((1600..2020).contains(&started_at.elapsed().as_millis()), "{:?}", started_at.elapsed());
+
+    cluster.lock_state().scripts.push_back(shed);
+    let client = client.with_overload_timeout(Duration::ZERO);
+    let outcomes = client.submit_transfers(vec![create_transfer(0, 7)], Wait::Saved).await.unwrap();
+    let overloaded = TransferResult::Unknown { reason: UnknownReason::Overloaded };
+    assert_eq!((outcomes.results, outcomes.retry_after_ms), (vec![overloaded], 800));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_does_not_answer_delays_no_other_and_dropped_calls_free_its_window() {
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().scripts.extend(vec![Vec::new(); 4]);
+    let spawn_batch = || {
+        let client = client.with_overload_timeout(Duration::ZERO);
+        let transfers = vec![create_transfer(0, 7); BATCH_LENGTH_MAX];
+        tokio::spawn(async move { client.transfer(transfers, Wait::Saved).await.unwrap()[0] })
+    };
+    let unanswered = [(); 4].map(|()| spawn_batch());
+    sleep_ms(10).await;
+    let (queued, started_at) = (spawn_batch(), Instant::now());
+    let results = client.transfer(vec![create_transfer(1, 7)], Wait::Saved).await;
+    assert_eq!(results, Ok(vec![create_credited(7)]));
+    assert!(started_at.elapsed() < Duration::from_millis(10));
+    assert_eq!(
+        queued.await.unwrap(),
+        TransferResult::Unknown { reason: UnknownReason::Overloaded }
+    );
+    assert!(started_at.elapsed() < Duration::from_millis(1010));
+
+    unanswered.iter().for_each(JoinHandle::abort);
+    sleep_ms(1).await;
+    assert_eq!(spawn_batch().await.unwrap(), create_credited(7));
 }
 
 #[tokio::test(start_paused = true)]

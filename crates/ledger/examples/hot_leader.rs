@@ -1,6 +1,8 @@
 //! Measures each step of one payroll leader, with a real history, and of its 63 destinations.
 //!
-//! `cargo run --release -p bursa-ledger --example hot_leader -- [ENTRY_LENGTH] [REQUEST_LENGTH]`
+//! `cargo run --release -p bursa-ledger --example hot_leader -- [ENTRY_LENGTH] [REQUEST_LENGTH] [holds]`
+//!
+//! With `holds`, entries of new holds alternate with entries of their captures.
 
 #![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
@@ -8,7 +10,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bursa_ledger::{IdIndex, Leader, LeaderOptions, Ledger, Output, PairMessage, PrefetchedIds};
+use bursa_ledger::{
+    IdIndex, Leader, LeaderOptions, Ledger, Output, PairMessage, PrefetchedIds, get_transfer_ids,
+};
 use bursa_protocol::wire::{decode_value, encode_value};
 use bursa_protocol::*;
 use bursa_storage::{History, HistoryCache, HistoryOptions, MemoryDisk};
@@ -41,7 +45,12 @@ struct Shard {
 struct RecentIds<'a>(&'a mut History);
 
 impl IdIndex for RecentIds<'_> {
-    fn find_settled(&mut self, batch: &[Transfer], first: u64, found: &mut Vec<(usize, Record)>) {
+    fn find_settled(
+        &mut self,
+        batch: &[Transfer],
+        first: u64,
+        found: &mut Vec<(usize, bursa_protocol::DetailedRecord)>,
+    ) {
         self.0.find_settled(batch, first, found);
     }
 }
@@ -71,7 +80,8 @@ fn main() {
         std::env::args().nth(index).map_or(default, |text| text.parse().expect("an integer"))
     };
     let (entry_length, request_length) = (get_argument(1, 100_000), get_argument(2, 2000));
-    let disk = Arc::new(MemoryDisk::new());
+    let has_holds = std::env::args().nth(3).is_some_and(|text| text == "holds");
+    let (disk, mut open_holds) = (Arc::new(MemoryDisk::new()), VecDeque::new());
     let mut shards = create_shards(&disk);
     let (mut random, mut timings) = (SmallRng::seed_from_u64(1), Timings::default());
     let (mut now, mut sent) = (Time::default(), VecDeque::new());
@@ -82,7 +92,18 @@ fn main() {
         for _ in 0..entry_length / request_length {
             let unix_ms = now.unix_ms - random.random_range(0..REQUEST_AGE_MS_MAX);
             let draw = |_| draw_transfer(&mut random, &mut sent, unix_ms);
-            shards[0].submit_transfers((0..request_length).map(draw).collect());
+            let (transfers, wait) = (Vec::from_iter((0..request_length).map(draw)), Wait::Credited);
+            shards[0].submit_operation(if !has_holds {
+                LedgerOperation::Transfer { transfers, wait }
+            } else if round % 2 == 0 {
+                let rows =
+                    transfers.iter().map(|&row| Transfer { max_fee: 60_000, ..row }).collect();
+                open_holds.push_back(transfers);
+                LedgerOperation::Hold { action: HoldAction::Create, rows, wait }
+            } else {
+                let rows = open_holds.pop_front().expect("the last round has created them");
+                LedgerOperation::Hold { action: HoldAction::Capture, rows, wait }
+            });
         }
         for shard in 0..SHARD_COUNT {
             let key = (round / part_round_count, if shard == 0 { "leader" } else { "payees" });
@@ -92,7 +113,7 @@ fn main() {
                 let Shard { leader, ledger, output, .. } = &mut shards[peer as usize];
                 timings.measure(key, "deliver", || {
                     let message = decode_value(&bytes).expect("a valid message");
-                    leader.receive(ledger, shard, message, now, output);
+                    leader.receive(ledger, shard, message, output);
                 });
             }
         }
@@ -152,10 +173,9 @@ fn draw_transfer(random: &mut SmallRng, sent: &mut VecDeque<Transfer>, unix_ms: 
 }
 
 impl Shard {
-    fn submit_transfers(&mut self, transfers: Vec<Transfer>) {
-        let first_event = self.history.find_first_candidate(transfers.iter().map(|sent| sent.id));
-        let first_event = first_event.expect("every resent id is recent");
-        let operation = LedgerOperation::Transfer { transfers, wait: Wait::Credited };
+    fn submit_operation(&mut self, operation: LedgerOperation) {
+        // Every resent id is recent, so only a false positive is unresolved.
+        let (first_event, _) = self.history.find_unresolved_ids(get_transfer_ids(&operation));
         let prefetched = PrefetchedIds { first_event, found: Vec::new() };
         self.leader.submit_prefetched(0, operation, prefetched, &mut self.output);
     }
@@ -171,11 +191,11 @@ impl Shard {
         let entry = timings.measure(key, "build", build);
         let apply = || ledger.apply(&entry, &mut |stamp, records| history.append(stamp, records));
         timings.measure(key, "apply", apply).expect("the leader's own entry applies");
-        timings.measure(key, "complete", || leader.complete_entry(ledger, now, output));
+        timings.measure(key, "complete", || leader.complete_entry(ledger, output));
         while let Some(writer) = history.take_segment_writer() {
             let segment = timings.measure(key, "segment", || writer.write());
             history.complete_segment(Some(segment.expect("the disk has space")));
-            history.trim_id_tables(leader.get_first_pinned_event());
+            history.trim_memory_index(now.monotonic, leader.get_first_pinned_event());
         }
         std::mem::take(output).messages
     }

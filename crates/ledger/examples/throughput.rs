@@ -1,6 +1,8 @@
 //! Measures the CPU time per transfer of each step, for 64 shards on one thread.
 //!
-//! `cargo run --release -p bursa-ledger --example throughput -- [TRANSFERS_PER_ENTRY] [QUOTA]`
+//! `cargo run --release -p bursa-ledger --example throughput -- [TRANSFERS_PER_ENTRY] [QUOTA] [CLOSED]`
+//!
+//! `CLOSED` is how many accounts per million are closed first.
 
 #![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
@@ -23,7 +25,13 @@ const ENTRY_INTERVAL: Duration = Duration::from_millis(5);
 struct EmptyIndex;
 
 impl IdIndex for EmptyIndex {
-    fn find_settled(&mut self, _: &[Transfer], _first_event: u64, _: &mut Vec<(usize, Record)>) {}
+    fn find_settled(
+        &mut self,
+        _: &[Transfer],
+        _first_event: u64,
+        _: &mut Vec<(usize, bursa_protocol::DetailedRecord)>,
+    ) {
+    }
 }
 
 #[derive(Default)]
@@ -53,13 +61,19 @@ fn main() {
         (Leader::new(&ledger, LeaderOptions::default(), 1, now), ledger)
     };
     let mut shards: Vec<_> = (0..SHARD_COUNT).map(create_shard).collect();
+    let closed_per_million = get_argument(3, 0);
+    let is_closed = |account: AccountId| {
+        SmallRng::seed_from_u64(account).random_range(0..1_000_000) < closed_per_million
+    };
+    close_accounts(&mut shards, &mut now, is_closed);
     let (mut random, mut totals) = (SmallRng::seed_from_u64(1), Totals::default());
     let round_count = TRANSFER_COUNT / batch_length / u64::from(SHARD_COUNT);
     for round in 0..round_count {
         now.monotonic += ENTRY_INTERVAL;
         for shard in 0..SHARD_COUNT {
-            let draw = |_| draw_transfer(&mut random, shard, round);
-            let transfers = (0..batch_length).map(draw).collect();
+            let transfers = std::iter::repeat_with(|| draw_transfer(&mut random, shard, round));
+            let transfers = transfers.filter(|it| !is_closed(it.from) && !is_closed(it.to));
+            let transfers = transfers.take(batch_length as usize).collect();
             run_entry(&mut shards, shard, transfers, now, &mut totals);
         }
     }
@@ -76,6 +90,43 @@ fn main() {
         totals.message_count as f64 / transfer_count,
         get_ns(totals.apply, record_count),
         totals.entry_bytes as f64 / record_count,
+    );
+}
+
+/// Closes the accounts at 2,000 per shard and block, and prints what that costs.
+fn close_accounts(
+    shards: &mut [(Leader, Ledger)],
+    now: &mut Time,
+    is_closed: impl Fn(AccountId) -> bool,
+) {
+    let (open, closed): (Vec<_>, Vec<_>) =
+        (0..ACCOUNTS_PER_SHARD * u64::from(SHARD_COUNT)).partition(|&id| !is_closed(id));
+    let (start, mut totals) = (Instant::now(), Totals::default());
+    // The empty blocks at the end let the last closures complete.
+    for accounts in closed.chunks(2000 * SHARD_COUNT as usize).chain([&[][..]; 6]) {
+        for &account in accounts {
+            let sweep_to = open[account as usize % open.len()];
+            let request = CloseRequest { account, sweep_to, may_sweep_frozen: false };
+            let (leader, _) = &mut shards[get_shard(account, SHARD_COUNT) as usize];
+            leader.submit(0, LedgerOperation::CloseAccount(request), &mut Output::default());
+        }
+        for _ in 0..4 {
+            now.monotonic += Duration::from_millis(125);
+            (0..SHARD_COUNT)
+                .for_each(|shard| run_entry(shards, shard, Vec::new(), *now, &mut totals));
+        }
+    }
+    let elapsed = start.elapsed();
+    for &account in &closed {
+        let (_, ledger) = &shards[get_shard(account, SHARD_COUNT) as usize];
+        assert_eq!(ledger.get_account(account).map(|it| it.status), Some(AccountStatus::Closed));
+    }
+    let mut snapshot = Vec::new();
+    shards[0].1.encode_snapshot(&mut snapshot);
+    println!(
+        "closed {} accounts in {elapsed:.1?}; a snapshot has {} bytes",
+        closed.len(),
+        snapshot.len()
     );
 }
 
@@ -101,23 +152,23 @@ fn run_entry(
     let (leader, ledger) = &mut shards[shard as usize];
     let mut output = Output::default();
     let start = Instant::now();
-    leader.submit(
-        0,
-        LedgerOperation::Transfer { transfers, wait: Wait::Credited },
-        now,
-        &mut output,
-    );
+    leader.submit(0, LedgerOperation::Transfer { transfers, wait: Wait::Credited }, &mut output);
     let entry = leader.build_entry(ledger, &mut EmptyIndex, now);
     let built = Instant::now();
     ledger
         .apply(&entry, &mut |_, records| totals.record_count += records.get_length())
         .expect("the leader's own entry applies");
     let applied = Instant::now();
-    leader.complete_entry(ledger, now, &mut output);
+    leader.complete_entry(ledger, &mut output);
     totals.message_count += output.messages.len();
     for (peer, message) in output.messages {
         let (leader, ledger) = &mut shards[peer as usize];
-        leader.receive(ledger, shard, message, now, &mut Output::default());
+        let mut answers = Output::default();
+        leader.receive(ledger, shard, message, &mut answers);
+        for (_, answer) in answers.messages {
+            let (leader, ledger) = &mut shards[shard as usize];
+            leader.receive(ledger, peer, answer, &mut Output::default());
+        }
     }
     totals.build += built - start;
     totals.apply += applied - built;

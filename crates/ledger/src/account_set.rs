@@ -17,6 +17,10 @@ pub struct AccountSet {
 pub struct Gaps(pub Vec<Range<u64>>);
 
 impl Gaps {
+    pub fn count_indexes(&self) -> u64 {
+        self.0.iter().map(|gap| gap.end - gap.start).sum()
+    }
+
     #[inline]
     pub fn contains(&self, index: u64) -> bool {
         let position = self.0.partition_point(|gap| gap.end <= index);

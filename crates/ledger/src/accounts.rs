@@ -20,7 +20,8 @@ pub struct Accounts {
     shard: ShardId,
     shard_count: u32,
     table: AccountTable,
-    /// Indexed by the offsets of `table`.
+    /// The available balances, so that a debit needs no look at holds. Indexed by the offsets of
+    /// `table`.
     balances: Vec<Amount>,
     pub fee_balance: Amount,
     /// Zero except on the issuer's shard.
@@ -63,6 +64,12 @@ impl Accounts {
         &self.balances
     }
 
+    /// Returns the accounts in order of creation, after the `skipped_count` oldest.
+    pub fn get_ids(&self, skipped_count: usize) -> impl Iterator<Item = AccountId> {
+        let indexes = self.table.get_ranges_by_offset().into_iter().flatten().skip(skipped_count);
+        indexes.map(|index| index * u64::from(self.shard_count) + u64::from(self.shard))
+    }
+
     pub fn get_count(&self) -> u64 {
         self.balances.len() as u64
     }
@@ -80,7 +87,7 @@ impl Accounts {
         self.table.to_set()
     }
 
-    /// Returns `None` unless `account` exists on this shard.
+    /// Returns the available balance, or `None` unless `account` exists on this shard.
     #[inline]
     pub fn get_balance(&self, account: AccountId) -> Option<Amount> {
         match self.get_offset(account) {
@@ -192,7 +199,7 @@ impl Accounts {
         let external_ids = &self.created.external_ids;
         encode_value(&(self.fee_balance, self.issuer_balance, &self.frozen, external_ids), output);
         encode_value(&(self.table.get_ranges_by_offset(), self.get_index_end()), output);
-        ColumnWriter::new(output).write_column(self.balances.iter().copied());
+        ColumnWriter::new(output).write_slice(&self.balances);
     }
 
     /// Replaces the genesis state with what [`Self::encode`] wrote in format `version`.

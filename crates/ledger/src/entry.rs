@@ -1,18 +1,25 @@
 //! The format of a log entry: a header, then the transfers and the incoming receipts as columns.
+//! Their details follow, if any has some.
 
 use std::ops::Range;
 
 use bursa_protocol::columns::{Column, ColumnWriter, KindColumn};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
-use bursa_protocol::{AccountId, Amount, RecordBatch, RecordKind, ShardId};
+use bursa_protocol::{AccountId, Amount, DetailList, Details, RecordBatch, RecordKind, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::closures::ClosureStep;
 use crate::ledger::RecoveryStep;
 use crate::pair::{Halt, Window};
 use crate::payroll::{BatchKey, BatchUpdate};
 use crate::receipt::{EncodedReceipts, Position, Receipt, encode_receipts, take_column};
 
-pub const FORMAT_VERSION: u8 = 1;
+/// Format 2 adds [`NO_DIGEST`] and the updates that store payroll rows. Format 3 adds
+/// details.
+pub const FORMAT_VERSION: u8 = 3;
+
+/// The leader had not applied the previous entry. Each block starts with an entry that has a digest.
+pub const NO_DIGEST: u64 = 0;
 
 /// The most transfers, and the most incoming receipts, that an entry may hold.
 pub const SECTION_LENGTH_MAX: usize = 1 << 21;
@@ -21,7 +28,7 @@ pub const SECTION_LENGTH_MAX: usize = 1 << 21;
 /// `account_updates`, `seal`.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Header {
-    /// The digest of the state that the leader built the entry against.
+    /// The digest of the state that the leader built the entry against, or [`NO_DIGEST`].
     pub previous_digest: u64,
     pub unix_ms: u64,
     pub audit_epoch: u64,
@@ -84,6 +91,7 @@ pub enum AccountUpdate {
     Recovery(RecoveryStep),
     PayrollBatch(BatchKey, Box<BatchUpdate>),
     ExpirePayrollClaims,
+    Closure(ClosureStep),
 }
 
 /// Ends the open block.
@@ -92,12 +100,20 @@ pub struct Seal {
     pub base_fee: Amount,
 }
 
-pub fn encode_entry(header: &Header, transfers: &RecordBatch, receipts: &[Receipt]) -> Vec<u8> {
+/// The details of an entry's incoming receipts, each with its source and its sequence.
+pub type IncomingDetails = Vec<(ShardId, u64, Details)>;
+
+pub fn encode_entry(
+    header: &Header,
+    transfers: &RecordBatch,
+    receipts: &[Receipt],
+    receipt_details: &IncomingDetails,
+) -> Vec<u8> {
     let mut output = Vec::with_capacity(128 + 32 * (transfers.get_length() + receipts.len()));
     encode_value(&(FORMAT_VERSION, header), &mut output);
     encode_value(&transfers.get_length(), &mut output);
     let mut writer = ColumnWriter::new(&mut output);
-    let RecordBatch { kind, id_high, id_low, from, to, amount, fee, sequence: _ } = transfers;
+    let RecordBatch { kind, id_high, id_low, from, to, amount, fee, .. } = transfers;
     if !kind.is_empty() {
         // The layout of `encode_receipts`, followed by the two columns that a receipt lacks.
         [id_high, id_low, from, to, amount].iter().for_each(|values| writer.write_slice(values));
@@ -105,6 +121,9 @@ pub fn encode_entry(header: &Header, transfers: &RecordBatch, receipts: &[Receip
         writer.write_slice(fee);
     }
     encode_receipts(receipts, &mut writer);
+    if !transfers.details.is_empty() || !receipt_details.is_empty() {
+        encode_value(&(&transfers.details, receipt_details), &mut output);
+    }
     output
 }
 
@@ -113,7 +132,9 @@ pub struct EncodedRecords<'a> {
     pub transfers: EncodedReceipts<'a>,
     kinds: KindColumn<'a>,
     fees: Column<'a>,
+    transfer_details: DetailList,
     pub receipts: EncodedReceipts<'a>,
+    pub receipt_details: IncomingDetails,
 }
 
 pub fn decode_entry(mut input: &[u8]) -> Result<(Header, EncodedRecords<'_>), DecodeError> {
@@ -123,10 +144,18 @@ pub fn decode_entry(mut input: &[u8]) -> Result<(Header, EncodedRecords<'_>), De
     let kinds = KindColumn::new(take_column(&mut input, transfers.length)?, transfers.length)?;
     let fees = take_column(&mut input, transfers.length)?;
     let receipts = EncodedReceipts::take(&mut input, SECTION_LENGTH_MAX)?;
+    let (transfer_details, receipt_details): (DetailList, _) =
+        if input.is_empty() { Default::default() } else { take_value(&mut input)? };
+    if !transfer_details.is_valid_for(transfers.length) {
+        return Err(DecodeError(format!("the details do not fit {} transfers", transfers.length)));
+    }
     if !input.is_empty() {
         return Err(DecodeError(format!("{} trailing bytes", input.len())));
     }
-    Ok((header, EncodedRecords { transfers, kinds, fees, receipts }))
+    Ok((
+        header,
+        EncodedRecords { transfers, kinds, fees, transfer_details, receipts, receipt_details },
+    ))
 }
 
 impl EncodedRecords<'_> {
@@ -136,12 +165,15 @@ impl EncodedRecords<'_> {
         self.kinds.unpack(indexes.clone(), &mut records.kind, &mut records.fee);
         self.fees.unpack(indexes.clone(), &mut records.fee);
         fill_column(&mut records.sequence, indexes.len(), 0);
+        records.details.clear();
+        records.details.append_range(&self.transfer_details, indexes, 0);
     }
 
-    /// Replaces `records` with credits of the receipts at `indexes`, with sequences of zero.
+    /// Replaces `records` with credits of the receipts at `indexes`, without sequences or details.
     pub fn unpack_credits(&self, indexes: Range<usize>, records: &mut RecordBatch) {
         self.receipts.unpack(indexes.clone(), records);
         fill_column(&mut records.kind, indexes.len(), RecordKind::Credit);
+        records.details.clear();
         fill_column(&mut records.fee, indexes.len(), 0);
         fill_column(&mut records.sequence, indexes.len(), 0);
     }
@@ -154,7 +186,7 @@ fn fill_column<T: Clone>(column: &mut Vec<T>, length: usize, value: T) {
 
 fn take_version(input: &mut &[u8]) -> Result<(), DecodeError> {
     match take_value(input)? {
-        FORMAT_VERSION => Ok(()),
-        version => Err(DecodeError(format!("format {version}, expected {FORMAT_VERSION}"))),
+        1..=FORMAT_VERSION => Ok(()),
+        version => Err(DecodeError(format!("format {version}, expected 1 to {FORMAT_VERSION}"))),
     }
 }

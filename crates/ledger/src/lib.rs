@@ -9,7 +9,10 @@ mod account_set;
 mod account_table;
 mod accounts;
 mod backlog;
+mod closures;
+mod dense_map;
 mod entry;
+mod holds;
 mod leader;
 mod ledger;
 mod limits;
@@ -19,6 +22,8 @@ mod payroll;
 mod planted_bugs;
 mod policy;
 mod receipt;
+mod receipt_details;
+mod refund_read;
 mod stream;
 
 pub use leader::{
@@ -32,4 +37,5 @@ pub use message::{LosingBids, PairMessage};
 pub use planted_bugs::set_planted_bug;
 pub use planted_bugs::{PlantedBug, is_planted};
 pub use policy::{AdmissionMode, CongestionPolicy, DestinationLoad, PairLoad, WindowAndPrice};
+pub use refund_read::{RefundRead, RefundTotals};
 pub use stream::{StreamPage, StreamRead};

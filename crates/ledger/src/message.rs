@@ -4,13 +4,15 @@
 //! answers each one. Every counter is committed before it is sent and is cumulative, so a message
 //! may be lost, duplicated, delayed or reordered.
 
-use bursa_protocol::Amount;
 use bursa_protocol::column_list::{self, Row};
+use bursa_protocol::{AccountId, Amount, DetailList};
 use serde::{Deserialize, Serialize};
 
 use crate::account_set::AccountSet;
+use crate::closures::LogPosition;
 use crate::pair::{Outgoing, Window};
 use crate::receipt::{Position, Receipt};
+use crate::refund_read::{OriginalQuery, OriginalReply};
 use crate::stream::{PageRequest, Side, StreamPage, StreamPoint};
 
 const MESSAGE_RECEIPTS_MAX: usize = 8192;
@@ -26,6 +28,10 @@ pub struct PairMessage {
 pub enum Body {
     Delivery(Delivery),
     Feedback(Feedback),
+    OriginalQuery(OriginalQuery),
+    OriginalReply(OriginalReply),
+    ClosurePage(Box<ClosurePage>),
+    ClosureReport(ClosureReport),
     // The rest pass only between shards that have a halted pair.
     StateReport(Box<StateReport>),
     PageRequest(PageRequest),
@@ -37,8 +43,22 @@ impl PairMessage {
         match &self.body {
             Body::Delivery(delivery) => delivery.receipts.len(),
             Body::Page(page) => page.receipts.len(),
+            Body::OriginalQuery(_) | Body::OriginalReply(_) => 0,
+            Body::ClosurePage(_) | Body::ClosureReport(_) => 0,
             Body::Feedback(_) | Body::StateReport(_) | Body::PageRequest(_) => 0,
         }
+    }
+
+    /// Returns roughly the encoded size of the message's lists.
+    pub fn get_size_hint(&self) -> usize {
+        const RECEIPT_BYTES: usize = 28;
+        let other_count = match &self.body {
+            Body::Delivery(delivery) => 3 * delivery.details.as_slice().len(),
+            Body::OriginalQuery(query) => query.originals.len(),
+            Body::OriginalReply(reply) => reply.totals.len(),
+            _ => 0,
+        };
+        (self.get_receipt_count() + other_count) * RECEIPT_BYTES
     }
 
     /// Whether the message shows that a recent one from the receiver's leader has arrived. Feedback
@@ -46,6 +66,7 @@ impl PairMessage {
     pub fn is_answer(&self) -> bool {
         match &self.body {
             Body::Feedback(feedback) => feedback.is_answer,
+            Body::ClosureReport(report) => report.is_answer,
             _ => !self.expects_answer(),
         }
     }
@@ -53,9 +74,11 @@ impl PairMessage {
     /// Whether the peer's leader answers.
     pub fn expects_answer(&self) -> bool {
         match &self.body {
-            Body::Delivery(_) | Body::PageRequest(_) => true,
+            Body::Delivery(_) | Body::PageRequest(_) | Body::ClosurePage(_) => true,
+            Body::OriginalQuery(_) => true,
+            Body::OriginalReply(_) => false,
             Body::StateReport(report) => report.state.is_halted(),
-            Body::Feedback(_) | Body::Page(_) => false,
+            Body::Feedback(_) | Body::Page(_) | Body::ClosureReport(_) => false,
         }
     }
 }
@@ -88,6 +111,7 @@ pub struct Delivery {
     pub checksum: u64,
     #[serde(with = "column_list")]
     pub receipts: Vec<Receipt>,
+    pub details: DetailList,
     /// Absent when the sender is not a leader.
     pub demand: Option<Demand>,
 }
@@ -128,9 +152,44 @@ pub struct Feedback {
     pub resend_from: Option<u64>,
     pub window: Window,
     pub account_count: u64,
+    /// The indexes below `account_count` that recoveries have skipped. Two forks of a shard can agree
+    /// on every other field, and the source must not take one's skipped indexes for accounts.
+    pub skipped_account_count: u64,
+    pub closure_log_end: LogPosition,
     pub backlog: u64,
     /// Present while the destination is congested and this source exceeds its fair share.
     pub base_fee: Option<Amount>,
+}
+
+/// A part of the sender's log of closures. It is repeated until it is confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClosurePage {
+    pub start: LogPosition,
+    pub accounts: Vec<AccountId>,
+    /// The receiver's position, if it is in a log that the sender has lost.
+    pub replaces: Option<LogPosition>,
+}
+
+/// How much of the receiver's log of closures the sender has committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClosureReport {
+    pub position: LogPosition,
+    /// Every receipt for the accounts before this position is credited.
+    pub drained: LogPosition,
+    /// A page has just arrived.
+    pub is_answer: bool,
+}
+
+impl ClosurePage {
+    /// Returns the accounts that follow `position` and the page's end, if the page continues it.
+    pub fn read_after(&self, position: LogPosition) -> Option<(&[AccountId], LogPosition)> {
+        let position = if self.replaces == Some(position) { self.start } else { position };
+        let known_count = position.count.checked_sub(self.start.count)?;
+        let (known, new) = self.accounts.split_at_checked(known_count as usize)?;
+        let append =
+            |start, ids: &[AccountId]| ids.iter().copied().fold(start, LogPosition::append);
+        (append(self.start, known) == position).then(|| (new, append(position, new)))
+    }
 }
 
 /// Sent when the state changes, and at each seal while the sender has a halted end.
@@ -139,6 +198,7 @@ pub struct StateReport {
     pub serial: Serial,
     /// The sender committed an entry after it had heard from the leadership with this nonce.
     pub confirmed_nonce: u64,
+    pub closure_log_end: LogPosition,
     pub state: PairState,
 }
 
@@ -198,6 +258,7 @@ impl Delivery {
                 first_sequence,
                 checksum: pair.get_checksum(first_sequence).expect("only saved receipts are sent"),
                 receipts: receipts.collect(),
+                details: pair.details.copy_range(first_sequence..first_sequence + length as u64),
                 demand: None,
             }
         })

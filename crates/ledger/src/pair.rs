@@ -7,6 +7,7 @@ use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 
 use crate::receipt::{Position, Receipt};
+use crate::receipt_details::ReceiptDetails;
 
 /// The source's end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,6 +23,9 @@ pub struct Outgoing {
     pub window: Window,
     /// A lower bound on the index of the destination's next account.
     pub account_count: u64,
+    /// Of `outbox`. A snapshot has them in a section of their own.
+    #[serde(skip)]
+    pub details: ReceiptDetails,
 }
 
 /// Its value is unused. Format 1 stored a sequence in it.
@@ -45,6 +49,9 @@ pub struct Incoming {
     /// Its `sequence` is `next_expected`.
     pub credited: Position,
     pub window: Window,
+    /// Of the source's backlog. A snapshot has them in a section of their own.
+    #[serde(skip)]
+    pub details: ReceiptDetails,
 }
 
 /// Both counters are cumulative, so repeated and reordered copies merge by maximum.
@@ -110,12 +117,23 @@ impl Outgoing {
         let count = (sequence - self.acknowledged.sequence) as usize;
         self.acknowledged = self.get_position(count);
         self.outbox.drain(..count);
+        self.details.remove_before(sequence, |_, _| {});
         if self.outbox.is_empty() {
             // Returns to the start of the buffer, which is the part most likely to be cached.
             self.outbox.clear();
         }
         trim_capacity(&mut self.outbox);
         // The transfers of the same entry are likely to append.
+        self.prefetch_end();
+    }
+
+    /// Loads what [`Self::acknowledge`] reads for `sequence` into the CPU cache.
+    #[inline]
+    pub fn prefetch_acknowledgement(&self, sequence: u64) {
+        let index = sequence.wrapping_sub(self.acknowledged.sequence).wrapping_sub(1);
+        if let Some(last) = self.outbox.get(index as usize) {
+            prefetch_index(std::slice::from_ref(&last.checksum), 0);
+        }
         self.prefetch_end();
     }
 

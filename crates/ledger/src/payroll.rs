@@ -1,14 +1,24 @@
-//! The payroll batches of a shard's payers, and the payees that recent batches have claimed.
+//! The payroll batches of a shard's payers, with the payees and rows of the recent ones.
 //!
-//! A batch's record is small and stays for ever. Its claims grow with its payees, so they expire.
-//! A batch without all its claims pays nobody until a client restores them from the history.
+//! A batch's record is small and stays for ever. Its claims and rows grow with its payees, so they
+//! expire. A batch without all its claims pays nobody until a client restores them from the history.
+
+mod rows;
+mod unrecorded;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
+use bursa_protocol::wire::{DecodeError, take_value};
 use bursa_protocol::*;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
+
+pub use self::rows::{StoredRows, get_chunk_bytes};
+use self::unrecorded::UnrecordedDebits;
+pub use self::usage::MemoryUsage;
 
 /// How many of the files that a batch was opened with still count as its content.
 const DIGEST_COUNT_MAX: usize = 16;
@@ -22,6 +32,9 @@ pub struct PayrollBatches {
     claims: BTreeMap<BatchKey, Claims>,
     /// By payer.
     restored_debits: BTreeMap<AccountId, RestoredDebits>,
+    rows: StoredRows,
+    unrecorded_debits: UnrecordedDebits,
+    usage: MemoryUsage,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -56,9 +69,23 @@ pub struct PayeeSet(pub RoaringTreemap);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum BatchUpdate {
     Open(PayrollOpening),
-    RestoreClaims { payees: Vec<AccountId>, payment_count: Option<u64> },
+    RestoreClaims {
+        payees: Vec<AccountId>,
+        payment_count: Option<u64>,
+    },
     Pay(BatchDebits),
-    Complete { digest: ContentDigest },
+    Complete {
+        digest: ContentDigest,
+    },
+    StoreChunk {
+        digest: ContentDigest,
+        index: u32,
+        rows: EncodedRows,
+    },
+    /// Makes the stored chunks of a file part of the batch's rows.
+    AcceptRows {
+        digest: ContentDigest,
+    },
 }
 
 /// The debits of one batch in one entry.
@@ -71,6 +98,36 @@ pub struct BatchDebits {
 }
 
 impl PayrollBatches {
+    /// Reads its part of a ledger snapshot of format `version`. Those before 3 do not say which
+    /// payers have debits without stored rows, so all may, up to `last_debit_unix_ms`.
+    pub fn decode(
+        input: &mut &[u8],
+        version: u8,
+        last_debit_unix_ms: Option<u64>,
+    ) -> Result<Self, DecodeError> {
+        let (records, claims, restored_debits) = match version {
+            1 => Default::default(),
+            2 => take_value(input)?,
+            _ => return take_value(input),
+        };
+        let unrecorded_debits = UnrecordedDebits::for_every_payer(last_debit_unix_ms);
+        let mut batches =
+            Self { records, claims, restored_debits, unrecorded_debits, ..Self::default() };
+        for key in batches.records.keys() {
+            let bytes = batches.get_batch_bytes(key);
+            batches.usage.add_bytes(key.0, bytes);
+        }
+        Ok(batches)
+    }
+
+    pub const fn get_rows(&self) -> &StoredRows {
+        &self.rows
+    }
+
+    pub const fn get_usage(&self) -> &MemoryUsage {
+        &self.usage
+    }
+
     pub fn get_record(&self, key: &BatchKey) -> Option<&BatchRecord> {
         self.records.get(key)
     }
@@ -105,10 +162,63 @@ impl PayrollBatches {
         let debits = self.restored_debits.entry(payer).or_insert_with(create_debits);
         *debits.counts_by_payee.entry(payee).or_default() += 1;
         debits.last_unix_ms = unix_ms;
+        self.unrecorded_debits.add_debit(payer, unix_ms);
+    }
+
+    /// Notes the payroll debits in `records` whose payer has never stored rows.
+    pub fn track_debits(batches: &mut Arc<Self>, records: &RecordBatch, unix_ms: u64) {
+        let mut previous_payer = None;
+        for (index, &id_high) in records.id_high.iter().enumerate() {
+            if is_payroll_id(TransferId::from_u64_pair(id_high, 0))
+                && matches!(records.kind[index], RecordKind::Local | RecordKind::Debit)
+                && let payer = records.from[index]
+                && previous_payer.replace(payer) != Some(payer)
+                && batches.rows.get_first_unix_ms(payer).is_none()
+            {
+                Arc::make_mut(batches).unrecorded_debits.add_debit(payer, unix_ms);
+            }
+        }
+    }
+
+    /// Returns an upper bound on the time of the payer's payroll debits that lack stored rows.
+    pub fn get_unrecorded_until(&self, payer: AccountId) -> Option<u64> {
+        let last_unix_ms = self.unrecorded_debits.get_last_unix_ms(payer)?;
+        Some(last_unix_ms.min(self.rows.get_first_unix_ms(payer).unwrap_or(u64::MAX)))
+    }
+
+    /// Returns the memory that the batch's claims take.
+    pub fn get_claim_bytes(&self, key: &BatchKey) -> u64 {
+        self.claims.get(key).map_or(0, |claims| claims.get_bytes(key))
+    }
+
+    fn get_batch_bytes(&self, key: &BatchKey) -> u64 {
+        self.records.get(key).map_or(0, BatchRecord::get_bytes) + self.get_claim_bytes(key)
     }
 
     /// Fails if `update` contradicts the state.
     pub fn apply_update(
+        &mut self,
+        key: &BatchKey,
+        update: &BatchUpdate,
+        unix_ms: u64,
+    ) -> Result<(), &'static str> {
+        match update {
+            BatchUpdate::StoreChunk { digest, index, rows } => {
+                let bytes = self.rows.store_chunk(key, *digest, *index, rows, unix_ms);
+                self.usage.add_bytes(key.0, bytes);
+                Ok(())
+            }
+            BatchUpdate::AcceptRows { digest } => self.rows.accept_file(key, *digest, unix_ms),
+            _ => {
+                self.usage.remove_bytes(key.0, self.get_batch_bytes(key));
+                self.update_batch(key, update, unix_ms)?;
+                self.usage.add_bytes(key.0, self.get_batch_bytes(key));
+                Ok(())
+            }
+        }
+    }
+
+    fn update_batch(
         &mut self,
         key: &BatchKey,
         update: &BatchUpdate,
@@ -126,7 +236,9 @@ impl PayrollBatches {
         claims.used_unix_ms = unix_ms;
         let batch = &mut record.batch;
         match update {
-            BatchUpdate::Open(_) => {}
+            BatchUpdate::Open(_)
+            | BatchUpdate::StoreChunk { .. }
+            | BatchUpdate::AcceptRows { .. } => {}
             BatchUpdate::RestoreClaims { payees, payment_count } => {
                 // A restored debit has the time of its recovery, so an older batch owns none.
                 let mut restored = (self.restored_debits.get_mut(&key.0))
@@ -148,6 +260,7 @@ impl PayrollBatches {
                 claims.payees.0 |= &debits.claimed.0;
                 batch.paid.add_payments(debits.count, debits.total, unix_ms);
                 record.active_unix_ms = unix_ms;
+                self.usage.add_payments(key.0, debits.total);
             }
             BatchUpdate::Complete { digest } => {
                 batch.is_complete |= *digest == batch.content.digest
@@ -156,17 +269,22 @@ impl PayrollBatches {
         Ok(())
     }
 
-    pub fn has_expired_claims(&self, unix_ms: u64) -> bool {
+    pub fn has_expired_state(&self, unix_ms: u64) -> bool {
         self.claims.values().any(|claims| is_expired(claims.used_unix_ms, unix_ms))
             || self.restored_debits.values().any(|debits| is_expired(debits.last_unix_ms, unix_ms))
+            || self.rows.find_expired_files(&self.records, unix_ms).next().is_some()
     }
 
-    pub fn expire_claims(&mut self, unix_ms: u64) {
+    pub fn expire_state(&mut self, unix_ms: u64) {
         self.restored_debits.retain(|_, debits| !is_expired(debits.last_unix_ms, unix_ms));
-        for (key, _) in
+        for (key, claims) in
             self.claims.extract_if(.., |_, claims| is_expired(claims.used_unix_ms, unix_ms))
         {
+            self.usage.remove_bytes(key.0, claims.get_bytes(&key));
             self.records.entry(key).and_modify(|record| record.batch.has_all_claims = false);
+        }
+        for file in Vec::from_iter(self.rows.find_expired_files(&self.records, unix_ms).cloned()) {
+            self.usage.remove_bytes(file.0.0, self.rows.remove_file(&file));
         }
     }
 }
@@ -199,10 +317,39 @@ impl BatchRecord {
         self.normalized_name == opening.normalized_name
     }
 
-    /// Whether the batch has had the content of `opening`, and was active within the last day.
-    pub fn has_recent_content(&self, opening: &PayrollOpening, unix_ms: u64) -> bool {
+    /// Whether the batch was active within the last day.
+    pub fn is_recent(&self, unix_ms: u64) -> bool {
         unix_ms.saturating_sub(self.active_unix_ms) < PAYROLL_REPEAT_INTERVAL_MS
-            && self.digests.contains(&opening.content.digest)
+    }
+
+    /// Whether the batch has had the content of `opening`, and is recent.
+    pub fn has_recent_content(&self, opening: &PayrollOpening, unix_ms: u64) -> bool {
+        self.is_recent(unix_ms) && self.digests.contains(&opening.content.digest)
+    }
+
+    /// Estimates the memory that the record takes with its key.
+    pub fn get_bytes(&self) -> u64 {
+        let names = 2 * self.batch.name.len() + self.normalized_name.len();
+        (2 * size_of::<(BatchKey, Self)>() + names + size_of_val(&self.digests[..])) as u64
+    }
+}
+
+impl Claims {
+    fn get_bytes(&self, key: &BatchKey) -> u64 {
+        (2 * size_of::<(BatchKey, Self)>() + key.1.len()) as u64 + self.payees.get_bytes()
+    }
+}
+
+impl PayeeSet {
+    /// Estimates the memory that the set takes. Its serialized size omits the allocations, which
+    /// dominate if the payees are far apart.
+    pub fn get_bytes(&self) -> u64 {
+        const BITMAP_BYTES: u64 = 256;
+        const CONTAINER_BYTES: u64 = 64;
+        let container_counts = self.0.bitmaps().map(|(_, bitmap)| bitmap.statistics().n_containers);
+        let overheads =
+            container_counts.map(|count| BITMAP_BYTES + CONTAINER_BYTES * u64::from(count));
+        overheads.sum::<u64>() + self.0.serialized_size() as u64
     }
 }
 

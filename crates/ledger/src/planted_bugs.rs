@@ -13,6 +13,16 @@ pub enum PlantedBug {
     Overdraft,
     FeeAboveMax,
     WindowIgnored,
+    /// A hold that is due can be captured until the next seal.
+    ExpiryIgnored,
+    /// A capture that is resent pays a second time, as a transfer.
+    CaptureRepeated,
+    /// Each refund is compared with its original, but not with the earlier refunds.
+    RefundsNotSummed,
+    /// A split is reported as saved without its last leg.
+    PartialSplit,
+    /// A source confirms the closure of an account, and keeps paying it.
+    ClosureIgnoredBySource,
     /// A recovered shard serves at once, from the state that survived.
     RecoveryWithoutReconciliation,
     /// A halted pair resumes without a comparison, which skips or repeats receipts.
@@ -21,6 +31,20 @@ pub enum PlantedBug {
     AccountIdReissued,
     /// A replica gives its peers a segment only if the whole file is intact.
     RepairByFile,
+    /// A node that finds damage in its WAL starts a new one.
+    DeleteDamagedWal,
+    /// A majority of copies recovers the shard without an operator.
+    RecoveryWithoutOperator,
+    /// A recovery reports its whole log as intact, uncommitted entries included.
+    ReportAtLogEnd,
+    /// A recovery reports its commits as intact, although its replica missed an earlier recovery.
+    MissedRecoveryIgnored,
+    /// A retained history gets no links to its segments.
+    SegmentsNotRetained,
+    /// A replica's state is discarded although its successor lacks its last event.
+    HistoryNotRetained,
+    /// A follower does not tell a recovery command that it has a leader.
+    FollowerHidesLeader,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bursa_protocol::columns::{Column, ColumnWriter};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
-use bursa_protocol::{AccountId, Amount, Record, RecordBatch, RecordKind, TransferId};
+use bursa_protocol::{AccountId, Amount, Details, Record, RecordBatch, RecordKind, TransferId};
 use serde::{Deserialize, Serialize};
 
 /// The part of a transfer that travels to the destination shard.
@@ -45,7 +45,7 @@ impl Receipt {
 
     #[inline]
     pub fn extend_checksum(&self, checksum: u64) -> u64 {
-        mix(checksum, self.compute_hash())
+        fold_checksum(checksum, self.compute_hash())
     }
 
     /// The inverse of [`Self::extend_checksum`].
@@ -56,7 +56,25 @@ impl Receipt {
     #[inline]
     fn compute_hash(&self) -> u64 {
         let accounts = self.from ^ self.to.rotate_left(32);
-        mix(mix(self.id.0, self.id.1), mix(accounts, self.amount))
+        fold_checksum(fold_checksum(self.id.0, self.id.1), fold_checksum(accounts, self.amount))
+    }
+}
+
+/// A receipt that a reconciliation copies from one end of a pair to the other.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CopiedReceipt {
+    pub receipt: Receipt,
+    /// Boxed, since a comparison may hold millions of receipts without any.
+    details: Option<Box<Details>>,
+}
+
+impl CopiedReceipt {
+    pub fn new(receipt: Receipt, details: &Details) -> Self {
+        Self { receipt, details: (!details.is_empty()).then(|| Box::new(*details)) }
+    }
+
+    pub fn get_details(&self) -> &Details {
+        self.details.as_deref().unwrap_or(&Details::NONE)
     }
 }
 
@@ -67,7 +85,7 @@ const _: () = assert!(MIX_FACTOR.wrapping_mul(MIX_FACTOR_INVERSE) == 1);
 
 /// Folds `value` into `state`. Detects accidents, not forgery. Part of the data format.
 #[inline]
-pub fn mix(state: u64, value: u64) -> u64 {
+pub fn fold_checksum(state: u64, value: u64) -> u64 {
     (state.rotate_left(MIX_ROTATION) ^ value).wrapping_mul(MIX_FACTOR)
 }
 

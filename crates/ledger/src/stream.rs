@@ -4,10 +4,10 @@
 //! pass through the same [`StreamPoint`] held the same receipts there. The checksum is invertible,
 //! so the earlier points follow from the current one and the history.
 
-use bursa_protocol::{Record, RecordKind, ShardId, get_shard};
+use bursa_protocol::{Record, RecordBatch, RecordKind, ShardId, get_shard};
 use serde::{Deserialize, Serialize};
 
-use crate::receipt::{Position, Receipt};
+use crate::receipt::{CopiedReceipt, Position, Receipt};
 
 const PAGE_RECEIPTS_MAX: u64 = 8192;
 
@@ -68,7 +68,7 @@ pub struct PageRequest {
 pub struct StreamPage {
     pub(crate) request: PageRequest,
     /// Newest first, each with the point before it.
-    pub(crate) receipts: Vec<(Receipt, StreamPoint)>,
+    pub(crate) receipts: Vec<(CopiedReceipt, StreamPoint)>,
     pub(crate) next_cursor: StreamCursor,
 }
 
@@ -88,7 +88,7 @@ impl StreamRead {
     pub fn run<E>(
         &self,
         event_count: u64,
-        mut read_records: impl FnMut(std::ops::Range<u64>) -> Result<Vec<Record>, E>,
+        mut read_records: impl FnMut(std::ops::Range<u64>) -> Result<RecordBatch, E>,
     ) -> Result<StreamPage, E> {
         let StreamCursor { event_end, mut point } = self.request.cursor;
         let mut end = event_end.map_or(event_count, |end| end.min(event_count));
@@ -97,13 +97,14 @@ impl StreamRead {
         let mut receipts = Vec::new();
         while end > first_index && receipts.len() < receipt_limit {
             let start = first_index.max((end - 1) / EVENTS_PER_READ * EVENTS_PER_READ);
-            let mut records = read_records(start..end)?;
-            assert_eq!(records.len() as u64, end - start, "records at {start}..{end}");
-            while receipts.len() < receipt_limit
-                && let Some(record) = records.pop()
-            {
+            let records = read_records(start..end)?;
+            assert_eq!(records.get_length() as u64, end - start, "records at {start}..{end}");
+            while receipts.len() < receipt_limit && end > start {
                 end -= 1;
-                receipts.extend(self.unwind_record(&record, &mut point).map(|read| (read, point)));
+                let index = (end - start) as usize;
+                if let Some(receipt) = self.unwind_record(&records.get_record(index), &mut point) {
+                    receipts.push((CopiedReceipt::new(receipt, records.details.get(index)), point));
+                }
             }
         }
         let next_cursor = StreamCursor { event_end: Some(end), point };

@@ -8,6 +8,7 @@ mod model;
 mod properties;
 mod recovery;
 mod scenario;
+mod shape;
 mod shard;
 mod tests;
 

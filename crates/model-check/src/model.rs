@@ -13,11 +13,11 @@ use bursa_ledger::{PlantedBug, set_planted_bug};
 use bursa_protocol::ShardId;
 use dashmap::DashMap;
 use stateright::{Model, Property};
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::properties::{Violation, check_safety};
 use crate::recovery::check_progress;
 use crate::scenario::{Budget, Scenario};
+use crate::shape::{Shape, hash_with_ranks};
 use crate::shard::{Envelope, Input, Shard};
 
 pub const NO_VIOLATION: &str = "no violation";
@@ -26,15 +26,15 @@ pub struct ReceiptModel {
     scenario: Scenario,
     planted_bug: Option<PlantedBug>,
     /// Many states of the system share each state of a shard, so results are computed once.
-    shards: DashMap<u128, Arc<Shard>>,
+    shards: DashMap<u128, Shared<Shard>>,
     transitions: DashMap<(u128, Input), Transition>,
-    verdicts: DashMap<Vec<u128>, Option<Violation>>,
+    verdicts: DashMap<u128, Option<Violation>>,
 }
 
 /// A shard's next state and the messages that it sends.
 type Transition = (Shared<Shard>, Vec<Shared<Envelope>>);
 
-#[derive(Clone, Debug, PartialEq, Hash)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct State {
     pub shards: Vec<Shared<Shard>>,
     /// Grouped by sender and receiver, each group oldest first.
@@ -58,10 +58,11 @@ pub enum Action {
     Local(ShardId, Input),
 }
 
-/// A value that is compared and hashed by its fingerprint.
+/// A value that is compared by its fingerprint.
 #[derive(Debug)]
 pub struct Shared<T> {
     fingerprint: u128,
+    shape: Arc<Shape>,
     pub value: Arc<T>,
 }
 
@@ -72,11 +73,8 @@ impl ReceiptModel {
     }
 
     fn share_shard(&self, shard: Shard) -> Shared<Shard> {
-        let fingerprint = shard.compute_fingerprint();
-        Shared {
-            fingerprint,
-            value: self.shards.entry(fingerprint).or_insert_with(|| Arc::new(shard)).clone(),
-        }
+        let shard = Shared::new(shard);
+        self.shards.entry(shard.fingerprint).or_insert(shard).clone()
     }
 
     fn run_shard(&self, shard: &Shared<Shard>, input: Input) -> Transition {
@@ -85,21 +83,17 @@ impl ReceiptModel {
             return transition.clone();
         }
         let mut next = Shard::clone(&shard.value);
-        let share_envelope = |envelope| Shared {
-            fingerprint: xxh3_128(format!("{envelope:?}").as_bytes()),
-            value: Arc::new(envelope),
-        };
         let mut sent = next.handle(key.1.clone());
         // A new leader also probes the pairs that carry no transfers. Those messages are all lost.
         sent.retain(|envelope| self.scenario.get_pairs().any(|pair| pair == envelope.get_pair()));
-        let sent = sent.into_iter().map(share_envelope).collect();
+        let sent = sent.into_iter().map(Shared::new).collect();
         let transition = (self.share_shard(next), sent);
         self.transitions.insert(key, transition.clone());
         transition
     }
 
     fn find_violation(&self, shards: &[Shared<Shard>]) -> Option<Violation> {
-        let key: Vec<u128> = shards.iter().map(|shard| shard.fingerprint).collect();
+        let key = hash_with_ranks(shards.iter().map(|shard| &*shard.shape));
         if let Some(verdict) = self.verdicts.get(&key) {
             return *verdict;
         }
@@ -120,6 +114,12 @@ impl ReceiptModel {
 }
 
 impl State {
+    /// Returns the shapes of the shards, and then those of the messages.
+    pub fn get_shapes(&self) -> impl Iterator<Item = &Shape> + Clone {
+        let shards = self.shards.iter().map(|shard| &*shard.shape);
+        shards.chain(self.network.iter().map(|envelope| &*envelope.shape))
+    }
+
     fn add_local_actions(&self, shard: &Shard, actions: &mut Vec<Action>) {
         let (is_busy, is_active) = (shard.has_entry_in_flight(), self.active_shard.is_some());
         let has_outbox = || shard.committed.ledger.get_summary().outbox_receipts > 0;
@@ -263,20 +263,28 @@ impl Model for ReceiptModel {
     }
 }
 
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hash_with_ranks(self.get_shapes()).hash(hasher);
+        (self.submitted, self.remaining, self.active_shard, self.violation).hash(hasher);
+    }
+}
+
+impl<T: std::fmt::Debug> Shared<T> {
+    fn new(value: T) -> Self {
+        let shape = Shape::new(&value);
+        Self { fingerprint: shape.compute_fingerprint(), shape: shape.into(), value: value.into() }
+    }
+}
+
 impl<T> Clone for Shared<T> {
     fn clone(&self) -> Self {
-        Self { fingerprint: self.fingerprint, value: self.value.clone() }
+        Self { fingerprint: self.fingerprint, shape: self.shape.clone(), value: self.value.clone() }
     }
 }
 
 impl<T> PartialEq for Shared<T> {
     fn eq(&self, other: &Self) -> bool {
         self.fingerprint == other.fingerprint
-    }
-}
-
-impl<T> Hash for Shared<T> {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.fingerprint.hash(hasher);
     }
 }

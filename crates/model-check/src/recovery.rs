@@ -93,7 +93,7 @@ pub fn run_block(
 }
 
 /// Handles `inputs`, delivers messages and commits entries, without advancing a clock.
-fn run_until_idle(
+pub fn run_until_idle(
     shards: &mut [Shard],
     inputs: impl IntoIterator<Item = (ShardId, Input)>,
     is_delivered: fn(&Envelope) -> bool,

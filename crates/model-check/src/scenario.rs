@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bursa_protocol::{LedgerConfig, ShardId, Transfer, TransferId};
 
 use crate::model::{ReceiptModel, State};
-use crate::recovery::run_block;
+use crate::recovery::{run_block, run_until_idle};
 use crate::shard::{Input, Shard};
 
 /// More than the window budget.
@@ -22,6 +22,9 @@ pub struct Scenario {
     /// The search starts after this many blocks of a flood in which all feedback was lost, so that
     /// the destination has granted window that no source has used.
     pub flood_blocks: u64,
+    /// The search starts after the first leaders have confirmed each other. Their probes would
+    /// multiply the states of a scenario by more than 30.
+    pub are_pairs_confirmed: bool,
     /// Situations that the search must reach, or the scenario does not test what it is meant to.
     pub coverage: &'static [Coverage],
 }
@@ -62,6 +65,9 @@ impl Scenario {
     pub fn create_shards(&self) -> Vec<Shard> {
         let mut shards: Vec<_> =
             (0..self.shard_count).map(|id| Shard::new(self.get_config(), id)).collect();
+        if self.are_pairs_confirmed {
+            run_until_idle(&mut shards, [], |_| true).unwrap();
+        }
         for (from, to) in self.get_pairs().filter(|_| self.flood_blocks > 0) {
             let numbers = (2000 + 100 * u64::from(from)..).take(FLOOD_LENGTH);
             let transfers = numbers.map(|number| create_transfer(number, from, to));

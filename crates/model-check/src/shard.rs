@@ -17,6 +17,7 @@ pub struct Shard {
     /// The state after the entry in flight.
     in_flight: Option<Applied>,
     pub leader: Leader,
+    /// Also the leader's nonce, so no two shards share one.
     term: u64,
     now: Time,
     pub open_requests: BTreeMap<RequestId, Vec<Transfer>>,
@@ -69,9 +70,10 @@ impl Envelope {
 impl Shard {
     pub fn new(config: LedgerConfig, id: ShardId) -> Self {
         let (ledger, now) = (Ledger::new(config, id), Time::default());
+        let term = u64::from(id) << 32 | 1;
         Self {
             id,
-            leader: Leader::new(&ledger, LeaderOptions::default(), 1, now),
+            leader: Leader::new(&ledger, LeaderOptions::default(), term, now),
             committed: Applied {
                 ledger,
                 records: Vec::new(),
@@ -79,7 +81,7 @@ impl Shard {
                 violation: None,
             },
             in_flight: None,
-            term: 1,
+            term,
             now,
             open_requests: BTreeMap::new(),
             request_count: 0,
@@ -96,17 +98,6 @@ impl Shard {
         self.leader.has_work(self.now)
     }
 
-    /// Identifies the whole state except the ledger's digest. That depends on every past entry, so
-    /// no two paths would ever merge, and it influences no decision.
-    pub fn compute_fingerprint(&self) -> u128 {
-        let text = format!("{self:?}");
-        let mut hasher = xxhash_rust::xxh3::Xxh3::new();
-        for part in text.split("digest: ") {
-            hasher.update(part.trim_start_matches(|c: char| c.is_ascii_digit()).as_bytes());
-        }
-        hasher.digest128()
-    }
-
     /// Returns the messages that the shard sends.
     pub fn handle(&mut self, input: Input) -> Vec<Envelope> {
         let (mut output, ledger) = (Output::default(), &self.committed.ledger);
@@ -115,10 +106,10 @@ impl Shard {
                 self.request_count += 1;
                 self.open_requests.insert(self.request_count, transfers.clone());
                 let operation = LedgerOperation::Transfer { transfers, wait: Wait::Credited };
-                self.leader.submit(self.request_count, operation, self.now, &mut output);
+                self.leader.submit(self.request_count, operation, &mut output);
             }
             Input::Receive(Envelope { from, message: Some(message), .. }) => {
-                self.leader.receive(ledger, from, message, self.now, &mut output);
+                self.leader.receive(ledger, from, message, &mut output);
             }
             Input::Receive(Envelope { from, .. }) => {
                 self.leader.handle_peer_leader_change(ledger, from, &mut output)
@@ -131,7 +122,7 @@ impl Shard {
             Input::CommitEntry => {
                 self.committed = self.in_flight.take().expect("an entry is in flight");
                 if self.committed.violation.is_none() {
-                    self.leader.complete_entry(&self.committed.ledger, self.now, &mut output);
+                    self.leader.complete_entry(&self.committed.ledger, &mut output);
                 }
             }
             Input::ChangeLeader => return self.change_leader(),
@@ -196,12 +187,12 @@ impl IdIndex for Records<'_> {
         &mut self,
         transfers: &[Transfer],
         _first_event: u64,
-        found: &mut Vec<(usize, Record)>,
+        found: &mut Vec<(usize, bursa_protocol::DetailedRecord)>,
     ) {
         // Ids are unique across payers in every scenario.
         found.extend(transfers.iter().enumerate().filter_map(|(index, transfer)| {
             let is_match = |record: &&Record| record.id == transfer.id && record.kind.settles_id();
-            Some((index, *self.0.iter().find(is_match)?))
+            Some((index, (*self.0.iter().find(is_match)?).into()))
         }));
     }
 }

@@ -1,5 +1,8 @@
 //! The scenarios that are searched.
 
+use std::collections::HashSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use bursa_ledger::PlantedBug;
 use bursa_protocol::{PairStatus, ShardId};
 use stateright::{Checker, HasDiscoveries, Model};
@@ -32,6 +35,7 @@ const WINDOW: Scenario = Scenario {
     budget: ONE_SEAL,
     link_capacity: 2,
     flood_blocks: 0,
+    are_pairs_confirmed: false,
     coverage: &[ACKNOWLEDGED, BACKLOG, GRANT_USED],
 };
 
@@ -39,6 +43,8 @@ const RECEIPT: Scenario =
     Scenario { batches: &[create_batch(0, 1, 1)], coverage: &[ACKNOWLEDGED], ..WINDOW };
 
 const DUPLICATES: Scenario = Scenario { budget: Budget { faults: 1, ..ONE_SEAL }, ..WINDOW };
+
+const TWO_LEADER_CHANGES: Budget = Budget { leader_changes: 2, ..ONE_SEAL };
 
 const FAN_IN: Scenario = Scenario {
     shard_count: 3,
@@ -78,13 +84,22 @@ fn check_scenario(scenario: Scenario) {
 
 #[test]
 fn two_leader_changes_during_a_receipt() {
-    check_scenario(Scenario { budget: Budget { leader_changes: 2, ..ONE_SEAL }, ..RECEIPT });
+    check_scenario(Scenario { budget: TWO_LEADER_CHANGES, link_capacity: 1, ..RECEIPT });
+}
+
+#[test]
+fn a_leader_change_during_a_receipt_with_reordering() {
+    check_scenario(Scenario { budget: Budget { leader_changes: 1, ..ONE_SEAL }, ..RECEIPT });
+}
+
+#[test]
+fn two_leader_changes_during_a_receipt_with_reordering() {
+    check_scenario(Scenario { budget: TWO_LEADER_CHANGES, are_pairs_confirmed: true, ..RECEIPT });
 }
 
 #[test]
 fn two_leader_changes_during_a_grant() {
-    let budget = Budget { leader_changes: 2, ..ONE_SEAL };
-    check_scenario(Scenario { budget, link_capacity: 1, ..WINDOW });
+    check_scenario(Scenario { budget: TWO_LEADER_CHANGES, link_capacity: 1, ..WINDOW });
 }
 
 #[test]
@@ -154,8 +169,8 @@ fn two_sources_release_the_budget() {
 }
 
 #[test]
-#[ignore = "takes minutes of CPU time"]
-fn two_sources_release_the_budget_across_a_leader_change() {
+#[ignore = "takes minutes of CPU time; .ci/run runs it"]
+fn long_search_of_two_sources_that_release_the_budget_across_a_leader_change() {
     let budget = Budget { leader_changes: 1, ..ONE_SEAL };
     check_scenario(Scenario {
         budget,
@@ -166,9 +181,32 @@ fn two_sources_release_the_budget_across_a_leader_change() {
 }
 
 #[test]
-#[ignore = "takes minutes and several GB"]
-fn two_leader_changes_during_a_grant_with_reordering() {
-    check_scenario(Scenario { budget: Budget { leader_changes: 2, ..ONE_SEAL }, ..WINDOW });
+#[ignore = "takes minutes and several GB; .ci/run runs it"]
+fn long_search_of_two_leader_changes_during_a_grant_with_reordering() {
+    check_scenario(Scenario { budget: TWO_LEADER_CHANGES, are_pairs_confirmed: true, ..WINDOW });
+}
+
+/// Fails if the ledger gains a serial that `Shape` does not know, or does arithmetic on one.
+#[test]
+fn merging_states_by_the_order_of_their_serials_hides_none() {
+    let budget = Budget { leader_changes: 1, ..ONE_SEAL };
+    let model = ReceiptModel::new(Scenario { budget, are_pairs_confirmed: true, ..RECEIPT }, None);
+    let search = |keeps_serials: bool| {
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        let (mut visited, mut reached) = (HashSet::new(), HashSet::new());
+        let mut pending = model.init_states();
+        while let Some(state) = pending.pop() {
+            let exact_shapes = Vec::from_iter(state.get_shapes().filter(|_| keeps_serials));
+            if visited.insert(hasher.hash_one((&state, exact_shapes))) {
+                reached.insert(Vec::from_iter(state.get_shapes().map(|shape| shape.text_hash)));
+                pending.extend(model.next_states(&state));
+            }
+        }
+        (visited.len(), reached)
+    };
+    let ((merged_count, merged), (exact_count, exact)) = (search(false), search(true));
+    assert!(merged == exact, "{} of {} states were reached", merged.len(), exact.len());
+    assert!(merged_count < exact_count, "none of {exact_count} states was merged");
 }
 
 #[test]

@@ -26,17 +26,20 @@ pub fn read_account_rows(
     bytes: &[u8],
     sheet_name: Option<&str>,
 ) -> Result<Vec<AccountRow>, Vec<Problem>> {
-    let columns = [Column { names: &[EXTERNAL_ID], kind: ColumnKind::Account }];
+    let columns = [Column::new(EXTERNAL_ID, ColumnKind::Account)];
     let sheet = Sheet::open(bytes, sheet_name, &columns).map_err(|problem| vec![problem])?;
     let column = sheet.find_column(EXTERNAL_ID).expect("the header has the required column");
     // A header of one column does not show the file's delimiter.
     let is_single_column = sheet.get_column_names().len() == 1;
     let mut rows = Vec::new();
     let mut problems = sheet.visit_rows(|row, problems| {
-        let cell = row.get_cell(column);
+        let cell = match row.find_defect(|_| true).map_or_else(|| row.get_identifier(column), Err) {
+            Ok(cell) => cell,
+            Err(problem) => return problems.push(problem),
+        };
         let parsed = parse_external_id(cell).and_then(|external_id| {
             match find_damage(&external_id, is_single_column) {
-                None => Ok(external_id),
+                None => Ok(external_id.into()),
                 Some(cause) => Err(format!("{cause}; if it is meant, pass it as an argument")),
             }
         });

@@ -6,12 +6,22 @@ use bursa_client::{AmountError, Currency};
 use bursa_protocol::Amount;
 use regex::Regex;
 
+use crate::currency_label::{CURRENCY_SYMBOLS, split_label};
 use crate::normalize::normalize_appearance;
 use crate::spreadsheet::{
-    SCIENTIFIC_NOTATION_CAUSE, compile_pattern, is_date, is_scientific_notation,
+    ENCODING_CAUSE, ERROR_VALUE_CAUSE, SCIENTIFIC_NOTATION_CAUSE, compile_pattern, is_date,
+    is_error_value, is_scientific_notation,
 };
 
-pub const CURRENCY_SYMBOLS: [char; 10] = ['$', '€', '£', '¥', '₹', '₩', '₦', '₱', '₺', '₽'];
+/// Floating-point error fills the digits of a number, where a typed value ends early. A writer keeps
+/// 15 to 17 digits, and drops trailing zeros.
+const FLOAT_ERROR_DIGITS_MIN: usize = 12;
+
+/// Floating-point error starts after this many decimal places, for operands of up to 4 billion.
+const EXACT_DECIMALS_MIN: usize = 6;
+
+/// It also leaves this many decimal places after those of the currency.
+const GUARD_DIGITS_MIN: usize = 4;
 
 /// Thousands separators that are never a decimal separator.
 const GROUP_SEPARATORS: [char; 6] = [' ', '\u{A0}', '\u{202F}', '\u{2009}', '\'', '’'];
@@ -22,73 +32,82 @@ pub enum DecimalSeparator {
     Comma,
 }
 
-/// Parses the amounts of one file.
 pub struct AmountParser {
     currency: Currency,
     /// `None` decides for each amount from its own text.
     separator: Option<DecimalSeparator>,
-    /// The first currency symbol in the file. The ledger has one currency.
-    symbol: Option<char>,
 }
 
 impl AmountParser {
     pub fn new(currency: Currency, separator: Option<DecimalSeparator>) -> Self {
-        Self { currency, separator, symbol: None }
+        Self { currency, separator }
     }
 
-    /// Returns a positive amount in minor units, or the cause of the failure.
-    pub fn parse_cell(&mut self, cell: &str) -> Result<Amount, String> {
+    /// Returns an amount in minor units, which may be zero, or the cause of the failure.
+    pub fn parse_cell(&self, cell: &str) -> Result<Amount, String> {
         self.parse_text(cell, self.separator)
     }
 
     /// Parses a cell that a workbook stores as a number, which has no locale.
-    pub fn parse_number(&mut self, cell: &str) -> Result<Amount, String> {
+    pub fn parse_number(&self, cell: &str) -> Result<Amount, String> {
         self.parse_text(cell, Some(DecimalSeparator::Point))
     }
 
     fn parse_text(
-        &mut self,
+        &self,
         cell: &str,
         separator: Option<DecimalSeparator>,
     ) -> Result<Amount, String> {
-        let text = self.strip_symbol(cell)?;
-        if text.is_empty() {
-            return Err("is empty".into());
+        let (text, _) = split_label(cell);
+        match &*text {
+            "" => return Err("is empty".into()),
+            // An accounting format shows zero as a dash.
+            "-" | "–" | "—" => return Ok(0),
+            _ if text.contains(char::REPLACEMENT_CHARACTER) => return Err(ENCODING_CAUSE.into()),
+            _ if is_error_value(&text) => return Err(ERROR_VALUE_CAUSE.into()),
+            _ if is_scientific_notation(&text) => return Err(SCIENTIFIC_NOTATION_CAUSE.into()),
+            _ => {}
         }
-        if text.starts_with(['-', '−', '(']) || text.ends_with('-') {
-            return Err(AmountError::Negative.to_string());
+        let magnitude = text.trim_start_matches(['-', '−', '(']).trim_end_matches(['-', ')']);
+        if magnitude.len() == text.len() {
+            return self.parse_magnitude(text.strip_prefix('+').unwrap_or(&text), separator);
         }
-        if is_scientific_notation(text) {
-            return Err(SCIENTIFIC_NOTATION_CAUSE.into());
-        }
-        let text = text.strip_prefix('+').unwrap_or(text);
+        // A difference of equal numbers may have a negative error.
+        let zero = self.parse_magnitude(magnitude, separator).ok().filter(|&amount| amount == 0);
+        zero.ok_or_else(|| AmountError::Negative.to_string())
+    }
+
+    fn parse_magnitude(
+        &self,
+        text: &str,
+        separator: Option<DecimalSeparator>,
+    ) -> Result<Amount, String> {
         let (decimal, group) = match separator.map_or_else(|| infer_separator(text), Ok)? {
             DecimalSeparator::Point => ('.', ','),
             DecimalSeparator::Comma => (',', '.'),
         };
         let (integer, fraction) = text.split_once(decimal).unwrap_or((text, ""));
         let mut plain = join_groups(integer, group)?;
+        let (fraction, carry) = self.round_float_error(&plain, fraction).unwrap_or((fraction, 0));
         plain.extend([".", fraction]);
-        match self.currency.parse_amount(&plain) {
-            Ok(0) => Err("is zero".into()),
-            result => result.map_err(|error| error.to_string()),
-        }
+        Ok(self.currency.parse_amount(&plain).map_err(|error| error.to_string())? + carry)
     }
 
-    fn strip_symbol<'a>(&mut self, cell: &'a str) -> Result<&'a str, String> {
-        let Some(symbol) = find_currency_symbol(cell) else {
-            return Ok(cell);
-        };
-        let first_symbol = *self.symbol.get_or_insert(symbol);
-        if symbol != first_symbol {
-            return Err(format!("is in {symbol}, but an earlier row is in {first_symbol}"));
-        }
-        Ok(cell.strip_prefix(symbol).or(cell.strip_suffix(symbol)).unwrap_or(cell).trim())
+    /// If the digits past the currency's are only floating-point error, as in 50.100000000000364,
+    /// returns `fraction` without them, and the minor units to add.
+    fn round_float_error<'a>(&self, integer: &str, fraction: &'a str) -> Option<(&'a str, Amount)> {
+        let decimals = usize::from(self.currency.decimals);
+        let (kept, rest) = fraction.split_at_checked(decimals)?;
+        let guard =
+            rest.get(..EXACT_DECIMALS_MIN.saturating_sub(decimals).max(GUARD_DIGITS_MIN))?;
+        let digits = integer.bytes().chain(fraction.trim_end_matches('0').bytes());
+        let digit_count = digits.skip_while(|&digit| digit == b'0').count();
+        let is_error =
+            digit_count >= FLOAT_ERROR_DIGITS_MIN && rest.bytes().all(|it| it.is_ascii_digit());
+        let carry =
+            [b'0', b'9'].iter().position(|&fill| guard.bytes().all(|digit| digit == fill))?;
+        is_error.then_some((kept, carry as Amount))
     }
-}
-
-pub fn find_currency_symbol(cell: &str) -> Option<char> {
-    cell.chars().find(|character| CURRENCY_SYMBOLS.contains(character))
 }
 
 /// Whether a person could have meant `cell` as an amount, valid or not.
@@ -101,7 +120,7 @@ pub fn resembles_amount(cell: &str) -> bool {
             "^{affix}[.,]?[0-9][0-9.,{groups}]*([eE][-+]?[0-9]+)?{affix}( [^0-9 ]+)?$"
         ))
     });
-    PATTERN.is_match(&normalize_appearance(cell)) && !is_date(cell)
+    PATTERN.is_match(&normalize_appearance(&split_label(cell).0)) && !is_date(cell)
 }
 
 /// Whether `cell` resembles an amount and has two decimal places, unlike a count or a year.
@@ -170,6 +189,14 @@ mod tests {
             "1\u{202F}234,50\u{A0}€",
             "1'234.50",
             "$1,234.50",
+            "USD 1234.50",
+            "$1,234.50 USD",
+            "R$ 1.234,50",
+            "Fr. 1'234.50",
+            "1 234,50 zł",
+            "1.234,50 kr.",
+            "1234.5000000000364",
+            "1234,49999999996",
         ];
         for cell in spellings {
             assert_eq!(create_parser(None).parse_cell(cell), Ok(123_450), "{cell:?}");
@@ -188,7 +215,15 @@ mod tests {
             ("-5", "negative"),
             ("(5.00)", "negative"),
             ("-$5.00", "negative"),
-            ("0,00", "zero"),
+            ("#REF!", "error value"),
+            ("\u{FFFD}5.00", "Windows-1252"),
+            ("1012.505", "decimal places"),
+            ("12.5000001", "decimal places"),
+            ("333.333333333333", "decimal places"),
+            ("12.5000100000001", "decimal places"),
+            ("5 k", "not a plain decimal"),
+            ("R100", "not a plain decimal"),
+            ("$5 EUR", "not a plain decimal"),
             ("", "empty"),
             ("0.125", "decimal places"),
             ("12 50", "groups of three"),
@@ -206,8 +241,8 @@ mod tests {
 
     #[test]
     fn an_explicit_separator_resolves_ambiguity_and_refuses_the_other_convention() {
-        let mut point = create_parser(Some(DecimalSeparator::Point));
-        let mut comma = create_parser(Some(DecimalSeparator::Comma));
+        let point = create_parser(Some(DecimalSeparator::Point));
+        let comma = create_parser(Some(DecimalSeparator::Comma));
         assert_eq!(point.parse_cell("1,230"), Ok(123_000));
         assert_eq!(comma.parse_cell("1,230"), Ok(123));
         assert!(point.parse_cell("12,50").is_err());
@@ -215,9 +250,19 @@ mod tests {
     }
 
     #[test]
-    fn a_file_has_one_currency() {
-        let mut parser = create_parser(None);
-        assert_eq!(parser.parse_cell("$5"), Ok(500));
-        assert_eq!(parser.parse_cell("5 €").unwrap_err(), "is in €, but an earlier row is in $");
+    fn reads_every_spelling_of_zero() {
+        for cell in ["0", "0,00", "-", "$ -", "- €", "-0.00", "-0.000000000000454747350886464"] {
+            assert_eq!(create_parser(None).parse_cell(cell), Ok(0), "{cell:?}");
+        }
+    }
+
+    #[test]
+    fn every_difference_of_two_amounts_is_exact() {
+        for gross in (1..400_000_000_000_u64).step_by(9_999_991) {
+            let net = gross.min(gross % 100_003);
+            let number = gross as f64 / 100.0 - (gross - net) as f64 / 100.0;
+            let text = crate::sheet::format_stored_number(number);
+            assert_eq!(create_parser(None).parse_number(&text), Ok(net), "{gross} {text}");
+        }
     }
 }

@@ -1,37 +1,31 @@
 //! Parses a payroll file. Needs no cluster.
 
+use std::hash::BuildHasher;
+
 use bursa_client::Currency;
-use bursa_protocol::{AccountId, Amount, SUPPLY_MAX, is_system_account};
-use foldhash::{HashMap, HashMapExt};
+use bursa_protocol::{AccountId, Amount, SUPPLY_MAX};
+use compact_str::CompactString;
+use rayon::prelude::*;
 
-use crate::amount::AmountParser;
-use crate::currency_check::CurrencyCheck;
-use crate::joined_rows::JoinedRowDetector;
+use crate::columns::{REFERENCE, create_columns};
 use crate::normalize::normalize_appearance;
-use crate::reference::create_row_key;
-use crate::sheet::{Column, ColumnKind, Sheet, SheetRow};
-use crate::split_amount::SplitDetector;
-use crate::spreadsheet::{check_identifier, parse_external_id, unescape_cell};
-use crate::{DecimalSeparator, Problem};
+use crate::reference::normalize_reference;
+use crate::row_parser::RowParser;
+use crate::sheet::{PROBLEM_COUNT_MAX, Sheet};
+use crate::{ColumnHeader, DecimalSeparator, Problem, SkippedRow};
 
-const REFERENCE: &str = "reference";
-const ACCOUNT: &str = "account";
-const EXTERNAL_ID: &str = "external_id";
-const AMOUNT: &str = "amount";
+#[derive(Debug, Default)]
+pub struct PayrollFile {
+    pub rows: Vec<Row>,
+    pub skipped_rows: Vec<SkippedRow>,
+}
 
-const COLUMNS: [Column; 3] = [
-    Column { names: &[REFERENCE], kind: ColumnKind::Reference },
-    Column { names: &[ACCOUNT, EXTERNAL_ID], kind: ColumnKind::Account },
-    Column { names: &[AMOUNT], kind: ColumnKind::Amount },
-];
-
+/// A payment. Short identifiers are stored inline, since a file may have ten million rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row {
     pub line: u64,
     /// As written in the file.
-    pub reference: String,
-    /// The normalized reference, unique in the file.
-    pub(crate) key: String,
+    pub reference: CompactString,
     pub payee: Payee,
     pub amount: Amount,
 }
@@ -39,9 +33,9 @@ pub struct Row {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Payee {
     Account(AccountId),
-    ExternalId(String),
+    ExternalId(CompactString),
     /// The ledger must agree that both name the same account.
-    Both(AccountId, String),
+    Both(AccountId, CompactString),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,12 +43,35 @@ pub struct FileOptions<'a> {
     pub currency: Currency,
     /// The worksheet to read, if a workbook has several.
     pub sheet_name: Option<&'a str>,
+    pub column_headers: &'a [ColumnHeader],
     /// Accepts an amount that could be joined with the next cell, and ignored cells that only
     /// loosely resemble a payment.
     pub trusts_columns: bool,
     pub decimal_separator: Option<DecimalSeparator>,
     pub expected_row_count: Option<usize>,
     pub expected_total: Option<Amount>,
+}
+
+impl FileOptions<'_> {
+    /// Returns the options of a file that needs no hints, and has no expected totals.
+    pub const fn new(currency: Currency) -> Self {
+        Self {
+            currency,
+            sheet_name: None,
+            column_headers: &[],
+            trusts_columns: false,
+            decimal_separator: None,
+            expected_row_count: None,
+            expected_total: None,
+        }
+    }
+}
+
+impl Row {
+    /// Returns the normalized reference, which is unique in the file.
+    pub(crate) fn get_key(&self) -> CompactString {
+        normalize_reference(&self.reference)
+    }
 }
 
 impl Payee {
@@ -73,19 +90,24 @@ impl Payee {
     }
 }
 
-/// Returns the file's rows, or every problem in it.
-pub fn read_rows(bytes: &[u8], options: &FileOptions) -> Result<Vec<Row>, Vec<Problem>> {
+/// Returns the file's payments and skipped rows, or every problem in it.
+pub fn read_rows(bytes: &[u8], options: &FileOptions) -> Result<PayrollFile, Vec<Problem>> {
+    let columns =
+        create_columns(options.column_headers).map_err(|it| vec![Problem::for_file(it)])?;
     let sheet =
-        Sheet::open(bytes, options.sheet_name, &COLUMNS).map_err(|problem| vec![problem])?;
+        Sheet::open(bytes, options.sheet_name, &columns).map_err(|problem| vec![problem])?;
     let mut parser = RowParser::new(&sheet, options);
-    let mut rows = Vec::new();
-    let mut problems =
-        sheet.visit_rows(|row, problems| rows.extend(parser.parse_row(row, problems)));
-    problems.extend(find_duplicates(&rows));
-    let mut joined_rows = parser.joined_row_detector.find_problems(&rows);
+    let mut problems = sheet.visit_rows(|row, problems| parser.parse_row(row, problems));
+    let rows = &parser.file.rows;
+    // The sums are incomplete if a row has failed.
+    if problems.is_empty() {
+        problems = parser.control_totals.find_problems(options.currency);
+    }
+    problems.extend(find_duplicates(rows));
+    let mut joined_rows = parser.joined_row_detector.find_problems(rows);
     problems.append(&mut joined_rows.problems);
     if problems.is_empty() {
-        problems = check_totals(&rows, options);
+        problems = check_totals(rows, options);
     }
     // A matching control total shows that no amount was split, and no row absorbed.
     if !options.trusts_columns && (options.expected_total.is_none() || !problems.is_empty()) {
@@ -93,123 +115,27 @@ pub fn read_rows(bytes: &[u8], options: &FileOptions) -> Result<Vec<Row>, Vec<Pr
         problems.append(&mut parser.possible_splits);
     }
     problems.sort_by_key(|problem| (problem.line.is_none(), problem.line));
-    if problems.is_empty() { Ok(rows) } else { Err(problems) }
+    if problems.is_empty() { Ok(parser.file) } else { Err(problems) }
 }
 
-struct RowParser {
-    reference_column: usize,
-    account_column: Option<usize>,
-    external_id_column: Option<usize>,
-    amount_column: usize,
-    amounts: AmountParser,
-    currency_check: CurrencyCheck,
-    split_detector: Option<SplitDetector>,
-    possible_splits: Vec<Problem>,
-    joined_row_detector: JoinedRowDetector,
-}
-
-impl RowParser {
-    fn new(sheet: &Sheet, options: &FileOptions) -> Self {
-        // With three decimals, most amounts look ambiguous. Commas between cells imply a point.
-        let is_point_implied = options.currency.decimals >= 3 && sheet.is_comma_separated();
-        let separator =
-            options.decimal_separator.or(is_point_implied.then_some(DecimalSeparator::Point));
-        let columns = [REFERENCE, ACCOUNT, EXTERNAL_ID, AMOUNT].map(|name| sheet.find_column(name));
-        let used_columns = Vec::from_iter(columns.into_iter().flatten());
-        let [Some(reference_column), account_column, external_id_column, Some(amount_column)] =
-            columns
-        else {
-            unreachable!("the header has the required columns")
-        };
-        let mut payee_columns =
-            Vec::from_iter(account_column.into_iter().chain(external_id_column));
-        payee_columns.sort_unstable();
-        Self {
-            reference_column,
-            account_column,
-            external_id_column,
-            amount_column,
-            amounts: AmountParser::new(options.currency, separator),
-            currency_check: CurrencyCheck::new(sheet, amount_column, &used_columns),
-            split_detector: SplitDetector::new(sheet, amount_column, &used_columns, options),
-            possible_splits: Vec::new(),
-            joined_row_detector: JoinedRowDetector::new(
-                sheet,
-                reference_column,
-                payee_columns,
-                amount_column,
-            ),
-        }
-    }
-
-    fn parse_row(&mut self, row: &SheetRow, problems: &mut Vec<Problem>) -> Option<Row> {
-        let get_cell = |column: Option<usize>| column.map_or("", |column| row.get_cell(column));
-        let (line, reference) = (row.line, row.get_cell(self.reference_column));
-        let key = create_row_key(reference)
-            .map_err(|cause| Problem::for_cell(line, REFERENCE, reference, cause));
-        let payee =
-            parse_payee(line, get_cell(self.account_column), get_cell(self.external_id_column));
-        let cell = row.get_cell(self.amount_column);
-        let amount = match row.is_numeric(self.amount_column) {
-            true => self.amounts.parse_number(cell),
-            false => self.amounts.parse_cell(cell),
-        };
-        match (key, payee, amount.map_err(|cause| Problem::for_cell(line, AMOUNT, cell, cause))) {
-            (Ok(key), Ok(payee), Ok(amount)) => {
-                problems.extend(self.currency_check.check_row(row));
-                self.joined_row_detector.add_row(row);
-                let detector = self.split_detector.as_ref();
-                self.possible_splits.extend(detector.and_then(|detector| detector.check_row(row)));
-                Some(Row { line, reference: unescape_cell(reference).into(), key, payee, amount })
-            }
-            (key, payee, amount) => {
-                problems.extend([key.err(), payee.err(), amount.err()].into_iter().flatten());
-                None
-            }
-        }
-    }
-}
-
-fn parse_payee(line: u64, account: &str, external_id: &str) -> Result<Payee, Problem> {
-    let get_account =
-        || parse_account(account).map_err(|cause| Problem::for_cell(line, ACCOUNT, account, cause));
-    let get_external_id = || {
-        parse_external_id(external_id)
-            .map_err(|cause| Problem::for_cell(line, EXTERNAL_ID, external_id, cause))
-    };
-    match (account, external_id) {
-        ("", "") => Err(Problem::for_line(line, "the row has no account or external_id".into())),
-        (_, "") => Ok(Payee::Account(get_account()?)),
-        ("", _) => Ok(Payee::ExternalId(get_external_id()?)),
-        _ => Ok(Payee::Both(get_account()?, get_external_id()?)),
-    }
-}
-
-fn parse_account(cell: &str) -> Result<AccountId, &'static str> {
-    check_identifier(cell)?;
-    // A numeric column may be saved with decimals. Three zeros could be a thousands group.
-    let digits = match cell.split_once(['.', ',']) {
-        Some((digits, "0" | "00")) => digits,
-        _ => cell,
-    };
-    match digits.strip_prefix('\'').unwrap_or(digits).parse() {
-        Ok(account) if is_system_account(account) => Err("is a system account"),
-        Ok(account) => Ok(account),
-        Err(_) => Err("is not an account id, which has only digits"),
-    }
-}
-
+/// Sorts hashes, which needs a fraction of the memory of a table of the keys.
 fn find_duplicates(rows: &[Row]) -> Vec<Problem> {
-    let mut first_lines = HashMap::with_capacity(rows.len());
-    let mut problems = Vec::new();
-    for row in rows {
-        let first_line = *first_lines.entry(normalize_appearance(&row.key)).or_insert(row.line);
-        if first_line != row.line {
-            let cause = format!("duplicates the reference on line {first_line}");
-            problems.push(Problem::for_cell(row.line, REFERENCE, &row.reference, cause));
-        }
-    }
-    problems
+    let get_appearance = |row: &Row| CompactString::from(normalize_appearance(&row.get_key()));
+    let hasher = foldhash::quality::RandomState::default();
+    let mut hashes: Vec<(u64, &Row)> =
+        rows.par_iter().map(|row| (hasher.hash_one(get_appearance(row)), row)).collect();
+    hashes.par_sort_unstable_by_key(|&(hash, row)| (hash, row.line));
+    let groups = hashes.chunk_by(|first, second| first.0 == second.0);
+    let duplicates = groups.flat_map(|group| {
+        (1..group.len()).filter_map(move |index| {
+            let (_, row) = group[index];
+            let mut earlier_rows = group[..index].iter().map(|&(_, row)| row);
+            let first = earlier_rows.find(|other| get_appearance(other) == get_appearance(row))?;
+            let cause = format!("duplicates the reference on line {}", first.line);
+            Some(Problem::for_cell(row.line, REFERENCE, &row.reference, cause))
+        })
+    });
+    duplicates.take(PROBLEM_COUNT_MAX).collect()
 }
 
 fn check_totals(rows: &[Row], options: &FileOptions) -> Vec<Problem> {
@@ -217,7 +143,7 @@ fn check_totals(rows: &[Row], options: &FileOptions) -> Vec<Problem> {
     let total_text = options.currency.format_amount(total);
     let mut messages = Vec::new();
     if rows.is_empty() {
-        messages.push("the file has no rows below its header".into());
+        messages.push("the file has no rows to pay below its header".into());
     }
     if total > SUPPLY_MAX.into() {
         messages.push(format!("the total of {total_text} exceeds the maximum supply"));
@@ -238,19 +164,12 @@ mod tests {
 
     use super::*;
 
-    const OPTIONS: FileOptions = FileOptions {
-        currency: Currency { decimals: 2 },
-        sheet_name: None,
-        trusts_columns: false,
-        decimal_separator: None,
-        expected_row_count: None,
-        expected_total: None,
-    };
+    const OPTIONS: FileOptions = FileOptions::new(Currency { decimals: 2 });
     const CLEAN: &str = "reference,account,amount\n007,5,1234.50\nZoë,6,20\n";
 
-    fn read_values(bytes: &[u8]) -> Vec<(String, Payee, Amount)> {
-        let rows = read_rows(bytes, &OPTIONS).unwrap();
-        rows.into_iter().map(|row| (row.key, row.payee, row.amount)).collect()
+    fn read_values(bytes: &[u8]) -> Vec<(CompactString, Payee, Amount)> {
+        let rows = read_rows(bytes, &OPTIONS).unwrap().rows;
+        rows.into_iter().map(|row| (row.get_key(), row.payee, row.amount)).collect()
     }
 
     fn read_messages(bytes: &[u8], options: &FileOptions) -> Vec<String> {
@@ -287,7 +206,7 @@ mod tests {
             b"d,1,12,50,Ann",
             b"a,2,10",
             b"Jos\xE9,1,10",
-            b"x,,50",
+            b"x1,,50",
             b"TOTAL:,7,50",
             b"e,18446462598732840960,10",
             b"f,1,10,\"Bob",
@@ -332,7 +251,7 @@ mod tests {
     fn control_totals_must_match() {
         let options =
             FileOptions { expected_row_count: Some(2), expected_total: Some(125_450), ..OPTIONS };
-        assert_eq!(read_rows(CLEAN.as_bytes(), &options).unwrap().len(), 2);
+        assert_eq!(read_rows(CLEAN.as_bytes(), &options).unwrap().rows.len(), 2);
         assert_eq!(
             read_messages(format!("{CLEAN}x,7,1\n").as_bytes(), &options),
             [
@@ -347,7 +266,7 @@ mod tests {
         fn any_text_gives_positive_amounts_or_problems(body in "[a1,.\"'\r\n é€\u{FEFF}]{0,40}") {
             let text = format!("reference,account,amount\n{body}");
             match read_rows(text.as_bytes(), &OPTIONS) {
-                Ok(rows) => prop_assert!(rows.iter().all(|row| row.amount > 0 && row.line > 1)),
+                Ok(file) => prop_assert!(file.rows.iter().all(|row| row.amount > 0 && row.line > 1)),
                 Err(problems) => prop_assert!(!problems.is_empty()),
             }
         }

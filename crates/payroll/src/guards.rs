@@ -1,13 +1,13 @@
 //! The checks against paying the wrong person or paying twice, and the batch's record.
 //!
 //! They name lines and stop a run before it starts. The payer's shard repeats those that
-//! concurrent runs could pass together.
+//! concurrent runs could pass together, or has the client repeat them.
 
 use bursa_client::ClientError;
 use bursa_protocol::{
-    AccountId, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, PayrollConflict, PayrollOpening,
+    AccountId, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, PayrollOpening, PayrollReview,
 };
-use foldhash::{HashMap, HashMapExt, HashSet};
+use foldhash::{HashMap, HashSet};
 use rayon::slice::ParallelSliceMut;
 
 use crate::lookalikes::find_lookalikes;
@@ -40,10 +40,11 @@ impl Payroll {
         if self.get_pending_entries().next().is_none() {
             return Ok(Vec::new());
         }
-        let conflicts = self.batch_client.check_batch(self.create_opening(overrides)).await?;
-        let mut problems = self.describe_conflicts(conflicts);
-        if problems.is_empty() {
-            problems = self.check_unrecorded_batches(overrides).await?;
+        let review = self.batch_client.check_batch(self.create_opening(overrides)).await?;
+        self.has_stored_rows = review.has_rows;
+        let mut problems = self.find_conflicts(&review).await?;
+        if review.similar_batch.is_none() && !overrides.allows_similar_name {
+            problems.extend(self.probe_similar_names().await?);
         }
         problems.extend(self.find_ambiguous_payees().await?);
         if !overrides.allows_repeated_payee {
@@ -69,18 +70,35 @@ impl Payroll {
         if is_recorded && !opening.has_pending_rows {
             return Ok(Vec::new());
         }
-        let conflicts = self.batch_client.open_batch(opening).await?;
-        self.is_open = conflicts.is_empty();
-        let payees = Vec::from_iter(
+        let is_recent =
+            opening.has_pending_rows || !self.is_over_a_day_ago(opening.paid.last_unix_ms);
+        let chunks = if is_recent { &self.chunks[..] } else { &[] };
+        if !self.has_stored_rows {
+            self.batch_client.store_chunks(self.content.digest, chunks).await?;
+        }
+        let chunk_count = chunks.len() as u32;
+        // The shard opens the batch only if no other was opened since the comparison.
+        while let Some(review) = (self.batch_client)
+            .open_batch(opening.clone(), chunk_count, self.compared_revision.unwrap_or(u64::MAX))
+            .await?
+        {
+            let problems = self.find_conflicts(&review).await?;
+            if !problems.is_empty() {
+                return Ok(problems);
+            }
+        }
+        self.is_open = true;
+        let mut payees = Vec::from_iter(
             self.entries.iter().filter_map(|entry| Some(entry.get_earlier_payment()?.0)),
         );
-        if self.is_open && !payees.is_empty() {
+        if !payees.is_empty() {
             let page = self.batch_client.get_batch().await?;
             if !page.batches.iter().all(|batch| batch.has_all_claims) {
+                payees.par_sort_unstable();
                 self.batch_client.restore_claims(&payees).await?;
             }
         }
-        Ok(self.describe_conflicts(conflicts))
+        Ok(Vec::new())
     }
 
     /// Records that the batch is complete, if this run opened it and every row is paid.
@@ -135,28 +153,23 @@ impl Payroll {
         }
     }
 
-    fn describe_conflicts(&self, conflicts: Vec<(PayrollConflict, PayrollBatch)>) -> Vec<Problem> {
-        let describe = |(conflict, other): (PayrollConflict, PayrollBatch)| {
+    async fn find_conflicts(
+        &mut self,
+        review: &PayrollReview,
+    ) -> Result<Vec<Problem>, ClientError> {
+        let mut problems = Vec::from_iter(review.similar_batch.iter().map(|other| {
             let unix_ms =
                 if other.paid.count > 0 { other.paid.last_unix_ms } else { other.recorded_unix_ms };
-            self.describe_conflict(conflict, &format!("batch {:?}", other.name), unix_ms)
-        };
-        conflicts.into_iter().map(describe).collect()
+            self.describe_similar_name(&other.name, unix_ms)
+        }));
+        problems.extend(self.find_repeated_batches(review).await?);
+        Ok(problems)
     }
 
-    pub(crate) fn describe_conflict(
-        &self,
-        conflict: PayrollConflict,
-        other: &str,
-        unix_ms: u64,
-    ) -> Problem {
-        let (relation, flag) = match conflict {
-            PayrollConflict::SimilarName => ("nearly the same name", "--allow-similar-name"),
-            PayrollConflict::SameContent => ("the same payees and amounts", "--allow-same-content"),
-        };
+    pub(crate) fn describe_similar_name(&self, other: &str, unix_ms: u64) -> Problem {
         Problem::for_file(format!(
-            "batch {:?} has {relation} as {other} of {}; to resume that batch, use its exact \
-             name, or if this is another payout, pass {flag}",
+            "batch {:?} has nearly the same name as batch {other:?} of {}; to resume that batch, \
+             use its exact name, or if this is another payout, pass --allow-similar-name",
             self.batch_client.get_batch_name(),
             format_date(unix_ms)
         ))
@@ -186,15 +199,18 @@ impl Payroll {
         let mut accounts =
             Vec::from_iter(earlier.chain(self.get_pending_entries().map(|(account, _)| account)));
         accounts.par_sort_unstable();
-        if accounts.is_sorted_by(|first, second| first < second) {
+        let repeated = HashSet::from_iter(
+            accounts.array_windows().filter_map(|[left, right]| (left == right).then_some(*left)),
+        );
+        if repeated.is_empty() {
             return Vec::new();
         }
-        let mut first_entries = HashMap::<AccountId, &Entry>::with_capacity(self.entries.len());
-        first_entries.extend(
-            self.entries.iter().filter_map(|entry| Some((entry.get_earlier_payment()?.0, entry))),
-        );
+        let payments =
+            self.entries.iter().filter_map(|entry| Some((entry.get_earlier_payment()?.0, entry)));
+        let is_repeated = |(account, _): &(AccountId, &Entry)| repeated.contains(account);
+        let mut first_entries = HashMap::from_iter(payments.filter(is_repeated));
         let mut problems = Vec::new();
-        for (account, entry) in self.get_pending_entries() {
+        for (account, entry) in self.get_pending_entries().filter(is_repeated) {
             let first = *first_entries.entry(account).or_insert(entry);
             if first.state != RowState::Pending {
                 let detail = format!(", under reference {:?}", first.row.reference);

@@ -7,7 +7,7 @@ use foldhash::{HashSet, HashSetExt};
 
 use crate::amount::{has_cents, resembles_amount};
 use crate::sheet::{DELIMITERS, Sheet, SheetRow, is_text_column, split_line};
-use crate::spreadsheet::trim_cell;
+use crate::spreadsheet::{has_digit, trim_cell};
 use crate::{Problem, Row};
 
 /// Bounds the memory for a file in which every row has a candidate.
@@ -73,7 +73,7 @@ impl JoinedRowDetector {
         }
     }
 
-    /// `row` must have a valid reference, payee and amount.
+    /// `row` must have a valid amount.
     pub fn add_row(&mut self, row: &SheetRow) {
         let mut payee_columns = self.payee_columns.iter().copied();
         let payee_column = payee_columns.rfind(|&column| !row.get_cell(column).is_empty());
@@ -119,10 +119,10 @@ impl JoinedRowDetector {
     /// `rows` are the valid rows of the file.
     pub fn find_problems(self, rows: &[Row]) -> JoinedRows {
         let mut candidates = self.nested_candidates;
-        let mut references = HashSet::new();
-        if self.offsets.iter().any(|offset| !offset.candidates.is_empty()) {
-            references.extend(rows.iter().map(|row| &row.reference[..]));
-        }
+        let all_candidates = self.offsets.iter().flat_map(|offset| &offset.candidates);
+        let values = HashSet::from_iter(all_candidates.map(|candidate| &candidate.values[0][..]));
+        let references = rows.iter().map(|row| &row.reference[..]);
+        let references = HashSet::from_iter(references.filter(|it| values.contains(it)));
         for offset in &self.offsets {
             // References are unique, so a column that repeats one holds something else.
             let mut seen = HashSet::new();
@@ -294,10 +294,6 @@ fn compare_identifiers(own: &str, other: &str, allows_prefix: bool) -> Option<Si
     } else {
         Some(Similarity::Letters)
     }
-}
-
-fn has_digit(text: &str) -> bool {
-    text.bytes().any(|byte| byte.is_ascii_digit())
 }
 
 /// Returns the text before the trailing number of `identifier`, and that number.

@@ -7,7 +7,10 @@
 
 mod account_file;
 mod amount;
+mod columns;
+mod control_totals;
 mod currency_check;
+mod currency_label;
 mod file;
 mod guards;
 mod joined_rows;
@@ -17,15 +20,20 @@ mod payment;
 mod payroll;
 mod problem;
 mod reference;
+mod repeats;
 mod results;
+mod row_parser;
+mod rows;
 mod sheet;
+mod skipped_rows;
 mod split_amount;
 pub mod spreadsheet;
 mod unrecorded;
 
 pub use account_file::{AccountRow, read_account_rows};
 pub use amount::DecimalSeparator;
-pub use file::{FileOptions, Payee, Row, read_rows};
+pub use columns::ColumnHeader;
+pub use file::{FileOptions, Payee, PayrollFile, Row, read_rows};
 pub use guards::Overrides;
 pub use lookalikes::check_new_accounts;
 pub use normalize::normalize_batch_name;
@@ -33,3 +41,4 @@ pub use payment::PaymentOptions;
 pub use payroll::{Entry, Payroll, RowState};
 pub use problem::Problem;
 pub use results::{RowResult, Summary, Tally};
+pub use skipped_rows::{SkipReason, SkippedRow};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bursa_client::{ClientError, PayrollClient};
+use bursa_client::{ClientError, PayrollClient, TransferOutcomes};
 use bursa_protocol::{
     AccountId, Amount, BATCH_LENGTH_MAX, ShardId, Transfer, TransferResult, UnknownReason,
 };
@@ -31,8 +31,8 @@ pub struct PaymentOptions {
     pub allows_repeated_payee: bool,
 }
 
-/// The rows that still have to be sent to one shard, each with its payee.
-type Queue<'a> = VecDeque<(AccountId, &'a mut Entry)>;
+/// The rows that still have to be sent to one shard. Each has an `account`.
+type Queue<'a> = VecDeque<&'a mut Entry>;
 
 struct Sender<'a, F> {
     client: &'a PayrollClient,
@@ -57,10 +57,7 @@ impl Payroll {
         let mut queues = BTreeMap::<ShardId, Queue>::new();
         for entry in &mut self.entries {
             if let (RowState::Pending, Some(account)) = (entry.state, entry.account) {
-                queues
-                    .entry(self.client.get_shard(account))
-                    .or_default()
-                    .push_back((account, entry));
+                queues.entry(self.client.get_shard(account)).or_default().push_back(entry);
             }
         }
         let window_max =
@@ -108,20 +105,20 @@ impl<F: Fn(usize)> Sender<'_, F> {
         let mut rows: Vec<_> = queue.drain(..window.min(queue.len())).collect();
         let in_flight = RowState::Sent(TransferResult::Unknown { reason: UnknownReason::Timeout });
         let previous_states = Vec::from_iter(
-            rows.iter_mut().map(|(_, entry)| std::mem::replace(&mut entry.state, in_flight)),
+            rows.iter_mut().map(|entry| std::mem::replace(&mut entry.state, in_flight)),
         );
-        let transfers = rows.iter().map(|(to, entry)| Transfer {
+        let transfers = rows.iter().map(|entry| Transfer {
             id: entry.id,
             from: self.payer,
-            to: *to,
+            to: entry.account.expect("a queued row has an account"),
             amount: entry.row.amount,
             max_fee: self.options.max_fee,
         });
-        let results =
+        let TransferOutcomes { results, retry_after_ms: shed_delay_ms } =
             self.client.pay_rows(transfers.collect(), self.options.allows_repeated_payee).await?;
 
         let (mut settled_count, mut retry_delay_ms) = (0, 0);
-        for (((to, entry), result), previous_state) in
+        for ((entry, result), previous_state) in
             rows.into_iter().zip(results).zip(previous_states).rev()
         {
             // An attempt with an unknown outcome may still land after a later one was refused.
@@ -133,11 +130,15 @@ impl<F: Fn(usize)> Sender<'_, F> {
             match result {
                 TransferResult::RetryLater { retry_after_ms, .. } => {
                     retry_delay_ms = retry_delay_ms.max(retry_after_ms);
-                    queue.push_front((to, entry));
+                    queue.push_front(entry);
                 }
-                TransferResult::Unknown { .. } => queue.push_front((to, entry)),
+                TransferResult::Unknown { .. } => queue.push_front(entry),
                 _ => settled_count += 1,
             }
+        }
+        // Unlike a destination's refusal, an overloaded source asks for a pause whatever has settled.
+        if shed_delay_ms > 0 {
+            sleep(Duration::from_millis(shed_delay_ms.into())).await;
         }
         Ok((settled_count, Duration::from_millis(retry_delay_ms.into())))
     }

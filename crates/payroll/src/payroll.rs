@@ -1,18 +1,20 @@
 //! Joins a file's rows with what the ledger knows about them.
 
+use std::num::NonZeroU64;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use bursa_client::{Client, ClientError, PayrollClient};
 use bursa_protocol::{
-    Account, AccountId, Amount, PayrollBatch, PayrollContent, PayrollPayments, TransferId,
-    TransferResult, TransferStatus,
+    Account, AccountId, AccountStatus, Amount, EncodedRows, PayrollBatch, PayrollContent,
+    PayrollPayments, TransferId, TransferResult, TransferStatus,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use ring::digest::{Context, SHA256};
 
 use crate::reference::derive_transfer_id;
-use crate::{Problem, Row};
+use crate::rows::{Payment, encode_chunks};
+use crate::{PayrollFile, Problem, Row, SkippedRow};
 
 /// Rows per lookup call, so that the client's timeout does not limit the size of a file.
 pub(crate) const LOOKUP_ROW_COUNT: usize = 1 << 17;
@@ -25,11 +27,19 @@ pub struct Payroll {
     pub(crate) batch_client: PayrollClient,
     pub(crate) payer: Account,
     pub(crate) entries: Vec<Entry>,
+    skipped_rows: Vec<SkippedRow>,
     pub(crate) content: PayrollContent,
+    /// The rows that have an account, as the payer's shard stores them.
+    pub(crate) chunks: Vec<EncodedRows>,
+    pub(crate) has_stored_rows: bool,
+    /// The payer's revision up to which no other batch repeats the pending rows.
+    pub(crate) compared_revision: Option<u64>,
     /// The ledger's record of the batch, from before the rows were looked up.
     pub(crate) batch: Option<PayrollBatch>,
     /// When the payer's first batch was recorded.
     pub(crate) first_recorded_unix_ms: Option<u64>,
+    /// No payroll debit of the payer after this time lacks stored rows. `None` if none does.
+    pub(crate) unrecorded_until_unix_ms: Option<u64>,
     /// Whether a recovery has restored debits of the payer that no batch has claimed yet.
     pub(crate) has_restored_debits: bool,
     /// The later of this machine's clock and the ledger's, when the file was loaded.
@@ -47,7 +57,7 @@ pub struct Entry {
     pub state: RowState,
     generation: u32,
     /// The time of the debit, if the lookup found one.
-    paid_unix_ms: Option<u64>,
+    paid_unix_ms: Option<NonZeroU64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,26 +79,38 @@ impl Payroll {
         client: Client,
         payer: Account,
         batch_name: &str,
-        rows: Vec<Row>,
+        PayrollFile { mut rows, skipped_rows }: PayrollFile,
         now: SystemTime,
     ) -> Result<Self, ClientError> {
         let batch_client = client.create_payroll_client(payer.id, batch_name);
         let mut page = batch_client.get_batch().await?;
         let create_entry = |row: Row| Entry {
             account: row.payee.get_account(),
-            id: derive_transfer_id(batch_name, &row.key, 0),
+            id: derive_transfer_id(batch_name, &row.get_key(), 0),
             state: RowState::Pending,
             generation: 0,
             paid_unix_ms: None,
             row,
         };
-        let mut entries: Vec<Entry> = rows.into_par_iter().map(create_entry).collect();
+        // From the back, so that `rows` shrinks while `entries` grows.
+        let mut entries = Vec::with_capacity(rows.len());
+        while !rows.is_empty() {
+            let start = rows.len().saturating_sub((rows.len() / 2 + 1).max(LOOKUP_ROW_COUNT));
+            entries.par_extend(rows.par_drain(start..).rev().map(create_entry));
+            rows.shrink_to_fit();
+        }
+        entries.reverse();
         for entries in entries.chunks_mut(LOOKUP_ROW_COUNT) {
             resolve_external_ids(&client, entries).await?;
         }
         let local_time = now.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let (content, chunks) = compute_content(&entries);
         let mut payroll = Self {
-            content: compute_content(&entries),
+            content,
+            chunks,
+            has_stored_rows: false,
+            compared_revision: None,
+            unrecorded_until_unix_ms: page.unrecorded_until_unix_ms,
             batch: page.batches.pop(),
             first_recorded_unix_ms: page.first_recorded_unix_ms,
             has_restored_debits: page.has_restored_debits,
@@ -98,6 +120,7 @@ impl Payroll {
             batch_client,
             payer,
             entries,
+            skipped_rows,
         };
         payroll.load_states(|_| true).await?;
         Ok(payroll)
@@ -124,7 +147,7 @@ impl Payroll {
                     entry.apply_status(&status);
                     if entry.has_committed_rejection() {
                         let next_id =
-                            derive_transfer_id(batch_name, &entry.row.key, generation + 1);
+                            derive_transfer_id(batch_name, &entry.row.get_key(), generation + 1);
                         next_lookups.push((next_id, generation + 1, entry));
                     }
                 }
@@ -138,6 +161,10 @@ impl Payroll {
 
     pub fn get_entries(&self) -> &[Entry] {
         &self.entries
+    }
+
+    pub fn get_skipped_rows(&self) -> &[SkippedRow] {
+        &self.skipped_rows
     }
 
     /// Returns the rows that a run would send, each with its payee.
@@ -160,7 +187,7 @@ impl Payroll {
         let batch_name = self.batch_client.get_batch_name();
         for entry in self.entries.iter_mut().filter(|entry| entry.has_committed_rejection()) {
             entry.generation += 1;
-            entry.id = derive_transfer_id(batch_name, &entry.row.key, entry.generation);
+            entry.id = derive_transfer_id(batch_name, &entry.row.get_key(), entry.generation);
             entry.state = RowState::Pending;
         }
     }
@@ -169,15 +196,13 @@ impl Payroll {
     pub async fn find_problems(&self) -> Result<Vec<Problem>, ClientError> {
         let mut problems = Vec::from_iter(self.check_payer());
         for entries in self.entries.chunks(LOOKUP_ROW_COUNT) {
-            let is_unverified = |entry: &Entry| {
-                entry.state == RowState::Pending && entry.row.payee.get_external_id().is_none()
-            };
-            let unverified = entries.iter().filter(|entry| is_unverified(entry));
-            let accounts = unverified.filter_map(|entry| entry.account).collect();
-            let mut accounts = self.client.resolve_accounts(accounts).await?.into_iter();
+            let get_payee =
+                |entry: &Entry| entry.account.filter(|_| entry.state == RowState::Pending);
+            let payees = entries.iter().filter_map(get_payee).collect();
+            let mut statuses = self.client.resolve_accounts(payees).await?.into_iter();
             for entry in entries {
-                let is_missing = is_unverified(entry) && accounts.next().flatten().is_none();
-                let message = self.check_entry(entry, is_missing);
+                let message =
+                    self.check_entry(entry, get_payee(entry).and_then(|_| statuses.next()?));
                 problems.extend(message.map(|message| Problem::for_line(entry.row.line, message)));
             }
         }
@@ -185,23 +210,34 @@ impl Payroll {
     }
 
     fn check_payer(&self) -> Option<Problem> {
-        let Account { id, balance, frozen, .. } = self.payer;
+        let (Account { id, held, frozen, status, .. }, available) =
+            (&self.payer, self.payer.get_available());
         let currency = self.client.get_currency();
         let pending = self.entries.iter().filter(|entry| entry.state == RowState::Pending);
         let outstanding: u128 = pending.map(|entry| u128::from(entry.row.amount)).sum();
-        if frozen && outstanding > 0 {
+        if *status != AccountStatus::Open && outstanding > 0 {
+            return Some(Problem::for_file(format!(
+                "the payer, account {id}, is {}",
+                status.get_name()
+            )));
+        }
+        if *frozen && outstanding > 0 {
             return Some(Problem::for_file(format!("the payer, account {id}, is frozen")));
         }
-        (outstanding > balance.into()).then(|| {
+        (outstanding > available.into()).then(|| {
+            let reserved = match held {
+                0 => String::new(),
+                _ => format!(", besides {} that holds reserve", currency.format_amount(*held)),
+            };
             Problem::for_file(format!(
-                "insufficient funds: the pending rows total {}, but account {id} holds {}",
+                "insufficient funds: the pending rows total {}, but account {id} holds {}{reserved}",
                 currency.format_amount(outstanding),
-                currency.format_amount(balance)
+                currency.format_amount(available)
             ))
         })
     }
 
-    fn check_entry(&self, entry: &Entry, is_account_missing: bool) -> Option<String> {
+    fn check_entry(&self, entry: &Entry, payee_status: Option<AccountStatus>) -> Option<String> {
         let Row { reference, payee, .. } = &entry.row;
         let external_id = payee.get_external_id().unwrap_or_default();
         match (entry.state, entry.account) {
@@ -219,9 +255,13 @@ impl Payroll {
             (RowState::Pending, Some(account)) if account == self.payer.id => {
                 Some(format!("account {account} is the payer"))
             }
-            (RowState::Pending, Some(account)) => {
-                is_account_missing.then(|| format!("account {account} does not exist"))
-            }
+            (RowState::Pending, Some(account)) => match payee_status {
+                None => Some(format!("account {account} does not exist")),
+                Some(AccountStatus::Open) => None,
+                Some(status) => {
+                    Some(format!("{} is {}", entry.describe_payee(account), status.get_name()))
+                }
+            },
         }
     }
 }
@@ -236,7 +276,7 @@ impl Entry {
 
     /// Returns the payee, amount and time of the debit that the lookup found under the row's id.
     pub(crate) fn get_earlier_payment(&self) -> Option<(AccountId, Amount, u64)> {
-        let unix_ms = self.paid_unix_ms?;
+        let unix_ms = self.paid_unix_ms?.get();
         match self.state {
             RowState::Conflict { account, amount } => Some((account, amount, unix_ms)),
             _ => Some((self.account?, self.row.amount, unix_ms)),
@@ -259,7 +299,7 @@ impl Entry {
     fn apply_status(&mut self, TransferStatus { event, result }: &TransferStatus) {
         let (account, amount) = (event.record.to, event.record.amount);
         let is_paid = !matches!(result, TransferResult::Rejected { .. });
-        self.paid_unix_ms = is_paid.then_some(event.stamp.unix_ms);
+        self.paid_unix_ms = NonZeroU64::new(event.stamp.unix_ms.max(1)).filter(|_| is_paid);
         self.state = if is_paid && (Some(account), amount) != (self.account, self.row.amount) {
             RowState::Conflict { account, amount }
         } else {
@@ -269,21 +309,23 @@ impl Entry {
 }
 
 /// The digest ignores the references and the order of the rows, which a second export may change.
-fn compute_content(entries: &[Entry]) -> PayrollContent {
-    let get_payment = |entry: &Entry| [entry.account.unwrap_or(AccountId::MAX), entry.row.amount];
-    let mut payments: Vec<[u64; 2]> = entries.par_iter().map(get_payment).collect();
+fn compute_content(entries: &[Entry]) -> (PayrollContent, Vec<EncodedRows>) {
+    const UNRESOLVED: AccountId = AccountId::MAX;
+    let get_payment = |entry: &Entry| (entry.account.unwrap_or(UNRESOLVED), entry.row.amount);
+    let mut payments: Vec<Payment> = entries.par_iter().map(get_payment).collect();
     payments.par_sort_unstable();
     let mut context = Context::new(&SHA256);
     for payments in payments.chunks(4096) {
-        context.update(&Vec::from_iter(
-            payments.as_flattened().iter().flat_map(|word| word.to_le_bytes()),
-        ));
+        let words = payments.iter().flat_map(|&(payee, amount)| [payee, amount]);
+        context.update(Vec::from_iter(words.map(u64::to_le_bytes)).as_flattened());
     }
-    PayrollContent {
+    let content = PayrollContent {
         row_count: entries.len() as u64,
-        total: payments.iter().map(|&[_, amount]| u128::from(amount)).sum(),
+        total: payments.iter().map(|&(_, amount)| u128::from(amount)).sum(),
         digest: context.finish().as_ref().try_into().expect("a SHA-256 digest has 32 bytes"),
-    }
+    };
+    payments.truncate(payments.partition_point(|&(payee, _)| payee < UNRESOLVED));
+    (content, encode_chunks(&payments))
 }
 
 async fn resolve_external_ids(client: &Client, entries: &mut [Entry]) -> Result<(), ClientError> {

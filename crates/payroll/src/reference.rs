@@ -1,6 +1,7 @@
 //! A row's identity. Changing anything here makes existing batches payable again.
 
 use bursa_protocol::TransferId;
+use compact_str::CompactString;
 use ring::digest::{Context, SHA256};
 use unicode_normalization::UnicodeNormalization;
 
@@ -14,7 +15,7 @@ const ID_DOMAIN: &[u8] = b"bursa payroll id, format 1";
 ///
 /// Rewrites that keep the value, such as `007` to `7`, give the same key. The results of rewrites
 /// that lose it, such as `1-2` to `2-Jan`, are refused.
-pub fn create_row_key(reference: &str) -> Result<String, &'static str> {
+pub fn create_row_key(reference: &str) -> Result<CompactString, &'static str> {
     let text = reference.trim_start_matches('\'');
     check_identifier(text)?;
     if is_date(text) {
@@ -22,7 +23,9 @@ pub fn create_row_key(reference: &str) -> Result<String, &'static str> {
                     use a reference with a letter prefix");
     }
     if is_total_label(text) {
-        return Err("marks a total row; delete the row, and pass its amount as --expected-total");
+        return Err(
+            "marks a total row, which must have no account or external_id; clear that cell",
+        );
     }
     if is_formatted_number(text) {
         return Err(
@@ -30,18 +33,25 @@ pub fn create_row_key(reference: &str) -> Result<String, &'static str> {
                     saves the file; use plain digits, or a reference with a letter prefix",
         );
     }
-    if let Some(number) = normalize_number(text) {
-        // Trailing zeros count, because they may be what rounding left.
-        if number.bytes().filter(u8::is_ascii_digit).count() > NUMBER_DIGITS_MAX {
-            return Err("is a number of more than 15 digits, which a spreadsheet rounds, so a \
-                        rerun could pay the row twice; add a letter prefix, as in E1234");
-        }
-        return Ok(number);
+    // Trailing zeros count, because they may be what rounding left.
+    let count_digits = |number: String| number.bytes().filter(u8::is_ascii_digit).count();
+    if text.len() > NUMBER_DIGITS_MAX
+        && normalize_number(text).map_or(0, count_digits) > NUMBER_DIGITS_MAX
+    {
+        return Err("is a number of more than 15 digits, which a spreadsheet rounds, so a \
+                    rerun could pay the row twice; add a letter prefix, as in E1234");
     }
-    if text.is_ascii() {
-        return Ok(expand_exponent(text).unwrap_or_else(|| text.into()));
+    Ok(normalize_reference(text))
+}
+
+/// Returns the key of a reference that [`create_row_key`] has accepted.
+pub fn normalize_reference(reference: &str) -> CompactString {
+    let text = reference.trim_start_matches('\'');
+    match normalize_number(text).or_else(|| expand_exponent(text)) {
+        Some(number) => number.into(),
+        None if text.is_ascii() => text.into(),
+        None => text.nfc().collect(),
     }
-    Ok(text.nfc().collect())
 }
 
 /// Returns `None` if `text` is not a decimal number.

@@ -8,7 +8,8 @@ use std::sync::LazyLock;
 use bursa_client::Currency;
 use regex::Regex;
 
-use crate::amount::{AmountParser, CURRENCY_SYMBOLS, has_cents};
+use crate::amount::{AmountParser, has_cents};
+use crate::currency_label::CURRENCY_SYMBOLS;
 use crate::sheet::{Sheet, SheetRow, is_text_column};
 use crate::spreadsheet::compile_pattern;
 use crate::{DecimalSeparator, FileOptions, Problem};
@@ -99,7 +100,7 @@ impl SplitDetector {
             }
             joined.push_str(digits);
             let is_other_amount = |&separator: &DecimalSeparator| {
-                let mut parser = AmountParser::new(self.currency, Some(separator));
+                let parser = AmountParser::new(self.currency, Some(separator));
                 // `100,00` is 100 either way, but it still shifts the later columns.
                 parser.parse_cell(&joined).is_ok_and(|value| {
                     self.last_used_column > self.amount_column

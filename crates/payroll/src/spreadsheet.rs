@@ -1,12 +1,11 @@
 //! Recognizes what spreadsheets do to a cell, and writes text that they will not evaluate.
 
-use std::borrow::Cow;
 use std::sync::LazyLock;
 
+pub use bursa_client::{escape_cell, unescape_cell};
 use bursa_protocol::EXTERNAL_ID_BYTES_MAX;
+use compact_str::CompactString;
 use regex::Regex;
-
-const FORMULA_PREFIXES: [char; 6] = ['=', '+', '-', '@', '\t', '\r'];
 
 /// The digits of a number that a spreadsheet keeps.
 pub(crate) const NUMBER_DIGITS_MAX: usize = 15;
@@ -37,22 +36,24 @@ pub(crate) fn trim_cell(cell: &str) -> &str {
     })
 }
 
-/// Prefixes an apostrophe to text that a spreadsheet would evaluate as a formula.
-pub fn escape_cell(text: &str) -> Cow<'_, str> {
-    if needs_escape(text) { format!("'{text}").into() } else { text.into() }
-}
-
-/// Reverses [`escape_cell`], so that an exported file can be read again.
-pub fn unescape_cell(cell: &str) -> &str {
-    cell.strip_prefix('\'').filter(|text| needs_escape(text)).unwrap_or(cell)
-}
-
-fn needs_escape(text: &str) -> bool {
-    text.trim_start_matches(['\'', ' ']).starts_with(FORMULA_PREFIXES)
-}
-
 pub(crate) const SCIENTIFIC_NOTATION_CAUSE: &str = "is in scientific notation, so a spreadsheet \
     has probably dropped digits; format the column as text and enter the value again";
+
+pub(crate) const ENCODING_CAUSE: &str = "is not valid UTF-8, so the file has another encoding such as Windows-1252; save it as CSV UTF-8";
+
+pub(crate) const ERROR_VALUE_CAUSE: &str = "is a spreadsheet's error value";
+
+pub(crate) fn is_error_value(cell: &str) -> bool {
+    cell == "#N/A" || (cell.starts_with('#') && cell.ends_with(['!', '?']))
+}
+
+pub(crate) fn has_digit(text: &str) -> bool {
+    text.bytes().any(|byte| byte.is_ascii_digit())
+}
+
+pub(crate) fn has_nonzero_digit(text: &str) -> bool {
+    text.bytes().any(|byte| matches!(byte, b'1'..=b'9'))
+}
 
 pub(crate) fn is_scientific_notation(cell: &str) -> bool {
     static PATTERN: LazyLock<Regex> =
@@ -69,19 +70,19 @@ pub(crate) fn check_identifier(cell: &str) -> Result<(), &'static str> {
     if cell.is_empty() {
         Err("is empty")
     } else if cell.contains(char::REPLACEMENT_CHARACTER) {
-        Err("is not valid UTF-8; save the file as CSV UTF-8")
+        Err(ENCODING_CAUSE)
     } else if cell.contains(char::is_control) {
         Err("contains a line break or another control character")
     } else if is_scientific_notation(cell) {
         Err(SCIENTIFIC_NOTATION_CAUSE)
-    } else if cell == "#N/A" || (cell.starts_with('#') && cell.ends_with(['!', '?'])) {
-        Err("is a spreadsheet's error value")
+    } else if is_error_value(cell) {
+        Err(ERROR_VALUE_CAUSE)
     } else {
         Ok(())
     }
 }
 
-pub(crate) fn parse_external_id(cell: &str) -> Result<String, String> {
+pub(crate) fn parse_external_id(cell: &str) -> Result<CompactString, String> {
     let external_id = unescape_cell(cell);
     check_identifier(external_id)?;
     if external_id.len() > EXTERNAL_ID_BYTES_MAX {
@@ -118,6 +119,11 @@ pub(crate) fn is_total_label(text: &str) -> bool {
         || outer_words.into_iter().flatten().any(|word| is_among(&TOTAL_WORDS, word))
 }
 
+/// Whether `cell` introduces a value, as `Date:` and `Approved by` do.
+pub(crate) fn is_caption(cell: &str) -> bool {
+    cell.ends_with(':') || cell.split([' ', ':']).any(|word| word.eq_ignore_ascii_case("by"))
+}
+
 pub(crate) fn is_date(text: &str) -> bool {
     static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
         let day = "(0?[1-9]|[12][0-9]|3[01])";
@@ -136,6 +142,7 @@ pub(crate) fn is_date(text: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use bursa_client::FORMULA_PREFIXES;
     use proptest::prelude::*;
 
     use super::*;

@@ -1,23 +1,24 @@
-//! The guards for batches that version 0.1.0 paid. The ledger has no record of those, only their
-//! debits, so they are found by probing row ids and by reading the payer's statement.
+//! Batches without stored rows. Version 0.1.0 left only their debits and version 0.2.0 also a
+//! record, so they are found by probing row ids and by reading the payer's statement.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bursa_client::ClientError;
 use bursa_protocol::{
-    Event, PAYROLL_REPEAT_INTERVAL_MS, PayrollConflict, StatementCursor, is_payroll_id,
+    Event, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, RequestError, StatementCursor, is_payroll_id,
 };
 use foldhash::{HashMap, HashSet};
 use futures::TryStreamExt;
-use futures::future::{OptionFuture, join, try_join_all};
+use futures::future::join_all;
 use regex::Captures;
 
 use crate::guards::REPEATED_PAYEE_ADVICE;
 use crate::normalize::{normalize_appearance, normalize_batch_name};
 use crate::reference::derive_transfer_id;
+use crate::rows::Payment;
 use crate::spreadsheet::compile_pattern;
-use crate::{Overrides, Payroll, Problem};
+use crate::{Payroll, Problem};
 
 /// How many rows are probed under each spelling of the batch's name.
 const PROBED_ROW_COUNT: usize = 16;
@@ -25,21 +26,52 @@ const PROBED_ROW_COUNT: usize = 16;
 /// Each step of a search by time waits for a commit, so it reads this many positions at once.
 const SEEK_PROBE_COUNT: u64 = 16;
 
+/// A debit names no batch, so a longer pause between two debits is taken for the end of one.
+const BATCH_GAP_MS: u64 = 200;
+
+/// A batch's name, if it has a record, and its ascending payments.
+type UnrecordedBatch = (Option<String>, Vec<Payment>);
+
 const NAME_SEPARATORS: [char; 5] = ['-', '_', ' ', '/', '.'];
 
 impl Payroll {
-    /// Looks for the file's rows under a similar name, or under any name within the last day.
-    pub(crate) async fn check_unrecorded_batches(
+    /// Returns the batches that may have paid the last day's debits without stored rows: each record
+    /// with the debits of its period, then all debits together, then split at their pauses.
+    pub(crate) async fn read_unrecorded_batches(
         &self,
-        overrides: Overrides,
-    ) -> Result<Vec<Problem>, ClientError> {
-        if self.batch.is_some() || self.get_earlier_payments().count > 0 {
+    ) -> Result<Vec<UnrecordedBatch>, ClientError> {
+        // This run resumes such a batch, which `find_unrecorded_payees` guards.
+        if self.batch.is_none() && self.get_earlier_payments().count > 0 {
             return Ok(Vec::new());
         }
-        let name = (!overrides.allows_similar_name).then(|| self.probe_similar_names());
-        let content = (!overrides.allows_same_content).then(|| self.find_same_content());
-        let (name, content) = join(OptionFuture::from(name), OptionFuture::from(content)).await;
-        [name, content].into_iter().flatten().filter_map(Result::transpose).collect()
+        let start_unix_ms = self.unix_ms.saturating_sub(PAYROLL_REPEAT_INTERVAL_MS);
+        let debits = self.read_unrecorded_debits(start_unix_ms..u64::MAX).await?;
+        if debits.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut batches = Vec::new();
+        let mut add_batch = |name: Option<&String>, debits: &[Event]| {
+            let mut payments =
+                Vec::from_iter(debits.iter().map(|it| (it.record.to, it.record.amount)));
+            payments.sort_unstable();
+            batches.push((name.cloned(), payments));
+        };
+        let records = self.client.list_payroll_batches(self.payer.id).await?;
+        for PayrollBatch { name, paid, .. } in &records {
+            let period = paid.first_unix_ms..=paid.last_unix_ms;
+            if name != self.batch_client.get_batch_name() && *period.end() >= start_unix_ms {
+                let own = debits.iter().filter(|event| period.contains(&event.stamp.unix_ms));
+                add_batch(Some(name), &Vec::from_iter(own.copied()));
+            }
+        }
+        add_batch(None, &debits);
+        debits
+            .chunk_by(|left, right| {
+                left.stamp.unix_ms.abs_diff(right.stamp.unix_ms) <= BATCH_GAP_MS
+            })
+            .filter(|part| part.len() < debits.len())
+            .for_each(|part| add_batch(None, part));
+        Ok(batches)
     }
 
     /// Finds the pending rows that an unrecorded run of this batch seems to have paid under
@@ -52,7 +84,8 @@ impl Payroll {
         let times = || payments.iter().map(|&(.., unix_ms)| unix_ms);
         let Some((first, last)) = times().min().zip(times().max()) else { return Ok(Vec::new()) };
         let period = first.saturating_sub(PAYROLL_REPEAT_INTERVAL_MS)
-            ..last.saturating_add(PAYROLL_REPEAT_INTERVAL_MS);
+            ..(last.saturating_add(PAYROLL_REPEAT_INTERVAL_MS))
+                .min(self.first_recorded_unix_ms.unwrap_or(u64::MAX));
         // Each debit counts for its payee, and for its payee and amount.
         let create_keys = |account, amount| [(account, None), (account, Some(amount))];
         let mut counts = HashMap::<_, usize>::default();
@@ -85,47 +118,33 @@ impl Payroll {
         Ok(problems.collect())
     }
 
-    async fn probe_similar_names(&self) -> Result<Option<Problem>, ClientError> {
+    /// Looks for the rows of a new batch under other spellings of its name.
+    pub(crate) async fn probe_similar_names(&self) -> Result<Option<Problem>, ClientError> {
+        if self.unrecorded_until_unix_ms.is_none()
+            || self.batch.is_some()
+            || self.get_earlier_payments().count > 0
+        {
+            return Ok(None);
+        }
         let names = list_spellings(self.batch_client.get_batch_name());
         let rows =
             self.entries.iter().step_by(self.entries.len().div_ceil(PROBED_ROW_COUNT).max(1));
         let (names, ids): (Vec<_>, Vec<_>) = (names.iter())
             .flat_map(|name| {
-                rows.clone().map(move |entry| (name, derive_transfer_id(name, &entry.row.key, 0)))
+                rows.clone()
+                    .map(move |entry| (name, derive_transfer_id(name, &entry.row.get_key(), 0)))
             })
             .unzip();
         let statuses = self.client.get_transfers(self.payer.id, ids).await?;
         Ok(names.into_iter().zip(statuses).find_map(|(name, status)| {
-            let unix_ms = status?.event.stamp.unix_ms;
-            Some(self.describe_conflict(
-                PayrollConflict::SimilarName,
-                &format!("batch {name:?}"),
-                unix_ms,
-            ))
+            Some(self.describe_similar_name(name, status?.event.stamp.unix_ms))
         }))
     }
 
-    async fn find_same_content(&self) -> Result<Option<Problem>, ClientError> {
-        let period = self.unix_ms.saturating_sub(PAYROLL_REPEAT_INTERVAL_MS)..u64::MAX;
-        let debits = self.read_unrecorded_debits(period).await?;
-        let paid =
-            HashSet::from_iter(debits.iter().map(|event| (event.record.to, event.record.amount)));
-        let is_paid = self
-            .get_pending_entries()
-            .all(|(account, entry)| paid.contains(&(account, entry.row.amount)));
-        Ok(debits.last().filter(|_| is_paid).map(|event| {
-            self.describe_conflict(
-                PayrollConflict::SameContent,
-                "an unrecorded batch",
-                event.stamp.unix_ms,
-            )
-        }))
-    }
-
-    /// Returns the payroll debits in `period` that precede the payer's first recorded batch, and
-    /// are not rows of this file.
+    /// Returns the payroll debits in `period` that may lack stored rows, and are not this file's.
     async fn read_unrecorded_debits(&self, period: Range<u64>) -> Result<Vec<Event>, ClientError> {
-        let period = period.start..period.end.min(self.first_recorded_unix_ms.unwrap_or(u64::MAX));
+        let end_unix_ms = self.unrecorded_until_unix_ms.map_or(0, |last| last.saturating_add(1));
+        let period = period.start..period.end.min(end_unix_ms);
         let mut debits = Vec::new();
         if period.is_empty() {
             return Ok(debits);
@@ -150,26 +169,31 @@ impl Payroll {
         Ok(debits)
     }
 
-    /// Returns a cursor after the payer's events that precede `unix_ms`. Its balance is not set.
+    /// Returns a cursor after the shard's events that precede `unix_ms`. Its balance is not set.
+    /// The archive is needed only if it holds the first event from then on, or the one before.
     async fn seek_statement(&self, unix_ms: u64) -> Result<StatementCursor, ClientError> {
-        let create_cursor = |event_index| StatementCursor { event_index, balance: 0 };
         let status = self.client.get_shard_status(self.client.get_shard(self.payer.id)).await?;
-        let (mut start, mut end) = (0, status.event_count);
+        let (mut start, mut end, mut start_error) = (0, status.event_count, None);
         while start < end {
             let probes = (start..end).step_by((end - start).div_ceil(SEEK_PROBE_COUNT) as usize);
-            let read_probe =
-                |probe| self.client.get_statement(self.payer.id, Some(create_cursor(probe)), 1);
-            for (probe, page) in probes.clone().zip(try_join_all(probes.map(read_probe)).await?) {
-                match page.and_then(|mut page| page.events.pop()) {
-                    Some(event) if event.stamp.unix_ms < unix_ms => start = event.index + 1,
-                    _ => {
+            let read_probe = |probe| self.client.get_event_stamp(self.payer.id, probe);
+            for (probe, stamp) in probes.clone().zip(join_all(probes.map(read_probe)).await) {
+                match stamp {
+                    Err(error @ ClientError::Request(RequestError::HistoryUnavailable(_))) => {
+                        (start, start_error) = (probe + 1, Some(error));
+                    }
+                    Err(error) => return Err(error),
+                    Ok(Some(stamp)) if stamp.unix_ms < unix_ms => {
+                        (start, start_error) = (probe + 1, None)
+                    }
+                    Ok(_) => {
                         end = probe;
                         break;
                     }
                 }
             }
         }
-        Ok(create_cursor(start))
+        start_error.map_or(Ok(StatementCursor { event_index: start, balance: 0 }), Err)
     }
 }
 

@@ -1,65 +1,152 @@
 //! Plans the moves that only change a shard's preferred leader.
 //!
-//! Hot shards move to even out load, and cold shards to even out leader counts. The gap between
-//! the two classes keeps one rule from undoing the other.
+//! They even out the nodes' total load, followers included. So a node that follows several hot
+//! shards gives up its leaderships, which copies no data. See journal/placement.md.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_protocol::{NodeId, ShardId};
 
 use crate::Observation;
 use crate::layout::Layout;
 
-/// In records per second. A shard is cold up to the larger of this and 1.5 times the median
-/// load, and hot from 1.5 times that limit.
-const COLD_LOAD_LIMIT_MIN: u64 = 2_000;
+/// What leading adds to the cost of a record, in units of what it costs any replica. It adds about
+/// 3 in CPU time, and all of the bytes sent.
+const LEADER_COST_FACTOR: u64 = 6;
 
-/// A hot leader moves only if that lowers the load of the busier of the two nodes this much.
-const GAIN_PERCENT_MIN: u64 = 20;
+/// An idle leader counts as this many records per second, which evens out the leader counts.
+const IDLE_LEADER_LOAD: u64 = 2_000;
 
-/// Totals over the shards that a node should lead.
-#[derive(Clone, Copy, Default)]
-struct LeaderTotals {
-    load: u64,
-    shard_count: u64,
+/// A shard is hot above this multiple of the median load.
+const HOT_LOAD_FACTOR: u64 = 2;
+
+/// A move leaves its target this much less loaded than its source was. Cold leaders need one move
+/// with the larger margin and then make all with the smaller one, so that noise moves nothing.
+const START_MARGIN_PERCENT: u64 = 15;
+const STOP_MARGIN_PERCENT: u64 = 4;
+
+struct Balancer<'a, 'b> {
+    layout: &'a mut Layout<'b>,
+    observation: &'a Observation,
+    /// Indexed by node.
+    node_loads: Vec<u64>,
+    slowdown_percents: BTreeMap<NodeId, u64>,
 }
 
 pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
-    let get_load = |shard: ShardId| observation.load[shard as usize];
-    let mut totals = vec![LeaderTotals::default(); layout.get_node_count()];
-    for shard in layout.get_shards() {
-        let leader = &mut totals[layout.get_members(shard)[0] as usize];
-        leader.load += get_load(shard);
-        leader.shard_count += 1;
-    }
     let mut shards: Vec<_> = layout.get_shards().collect();
-    shards.sort_by_key(|&shard| get_load(shard));
-    let cold_limit = COLD_LOAD_LIMIT_MIN.max(get_load(shards[shards.len() / 2]) * 3 / 2);
+    let get_load = |shard: ShardId| observation.load[shard as usize];
+    shards.sort_by_key(|&shard| Reverse(get_load(shard)));
+    let hot_load = HOT_LOAD_FACTOR * get_load(shards[shards.len() / 2]).max(IDLE_LEADER_LOAD);
+    let (hot_shards, cold_shards) =
+        shards.split_at(shards.partition_point(|&shard| get_load(shard) > hot_load));
+    let movable_shards = find_movable_shards(layout, observation);
+    let is_movable = |shard: &ShardId| movable_shards.contains(shard);
 
-    let is_movable = |shard: &ShardId| {
-        observation.is_converged[*shard as usize] && !observation.surging_shards.contains(shard)
-    };
-    for shard in shards.into_iter().rev().filter(is_movable) {
-        let (load, members) = (get_load(shard), layout.get_members(shard));
-        let get_totals = |node: NodeId| totals[node as usize];
-        let source = get_totals(members[0]);
-        let candidates = (1..members.len()).filter(|&index| layout.is_eligible(members[index]));
-        let candidates = candidates.map(|index| (index, get_totals(members[index])));
-        let choice = if load >= cold_limit * 3 / 2 {
-            candidates.min_by_key(|(_, target)| target.load).filter(|(_, target)| {
-                let peak_load = (source.load - load).max(target.load + load);
-                peak_load * 100 <= source.load * (100 - GAIN_PERCENT_MIN)
-            })
-        } else {
-            candidates.min_by_key(|(_, target)| target.shard_count).filter(|(_, target)| {
-                let tolerance = 1 + source.shard_count / 8;
-                load <= cold_limit && source.shard_count > target.shard_count + tolerance
-            })
-        };
-        if let Some((index, target)) = choice {
-            totals[members[0] as usize] =
-                LeaderTotals { load: source.load - load, shard_count: source.shard_count - 1 };
-            totals[members[index] as usize] =
-                LeaderTotals { load: target.load + load, shard_count: target.shard_count + 1 };
-            layout.placement[shard as usize].swap(0, index);
+    // A handover delays its shard, so a hot leader moves only if the cold ones cannot make up for it.
+    let mut balancer = Balancer::new(layout, observation);
+    balancer.add_leader_loads(hot_shards);
+    let cold_load: u64 = cold_shards.iter().map(|&it| balancer.get_leader_load(it)).sum();
+    let mean_load = (balancer.node_loads.iter().sum::<u64>() + cold_load)
+        / balancer.node_loads.iter().filter(|&&load| load > 0).count().max(1) as u64;
+    for shard in hot_shards.iter().copied().filter(is_movable) {
+        let leader = balancer.layout.get_members(shard)[0];
+        if balancer.node_loads[leader as usize] > mean_load {
+            balancer.move_leader(shard, START_MARGIN_PERCENT);
         }
     }
+
+    // An idle cluster gains nothing by adapting to a node that may be back soon.
+    let is_idle = get_load(shards[0]) <= IDLE_LEADER_LOAD;
+    let has_outage = !observation.silent_nodes.is_subset(&observation.dead_nodes);
+    if observation.are_cold_leaders_pinned || is_idle && has_outage {
+        return;
+    }
+    // Only cold leaders leave a slow node, since an overloaded hot one would slow its next node too.
+    if !is_idle {
+        balancer.slowdown_percents.clone_from(&observation.slowdown_percents);
+    }
+    balancer.add_leader_loads(cold_shards);
+    let mut shards: Vec<_> = cold_shards.iter().copied().filter(is_movable).collect();
+    let mut margin_percent = START_MARGIN_PERCENT;
+    while let Some(index) = shards.iter().position(|&it| balancer.move_leader(it, margin_percent)) {
+        shards.remove(index);
+        margin_percent = STOP_MARGIN_PERCENT;
+    }
+}
+
+fn find_movable_shards(layout: &Layout, observation: &Observation) -> BTreeSet<ShardId> {
+    // The first node to report a burst looks like the only busy one.
+    let surging_nodes: BTreeSet<_> = (observation.surging_shards.iter())
+        .filter(|&&shard| observation.load[shard as usize] > IDLE_LEADER_LOAD)
+        .flat_map(|&shard| layout.get_members(shard))
+        .collect();
+    let is_steady =
+        |node| !surging_nodes.contains(node) && !observation.silent_nodes.contains(node);
+    let is_movable = |&shard: &ShardId| {
+        observation.is_converged[shard as usize] && layout.get_members(shard).iter().all(is_steady)
+    };
+    layout.get_shards().filter(is_movable).collect()
+}
+
+impl<'a, 'b> Balancer<'a, 'b> {
+    /// Starts from the load that each node would have if it led nothing.
+    fn new(layout: &'a mut Layout<'b>, observation: &'a Observation) -> Self {
+        let mut node_loads = vec![0; layout.get_node_count()];
+        for (shard, load) in layout.get_shards().zip(&observation.load) {
+            for node in get_live_members(layout, shard, observation) {
+                node_loads[node as usize] += load;
+            }
+        }
+        Self { layout, observation, node_loads, slowdown_percents: BTreeMap::new() }
+    }
+
+    fn add_leader_loads(&mut self, shards: &[ShardId]) {
+        for &shard in shards {
+            // Elections follow the placement's order.
+            if let Some(node) = get_live_members(self.layout, shard, self.observation).next() {
+                self.node_loads[node as usize] += self.get_leader_load(shard);
+            }
+        }
+    }
+
+    fn get_leader_load(&self, shard: ShardId) -> u64 {
+        LEADER_COST_FACTOR * self.observation.load[shard as usize].max(IDLE_LEADER_LOAD)
+    }
+
+    /// Returns how busy `node` would be with `added_load`.
+    fn estimate_usage(&self, node: NodeId, added_load: u64) -> u64 {
+        let slowdown_percent = self.slowdown_percents.get(&node).unwrap_or(&0);
+        (self.node_loads[node as usize] + added_load) * (100 + slowdown_percent)
+    }
+
+    /// Returns whether the leader moved.
+    fn move_leader(&mut self, shard: ShardId, margin_percent: u64) -> bool {
+        let (members, load) = (self.layout.get_members(shard), self.get_leader_load(shard));
+        let usage_limit = self.estimate_usage(members[0], 0) / 100 * (100 - margin_percent);
+        let successor = (1..members.len())
+            .filter(|&rank| self.layout.is_eligible(members[rank]))
+            .map(|rank| (self.estimate_usage(members[rank], load), rank))
+            .min();
+        let Some((_, rank)) = successor.filter(|&(usage, _)| usage < usage_limit) else {
+            return false;
+        };
+        let members = &mut self.layout.placement[shard as usize];
+        self.node_loads[members[0] as usize] -= load;
+        self.node_loads[members[rank] as usize] += load;
+        // The busy node becomes the last choice in an election too.
+        members.swap(1, rank);
+        members.rotate_left(1);
+        true
+    }
+}
+
+fn get_live_members(
+    layout: &Layout,
+    shard: ShardId,
+    observation: &Observation,
+) -> impl Iterator<Item = NodeId> {
+    let members = layout.get_members(shard).iter().copied();
+    members.filter(|node| !observation.silent_nodes.contains(node))
 }

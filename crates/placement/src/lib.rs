@@ -4,7 +4,7 @@ mod layout;
 mod leaders;
 mod replicas;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_protocol::{ClusterMap, NodeId, NodeInfo, REPLICA_COUNT, ShardId};
 
@@ -16,7 +16,14 @@ pub type Placement = Vec<Vec<NodeId>>;
 /// What the planner knows about the running cluster.
 #[derive(Clone, Debug, Default)]
 pub struct Observation {
+    /// Nodes that have been silent for long enough to lose their replicas.
     pub dead_nodes: BTreeSet<NodeId>,
+    /// Nodes that have missed their last reports, so that others lead their shards.
+    pub silent_nodes: BTreeSet<NodeId>,
+    /// How much more a record is taken to cost on a node, since its commits have been slow.
+    pub slowdown_percents: BTreeMap<NodeId, u64>,
+    /// Further handovers would cost more than an even load gains, so only hot leaders may move.
+    pub are_cold_leaders_pinned: bool,
     /// Per shard: its voters equal its placement and are caught up.
     pub is_converged: Vec<bool>,
     /// Per shard: smoothed records per second.

@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_placement::*;
 use bursa_protocol::*;
@@ -26,6 +26,7 @@ fn create_map(shard_count: u32, node_count: usize, zone_count: usize) -> Cluster
         nodes,
         tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
         archive: None,
+        last_backup_unix_ms: None,
     }
 }
 
@@ -33,6 +34,9 @@ fn create_observation(map: &ClusterMap) -> Observation {
     let shard_count = map.placement.len();
     Observation {
         dead_nodes: BTreeSet::new(),
+        silent_nodes: BTreeSet::new(),
+        slowdown_percents: BTreeMap::new(),
+        are_cold_leaders_pinned: false,
         is_converged: vec![true; shard_count],
         load: vec![0; shard_count],
         surging_shards: BTreeSet::new(),
@@ -221,4 +225,84 @@ fn a_leader_does_not_move_on_the_first_report_of_a_burst() {
     assert!(plan_placement(&map, &observation).is_some());
     observation.surging_shards = reported;
     assert_eq!(plan_placement(&map, &observation), None);
+}
+
+/// Returns the highest load of a node, where a leader costs seven times as much as a follower.
+fn get_peak_load(map: &ClusterMap, observation: &Observation) -> u64 {
+    let mut loads = vec![0; map.nodes.len()];
+    for (nodes, load) in map.placement.iter().zip(&observation.load) {
+        let live_nodes = nodes.iter().filter(|node| !observation.silent_nodes.contains(node));
+        for (&node, factor) in live_nodes.zip([7, 1, 1]) {
+            loads[node as usize] += factor * load;
+        }
+    }
+    loads.into_iter().max().unwrap()
+}
+
+/// Two nodes hold replicas of the same four hot shards.
+fn create_skewed_observation(map: &ClusterMap) -> Observation {
+    let mut observation = create_observation(map);
+    observation.load.fill(100_000);
+    let is_shared = |&shard: &usize| [0, 1].iter().all(|node| map.placement[shard].contains(node));
+    (0..64).filter(is_shared).take(4).for_each(|shard| observation.load[shard] = 1_300_000);
+    observation
+}
+
+#[test]
+fn the_followers_of_hot_shards_give_up_their_leaderships() {
+    let mut map = create_map(64, 6, 0);
+    let observation = create_skewed_observation(&map);
+    let peak_load = get_peak_load(&map, &observation);
+    assert_eq!(converge_placement(&mut map, &observation), 0);
+    assert!(get_peak_load(&map, &observation) < peak_load * 85 / 100);
+
+    let idle = create_observation(&map);
+    assert_eq!(converge_placement(&mut map, &idle), 0);
+    assert!(get_imbalance(&map, 1) <= 3);
+}
+
+#[test]
+fn the_nodes_that_replace_a_silent_leader_give_up_other_leaderships() {
+    let mut map = create_map(64, 6, 0);
+    let mut observation = create_skewed_observation(&map);
+    converge_placement(&mut map, &observation);
+    let hot_shard = observation.load.iter().position(|&load| load > 100_000).unwrap();
+    let node = map.placement[hot_shard][0];
+    observation.silent_nodes.insert(node);
+    map.get_assigned_shards(node).for_each(|it| observation.is_converged[it as usize] = false);
+    let idle = Observation { load: vec![0; 64], ..observation.clone() };
+    assert_eq!(plan_placement(&map, &idle), None);
+    let peak_load = get_peak_load(&map, &observation);
+    assert_eq!(converge_placement(&mut map, &observation), 0);
+    assert!(get_peak_load(&map, &observation) < peak_load);
+}
+
+#[test]
+fn a_slow_node_gives_up_leaderships_only_under_load() {
+    let mut map = create_map(64, 6, 0);
+    let mut observation = create_observation(&map);
+    observation.slowdown_percents.insert(0, 60);
+    assert_eq!(plan_placement(&map, &observation), None);
+    observation.load.fill(100_000);
+    let pinned = Observation { are_cold_leaders_pinned: true, ..observation.clone() };
+    assert_eq!(plan_placement(&map, &pinned), None);
+    assert_eq!(converge_placement(&mut map, &observation), 0);
+    assert!(map.placement.iter().filter(|nodes| nodes[0] == 0).count() <= 6);
+
+    let map = create_map(64, 64, 0);
+    assert_eq!(plan_placement(&map, &observation), None);
+}
+
+#[test]
+fn any_two_hot_shards_leave_the_nodes_about_equally_loaded() {
+    let initial_map = create_map(64, 6, 0);
+    for (first, second) in (0..64).flat_map(|second| (0..second).map(move |first| (first, second)))
+    {
+        let (mut map, mut observation) = (initial_map.clone(), create_observation(&initial_map));
+        observation.load.fill(100_000);
+        (observation.load[first], observation.load[second]) = (1_300_000, 1_300_000);
+        converge_placement(&mut map, &observation);
+        let mean_load = observation.load.iter().sum::<u64>() * (7 + 1 + 1) / 6;
+        assert!(get_peak_load(&map, &observation) < mean_load * 115 / 100, "{first}, {second}");
+    }
 }

@@ -44,6 +44,8 @@ pub enum RequestError {
     /// 401 or 403.
     Denied,
     InvalidCursor,
+    /// A cancel named an account that has received a transfer with that id.
+    NotPayer,
     /// A status or body that the API does not document for the request.
     Malformed(String),
 }
@@ -116,7 +118,8 @@ impl HttpClient {
         timeout: Duration,
     ) -> Result<T, RequestError> {
         let url = self.build_url(node_index, path);
-        let authorization = format!("Bearer {}", token.unwrap_or(&self.get_config().token));
+        let admin_token = self.get_config().token.clone();
+        let authorization = format!("Bearer {}", token.unwrap_or(&admin_token));
         let request = Request::builder()
             .method(method)
             .uri(&url)
@@ -136,8 +139,11 @@ impl HttpClient {
                 })
             }
             400 if is_cursor_problem() => Err(RequestError::InvalidCursor),
+            // A restore has replaced the cluster and its tokens since the request was built.
+            401 if admin_token != self.get_config().token => Err(RequestError::Unavailable),
             401 | 403 => Err(RequestError::Denied),
             404 => Err(RequestError::NotFound),
+            409 if url.ends_with("/cancel") => Err(RequestError::NotPayer),
             503 => Err(RequestError::Unavailable),
             status => Err(RequestError::Malformed(format!("{url}: status {status}: {text:.300}"))),
         }

@@ -10,6 +10,7 @@ mod local;
 pub mod record;
 mod run;
 mod session;
+mod settle_wallet;
 mod workload;
 
 pub use check::{Promise, Report, Violations, check_record};

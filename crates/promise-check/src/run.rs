@@ -1,6 +1,7 @@
 //! The phases of a run: create accounts, apply load during the faults, settle, read everything.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::fmt::Debug;
 use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -8,13 +9,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use uuid::Uuid;
 
+use crate::check::MissingCases;
 use crate::cli::Cli;
 use crate::http::HttpClient;
 use crate::record::{
     AccountId, Audit, Call, CaseGroup, Event, EventKind, ISSUER, Outcome, RECORD_FORMAT, Record,
     Rewind, ShardIndex, ShardStatus, Transfer, compute_shard,
 };
-use crate::session::{ClusterSettings, EventCursor, Session};
+use crate::session::{ClusterSettings, EventCursor, RECOVERY_TIMEOUT, Session};
+use crate::settle_wallet::settle_wallet;
 use crate::workload::{
     ACCOUNTS_PER_SHARD, FROZEN_INDEX, HIGH_MAX_FEE, HOT_INDEX, LARGE_BALANCE, LOW_BALANCE_INDEX,
     Payroll, Role, ShardAccounts, Workload, generate_id,
@@ -22,7 +25,9 @@ use crate::workload::{
 
 /// How many transfers with a final outcome are sent once more after the faults.
 const MAX_FINAL_RESENDS: usize = 20_000;
-const RESEND_BATCH_SIZE: usize = 500;
+pub(crate) const RESEND_BATCH_SIZE: usize = 500;
+const FINAL_FEED_LIMIT: usize = 16_384;
+const CASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_LOGGED_OUTAGE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -38,14 +43,34 @@ pub struct LoadOptions {
 /// Which clients run, beyond those of every run.
 pub(crate) struct Load<'a> {
     pub options: &'a LoadOptions,
-    /// Runs payroll, if present.
+    /// Runs payroll and exports, if present.
     pub cli: Option<Cli>,
     /// Transfers to settle on one shard before the load, and to resend during it.
     pub history_transfers: usize,
-    /// Leaves out tokens and payroll batches, which a rewind may lose.
+    /// Leaves out tokens, payroll batches, closures and exports, which a rewind may lose.
     pub expects_rewind: bool,
+    /// Adds holds, refunds, splits and reads of past times.
+    pub has_wallet: bool,
     pub has_partitions: bool,
+    /// The faults come with large batches, whose cases replace those of the other clients.
+    pub has_bursts: bool,
 }
+
+impl Load<'_> {
+    fn list_case_groups(&self) -> BTreeSet<CaseGroup> {
+        use CaseGroup::*;
+        match self.cli {
+            _ if self.has_bursts => [Bursts].into(),
+            _ if self.expects_rewind && self.has_wallet => [Rewind, Wallet].into(),
+            _ if self.expects_rewind => [Rewind].into(),
+            Some(_) => [Transfers, Tokens, Wallet, Closures, Payroll, Exports].into(),
+            None => [Transfers, Tokens, Wallet, Closures].into(),
+        }
+    }
+}
+
+/// Stops the clients, and moves their calls into the session. Only the first call has an effect.
+pub(crate) type StopLoad<'a, 'h> = &'a mut dyn FnMut(&mut Session<'h>);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ExistingOptions {
@@ -55,7 +80,7 @@ pub struct ExistingOptions {
     /// How long the load runs. The cluster must recover within two minutes after that.
     #[arg(long, default_value_t = 60)]
     pub duration_seconds: u64,
-    /// The `bursa` executable. With it, the load includes payroll runs.
+    /// The `bursa` executable. With it, the load includes payroll runs and exports.
     #[arg(long)]
     pub bursa: Option<PathBuf>,
     /// Transfers to settle on shard 0 before the load, and to resend during it.
@@ -80,23 +105,26 @@ pub fn record_existing_cluster(options: &ExistingOptions) -> Result<Record> {
         cli: options.bursa.clone().map(|executable| Cli { executable, config_file }),
         history_transfers: options.history_transfers,
         expects_rewind: !options.rewound_shards.is_empty(),
+        has_wallet: true,
         has_partitions: options.partitions,
+        has_bursts: false,
     };
-    record_run(&http, &load, |session, _| {
+    record_run(&http, &load, |session, _, _| {
         let start = session.get_time();
         thread::sleep(Duration::from_secs(options.duration_seconds));
         // The time of the faults is unknown, so those shards may lose anything from the load.
         let intact_until = options.rewound_shards.iter().map(|&shard| (shard, start)).collect();
         let end = session.get_time();
-        Ok(load.expects_rewind.then_some(Rewind { intact_until, lost_at: end, recovered_at: end }))
+        let rewind = Rewind { intact_until, lost_at: end, commanded_at: end, recovered_at: end };
+        Ok(load.expects_rewind.then_some(rewind))
     })
 }
 
 /// Applies load for as long as `inject_faults` runs.
-pub(crate) fn record_run(
-    http: &HttpClient,
+pub(crate) fn record_run<'h>(
+    http: &'h HttpClient,
     load: &Load,
-    inject_faults: impl FnOnce(&mut Session, &Workload) -> Result<Option<Rewind>>,
+    inject_faults: impl FnOnce(&mut Session<'h>, &Workload, StopLoad<'_, 'h>) -> Result<Option<Rewind>>,
 ) -> Result<Record> {
     let mut session = Session::new(http);
     let settings = session.retry_until("the cluster's settings", Session::read_settings)?;
@@ -106,13 +134,18 @@ pub(crate) fn record_run(
     let initial_audit = wait_until_credited(&mut session.fork())?;
     let mut workload =
         Workload::new(create_accounts(&mut session, &settings)?, settings.receipt_quota);
-    workload.payroll = payroll;
+    (workload.payroll, workload.cli) = (payroll, load.cli.clone());
     fund_accounts(&mut session, &workload, |index| index != LOW_BALANCE_INDEX)?;
     workload.history = fill_history(&mut session, &workload, load.history_transfers)?;
 
+    let case_groups = load.list_case_groups();
+    if !load.has_bursts {
+        workload.missing_cases = MissingCases::new(&case_groups).into();
+    }
+
     session.log_message("the load starts");
     let rewind = thread::scope(|scope| {
-        let clients: Vec<_> = (list_clients(http.node_count(), load)
+        let mut clients: Vec<_> = (list_clients(http.node_count(), load)
             .zip(load.options.seed << 32..))
         .map(|((role, node_index), seed)| {
             let (mut client_session, workload) = (session.fork(), &workload);
@@ -120,25 +153,32 @@ pub(crate) fn record_run(
             scope.spawn(move || workload.run_client(client_session, role, seed))
         })
         .collect();
-        let result = inject_faults(&mut session, &workload);
-        workload.stop();
-        for client in clients {
-            session.merge(client.join().expect("no client panics"));
+        let mut stop_load = |session: &mut Session<'h>| {
+            workload.stop();
+            for client in clients.drain(..) {
+                session.merge(client.join().expect("no client panics"));
+            }
+        };
+        let result = inject_faults(&mut session, &workload, &mut stop_load);
+        if result.is_ok() {
+            wait_for_cases(&session, &workload);
         }
+        stop_load(&mut session);
         result
     })?;
 
     log_outages(&session, workload.accounts.len());
     session.log_message("the load has ended; settling every transfer");
     settle_transfers(&mut session, &workload)?;
+    settle_wallet(&mut session)?;
     let final_audit = wait_until_credited(&mut session)?;
+    if load.has_wallet {
+        let cursor = workload.feed_cursor.get_mut().expect("no client panics");
+        let goal = "the end of the feed";
+        session.retry_until(goal, |s| s.read_feed(cursor, FINAL_FEED_LIMIT, 0).then_some(()))?;
+    }
     let events = read_final_state(&mut session, &workload)?;
     let accounts = list_created_accounts(&session);
-    let mut case_groups = BTreeSet::from([CaseGroup::Rewind]);
-    if !load.expects_rewind {
-        case_groups = [CaseGroup::Transfers, CaseGroup::Tokens].into();
-        case_groups.extend(workload.payroll.map(|_| CaseGroup::Payroll));
-    }
     session.log_message(&format!("recorded {} operations", session.operations.len()));
     let Session { operations, malformed_replies, .. } = session;
     Ok(Record {
@@ -154,6 +194,18 @@ pub(crate) fn record_run(
         rewind,
         has_partitions: load.has_partitions,
     })
+}
+
+/// Extends the load on a slow machine. A case that is still missing then fails the check.
+fn wait_for_cases(session: &Session, workload: &Workload) {
+    let list_missing = || workload.missing_cases.lock().expect("no client panics").list_names();
+    let (missing, deadline) = (list_missing(), Instant::now() + RECOVERY_TIMEOUT);
+    if !missing.is_empty() {
+        session.log_message(&format!("the load continues until it has produced {missing:?}"));
+    }
+    while !list_missing().is_empty() && Instant::now() < deadline {
+        thread::sleep(CASE_POLL_INTERVAL);
+    }
 }
 
 /// Settles at least `transfer_count` new transfers on `HISTORY_SHARD`, and returns them.
@@ -254,6 +306,16 @@ fn list_clients(node_count: usize, load: &Load) -> impl Iterator<Item = (Role, u
     if load.history_transfers > 0 {
         other_roles.extend([BulkPayer, LateResender]);
     }
+    if !load.has_bursts {
+        other_roles.push(FeedReader);
+    }
+    if load.has_wallet {
+        other_roles.extend([CheckoutClient, PaymentClient].repeat(3));
+        other_roles.push(PastTimeReader);
+        if !load.expects_rewind {
+            other_roles.extend([AccountCloser, AccountCloser, Exporter]);
+        }
+    }
     (node_roles.into_iter())
         .flat_map(move |role| (0..node_count).map(move |node_index| (role, node_index)))
         .chain(other_roles.into_iter().map(|role| (role, 0)))
@@ -298,18 +360,22 @@ fn fund_accounts(
     wait_until_credited(session).map(drop)
 }
 
+pub(crate) fn unfreeze_accounts(session: &mut Session, workload: &Workload) -> Result<()> {
+    workload.accounts.iter().try_for_each(|accounts| {
+        let account = accounts[FROZEN_INDEX];
+        session.retry_until("an unfreeze", |s| s.set_frozen(account, false).then_some(()))
+    })
+}
+
 /// Removes the causes of rejections, then resends every transfer that may still be in flight and a
 /// sample of those with a final outcome, which must not change.
-fn settle_transfers(session: &mut Session, workload: &Workload) -> Result<()> {
+pub(crate) fn settle_transfers(session: &mut Session, workload: &Workload) -> Result<()> {
     for node_index in 0..session.http.node_count() {
         let goal = format!("node {node_index} is ready");
         session.retry_until(&goal, |session| session.http.is_ready(node_index).then_some(()))?;
     }
     wait_for_delivery(session, workload.accounts.len())?;
-    for accounts in &workload.accounts {
-        let account = accounts[FROZEN_INDEX];
-        session.retry_until("an unfreeze", |s| s.set_frozen(account, false).then_some(()))?;
-    }
+    unfreeze_accounts(session, workload)?;
     fund_accounts(session, workload, |index| index == LOW_BALANCE_INDEX)?;
 
     let (mut settled, mut unknown) = (Vec::new(), Vec::new());
@@ -337,16 +403,25 @@ fn settle_transfers(session: &mut Session, workload: &Workload) -> Result<()> {
         .try_for_each(|batch| send_until_final(session, batch.to_vec()))
 }
 
-fn send_until_final(session: &mut Session, mut transfers: Vec<Transfer>) -> Result<()> {
+pub(crate) fn send_until_final(session: &mut Session, transfers: Vec<Transfer>) -> Result<()> {
+    repeat_until_final(session, transfers, |session, batch| session.send_transfers(batch, "saved"))
+}
+
+/// Calls `send_batch` with those of `requests` that have no final outcome, until none is left.
+pub(crate) fn repeat_until_final<'h, T: Debug>(
+    session: &mut Session<'h>,
+    mut requests: Vec<T>,
+    send_batch: impl Fn(&mut Session<'h>, &[T]) -> Vec<Outcome>,
+) -> Result<()> {
     let mut outcomes = Vec::new();
-    let result = session.retry_until("a final outcome for each transfer", |session| {
-        outcomes = session.send_transfers(&transfers, "saved");
+    let result = session.retry_until("a final outcome for each request", |session| {
+        outcomes = send_batch(session, &requests);
         let mut is_final = outcomes.iter().map(Outcome::is_final);
-        transfers.retain(|_| is_final.next() == Some(false));
-        transfers.is_empty().then_some(())
+        requests.retain(|_| is_final.next() == Some(false));
+        requests.is_empty().then_some(())
     });
     let outcome = outcomes.iter().find(|outcome| !outcome.is_final());
-    result.map_err(|error| error.context(format!("{:?} ended {outcome:?}", transfers.first())))
+    result.map_err(|error| error.context(format!("{:?} ended {outcome:?}", requests.first())))
 }
 
 fn wait_until_credited(session: &mut Session) -> Result<Audit> {

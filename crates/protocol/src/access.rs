@@ -30,7 +30,7 @@ pub struct TokenInfo {
     pub scope: Scope,
     /// Ascending. The only accounts that the token may debit, read or mint to. `None` is all.
     pub accounts: Option<Vec<AccountId>>,
-    /// A revoked token stays listed until every shard is known to have committed its revocation.
+    /// A revoked token keeps its name until every shard is known to have committed its revocation.
     pub is_revoked: bool,
     /// SHA-256 of the token's text.
     pub digest: [u8; 32],
@@ -109,9 +109,13 @@ impl TokenInfo {
                 self.require_whole_cluster(Scope::Metrics)
             }
             Request::Delegate(Query::Audit { .. }) => self.require_whole_cluster(Scope::Read),
-            Request::RecoverShard { .. }
-            | Request::Backup { .. }
-            | Request::ProbeArchive { .. } => self.require_scope(Scope::Admin),
+            // These need a key, since a node without a majority cannot know of a revocation.
+            Request::RecoverShard { .. } | Request::RetainedHistory { .. } => {
+                Err(RequestError::Unauthorized)
+            }
+            Request::Backup { .. } | Request::ProbeArchive { .. } => {
+                self.require_scope(Scope::Admin)
+            }
         }
     }
 
@@ -131,6 +135,16 @@ impl TokenInfo {
         use LedgerOperation::*;
         match operation {
             Transfer { transfers, .. } => self.authorize_transfers(transfers),
+            DetailedTransfer { transfers, details, .. } => {
+                self.authorize_transfers(transfers)?;
+                self.authorize_transfers(&Vec::from_iter(expand_legs(
+                    transfers.iter().zip(details),
+                )))
+            }
+            Hold { rows, .. } => {
+                self.require_scope(Scope::Transfer)?;
+                self.require_accounts(rows.iter().map(|row| row.from))
+            }
             // An unused id has no payee yet, so it may belong to a mint to any account.
             Cancel { from: ISSUER_ACCOUNT, .. } => self.require_whole_cluster(Scope::Mint),
             Cancel { from, .. } if is_system_account(*from) => self.require_scope(Scope::Admin),
@@ -139,6 +153,13 @@ impl TokenInfo {
             }
             CreateAccounts { .. } => self.require_whole_cluster(Scope::Transfer),
             SetFrozen { .. } | ResumePair { .. } => self.require_scope(Scope::Admin),
+            CloseAccount(request) => {
+                let scope = if request.may_sweep_frozen { Scope::Admin } else { Scope::Transfer };
+                self.require_scope(scope).and(self.require_accounts([request.account]))
+            }
+            GetClosure { account } => {
+                self.require_scope(Scope::Read).and(self.require_accounts([*account]))
+            }
             GetAccounts { accounts } => {
                 self.require_scope(Scope::Read)?;
                 self.require_accounts(accounts.iter().copied())
@@ -155,14 +176,15 @@ impl TokenInfo {
             // What a payer needs to know of a payee.
             GetQuote { .. }
             | GetIdPaddings
-            | GetRecoveryDetails
             | ResolveAccounts { .. }
             | ResolveExternalIds { .. } => {
                 self.require_scope(Scope::Mint).or(self.require_scope(Scope::Read))
             }
-            FindAccounts { .. } | GetBalances { .. } | GetBlocks { .. } | Audit { .. } => {
-                self.require_whole_cluster(Scope::Read)
-            }
+            FindAccounts { .. }
+            | GetBalances { .. }
+            | GetBlocks { .. }
+            | GetRecoveryDetails
+            | Audit { .. } => self.require_whole_cluster(Scope::Read),
         }
     }
 
@@ -191,11 +213,39 @@ impl TokenInfo {
             }
             GetTransfer { from: account, .. }
             | GetTransfers { from: account, .. }
-            | GetStatement { account, .. } => {
+            | GetHold { from: account, .. }
+            | GetLegs { from: account, .. }
+            | GetStatement { account, .. }
+            | GetStatementBefore { account, .. }
+            | GetBalanceBefore { account, .. }
+            | GetEventStamp { account, .. } => {
                 self.require_scope(Scope::Read).and(self.require_accounts([account]))
             }
-            GetEventChecksum { .. } => self.require_scope(Scope::Read),
-            GetEvents { .. } => self.require_whole_cluster(Scope::Read),
+            GetEvents { .. }
+            | GetEventChecksum { .. }
+            | CountEventsBefore { .. }
+            | GetAccountPage { .. }
+            | GetFeedHead { .. } => self.require_whole_cluster(Scope::Read),
+        }
+    }
+
+    /// Removes what a limited token may not see from a response for which
+    /// [`Response::needs_filter`] holds.
+    pub fn filter_response(&self, response: &mut Response) {
+        let Some(accounts) = &self.accounts else { return };
+        let is_own =
+            |id: &Option<AccountId>| id.is_some_and(|id| accounts.binary_search(&id).is_ok());
+        match response {
+            // It may be one payer's shortfall.
+            Response::ShardStatus(status) => status.summary.recovery.shortfall = 0,
+            // A token that may pay any account must be able to name it. For the others, an unknown
+            // external id fails like another account's.
+            Response::ResolvedExternalIds(ids)
+                if self.scope != Scope::Transfer && !ids.iter().all(is_own) =>
+            {
+                *response = Response::Failed(RequestError::AccountForbidden(None));
+            }
+            _ => {}
         }
     }
 
@@ -215,6 +265,13 @@ impl TokenInfo {
         } else {
             Ok(())
         }
+    }
+}
+
+impl Response {
+    /// Whether its request does not show if a limited token may see all of it.
+    pub const fn needs_filter(&self) -> bool {
+        matches!(self, Self::ShardStatus(_) | Self::ResolvedExternalIds(_))
     }
 }
 
@@ -324,8 +381,18 @@ mod tests {
         use LedgerOperation::*;
         use Operation::{History, Ledger};
         let id = TransferId::nil();
-        let get_statement =
-            |account| History(HistoryQuery::GetStatement { account, cursor: None, limit: 1 });
+        let get_statement = |account| {
+            History(HistoryQuery::GetStatement {
+                account,
+                period: Period::ALL,
+                cursor: None,
+                limit: 1,
+            })
+        };
+        let create_void = |from| {
+            let rows = vec![create_void_row(from, id)];
+            Ledger(Hold { action: HoldAction::Void, rows, wait: Wait::Saved })
+        };
         let cases = [
             (create_transfers(&[(1, 2)]), ".xx...x."),
             (create_transfers(&[(1, 2), (2, 1)]), ".xx....."),
@@ -334,6 +401,10 @@ mod tests {
             (create_transfers(&[(ISSUER_ACCOUNT, 1), (1, 2)]), "..x....."),
             (create_transfers(&[(1, ISSUER_ACCOUNT)]), "..x....."),
             (create_transfers(&[(get_fee_account(0), 1)]), "..x....."),
+            (create_void(1), ".xx...x."),
+            (create_void(2), ".xx....."),
+            (History(HistoryQuery::GetHold { from: 1, id }), "xxx..xx."),
+            (History(HistoryQuery::GetHold { from: 2, id }), "xxx....."),
             (Ledger(Cancel { from: 1, id }), ".xx...x."),
             (Ledger(Cancel { from: 2, id }), ".xx....."),
             (Ledger(Cancel { from: ISSUER_ACCOUNT, id }), "..xx...."),

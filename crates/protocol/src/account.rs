@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, SHARD_COUNT_MAX, ShardId};
+use crate::{AccountStatus, Amount, SHARD_COUNT_MAX, ShardId};
 
 /// An id assigned by the ledger, or that of a system account. A shard assigns consecutive ids,
 /// except that a recovery skips ahead.
@@ -68,11 +68,22 @@ pub fn get_external_id_shard(external_id: &str, shard_count: u32) -> ShardId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
     pub id: AccountId,
+    /// Includes `held`.
     pub balance: Amount,
+    /// The sum of the account's open holds.
+    pub held: Amount,
     pub frozen: bool,
+    pub status: AccountStatus,
     pub external_id: Option<String>,
     /// The shard's height when the account was read.
     pub height: u64,
+}
+
+impl Account {
+    /// Returns what transfers, fees and new holds may spend.
+    pub const fn get_available(&self) -> Amount {
+        self.balance.saturating_sub(self.held)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +91,8 @@ pub struct CreatedAccount {
     pub id: AccountId,
     /// The external id already had this account.
     pub replayed: bool,
+    /// An external id stays with its account, also once that is closed.
+    pub status: AccountStatus,
 }
 
 /// The form of an external id such as `00123` or `+4412`, which a spreadsheet reads as a number

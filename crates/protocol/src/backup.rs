@@ -1,10 +1,13 @@
-//! The steps by which a client has one replica of each shard write its part of a backup.
+//! The steps by which a client has one replica of each shard copy its state or its history to a
+//! store, for a backup or for a move of the archive.
 //!
 //! Pair messages carry the audit epoch, so the states from which the shards first reach an epoch
 //! form a consistent cut. The client arms a replica of every shard, raises the epoch, and then has
 //! each replica upload the state that it has kept.
 
 use serde::{Deserialize, Serialize};
+
+use crate::ArchiveConfig;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupRequest {
@@ -18,19 +21,37 @@ pub struct BackupRequest {
 pub enum BackupStep {
     /// Keeps the state before the entry that raises the audit epoch to `audit_epoch` or beyond.
     Arm,
-    /// Writes that state to the store at `url`, which must hold the cluster's marker. The client
-    /// repeats this until it is no longer pending.
-    Upload {
-        url: String,
-        /// Also checks and repairs the objects that the store already has.
-        is_full: bool,
-    },
+    /// Uploads that state. The client repeats this until it is no longer pending.
+    Upload { target: UploadTarget, check: ObjectCheck },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadTarget {
+    /// The history and a checkpoint go to the store at `url`, which must hold the cluster's marker.
+    Backup { url: String },
+    /// The history goes to the store at `url`, which must hold the marker of `source`. What is not
+    /// on the replica's disk is read from `source`.
+    Archive { url: String, source: ArchiveConfig },
+}
+
+/// What an object in the destination must pass so that it is not copied again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ObjectCheck {
+    /// It is read, and its SHA-256 matches its name.
+    Digest,
+    /// The store lists it. The manifest's nodes are still read.
+    Presence,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BackupProgress {
     Pending,
+    /// For [`UploadTarget::Backup`].
     Done(ShardBackup),
+    /// For [`UploadTarget::Archive`].
+    HistoryCopied {
+        written_bytes: u64,
+    },
     /// Only a new cut can succeed.
     Failed(String),
 }

@@ -29,6 +29,9 @@ pub struct ClusterMap {
     pub tokens: Vec<TokenInfo>,
     #[serde(default)]
     pub archive: Option<ArchiveConfig>,
+    /// The time of the cut of the last backup that succeeded.
+    #[serde(default)]
+    pub last_backup_unix_ms: Option<u64>,
 }
 
 /// Where sealed history goes. Once set, it can be changed but not removed.

@@ -4,6 +4,7 @@
 //! A long one continues with a byte string, which holds all columns of each chunk of rows in turn.
 //! For `#[serde(with)]`. See journal/wire-columns.md.
 
+pub mod events;
 mod rows;
 
 use std::fmt;

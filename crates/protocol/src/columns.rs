@@ -3,6 +3,8 @@
 //! A column stores a [`Frame`], and each value's offset in that frame in a fixed number of bits.
 //! The caller stores the length. Values can be read in any order.
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 mod frame;
 mod packing;
 
@@ -99,8 +101,7 @@ impl<'a> Column<'a> {
         assert!(indexes.start.is_multiple_of(GROUP_LENGTH), "{indexes:?} starts within a group");
         values.resize(indexes.len().next_multiple_of(GROUP_LENGTH), 0);
         let bytes = &self.bytes[indexes.start / GROUP_LENGTH * self.frame.width..];
-        unpack_groups(self.frame.width, bytes, values.as_chunks_mut().0);
-        self.frame.convert_to_values(values);
+        unpack_groups(self.frame, bytes, values.as_chunks_mut().0);
         values.truncate(indexes.len());
     }
 }

@@ -1,52 +1,121 @@
-//! The one definition of a healthy cluster: any one node may now fail, or lose its disk.
+//! The one definition of a healthy cluster: every kind of transfer can be paid now, and still can
+//! after any one node fails or loses its disk.
+
+use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::{ClusterMap, NodeId, NodeStatus, ReplicaStatus, Role};
+use crate::{
+    ClusterMap, IdIndexState, NodeId, NodeState, NodeStatus, REPLICA_COUNT, RecoveryPhase,
+    ReplicaStatus, Role, ShardSummary,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClusterHealth {
+    pub verdict: HealthVerdict,
     /// Indexed by shard.
     pub shards: Vec<ShardHealth>,
-    are_all_nodes_fit: bool,
+    /// The zones whose failure would now stop shards, each with the number of those shards. Absent
+    /// if no member has a zone.
+    pub critical_zones: Option<BTreeMap<String, usize>>,
+}
+
+/// Ordered from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HealthVerdict {
+    /// A shard refuses transfers, or has no leader.
+    Unavailable,
+    /// Some transfers may fail now, or after the failure of one node.
+    Degraded,
+    /// Nothing is wrong, but the cluster has too few nodes to survive the failure of one.
+    NoRedundancy,
+    Healthy,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ShardHealth {
-    /// Its members are exactly the placed nodes, all are caught-up voters, and each knows that.
+    /// Its members are exactly the placed nodes, all are caught-up voters that have their id index,
+    /// and each knows that.
     Healthy,
-    /// It has a leader, but may not survive the loss of a node.
+    /// The same, in a cluster of one or two nodes.
+    NoRedundancy,
+    /// It has a leader, but may not survive the loss of a node, or does not deliver its receipts.
     Degraded,
     /// It has a leader, and a damaged file or archived object that is not repaired yet.
     Damaged,
+    /// It has a leader, but is closed, has halted a pair, or has no disk space for transfers.
+    Refusing,
     Leaderless,
     /// Its replicas hold conflicting commits, and have stopped until `recover-shard`.
     Diverged,
 }
 
+/// The replicas of one shard that answered, each with its node's status.
+#[derive(Clone, Default)]
+struct Group<'a>(Vec<(&'a NodeStatus, &'a ReplicaStatus)>);
+
 impl ClusterHealth {
     /// `statuses` are those of the nodes that answered. They need not be of one moment.
     pub fn new<'a>(map: &ClusterMap, statuses: impl IntoIterator<Item = &'a NodeStatus>) -> Self {
-        let mut groups = vec![Vec::new(); map.placement.len()];
+        let mut groups = vec![Group::default(); map.placement.len()];
         let mut fit_node_count = 0;
         for status in statuses.into_iter().filter(|status| map.is_member(status.node)) {
-            fit_node_count += usize::from(status.is_fit());
+            // Without the archive, an id that is as old as archived history cannot be checked.
+            fit_node_count +=
+                usize::from(status.is_fit() && status.history.archive_error.is_none());
             for replica in &status.replicas {
                 if let Some(group) = groups.get_mut(replica.shard as usize) {
-                    group.push((status, replica));
+                    group.0.push((status, replica));
                 }
             }
         }
-        let shards = map.placement.iter().zip(&groups);
+        let active_count = map.nodes.iter().filter(|node| node.state == NodeState::Active).count();
+        let shards: Vec<_> = (groups.iter().zip(&map.placement))
+            .map(|(group, placement)| group.get_health(placement, active_count))
+            .collect();
+        let node_verdict = match fit_node_count == map.get_members().count() {
+            true => HealthVerdict::Healthy,
+            false => HealthVerdict::Degraded,
+        };
         Self {
-            shards: shards.map(|(nodes, group)| get_shard_health(nodes, group)).collect(),
-            are_all_nodes_fit: fit_node_count == map.get_members().count(),
+            verdict: shards.iter().map(|shard| shard.get_verdict()).fold(node_verdict, Ord::min),
+            shards,
+            critical_zones: find_critical_zones(map, &groups),
         }
     }
 
-    pub fn is_healthy(&self) -> bool {
-        self.are_all_nodes_fit && self.shards.iter().all(|&shard| shard == ShardHealth::Healthy)
+    /// Whether the cluster is as healthy as its number of nodes allows.
+    pub fn is_complete(&self) -> bool {
+        self.verdict >= HealthVerdict::NoRedundancy
+    }
+}
+
+impl HealthVerdict {
+    pub const fn get_name(self) -> &'static str {
+        match self {
+            Self::Unavailable => "unavailable",
+            Self::Degraded => "degraded",
+            Self::NoRedundancy => "no_redundancy",
+            Self::Healthy => "healthy",
+        }
+    }
+}
+
+impl ShardHealth {
+    pub const fn get_verdict(self) -> HealthVerdict {
+        match self {
+            Self::Healthy => HealthVerdict::Healthy,
+            Self::NoRedundancy => HealthVerdict::NoRedundancy,
+            Self::Degraded | Self::Damaged => HealthVerdict::Degraded,
+            Self::Refusing | Self::Leaderless | Self::Diverged => HealthVerdict::Unavailable,
+        }
+    }
+
+    /// Whether the shard is as healthy as the number of nodes allows.
+    pub fn is_complete(self) -> bool {
+        self.get_verdict() >= HealthVerdict::NoRedundancy
     }
 }
 
@@ -62,36 +131,98 @@ impl ReplicaStatus {
     pub fn has_damage(&self) -> bool {
         self.damaged_file_count > 0 || !self.damaged_objects.is_empty()
     }
+
+    /// Whether the replica has state, but lacks a part of its id index.
+    pub fn is_missing_id_index(&self) -> bool {
+        self.summary.is_some() && self.id_index == IdIndexState::Missing
+    }
 }
 
-fn get_shard_health(placement: &[NodeId], group: &[(&NodeStatus, &ReplicaStatus)]) -> ShardHealth {
-    let get_replicas = |role| {
-        group.iter().map(|&(_, replica)| replica).filter(move |replica| replica.role == role)
-    };
-    // A deposed leader may still claim the role, in an older term.
-    let Some(leader) = get_replicas(Role::Leader).max_by_key(|replica| replica.term) else {
-        return match get_replicas(Role::Diverged).next() {
-            Some(_) => ShardHealth::Diverged,
-            None => ShardHealth::Leaderless,
-        };
-    };
-    if group.iter().any(|(_, replica)| replica.has_damage()) {
-        return ShardHealth::Damaged;
+impl ShardSummary {
+    /// The bound covers save to credit. Doubling it allows for the acknowledgement.
+    pub fn has_overdue_receipt(&self) -> bool {
+        self.oldest_receipt_age_blocks > 2 * self.delay_bound_blocks
     }
-    let is_caught_up_voter = |node| {
-        leader.members.iter().any(|member| member.node == node && member.voter && member.caught_up)
-    };
-    // The leader's view of a node may be of a replica that has been erased since.
-    let is_confirmed_by = |node| {
-        group.iter().any(|(status, replica)| {
-            status.node == node
-                && status.is_fit()
-                && replica.term == leader.term
-                && replica.voter_ids == leader.voter_ids
-        })
-    };
-    let is_healthy = leader.members.len() == placement.len()
-        && leader.voter_ids.len() == placement.len()
-        && placement.iter().all(|&node| is_caught_up_voter(node) && is_confirmed_by(node));
-    if is_healthy { ShardHealth::Healthy } else { ShardHealth::Degraded }
+}
+
+impl<'a> Group<'a> {
+    /// A deposed leader may still claim the role, in an older term.
+    fn get_leader(&self) -> Option<(&'a NodeStatus, &'a ReplicaStatus)> {
+        let leaders = self.0.iter().filter(|(_, replica)| replica.role == Role::Leader);
+        leaders.max_by_key(|(_, replica)| replica.term).copied()
+    }
+
+    /// Returns the nodes of the voters that `leader` sees as caught up.
+    fn get_live_voters(leader: &ReplicaStatus) -> impl Iterator<Item = NodeId> {
+        let voters = leader.members.iter().filter(|member| member.voter && member.caught_up);
+        voters.map(|member| member.node)
+    }
+
+    fn get_health(&self, placement: &[NodeId], active_node_count: usize) -> ShardHealth {
+        let Some((leader_node, leader)) = self.get_leader() else {
+            return match self.0.iter().any(|(_, replica)| replica.role == Role::Diverged) {
+                true => ShardHealth::Diverged,
+                false => ShardHealth::Leaderless,
+            };
+        };
+        let summary = leader.summary.unwrap_or_default();
+        let full_disk_count = self.0.iter().filter(|(status, _)| status.disk_full).count();
+        if summary.recovery.phase != RecoveryPhase::Open
+            || summary.halted_pair_count > 0
+            || leader_node.disk_full
+            || 2 * full_disk_count >= placement.len()
+        {
+            return ShardHealth::Refusing;
+        }
+        if self.0.iter().any(|(_, replica)| replica.has_damage()) {
+            return ShardHealth::Damaged;
+        }
+        // The leader's view of a node may be of a replica that has been erased since.
+        let is_confirmed_by = |node| {
+            self.0.iter().any(|(status, replica)| {
+                status.node == node
+                    && status.is_fit()
+                    && replica.term == leader.term
+                    && replica.voter_ids == leader.voter_ids
+                    && !replica.is_missing_id_index()
+            })
+        };
+        let is_live = |node| Self::get_live_voters(leader).any(|voter| voter == node);
+        let is_complete = leader.load.is_some()
+            && !summary.has_overdue_receipt()
+            && leader.members.len() == placement.len()
+            && leader.voter_ids.len() == placement.len()
+            && placement.len() >= active_node_count.min(REPLICA_COUNT)
+            && placement.iter().all(|&node| is_live(node) && is_confirmed_by(node));
+        match is_complete {
+            false => ShardHealth::Degraded,
+            true if placement.len() < REPLICA_COUNT => ShardHealth::NoRedundancy,
+            true => ShardHealth::Healthy,
+        }
+    }
+}
+
+/// Counts, for each zone, the shards that have no majority of caught-up voters outside it.
+fn find_critical_zones(map: &ClusterMap, groups: &[Group]) -> Option<BTreeMap<String, usize>> {
+    map.get_members().find(|(_, info)| info.zone.is_some())?;
+    let get_zone = |node: NodeId| map.nodes.get(node as usize)?.zone.as_ref();
+    let mut shard_counts = BTreeMap::new();
+    for (group, placement) in groups.iter().zip(&map.placement) {
+        // An election changes no member, so the placement stands in while there is no leader.
+        let (voter_count, live_voters) = match group.get_leader() {
+            Some((_, leader)) => (
+                leader.members.iter().filter(|member| member.voter).count(),
+                Group::get_live_voters(leader).collect(),
+            ),
+            None => (placement.len(), placement.clone()),
+        };
+        let mut zones: Vec<_> = live_voters.iter().filter_map(|&node| get_zone(node)).collect();
+        zones.sort_unstable();
+        for zone in zones.chunk_by(|first, second| first == second) {
+            if 2 * (live_voters.len() - zone.len()) <= voter_count {
+                *shard_counts.entry(zone[0].clone()).or_default() += 1;
+            }
+        }
+    }
+    Some(shard_counts)
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, NodeId, PairStatus, ShardId, ShardSummary};
+use crate::{Amount, LogEnd, NodeId, PairStatus, RetainedId, ShardId, ShardSummary};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -29,6 +29,8 @@ pub struct NodeStatus {
     pub id_index: IdIndexStatus,
     pub history: HistoryStatus,
     pub replicas: Vec<ReplicaStatus>,
+    /// By shard, the highest term that the node has heard of. A restart keeps its recovery epoch.
+    pub announced_terms: Vec<u64>,
 }
 
 /// The histories of all of a node's replicas.
@@ -41,6 +43,8 @@ pub struct HistoryStatus {
     pub disk_seconds_left: Option<u64>,
     pub archived_segment_count: u64,
     pub unarchived_segment_count: u64,
+    /// The histories that lost to another, until the operator deletes them.
+    pub retained_histories: Vec<RetainedId>,
     /// Why the node currently cannot use the archive.
     pub archive_error: Option<String>,
 }
@@ -65,11 +69,15 @@ pub struct NodeCounters {
     pub damaged_files_found: u64,
     pub files_repaired: u64,
     pub pages_repaired: u64,
+    /// Log entries that a replica took from its peers after damage to a WAL.
+    pub entries_repaired: u64,
     pub archive_scrubbed_bytes: u64,
     /// Archived objects that were uploaded again from local files.
     pub objects_repaired: u64,
     /// Local files that were deleted because they are archived.
     pub segments_evicted: u64,
+    /// Replicas whose history was retained before they were rebuilt or removed.
+    pub histories_retained: u64,
 }
 
 /// The index of the ids that are not time-ordered, summed over a node's replicas.
@@ -143,8 +151,20 @@ pub struct ReplicaStatus {
     pub damaged_file_count: u64,
     /// The same for the shard's objects in the archive, up to 64 of them.
     pub damaged_objects: Vec<String>,
+    pub id_index: IdIndexState,
     /// On the leader only, once it has applied the earlier terms and serves requests.
     pub load: Option<ShardLoad>,
+}
+
+/// How well a replica could check ids that are not time-ordered. Ordered from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum IdIndexState {
+    #[default]
+    Complete,
+    /// Many local segments are not indexed yet, so a check is slow.
+    Behind,
+    /// A segment that is not indexed is damaged or only in the archive, so a check may fail.
+    Missing,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +174,19 @@ pub struct ShardLoad {
     pub backlog_peak: u64,
     /// The congested destinations, each with the fee that gets a transfer through from this shard.
     pub congestion_fees: Vec<(ShardId, Amount)>,
+    /// Filled in by the server, which admits transfers before they reach the node's core.
+    pub admission: AdmissionStatus,
+}
+
+/// The queue of transfers in front of a shard's leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdmissionStatus {
+    /// The longest recent wait of a request for its first answer.
+    pub queueing_delay_us: u64,
+    /// Attempts answered with `overloaded` since the process started.
+    pub shed_count: u64,
+    /// Some were shed within [`ShardLoad::PEAK_WINDOW_MS`].
+    pub is_shedding: bool,
 }
 
 impl ShardLoad {
@@ -210,28 +243,4 @@ pub struct ShardStatus {
     pub members: Vec<MemberStatus>,
     /// One per other shard.
     pub pairs: Vec<PairStatus>,
-}
-
-/// The state from which a shard was rebuilt. Anything committed after it is lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RecoveryReport {
-    pub last_entry: crate::Stamp,
-    pub event_count: u64,
-}
-
-/// The end of a replica's log, which a recovery from it takes as committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogEnd {
-    pub term: u64,
-    pub index: u64,
-    /// Its height is that of the last applied entry.
-    pub state: RecoveryReport,
-}
-
-impl ReplicaStatus {
-    /// The replica with the highest rank has lost least. That is the leader of a rewound shard, and
-    /// otherwise the one that Raft would elect.
-    pub fn get_recovery_rank(&self) -> Option<(bool, u64, u64)> {
-        self.log_end.map(|end| (self.role == Role::Leader, end.term, end.index))
-    }
 }

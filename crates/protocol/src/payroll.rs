@@ -10,8 +10,14 @@ pub const PAYROLL_NAME_BYTES_MAX: usize = 1024;
 /// The most batches in one page.
 pub const PAYROLL_PAGE_LENGTH_MAX: u32 = 256;
 
-/// Within this time, the same content is taken for the same payout. After it, the same name is
-/// taken for a mistake.
+/// The longest [`RowChunk`].
+pub const PAYROLL_CHUNK_BYTES_MAX: usize = 512 << 10;
+
+/// A `Chunks` response takes no further chunk once it has this size.
+pub const PAYROLL_READ_BYTES_MAX: usize = 2 << 20;
+
+/// A batch keeps its rows for this long after it was last active, and other batches must not
+/// repeat them. After it, the same name is taken for a mistake.
 pub const PAYROLL_REPEAT_INTERVAL_MS: u64 = 24 * 3600 * 1000;
 
 /// A batch keeps the set of its payees for this long after it was last opened or paid a row.
@@ -19,6 +25,10 @@ pub const PAYROLL_CLAIM_RETENTION_MS: u64 = 7 * PAYROLL_REPEAT_INTERVAL_MS;
 
 /// SHA-256 of a file's payees and amounts, in sorted order.
 pub type ContentDigest = [u8; 32];
+
+/// Payees and amounts of one file. Only clients decode them, so a comparison costs the shard's
+/// leader no CPU time.
+pub type EncodedRows = bytes::Bytes;
 
 /// For the payer's shard.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,11 +42,17 @@ pub struct PayrollRequest {
 pub enum PayrollAction {
     /// Reads the payer's batches by name, from `batch_name` on. Answered with `Page`.
     List { limit: u32 },
-    /// Answered like `Open`, but changes nothing.
+    /// Changes nothing. Answered with `Review`.
     Check(PayrollOpening),
-    /// Records the batch or its new content, unless that conflicts with another batch. Answered
-    /// with `Conflicts`.
-    Open(PayrollOpening),
+    /// Records the batch or its new content, and adds the stored chunks of that content to the
+    /// batch's rows. Answered with `Done`, or with the `Review` that forbids it.
+    Open {
+        opening: PayrollOpening,
+        /// The number of stored chunks, or zero to add no rows.
+        chunk_count: u32,
+        /// The [`PayrollReview::revision`] up to which the client has compared the rows.
+        compared_revision: u64,
+    },
     /// Returns those of `payees` that the batch has paid, or may have paid before a recovery.
     /// Answered with `Claims`.
     FindClaims {
@@ -59,6 +75,25 @@ pub enum PayrollAction {
     },
     /// Marks the batch as fully paid, if its content has `digest`. Answered with `Done`.
     Complete { digest: ContentDigest },
+    /// Stores a chunk of the file with `digest`, which has no effect until `Open`. Answered with
+    /// `Done`.
+    StoreChunk { digest: ContentDigest, index: u32, rows: EncodedRows },
+    /// Reads the rows of the payer's other batches that were active within the last day, and were
+    /// opened after `compared_revision`. Answered with `Chunks`, in key order from `first_key` on.
+    ReadChunks { compared_revision: u64, first_key: ChunkKey },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChunkKey {
+    pub batch_name: String,
+    pub digest: ContentDigest,
+    pub index: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RowChunk {
+    pub key: ChunkKey,
+    pub rows: EncodedRows,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -105,10 +140,14 @@ pub struct PayrollBatch {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PayrollResponse {
     Page(PayrollPage),
-    /// Empty if the batch may be paid.
-    Conflicts(Vec<(PayrollConflict, PayrollBatch)>),
+    Review(Box<PayrollReview>),
     Claims(Vec<AccountId>),
     Done,
+    /// `next_key` is absent after the last chunk.
+    Chunks {
+        chunks: Vec<RowChunk>,
+        next_key: Option<ChunkKey>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -116,16 +155,27 @@ pub struct PayrollPage {
     pub batches: Vec<PayrollBatch>,
     /// When the payer's first batch was recorded.
     pub first_recorded_unix_ms: Option<u64>,
+    /// No payroll debit of the payer after this time lacks stored rows. `None` if none does.
+    pub unrecorded_until_unix_ms: Option<u64>,
     /// Whether a recovery has restored payroll debits of the payer that no batch has claimed yet.
     pub has_restored_debits: bool,
     /// The clock of the shard's leader.
     pub unix_ms: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum PayrollConflict {
-    SimilarName,
-    SameContent,
+/// How an opening relates to the payer's other batches. It omits what the opening overrides.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PayrollReview {
+    /// A batch with nearly the same name.
+    pub similar_batch: Option<PayrollBatch>,
+    /// A recent batch that had the same digest, and has no stored rows to compare instead.
+    pub identical_batch: Option<PayrollBatch>,
+    /// Whether the client must compare the pending rows with those of the other batches.
+    pub needs_comparison: bool,
+    /// Increases whenever a batch of the payer is opened with rows.
+    pub revision: u64,
+    /// Whether the batch already has the rows of this content.
+    pub has_rows: bool,
 }
 
 /// Whether `id` has the version of the ids that are derived from a batch's rows.
@@ -136,7 +186,7 @@ pub const fn is_payroll_id(id: TransferId) -> bool {
 impl PayrollRequest {
     pub const fn is_write(&self) -> bool {
         use PayrollAction::*;
-        !matches!(self.action, List { .. } | Check(_) | FindClaims { .. })
+        !matches!(self.action, List { .. } | Check(_) | FindClaims { .. } | ReadChunks { .. })
     }
 
     /// Returns the number of transfers, payees or batches that the request or its answer holds.
@@ -146,7 +196,7 @@ impl PayrollRequest {
             List { limit } => *limit as usize,
             FindClaims { payees } | RestoreClaims { payees, .. } => payees.len(),
             Pay { transfers, .. } => transfers.len(),
-            Check(_) | Open(_) | Complete { .. } => 1,
+            Check(_) | Open { .. } | Complete { .. } | StoreChunk { .. } | ReadChunks { .. } => 1,
         }
     }
 }

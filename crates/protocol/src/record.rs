@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, RejectReason, ShardId, TransferId, get_fee_account};
+use crate::{
+    AccountId, Amount, Details, HoldState, RejectReason, ShardId, TransferId, get_fee_account,
+};
 
 /// Fields that a kind does not use are zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub struct Record {
 
 const _: () = assert!(size_of::<Record>() == 64);
 
+// Without its own byte the tag shares one with the reason, and every test of a kind decodes it.
+#[repr(u8)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RecordKind {
     /// Debit and credit of a transfer within the shard.
@@ -41,19 +45,29 @@ pub enum RecordKind {
     Shortfall,
     /// The shard has reconciled with every peer after a recovery, and serves clients again.
     Recovered,
+    /// The hold `id`, of `amount` for `to`, entered this state. A capture's payment is the next record.
+    Hold(HoldState),
+    /// Account `from` is closing, and its balance goes to `to`. A repeated request can change `to`.
+    AccountClosing,
+    /// The closure of account `from`, whose balance went to `to`, is complete.
+    AccountClosed,
 }
 
 /// Defines both directions of the mapping from one table, whose codes must be consecutive.
 macro_rules! define_kind_codes {
-    ($($code:literal => $kind:ident $(($reason:ident))?,)+) => {
+    ($($code:literal => $kind:ident $(($value:ident))?,)+) => {
         impl RecordKind {
-            const BY_CODE: &[Self] = &[$(Self::$kind $((RejectReason::$reason))?),+];
+            const BY_CODE: &[Self] = {
+                use {HoldState::*, RejectReason::*};
+                &[$(Self::$kind $(($value))?),+]
+            };
 
             #[cold]
             #[inline(never)]
             const fn find_code(self) -> u64 {
+                use {HoldState::*, RejectReason::*};
                 match self {
-                    $(Self::$kind $((RejectReason::$reason))? => $code),+
+                    $(Self::$kind $(($value))? => $code),+
                 }
             }
         }
@@ -80,6 +94,20 @@ define_kind_codes! {
     15 => Recovered,
     16 => Rejected(PayeeAlreadyPaid),
     17 => Rejected(BatchNotOpen),
+    18 => Rejected(UnknownOriginal),
+    19 => Rejected(RefundExceedsOriginal),
+    20 => Hold(Held),
+    21 => Hold(Captured),
+    22 => Hold(Voided),
+    23 => Hold(Expired),
+    24 => Rejected(UnknownHold),
+    25 => Rejected(HoldCaptured),
+    26 => Rejected(HoldVoided),
+    27 => Rejected(HoldExpired),
+    28 => Rejected(AmountExceedsHold),
+    29 => AccountClosing,
+    30 => AccountClosed,
+    31 => Rejected(AccountClosed),
 }
 
 impl RecordKind {
@@ -99,10 +127,29 @@ impl RecordKind {
         Self::BY_CODE.get(usize::try_from(code).ok()?).copied()
     }
 
-    /// Whether a record of this kind is the final outcome of the key `(from, id)`.
+    /// Whether a record of this kind lowers the balance of `from`.
+    #[inline]
+    pub const fn debits_payer(self) -> bool {
+        matches!(self, Self::Local | Self::Debit)
+    }
+
+    /// Whether a record of this kind raises the balance of `to`.
+    #[inline]
+    pub const fn credits_payee(self) -> bool {
+        // One pattern would compile to a branch.
+        matches!(self, Self::Local | Self::Credit) | matches!(self, Self::Shortfall)
+    }
+
+    /// Whether a record of this kind uses up the key `(from, id)`, and is found by it.
     #[inline]
     pub const fn settles_id(self) -> bool {
-        matches!(self, Self::Local | Self::Debit | Self::Rejected(_))
+        // One pattern would compile to a branch.
+        self.debits_payer() | matches!(self, Self::Rejected(_)) | self.is_hold()
+    }
+
+    #[inline]
+    pub const fn is_hold(self) -> bool {
+        matches!(self, Self::Hold(_))
     }
 }
 
@@ -135,6 +182,11 @@ impl Posting {
             PostingKind::Credit | PostingKind::Fee => balance.wrapping_add(self.amount),
         }
     }
+
+    /// Returns the balance before the posting.
+    pub const fn revert_from(&self, balance: Amount) -> Amount {
+        balance.wrapping_sub(self.apply_to(0))
+    }
 }
 
 impl Record {
@@ -155,9 +207,7 @@ impl Record {
     #[inline]
     pub fn get_postings(&self, shard: ShardId) -> [Option<Posting>; 3] {
         let Self { kind, from, to, amount, fee, .. } = *self;
-        let is_debit = matches!(kind, RecordKind::Local | RecordKind::Debit);
-        let is_credit =
-            matches!(kind, RecordKind::Local | RecordKind::Credit | RecordKind::Shortfall);
+        let (is_debit, is_credit) = (kind.debits_payer(), kind.credits_payee());
         let create_posting = |kind, account, amount, fee| Posting { kind, account, amount, fee };
         let fee_posting = create_posting(PostingKind::Fee, get_fee_account(shard), fee, 0);
         [
@@ -192,9 +242,10 @@ pub struct Event {
     pub index: u64,
     pub stamp: Stamp,
     pub record: Record,
+    pub details: Details,
 }
 
-/// Identifies an event without revealing its record.
+/// Identifies an event. `value` is invertible, so it is as confidential as the record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EventChecksum {
     pub stamp: Stamp,
@@ -222,11 +273,21 @@ pub struct StatementCursor {
     pub balance: Amount,
 }
 
+/// The direction in which a reader pages through a statement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+pub enum StatementOrder {
+    #[default]
+    #[serde(rename = "asc")]
+    OldestFirst,
+    #[serde(rename = "desc")]
+    NewestFirst,
+}
+
 /// The events that changed one account's balance, oldest first. No events means caught up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatementPage {
     pub opening_balance: Amount,
-    #[serde(with = "crate::column_list")]
+    #[serde(with = "crate::column_list::events")]
     pub events: Vec<Event>,
     /// Its `balance` is the closing balance of this page.
     pub next_cursor: StatementCursor,

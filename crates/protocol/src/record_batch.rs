@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use crate::{AccountId, Amount, Record, RecordKind, TransferId};
+use crate::{
+    AccountId, Amount, DetailList, DetailedRecord, Details, Event, Record, RecordKind, TransferId,
+};
 
 /// All columns have the same length.
 #[derive(Clone, Debug, Default)]
@@ -15,6 +17,7 @@ pub struct RecordBatch {
     pub amount: Vec<Amount>,
     pub fee: Vec<Amount>,
     pub sequence: Vec<u64>,
+    pub details: DetailList,
 }
 
 impl RecordBatch {
@@ -39,6 +42,11 @@ impl RecordBatch {
         self.sequence.push(record.sequence);
     }
 
+    pub fn push_with_details(&mut self, record: Record, details: &Details) {
+        self.details.push(self.get_length(), details);
+        self.push(record);
+    }
+
     #[inline]
     pub fn get_length(&self) -> usize {
         self.kind.len()
@@ -54,6 +62,10 @@ impl RecordBatch {
         assemble_record(&self.kind, self.get_integer_columns(), index)
     }
 
+    pub fn get_detailed_record(&self, index: usize) -> DetailedRecord {
+        DetailedRecord { record: self.get_record(index), details: *self.details.get(index) }
+    }
+
     #[inline(always)]
     pub fn get_records(&self, indexes: Range<usize>) -> impl ExactSizeIterator<Item = Record> {
         // Slices of one length let the compiler drop the bounds checks.
@@ -66,6 +78,7 @@ impl RecordBatch {
     }
 
     pub fn append_range(&mut self, source: &Self, indexes: Range<usize>) {
+        self.details.append_range(&source.details, indexes.clone(), self.get_length());
         self.kind.extend_from_slice(&source.kind[indexes.clone()]);
         for (column, source) in
             self.get_integer_columns_mut().into_iter().zip(source.get_integer_columns())
@@ -76,17 +89,18 @@ impl RecordBatch {
 
     pub fn clear(&mut self) {
         self.kind.clear();
+        self.details.clear();
         self.get_integer_columns_mut().into_iter().for_each(Vec::clear);
     }
 
     #[inline(always)]
     fn get_integer_columns(&self) -> [&[u64]; 7] {
-        let Self { kind: _, id_high, id_low, from, to, amount, fee, sequence } = self;
+        let Self { kind: _, id_high, id_low, from, to, amount, fee, sequence, details: _ } = self;
         [id_high, id_low, from, to, amount, fee, sequence]
     }
 
     fn get_integer_columns_mut(&mut self) -> [&mut Vec<u64>; 7] {
-        let Self { kind: _, id_high, id_low, from, to, amount, fee, sequence } = self;
+        let Self { kind: _, id_high, id_low, from, to, amount, fee, sequence, details: _ } = self;
         [id_high, id_low, from, to, amount, fee, sequence]
     }
 }
@@ -109,6 +123,14 @@ impl FromIterator<Record> for RecordBatch {
     fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
         let mut batch = Self::default();
         records.into_iter().for_each(|record| batch.push(record));
+        batch
+    }
+}
+
+impl FromIterator<Event> for RecordBatch {
+    fn from_iter<I: IntoIterator<Item = Event>>(events: I) -> Self {
+        let mut batch = Self::default();
+        events.into_iter().for_each(|event| batch.push_with_details(event.record, &event.details));
         batch
     }
 }

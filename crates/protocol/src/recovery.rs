@@ -1,10 +1,13 @@
 //! The state of a shard that has lost committed entries.
 
 use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, ShardId, Stamp, Time};
+use crate::bounded::decode_batch;
+use crate::{AccountId, Amount, NODE_COUNT_MAX, NodeId, ShardId, Stamp, Time};
 
 /// 2025-01-01T00:00:00Z.
 const RECOVERY_CLOCK_ORIGIN_UNIX_MS: u64 = 1_735_689_600_000;
@@ -34,6 +37,11 @@ impl RecoveryPhase {
         }
     }
 
+    /// Whether the shard was recovered, and will open without an operator.
+    pub const fn is_reconciling(self) -> bool {
+        matches!(self, Self::Copying | Self::Resuming)
+    }
+
     /// Says why `shard` serves no client, unless it is open.
     pub fn describe_closure(self, shard: ShardId) -> Option<String> {
         match self {
@@ -56,8 +64,11 @@ pub struct RecoverySummary {
     pub phase: RecoveryPhase,
     /// The recoveries that the shard's history has passed through.
     pub recovery_count: u32,
-    /// The last entry before the loss. Absent if the shard ran on before the loss was detected.
+    /// The last entry that is known to precede the loss. Absent if the shard ran on from an old state,
+    /// or was recovered from a replica that may have missed an earlier recovery.
     pub last_intact_entry: Option<Stamp>,
+    /// The events up to that entry. Zero if that is unknown.
+    pub intact_event_count: u64,
     pub replayed_credit_count: u64,
     pub restored_debit_count: u64,
     /// What the recovery account paid for the payers that could not fund their restored debits.
@@ -71,6 +82,104 @@ pub struct RecoveryDetails {
     pub shortfalls: BTreeMap<AccountId, Amount>,
     /// Lost accounts that a peer knew of. They exist again, without their external ids.
     pub recreated_accounts: Vec<AccountId>,
+}
+
+/// The end of a history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryPoint {
+    pub last_entry: Stamp,
+    pub event_count: u64,
+}
+
+/// Ordered as Raft orders logs: by term, then by index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// The end of a replica's log, which a recovery from it takes as committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEnd {
+    pub replica_id: u64,
+    pub last_entry: LogPosition,
+    /// The last entry that the replica knows to be committed.
+    pub last_commit: LogPosition,
+    /// After `last_entry`. Its height is that of the last applied entry.
+    pub state: HistoryPoint,
+    pub condition: LogCondition,
+    /// The node's wall clock when it reported this.
+    pub observed_unix_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogCondition {
+    Intact,
+    /// Its files were copied into place, and may be old.
+    Copied,
+    /// It is known to lack something that its replica, or another, had stored.
+    Incomplete,
+}
+
+/// What a [`crate::ShardSurvey`] tells the replica that it has chosen.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryPlan {
+    /// The replica refuses if its log no longer ends here.
+    pub last_entry: LogPosition,
+    /// Entries that the other replicas show to be committed.
+    #[serde(deserialize_with = "decode_batch")]
+    pub commits: Vec<LogPosition>,
+    /// The log is the one that the voters would elect, so all of it counts as committed.
+    pub is_lossless: bool,
+    /// The replicas hold conflicting commits, so no commit is known to precede the loss.
+    pub is_forked: bool,
+    /// The highest term of the shard that any reached node knows of.
+    pub highest_term: u64,
+    /// The chosen node's wall clock at the survey. The recovery epoch is taken from it, so that a
+    /// delayed recovery does not supersede one that was planned later.
+    pub unix_ms: u64,
+}
+
+/// Names a history that lost to another, and that a node keeps until the operator deletes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RetainedId {
+    pub shard: ShardId,
+    pub checksum: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RetainedAction {
+    /// Answered with `RetainedHistory`.
+    Describe,
+    /// Answered with `Events`.
+    GetEvents { first_index: u64, limit: u32 },
+    /// Answered with `RetainedHistoryDeleted`.
+    Delete,
+}
+
+impl fmt::Display for RetainedId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}-{:08x}", self.shard, self.checksum)
+    }
+}
+
+impl FromStr for RetainedId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let id = text.split_once('-').and_then(|(shard, checksum)| {
+            Some(Self {
+                shard: shard.parse().ok()?,
+                checksum: u32::from_str_radix(checksum, 16).ok()?,
+            })
+        });
+        id.ok_or("expected an id that `bursa cluster retained list` prints, such as 3-0c5e91af")
+    }
+}
+
+/// The low bits of a replica id are its node.
+pub const fn get_replica_node(replica_id: u64) -> NodeId {
+    (replica_id % NODE_COUNT_MAX as u64) as NodeId
 }
 
 impl Time {

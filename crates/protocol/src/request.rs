@@ -17,8 +17,10 @@ pub enum Request {
     GetNodeStatus,
     /// Answered with `ClusterMap`, from the node's cache.
     GetClusterMap,
-    /// Makes this node's replica the only voter of `shard`. Answered with `ShardRecovered`.
-    RecoverShard { shard: ShardId },
+    /// Makes this node's replica the only voter of `shard`. Needs a key. Answered with `ShardRecovered`.
+    RecoverShard { shard: ShardId, plan: Box<RecoveryPlan> },
+    /// For one of this node's retained histories. Needs a key.
+    RetainedHistory { id: RetainedId, action: RetainedAction },
     /// The node runs the query as a client would, and returns its response.
     Delegate(Query),
     /// Tries the store from this node. Answered with `ArchiveProbed`.
@@ -64,6 +66,15 @@ pub enum LedgerOperation {
         transfers: Vec<Transfer>,
         wait: Wait,
     },
+    /// Like `Transfer`, with one element of `details` per transfer. Each leg of a split counts as a
+    /// transfer against `BATCH_LENGTH_MAX`.
+    DetailedTransfer {
+        #[serde(with = "column_list")]
+        transfers: Vec<Transfer>,
+        #[serde(deserialize_with = "decode_batch")]
+        details: Vec<TransferDetails>,
+        wait: Wait,
+    },
     /// Answered with `Cancelled`. Fails, and settles nothing, if the id is unused and either the
     /// payer does not exist or the disk is full.
     Cancel { from: AccountId, id: TransferId },
@@ -74,8 +85,11 @@ pub enum LedgerOperation {
     },
     /// Answered with one element in `Accounts`.
     SetFrozen { account: AccountId, frozen: bool },
-    /// Starts the recovery of a rewound shard, and waits until both directions between the shard
-    /// and `peer` run. Answered with `PairResumed`.
+    /// Starts or continues a closure. Answered with `Closure`, once the shard has committed it.
+    CloseAccount(CloseRequest),
+    /// Answered with `Closure`.
+    GetClosure { account: AccountId },
+    /// Waits until both directions between the shard and `peer` run. Answered with `PairResumed`.
     ResumePair { peer: ShardId },
     /// Answered with `Accounts`, in request order.
     GetAccounts {
@@ -102,15 +116,22 @@ pub enum LedgerOperation {
     GetIdPaddings,
     /// Answered with `RecoveryDetails`.
     GetRecoveryDetails,
-    /// Like `GetAccounts`, but answered with `AccountIds`, which reveal no balance.
+    /// Like `GetAccounts`, but answered with `AccountStatuses`, which reveal no balance.
     ResolveAccounts {
         #[serde(deserialize_with = "decode_batch")]
         accounts: Vec<AccountId>,
     },
-    /// Like `FindAccounts`, but answered with `AccountIds`.
+    /// Like `FindAccounts`, but answered with `ResolvedExternalIds`.
     ResolveExternalIds {
         #[serde(deserialize_with = "decode_batch")]
         external_ids: Vec<String>,
+    },
+    /// Like `Transfer`, but each row does `action` to a hold.
+    Hold {
+        action: HoldAction,
+        #[serde(with = "column_list")]
+        rows: Vec<Transfer>,
+        wait: Wait,
     },
 }
 
@@ -124,12 +145,36 @@ pub enum HistoryQuery {
         #[serde(deserialize_with = "decode_batch")]
         ids: Vec<TransferId>,
     },
+    /// Answered with `TransferStatuses`, one per leg of a paid split and otherwise none. A leg is
+    /// absent if a recovery has lost it.
+    GetLegs { from: AccountId, id: TransferId },
+    /// Answered with `HoldStatus`.
+    GetHold { from: AccountId, id: TransferId },
     /// Answered with `Events`. No events means caught up.
     GetEvents { first_index: u64, limit: u32 },
-    /// Starts at genesis without a `cursor`. Answered with `Statement`.
-    GetStatement { account: AccountId, cursor: Option<StatementCursor>, limit: u32 },
-    /// Answered with `EventChecksum`. Verifies a cursor without revealing another account's event.
+    /// The first events of `period` that follow `cursor`. Answered with `Statement`.
+    GetStatement { account: AccountId, period: Period, cursor: Option<StatementCursor>, limit: u32 },
+    /// The last events of `period` that precede `cursor`. Answered with `Statement`, whose
+    /// `next_cursor` is where those events end.
+    GetStatementBefore {
+        account: AccountId,
+        period: Period,
+        cursor: Option<StatementCursor>,
+        limit: u32,
+    },
+    /// Answered with `EventChecksum`. Verifies a statement cursor of version 0.2.0.
     GetEventChecksum { index: u64 },
+    /// Answered with `EventStamp`. Verifies a cursor of `account` without revealing the event,
+    /// which may be another account's.
+    GetEventStamp { account: AccountId, index: u64 },
+    /// Answered with `PastBalance`.
+    GetBalanceBefore { account: AccountId, unix_ms: u64 },
+    /// Answered with `EventCount`.
+    CountEventsBefore { unix_ms: u64 },
+    /// Answered with `AccountPage`, which starts after the `skipped_count` oldest accounts.
+    GetAccountPage { skipped_count: u64, limit: u32 },
+    /// Answered with `FeedHead`, once the event count is not `known_event_count` or after `wait_ms`.
+    GetFeedHead { known_event_count: u64, wait_ms: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,6 +183,8 @@ pub enum Response {
     Cancelled(TransferResult),
     AccountsCreated(Vec<CreatedAccount>),
     Accounts(Vec<Option<Account>>),
+    /// Absent unless the account is closing or closed.
+    Closure(Option<Box<Closure>>),
     Balances(Vec<Amount>),
     PairResumed(PairStatus),
     Quote(Quote),
@@ -150,19 +197,22 @@ pub enum Response {
     },
     TransferStatus(Option<TransferStatus>),
     TransferStatuses(Vec<Option<TransferStatus>>),
-    Events(#[serde(with = "column_list")] Vec<Event>),
+    HoldStatus(Option<HoldStatus>),
+    Events(#[serde(with = "column_list::events")] Vec<Event>),
     /// Absent for an unknown account.
     Statement(Option<StatementPage>),
     ShardStatus(Box<ShardStatus>),
     NodeStatus(Box<NodeStatus>),
     ClusterMap(Arc<ClusterMap>),
-    ShardRecovered(RecoveryReport),
+    ShardRecovered(HistoryPoint),
+    RetainedHistory(HistoryPoint),
+    RetainedHistoryDeleted,
     RecoveryDetails(RecoveryDetails),
     Backup(BackupProgress),
     TokensCommitted,
     Payroll(PayrollResponse),
     IdPaddings(Vec<IdPadding>),
-    AccountIds(Vec<Option<AccountId>>),
+    AccountStatuses(Vec<Option<AccountStatus>>),
     /// Absent past the end of the history.
     EventChecksum(Option<EventChecksum>),
     /// Ends the request. Transfers without a result so far have an unknown outcome.
@@ -171,6 +221,14 @@ pub enum Response {
     ArchiveProbed {
         error: Option<String>,
     },
+    ResolvedExternalIds(Vec<Option<AccountId>>),
+    /// Absent past the end of the history.
+    EventStamp(Option<Stamp>),
+    /// Absent for an unknown account.
+    PastBalance(Option<PastState<Amount>>),
+    EventCount(PastState<u64>),
+    AccountPage(Box<AccountPage>),
+    FeedHead(FeedHead),
 }
 
 /// Progress of one `Transfer` request. Results are streamed, so a congested or dead destination
@@ -185,6 +243,9 @@ pub struct TransferUpdates {
     pub credited: Vec<u32>,
     /// No further response follows. A transfer may be left at `Saved` if its credit is slow.
     pub is_last: bool,
+    /// How long to wait before resending the results that are `Unknown` with `Overloaded`. The node
+    /// has shed those, so this attempt saved none of them.
+    pub retry_after_ms: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -194,6 +255,9 @@ pub enum RequestError {
     NotLeader { leader: Option<NodeId> },
     #[error("the node is overloaded")]
     Overloaded,
+    /// The node has shed every transfer of the request, so this attempt saved none.
+    #[error("the shard is overloaded; resend after {retry_after_ms} ms")]
+    Shed { retry_after_ms: u32 },
     #[error("the disk is full")]
     DiskFull,
     #[error("the cluster map changed concurrently")]
@@ -207,6 +271,8 @@ pub enum RequestError {
     AccountForbidden(Option<AccountId>),
     #[error("account {0} does not exist")]
     UnknownAccount(AccountId),
+    #[error(transparent)]
+    Close(#[from] CloseError),
     /// The request changed nothing, and a resend would fail again.
     #[error("{0}")]
     Invalid(String),
@@ -220,11 +286,36 @@ pub enum RequestError {
 }
 
 impl LedgerOperation {
-    /// Returns the transfers that the operation submits, alone or as rows of a payroll batch.
+    /// Returns the transfers that the operation submits, or its rows of payroll or of holds.
     pub fn get_transfers(&self) -> Option<&[Transfer]> {
         match self {
-            Self::Transfer { transfers, .. } => Some(transfers),
+            Self::Transfer { transfers, .. } | Self::DetailedTransfer { transfers, .. } => {
+                Some(transfers)
+            }
+            Self::Hold { rows, .. } => Some(rows),
             Self::Payroll(request) => match &request.action {
+                PayrollAction::Pay { transfers, .. } => Some(transfers),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// Keeps the details at the ascending `indexes`, after the other transfers were removed.
+    pub fn retain_details(&mut self, indexes: &[u32]) {
+        if let Self::DetailedTransfer { details, .. } = self {
+            let take_details = |&index: &u32| details.get_mut(index as usize).map(std::mem::take);
+            *details = indexes.iter().filter_map(take_details).collect();
+        }
+    }
+
+    pub fn get_transfers_mut(&mut self) -> Option<&mut Vec<Transfer>> {
+        match self {
+            Self::Transfer { transfers, .. } | Self::DetailedTransfer { transfers, .. } => {
+                Some(transfers)
+            }
+            Self::Hold { rows, .. } => Some(rows),
+            Self::Payroll(request) => match &mut request.action {
                 PayrollAction::Pay { transfers, .. } => Some(transfers),
                 _ => None,
             },

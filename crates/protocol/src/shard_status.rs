@@ -87,6 +87,8 @@ pub struct AuditCapture {
     pub next_expected: Vec<u64>,
     /// The outboxes that are not empty.
     pub outboxes: Vec<OutboxCapture>,
+    /// The part of `balances` that is in closed accounts.
+    pub closed_balances: u128,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -104,6 +106,7 @@ pub struct Audit {
     pub fees: u128,
     pub in_flight: u128,
     pub recovery_adjustment: i128,
+    pub closed_balances: u128,
 }
 
 impl Audit {
@@ -113,6 +116,7 @@ impl Audit {
         for (source, capture) in captures.iter().enumerate() {
             audit.supply += u128::from(capture.supply);
             audit.balances += capture.balances;
+            audit.closed_balances += capture.closed_balances;
             audit.fees += u128::from(capture.fees);
             audit.recovery_adjustment += capture.recovery_adjustment;
             for outbox in &capture.outboxes {
@@ -126,6 +130,11 @@ impl Audit {
     }
 
     pub fn is_ok(&self) -> bool {
+        self.is_balanced() && self.closed_balances == 0
+    }
+
+    /// Whether the money sums to the supply.
+    pub fn is_balanced(&self) -> bool {
         self.supply.checked_add_signed(self.recovery_adjustment)
             == Some(self.balances + self.fees + self.in_flight)
     }

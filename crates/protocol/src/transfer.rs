@@ -73,22 +73,34 @@ impl TransferResult {
 }
 
 /// Why a transfer was rejected, in order of precedence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RejectReason {
     Cancelled,
-    /// The id was used with another `to` or `amount`. Never recorded: the first record stands.
+    /// The id was used with other fields than `max_fee`. Never recorded: the first record stands.
     IdConflict,
     /// The amount is zero or above `SUPPLY_MAX`.
     InvalidAmount,
     SameAccount,
     UnknownAccount,
+    /// The payee of a refund has paid its payer nothing under `refund_of`.
+    UnknownOriginal,
+    /// The payer or the payee is closing or closed.
+    AccountClosed,
+    /// The refunds of one transfer would total more than it.
+    RefundExceedsOriginal,
     AccountFrozen,
     InsufficientFunds,
     /// Only for a payroll row, and never recorded: its batch has already paid the payee.
     PayeeAlreadyPaid,
     /// Only for a payroll row, and never recorded: the shard lacks its batch's claims.
     BatchNotOpen,
+    /// The payer has no hold with this id, and never will. Like the next four, it is never recorded.
+    UnknownHold,
+    HoldCaptured,
+    HoldVoided,
+    HoldExpired,
+    AmountExceedsHold,
 }
 
 impl RejectReason {
@@ -99,16 +111,34 @@ impl RejectReason {
             Self::InvalidAmount => "invalid_amount",
             Self::SameAccount => "same_account",
             Self::UnknownAccount => "unknown_account",
+            Self::UnknownOriginal => "unknown_original",
+            Self::RefundExceedsOriginal => "refund_exceeds_original",
+            Self::AccountClosed => "account_closed",
             Self::AccountFrozen => "account_frozen",
             Self::InsufficientFunds => "insufficient_funds",
             Self::PayeeAlreadyPaid => "payee_already_paid",
             Self::BatchNotOpen => "batch_not_open",
+            Self::UnknownHold => "unknown_hold",
+            Self::HoldCaptured => "hold_captured",
+            Self::HoldVoided => "hold_voided",
+            Self::HoldExpired => "hold_expired",
+            Self::AmountExceedsHold => "amount_exceeds_hold",
         }
     }
 
     /// Whether the rejection leaves a record, which settles the transfer's id.
     pub const fn is_recorded(self) -> bool {
-        !matches!(self, Self::IdConflict | Self::PayeeAlreadyPaid | Self::BatchNotOpen)
+        !matches!(
+            self,
+            Self::IdConflict
+                | Self::PayeeAlreadyPaid
+                | Self::BatchNotOpen
+                | Self::UnknownHold
+                | Self::HoldCaptured
+                | Self::HoldVoided
+                | Self::HoldExpired
+                | Self::AmountExceedsHold
+        )
     }
 }
 
@@ -119,6 +149,10 @@ pub enum RetryReason {
     Congested,
     DestinationUnavailable,
     DiskFull,
+    /// Only for a new hold: its payer or its shard has the most open holds that are allowed.
+    TooManyHolds,
+    /// Only for a capture, which can succeed once its payer is unfrozen.
+    AccountFrozen,
 }
 
 impl RetryReason {
@@ -128,6 +162,8 @@ impl RetryReason {
             Self::Congested => "congested",
             Self::DestinationUnavailable => "destination_unavailable",
             Self::DiskFull => "disk_full",
+            Self::TooManyHolds => "too_many_holds",
+            Self::AccountFrozen => "account_frozen",
         }
     }
 }
@@ -138,6 +174,8 @@ pub enum UnknownReason {
     Timeout,
     NoLeader,
     Overloaded,
+    /// Only in a lookup: the id is that of a hold, which may yet be captured.
+    HoldOpen,
 }
 
 impl UnknownReason {
@@ -146,6 +184,7 @@ impl UnknownReason {
             Self::Timeout => "timeout",
             Self::NoLeader => "no_leader",
             Self::Overloaded => "overloaded",
+            Self::HoldOpen => "hold_open",
         }
     }
 }

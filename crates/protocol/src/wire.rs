@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Request, Response};
 
 pub const UPGRADE_PATH: &str = "/v1/binary";
-pub const UPGRADE_PROTOCOL: &str = "bursa/2";
+pub const UPGRADE_PROTOCOL: &str = "bursa/3";
 
 pub const REQUEST_FRAME_BYTES_MAX: usize = 4 << 20;
 pub const RESPONSE_FRAME_BYTES_MAX: usize = 256 << 20;
@@ -24,7 +24,15 @@ const FRAGMENT_TAG: u64 = u64::MAX - 1;
 pub struct RequestFrame {
     /// Chosen by the client and repeated in each response.
     pub tag: u64,
+    /// How long the sender will still wait for an answer. Transfers that would take longer are shed.
+    pub timeout_ms: u32,
     pub request: Request,
+}
+
+impl RequestFrame {
+    pub const fn without_timeout(tag: u64, request: Request) -> Self {
+        Self { tag, timeout_ms: u32::MAX, request }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use crate::host::Host;
 use crate::io::Outcome;
 use crate::message::{DiskWatermark, Message};
 use crate::node_file::NodeFile;
+use crate::raft_types::get_recovery_epoch;
 use crate::wal_queue::AppendSequence;
 
 /// How long each phase waits for peers, so that a restart succeeds with any majority.
@@ -70,14 +71,17 @@ impl Boot {
         if is_new_disk_incarnation {
             file.disk_incarnation = host.rng.random();
         }
+        for (&shard, &term) in &file.recovery_terms {
+            host.context.router.record_term(shard, term);
+        }
         Self {
             phase: Phase::Checking { deadline: host.get_time() + PHASE_TIMEOUT },
             start_watermark: DiskWatermark {
                 disk_incarnation: file.disk_incarnation,
-                epoch: file.epoch,
+                boot_epoch: file.boot_epoch,
                 wal_position: host.context.wal.position,
             },
-            durable: (file.disk_incarnation, file.epoch),
+            durable: (file.disk_incarnation, file.boot_epoch),
             nonce: host.rng.random(),
             answered_peers: BTreeSet::new(),
             required_sequence: 0,
@@ -102,10 +106,10 @@ impl Boot {
     /// its answer, however late, is about earlier boots.
     pub fn get_watermark_for(&self, peer: NodeId, host: &Host) -> Option<DiskWatermark> {
         let is_raised = matches!(self.phase, Phase::Announcing { .. } | Phase::Running);
-        let (disk_incarnation, epoch) = self.durable;
+        let (disk_incarnation, boot_epoch) = self.durable;
         (is_raised && self.answered_peers.contains(&peer)).then_some(DiskWatermark {
             disk_incarnation,
-            epoch,
+            boot_epoch,
             wal_position: host.context.wal.position,
         })
     }
@@ -153,7 +157,7 @@ impl Boot {
             .find(|known| known.disk_incarnation == watermark.disk_incarnation)
         {
             Some(known) if *known >= watermark => return,
-            Some(known) => std::mem::replace(known, watermark).epoch < watermark.epoch,
+            Some(known) => std::mem::replace(known, watermark).boot_epoch < watermark.boot_epoch,
             None => {
                 watermarks
                     .drain(..watermarks.len().saturating_sub(DISK_INCARNATIONS_PER_PEER_MAX - 1));
@@ -166,9 +170,22 @@ impl Boot {
         self.write_at = Some(self.write_at.map_or(time, |earlier| earlier.min(time)));
     }
 
-    pub fn receive_persisted(&mut self, peer: NodeId, disk_incarnation: u64, epoch: u64) {
+    /// Persists each recovery epoch that the router has newly heard of. A recovery from a replica
+    /// that missed it must know of it, whichever nodes have restarted by then.
+    pub fn record_recovery_terms(&mut self, host: &Host) {
+        for shard in 0..host.context.map.ledger.shard_count {
+            let term = host.context.router.get_highest_term(shard);
+            let stored_term = self.file.recovery_terms.get(&shard).copied().unwrap_or(0);
+            if get_recovery_epoch(term) > get_recovery_epoch(stored_term) {
+                self.file.recovery_terms.insert(shard, term);
+                self.write_at = Some(host.get_time());
+            }
+        }
+    }
+
+    pub fn receive_persisted(&mut self, peer: NodeId, disk_incarnation: u64, boot_epoch: u64) {
         if let Phase::Announcing { waiting_peers, .. } = &mut self.phase
-            && (disk_incarnation, epoch) == self.durable
+            && (disk_incarnation, boot_epoch) == self.durable
         {
             waiting_peers.remove(&peer);
         }
@@ -187,13 +204,13 @@ impl Boot {
                     // abandoned, and a peer that remembers them would report a rollback.
                     self.file.disk_incarnation = host.rng.random();
                 }
-                self.file.epoch += 1;
+                self.file.boot_epoch += 1;
                 self.required_sequence = host.wal.get_last_sequence();
                 self.write_at = Some(now);
                 Some(Phase::RaisingEpoch)
             }
             Phase::RaisingEpoch
-                if self.durable == (self.file.disk_incarnation, self.file.epoch) =>
+                if self.durable == (self.file.disk_incarnation, self.file.boot_epoch) =>
             {
                 Some(Phase::Announcing {
                     deadline: now + PHASE_TIMEOUT,
@@ -246,13 +263,13 @@ impl Boot {
             self.write_at = Some(host.get_time() + WATERMARK_WRITE_INTERVAL);
             return;
         }
-        self.durable = (file.disk_incarnation, file.epoch);
+        self.durable = (file.disk_incarnation, file.boot_epoch);
         for (&peer, watermarks) in &file.watermarks {
-            for &DiskWatermark { disk_incarnation, epoch, .. } in watermarks {
+            for &DiskWatermark { disk_incarnation, boot_epoch, .. } in watermarks {
                 if find_watermark(&self.written_watermarks, peer, disk_incarnation)
-                    .is_none_or(|old| old.epoch < epoch)
+                    .is_none_or(|old| old.boot_epoch < boot_epoch)
                 {
-                    host.send(peer, Message::WatermarkPersisted { disk_incarnation, epoch });
+                    host.send(peer, Message::WatermarkPersisted { disk_incarnation, boot_epoch });
                 }
             }
         }

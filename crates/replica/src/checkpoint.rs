@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bursa_ledger::Ledger;
 use bursa_protocol::wire::{encode_value, take_value};
-use bursa_protocol::{ClusterMap, LedgerConfig, NodeId, ShardBackup, ShardId};
+use bursa_protocol::{
+    ClusterMap, HistoryPoint, LedgerConfig, NodeId, ObjectCheck, ShardBackup, ShardId,
+};
 use bursa_storage::{
     Archive, Disk, HistoryView, ObjectStore, StorageError, get_object, put_object, read_file,
     write_file,
@@ -21,17 +23,14 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// Writes the history's objects and then the checkpoint's own, whose presence stands for theirs.
+    /// Writes the history's objects and then the checkpoint's own.
     pub(crate) fn upload(
         &self,
         shard: ShardId,
         store: &dyn ObjectStore,
-        is_full: bool,
+        check: ObjectCheck,
     ) -> Result<ShardBackup, StorageError> {
-        let report = match is_full {
-            true => self.history.copy_and_repair_objects(store)?,
-            false => self.history.copy_objects(store)?,
-        };
+        let report = self.history.copy_objects_with_check(store, check)?;
         let (mut history, mut contents) = (Vec::new(), Vec::new());
         self.history.encode_snapshot(&mut history);
         encode_value(&Bytes::from(history), &mut contents);
@@ -84,7 +83,8 @@ impl Checkpoint {
             disks[1..].iter().try_for_each(|(_, disk)| write_file(&**disk, &file, &payload))?;
         }
         // The cluster that was backed up may have issued further account ids.
-        self.ledger.mark_recovered();
+        let (last_entry, event_count) = (self.ledger.get_stamp(), history.get_event_count());
+        self.ledger.mark_recovered(Some(HistoryPoint { last_entry, event_count }));
         let mut state = Vec::new();
         StateCopy { ledger: self.ledger, history, map: None }.encode(&mut state);
         disks

@@ -7,6 +7,7 @@ use bursa_protocol::{ClusterMap, NodeId, ShardId, Time};
 use bursa_storage::Archive;
 
 use crate::NodeOptions;
+use crate::bulk::BulkBudget;
 use crate::peers::Peers;
 use crate::permits::Permits;
 use crate::router::Router;
@@ -15,11 +16,12 @@ use crate::wal_queue::WalStatus;
 
 const READ_JOBS_MAX: usize = 4096;
 
-/// Bounds the bytes that are queued ahead of appends on the data lanes.
-const FETCHES_MAX: usize = 6;
+/// About 50 MB of segments and 12 MB of states, which keeps several connections busy.
+const SEGMENT_FETCHES_MAX: usize = 16;
+const STATE_FETCHES_MAX: usize = 6;
 
-/// With one at a time, catching up slows down with the disk, and so yields to live traffic.
-const DOWNLOAD_WRITES_MAX: usize = 1;
+/// Leaves a background thread to the segments of the replicas that are up to date.
+const DOWNLOAD_WRITES_MAX: usize = 2;
 
 /// Further reads fail at once, so that a slow archive holds little of the node's memory.
 const ARCHIVE_READS_MAX: usize = 32;
@@ -54,8 +56,10 @@ pub struct NodeContext {
 #[derive(Clone)]
 pub struct SharedLimits {
     pub read_jobs: Permits,
-    /// Snapshot parts that were requested from peers, or that wait to be written.
-    pub fetches: Permits,
+    pub bulk_budget: BulkBudget,
+    /// Segments that were requested from peers, or that wait to be written.
+    pub segment_fetches: Permits,
+    pub state_fetches: Permits,
     /// Fetched segments that are being written.
     pub download_writes: Permits,
     pub repairs: Permits,
@@ -73,7 +77,9 @@ impl Default for SharedLimits {
     fn default() -> Self {
         Self {
             read_jobs: Permits::new(READ_JOBS_MAX),
-            fetches: Permits::new(FETCHES_MAX),
+            bulk_budget: BulkBudget::default(),
+            segment_fetches: Permits::new(SEGMENT_FETCHES_MAX),
+            state_fetches: Permits::new(STATE_FETCHES_MAX),
             download_writes: Permits::new(DOWNLOAD_WRITES_MAX),
             repairs: Permits::new(REPAIRS_MAX),
             disk_scrubs: Permits::new(1),

@@ -9,16 +9,33 @@ use bursa_protocol::{ClusterMap, NodeId};
 use crate::context::NodeContext;
 use crate::message::{Report, ShardReport};
 
-/// A shard whose last report is older than this has not converged.
+/// A node or a shard whose last report is older than this is silent.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The time over which load is averaged, long enough that a burst moves no leader.
+/// The time over which load is averaged, long enough that a burst moves few leaders.
 const LOAD_TIME_CONSTANT_MS: u64 = 10_000;
+
+/// A node's slowdown rises by this much with each report of slow commits, and otherwise falls by 1.
+const SLOWDOWN_STEP_PERCENT: u64 = 20;
+
+/// Low enough that a node with one leader does not pass it to another such node.
+const SLOWDOWN_PERCENT_MAX: u64 = 60;
+
+/// After a plan, the reports show its handovers for about this long, and only then its effect.
+const SETTLING_DURATION: Duration = Duration::from_secs(5);
 
 /// Lives for one leadership term. It starts out assuming that every node is alive.
 pub struct Controller {
-    last_reports: BTreeMap<NodeId, Duration>,
+    nodes: BTreeMap<NodeId, NodeObservation>,
     shards: Vec<Option<ShardObservation>>,
+    settled_at: Duration,
+}
+
+#[derive(Default)]
+struct NodeObservation {
+    received: Duration,
+    is_congested: bool,
+    slowdown_percent: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -26,38 +43,60 @@ struct ShardObservation {
     report: ShardReport,
     map_version: u64,
     received: Duration,
-    events_per_second: u64,
-    /// The last report more than doubled `events_per_second`.
+    /// Events per second: the moving average at `received`, and the rate since the report before.
+    average_rate: u64,
+    last_rate: u64,
+    /// The last report more than doubled `average_rate`.
     is_surging: bool,
+}
+
+impl ShardObservation {
+    /// Nodes report at different moments, so their averages compare only once carried on to `now`.
+    fn estimate_rate(&self, now: Duration) -> u64 {
+        let elapsed_ms = (now - self.received).min(REPORT_TIMEOUT).as_millis() as u64;
+        update_average(self.average_rate, self.last_rate, elapsed_ms)
+    }
+}
+
+fn update_average(average_rate: u64, rate: u64, elapsed_ms: u64) -> u64 {
+    (average_rate * LOAD_TIME_CONSTANT_MS + rate * elapsed_ms)
+        / (LOAD_TIME_CONSTANT_MS + elapsed_ms)
 }
 
 impl Controller {
     pub fn new(map: &ClusterMap) -> Self {
-        Self { last_reports: BTreeMap::new(), shards: vec![None; map.placement.len()] }
+        Self {
+            nodes: BTreeMap::new(),
+            shards: vec![None; map.placement.len()],
+            settled_at: Duration::ZERO,
+        }
     }
 
     pub fn record_report(&mut self, report: &Report, now: Duration) {
-        self.last_reports.insert(report.node, now);
+        let node = self.nodes.entry(report.node).or_default();
+        (node.received, node.is_congested) = (now, report.is_congested);
+        node.slowdown_percent = match report.is_congested {
+            true => SLOWDOWN_PERCENT_MAX.min(node.slowdown_percent + SLOWDOWN_STEP_PERCENT),
+            false => node.slowdown_percent.saturating_sub(1),
+        };
         for &shard_report in &report.shards {
             let Some(observation) = self.shards.get_mut(shard_report.shard as usize) else {
                 continue;
             };
-            let events_per_second = observation.map_or(0, |previous| {
-                let elapsed_ms = (now - previous.received).as_millis() as u64;
+            let (average_rate, last_rate) = observation.map_or((0, 0), |previous| {
+                let elapsed_ms = ((now - previous.received).as_millis() as u64).max(1);
                 let event_count =
                     shard_report.event_count.saturating_sub(previous.report.event_count);
-                (previous.events_per_second * LOAD_TIME_CONSTANT_MS + event_count * 1000)
-                    / (LOAD_TIME_CONSTANT_MS + elapsed_ms)
+                let rate = event_count * 1000 / elapsed_ms;
+                (update_average(previous.average_rate, rate, elapsed_ms), rate)
             });
-            let is_surging = observation
-                .is_some_and(|previous| events_per_second > 2 * previous.events_per_second);
-            let map_version = report.map_version;
             *observation = Some(ShardObservation {
                 report: shard_report,
-                map_version,
+                map_version: report.map_version,
                 received: now,
-                events_per_second,
-                is_surging,
+                average_rate,
+                last_rate,
+                is_surging: observation.is_some_and(|it| average_rate > 2 * it.average_rate),
             });
         }
     }
@@ -65,23 +104,36 @@ impl Controller {
     /// Returns the next map, if the placement should change.
     pub fn plan_map(&mut self, context: &NodeContext) -> Option<ClusterMap> {
         let (map, now) = (&context.map, context.get_time());
-        let members = map.get_members().map(|(node, _)| node);
-        let is_dead = |node: &NodeId| {
-            now >= *self.last_reports.entry(*node).or_insert(now)
-                + context.options.dead_node_timeout
+        self.nodes.retain(|&node, _| map.is_member(node));
+        for (node, _) in map.get_members() {
+            self.nodes
+                .entry(node)
+                .or_insert(NodeObservation { received: now, ..Default::default() });
+        }
+        let find_silent_nodes = |timeout: Duration| {
+            let nodes = self.nodes.iter().filter(|(_, node)| now >= node.received + timeout);
+            nodes.map(|(&node, _)| node).collect()
         };
+        // A handover takes several slow commits then, and no node has room for another leader.
+        let is_overloaded =
+            self.nodes.values().filter(|node| node.is_congested).count() * 2 > self.nodes.len();
         let is_converged = |shard: ShardObservation| {
             shard.report.is_converged
                 && shard.map_version == map.version
                 && now < shard.received + REPORT_TIMEOUT
         };
         let observation = Observation {
-            dead_nodes: members.filter(is_dead).collect(),
-            is_converged: self.shards.iter().map(|shard| shard.is_some_and(is_converged)).collect(),
-            load: self
-                .shards
+            dead_nodes: find_silent_nodes(context.options.dead_node_timeout),
+            silent_nodes: find_silent_nodes(REPORT_TIMEOUT),
+            slowdown_percents: self
+                .nodes
                 .iter()
-                .map(|shard| shard.map_or(0, |shard| shard.events_per_second))
+                .map(|(&id, it)| (id, it.slowdown_percent))
+                .collect(),
+            are_cold_leaders_pinned: is_overloaded || now < self.settled_at,
+            is_converged: self.shards.iter().map(|shard| shard.is_some_and(is_converged)).collect(),
+            load: (self.shards.iter())
+                .map(|shard| shard.map_or(0, |shard| shard.estimate_rate(now)))
                 .collect(),
             surging_shards: (0..)
                 .zip(&self.shards)
@@ -91,6 +143,7 @@ impl Controller {
                 .collect(),
         };
         let placement = plan_placement(map, &observation)?;
+        self.settled_at = now + SETTLING_DURATION;
         Some(ClusterMap { version: map.version + 1, placement, ..ClusterMap::clone(map) })
     }
 }

@@ -1,67 +1,54 @@
 //! Runs one shard's replica. It reads its node only through a [`NodeContext`], and changes it only
-//! through a [`ReplicaOutput`], so any thread can run it. Each submodule adds one duty.
+//! through a [`ReplicaOutput`], so any thread can run it.
+//!
+//! It owns the state machine and three parts that do not import it: a [`ConsensusReplica`], a
+//! [`ShardPipeline`] while it leads, and a [`HistoryMaintainer`]. Its submodules connect them, and
+//! do what replaces the state machine or its files: snapshots and recovery.
 
-mod archive;
-mod backup;
 mod catch_up;
-mod comparison;
 mod consensus;
+mod disposal;
 mod divergence;
-mod election;
 mod files;
-mod ids;
 mod leadership;
-mod membership;
-mod read_through;
-mod readiness;
-mod reads;
-mod reconciliation;
+mod maintenance;
+mod peer_check;
 mod recovery;
 mod rejoin;
-mod repair;
-mod scrub;
 mod standby;
 mod status;
 mod summary;
-mod tokens;
 
 use std::mem;
 use std::time::Duration;
 
-use bursa_ledger::{PairMessage, RequestId, StreamPage, StreamRead};
-use bursa_protocol::{BackupRequest, Caller, NodeId, Operation, RequestError, ShardId};
-use bursa_storage::StorageError;
+use bursa_ledger::{PairMessage, RequestId};
+use bursa_protocol::{
+    BackupRequest, Caller, NodeId, Operation, RecoveryPlan, RequestError, Response, ShardId,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use self::archive::{ArchiveOutcome, Archiver};
-use self::backup::{Backup, BackupKey, BackupResult};
 use self::catch_up::SegmentRead;
-use self::comparison::Nominations;
+use self::disposal::DisposalOutcome;
 use self::divergence::{EventRead, LeaderCheck};
-use self::election::Election;
 use self::files::{FileOutcome, Files};
-use self::ids::{IdIndexScheduler, IdOutcome};
-use self::leadership::Leadership;
-use self::read_through::ArchiveRead;
-use self::readiness::Readiness;
-use self::reads::HistoryAnswer;
-use self::recovery::RecoveryCause;
-pub use self::scrub::ScrubTarget;
-use self::scrub::{ScrubCursor, ScrubOutcome};
+use self::peer_check::PeerCheck;
 use self::standby::Standby;
 pub use self::summary::ExecutorSummary;
+use crate::consensus_replica::{ConsensusReplica, LogRepair};
 use crate::context::NodeContext;
 use crate::file_scheduler::FileScheduler;
+use crate::history_maintainer::{ArchiveRead, HistoryMaintainer, MaintenanceOutcome, ScrubTarget};
 use crate::message::{Report, ShardMessage};
 use crate::output::{Action, ReplicaOutput};
-use crate::raft_group::{RaftGroup, StoredEntry};
-use crate::raft_types::{ReplicaId, draw_replica_id, get_node};
-use crate::repairer::Repairer;
-use crate::replica_state::ReplicaState;
+use crate::raft_group::{LogPromise, RaftGroup, StoredEntry};
+use crate::raft_types::{LogPosition, ReplicaId};
+use crate::recovery::StateLossEvidence;
+use crate::shard_pipeline::{PipelineOutcome, ShardPipeline};
 use crate::snapshot::{SnapshotHeader, SnapshotReceiver, SnapshotSender};
 use crate::state_machine::StateMachine;
-use crate::wal_record::{DurableState, Trust};
+use crate::wal_record::{DurableState, ReplicaValidity};
 
 /// The node ticks all its replicas together, so that their heartbeats share packets.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -71,34 +58,21 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct ShardExecutor {
     shard: ShardId,
-    /// These four outlast a replica that another one replaces.
+    /// These three outlast a replica that another one replaces.
     pub output: ReplicaOutput,
     file_scheduler: FileScheduler,
-    id_index_scheduler: IdIndexScheduler,
     rng: SmallRng,
 
-    raft: RaftGroup,
+    consensus: ConsensusReplica,
+    pipeline: Option<ShardPipeline>,
+    maintainer: HistoryMaintainer,
     /// Absent until a replica that joins has installed its first snapshot.
     machine: Option<StateMachine>,
-    state: ReplicaState,
-    /// Repeated in the replies to this replica's membership queries.
-    query_nonce: u64,
-    /// It was read from disk at start, and no comparison or recovery has vouched for it since. So
-    /// evidence of a rollback concerns it.
-    is_loaded: bool,
-    nominations: Nominations,
+    peer_check: PeerCheck,
     leader_check: Option<LeaderCheck>,
-    readiness: Readiness,
-    election: Election,
-    last_leader_contact: Duration,
     next_retry: Duration,
     standby: Standby,
-    leadership: Option<Leadership>,
     files: Files,
-    repairer: Repairer,
-    scrub_cursor: ScrubCursor,
-    archiver: Archiver,
-    backup: Option<Backup>,
     snapshot_sender: Option<SnapshotSender>,
     snapshot_receiver: Option<SnapshotReceiver>,
 }
@@ -109,6 +83,9 @@ pub struct StoredReplica {
     pub snapshot: SnapshotHeader,
     pub machine: Option<StateMachine>,
     pub entries: Vec<StoredEntry>,
+    /// Present if damage has left `entries` behind the log that the replica had.
+    pub promise: Option<LogPromise>,
+    pub log_repair: LogRepair,
 }
 
 /// Everything that can change an executor, apart from polls.
@@ -136,6 +113,7 @@ pub enum ShardInput {
     },
     Recover {
         id: RequestId,
+        plan: Box<RecoveryPlan>,
     },
     Backup {
         id: RequestId,
@@ -143,6 +121,8 @@ pub enum ShardInput {
     },
     Completion(ShardOutcome),
     PeerDown(NodeId),
+    /// The peer has restarted, perhaps without closing its connections.
+    PeerRestart(NodeId),
     /// The named shard has a new leader, or this shard's leader has announced itself again.
     LeaderChange(ShardId),
     /// A peer has proven that the node's disk was rolled back.
@@ -166,15 +146,12 @@ pub enum ShardInput {
 /// The result of one of the executor's jobs.
 pub enum ShardOutcome {
     File(FileOutcome),
-    Ids(IdOutcome),
+    Pipeline(PipelineOutcome),
     SegmentRead(SegmentRead),
-    ArchiveNeeded(ArchiveRead),
-    Scrub(ScrubOutcome),
-    Archive(ArchiveOutcome),
+    ArchiveNeeded(ArchiveRead<Self>),
+    Maintenance(MaintenanceOutcome),
     EventRead(EventRead),
-    Backup { key: BackupKey, result: BackupResult },
-    HistoryRead { request: RequestId, result: Result<HistoryAnswer, StorageError> },
-    StreamRead { read: StreamRead, result: Result<StreamPage, StorageError> },
+    Disposal(DisposalOutcome),
 }
 
 impl ShardInput {
@@ -183,7 +160,7 @@ impl ShardInput {
         match self {
             Self::Request { id, .. }
             | Self::CallerRequest { id, .. }
-            | Self::Recover { id }
+            | Self::Recover { id, .. }
             | Self::Backup { id, .. } => Some(*id),
             Self::Completion(outcome) => outcome.get_request(),
             _ => None,
@@ -194,17 +171,21 @@ impl ShardInput {
 impl ShardOutcome {
     fn get_request(&self) -> Option<RequestId> {
         match self {
-            Self::HistoryRead { request, .. } => Some(*request),
+            Self::Pipeline(PipelineOutcome::HistoryRead { request, .. }) => Some(*request),
             Self::ArchiveNeeded(read) => read.request,
             Self::File(_)
-            | Self::Backup { .. }
-            | Self::Ids(_)
+            | Self::Pipeline(_)
             | Self::SegmentRead(_)
-            | Self::Scrub(_)
-            | Self::Archive(_)
+            | Self::Maintenance(_)
             | Self::EventRead(_)
-            | Self::StreamRead { .. } => None,
+            | Self::Disposal(_) => None,
         }
+    }
+}
+
+impl From<PipelineOutcome> for ShardOutcome {
+    fn from(outcome: PipelineOutcome) -> Self {
+        Self::Pipeline(outcome)
     }
 }
 
@@ -215,14 +196,17 @@ impl StoredReplica {
         Self {
             state: DurableState {
                 replica: id,
-                trust: Trust::Trusted,
+                validity: ReplicaValidity::Valid,
                 term: 0,
                 vote: 0,
                 commit_index: 0,
+                last_entry: LogPosition::default(),
             },
             snapshot: SnapshotHeader { wal_position, ..SnapshotHeader::default() },
             machine: None,
             entries: Vec::new(),
+            promise: None,
+            log_repair: LogRepair::default(),
         }
     }
 }
@@ -234,112 +218,164 @@ impl ShardExecutor {
 
     fn with_output(
         shard: ShardId,
-        StoredReplica { state, snapshot, machine, entries }: StoredReplica,
+        StoredReplica { state, snapshot, machine, entries, promise, log_repair }: StoredReplica,
         output: ReplicaOutput,
         seed: u64,
         context: &NodeContext,
     ) -> Self {
-        let (mut rng, now) = (SmallRng::seed_from_u64(seed), context.get_time());
+        let mut rng = SmallRng::seed_from_u64(seed);
         let files = Files::new(&snapshot);
-        let raft = RaftGroup::new(state, snapshot.last_entry, snapshot.membership, entries);
+        let mut raft = RaftGroup::new(state, snapshot.last_entry, snapshot.membership, entries);
+        promise.into_iter().for_each(|promise| raft.restore_promise(promise));
         let mut executor = Self {
             shard,
             output,
             file_scheduler: FileScheduler::default(),
-            id_index_scheduler: IdIndexScheduler::default(),
-            election: Election::new(raft.get_term()),
-            raft,
-            is_loaded: machine.is_some(),
-            nominations: Nominations::default(),
+            consensus: ConsensusReplica::new(
+                shard,
+                raft,
+                state.validity,
+                log_repair,
+                &mut rng,
+                context,
+            ),
+            peer_check: PeerCheck::default(),
             leader_check: None,
-            readiness: Readiness::default(),
             machine,
-            state: ReplicaState::new(state.trust, draw_replica_id(context.node, &mut rng), now),
-            query_nonce: rng.random(),
             rng,
-            last_leader_contact: now,
             next_retry: Duration::ZERO,
             standby: Standby::default(),
-            leadership: None,
+            pipeline: None,
             files,
-            repairer: Repairer::default(),
-            scrub_cursor: ScrubCursor::default(),
-            archiver: Archiver::default(),
-            backup: None,
+            maintainer: HistoryMaintainer::new(shard),
             snapshot_sender: None,
             snapshot_receiver: None,
         };
+        if executor.machine.is_none() {
+            executor.consensus.state.mark_created();
+        }
         // The snapshot's map can be newer than the one that the node has cached.
         executor.publish_map();
         executor.write_state();
-        executor.record_known_damage(context);
+        executor.adopt_history(context);
         executor
     }
 
     fn replace_replica(&mut self, stored: StoredReplica, context: &NodeContext) {
         let (output, seed) = (mem::take(&mut self.output), self.rng.random());
-        let executor = Self::with_output(self.shard, stored, output, seed, context);
-        *self = Self {
-            file_scheduler: self.file_scheduler,
-            id_index_scheduler: self.id_index_scheduler,
-            is_loaded: false,
-            ..executor
-        };
+        let mut executor = Self::with_output(self.shard, stored, output, seed, context);
+        executor.maintainer.inherit_id_indexer(&self.maintainer);
+        *self = Self { file_scheduler: self.file_scheduler, ..executor };
+        self.consensus.state.mark_created();
     }
 
     pub fn handle(&mut self, input: ShardInput, context: &NodeContext) {
+        let Some(input) = self.hold_until_peers_answer(input, context) else { return };
         match input {
             ShardInput::Start => self.start(context),
             ShardInput::Tick => self.tick(context),
             ShardInput::Message { peer, message } => self.receive(peer, message, context),
             ShardInput::PairMessage { source, message } => {
-                self.receive_pair_message(source, message, context)
+                self.run_pipeline(context, |pipeline, context| {
+                    pipeline.receive_pair_message(source, message, context)
+                });
             }
-            ShardInput::Request { id, operation } => self.submit(id, operation, context),
+            ShardInput::Request { id, operation } => {
+                self.submit_request(id, context, |pipeline, context| {
+                    pipeline.submit_operation(id, operation, context)
+                })
+            }
             ShardInput::CallerRequest { id, caller, operation } => {
-                self.submit_for_caller(id, caller, operation, context)
+                self.submit_request(id, context, |pipeline, context| {
+                    pipeline.submit_for_caller(id, caller, operation, context)
+                })
             }
-            ShardInput::Recover { id } => {
-                if let Err(message) = self.request_recovery(RecoveryCause::Operator(id), context) {
+            ShardInput::Recover { id, plan } => {
+                if let Err(message) = self.request_recovery(Some(id), &plan, context) {
                     self.output.fail_request(id, RequestError::Invalid(message));
                 }
             }
-            ShardInput::Backup { id, request } => self.handle_backup(id, *request, context),
+            ShardInput::Backup { id, request } => {
+                let progress = self.run_maintainer(context, |maintainer, replica| {
+                    maintainer.handle_backup(*request, replica, context)
+                });
+                self.output.respond(id, Response::Backup(progress));
+            }
             ShardInput::Completion(outcome) => self.complete_job(outcome, context),
-            ShardInput::PeerDown(peer) => self.handle_peer_down(peer, context),
+            ShardInput::PeerDown(peer) => {
+                self.invalidate_leader_check(peer);
+                self.consensus.handle_peer_down(peer, self.get_id_index_state(), context)
+            }
+            ShardInput::PeerRestart(peer) => self.invalidate_leader_check(peer),
             ShardInput::LeaderChange(shard) => {
                 // Old replicas that return after a recovery could form a majority of their own. A
                 // stored hint fences nothing later on, since its epoch may have been lost in turn.
                 if shard == self.shard {
-                    self.check_epoch(context.router.get_leader(shard).term, context);
+                    self.check_recovery_epoch(context.router.get_leader(shard).term, context);
                 }
-                self.handle_peer_leader_change(shard)
+                self.standby.next_delivery = Duration::ZERO;
+                self.run_pipeline(context, |pipeline, context| {
+                    pipeline.handle_peer_leader_change(shard, context)
+                });
             }
-            ShardInput::Rollback => self.handle_rollback(context),
+            ShardInput::Rollback => self.record_evidence(StateLossEvidence::DiskRollback, context),
             ShardInput::Checkpoint => self.request_checkpoint(context),
             ShardInput::TrimLog { size_bytes } => self.trim_log(size_bytes, context),
-            ShardInput::Scrub(ScrubTarget::Disk) => self.start_disk_scrub(context),
-            ShardInput::Scrub(ScrubTarget::Archive) => self.start_archive_scrub(context),
-            ShardInput::Evict { size_bytes } => self.start_eviction(size_bytes, context),
-            ShardInput::Report(report) => self.record_report(&report, context),
-            ShardInput::PlanPlacement => self.plan_placement(context),
+            ShardInput::Scrub(target) => self.run_maintainer(context, |maintainer, replica| {
+                maintainer.start_scrub(target, replica, context)
+            }),
+            ShardInput::Evict { size_bytes } => self
+                .run_maintainer(context, |maintainer, replica| {
+                    maintainer.start_eviction(size_bytes, replica, context)
+                }),
+            ShardInput::Report(report) => {
+                if let Some(pipeline) = &mut self.pipeline {
+                    pipeline.record_report(&report, context.get_time());
+                }
+            }
+            ShardInput::PlanPlacement => {
+                self.run_pipeline(context, ShardPipeline::plan_placement);
+            }
         }
+    }
+
+    fn start(&mut self, context: &NodeContext) {
+        self.consensus.start(self.get_id_index_state(), context);
     }
 
     fn receive(&mut self, peer: NodeId, message: ShardMessage, context: &NodeContext) {
         match message {
             ShardMessage::Raft(message) => self.receive_raft_message(message, context),
-            ShardMessage::Committed(position) => self.receive_commit_notice(peer, position),
+            ShardMessage::Committed(position) => {
+                self.consensus.receive_commit_notice(peer, position)
+            }
             ShardMessage::MembershipQuery(query) => self.answer_query(peer, query, context),
             ShardMessage::MembershipReply(reply) => self.receive_membership_reply(reply, context),
-            ShardMessage::Nomination { voter, last_entry } => {
-                self.receive_nomination(voter, last_entry, context)
+            ShardMessage::ContainmentQuery { nonce, tail } => {
+                self.answer_containment_query(peer, nonce, tail)
             }
+            ShardMessage::ContainmentReply { nonce, containment } => {
+                self.receive_containment(nonce, containment, context)
+            }
+            ShardMessage::PeersChecked => self.receive_peer_check(peer),
             ShardMessage::CommitProbe(probe) => self.answer_probe(probe),
             ShardMessage::CommitVerdict { probe, verdict } => {
                 self.receive_verdict(probe, verdict, context)
             }
             ShardMessage::Divergence { term } => self.receive_divergence(term, context),
+            ShardMessage::GapQuery(query) => {
+                self.consensus.answer_gap_query(peer, query, context, &mut self.output)
+            }
+            ShardMessage::GapReply(reply) => {
+                let has_snapshot = self.machine.is_some();
+                self.consensus.receive_gap_reply(
+                    peer,
+                    reply,
+                    has_snapshot,
+                    context,
+                    &mut self.output,
+                )
+            }
             ShardMessage::SnapshotOffer(offer) => self.receive_snapshot_offer(offer, context),
             ShardMessage::Fetch(part) => self.serve_part(peer, part, context),
             ShardMessage::Fetched { part, data } => self.receive_part(peer, part, data),
@@ -348,49 +384,51 @@ impl ShardExecutor {
 
     fn complete_job(&mut self, outcome: ShardOutcome, context: &NodeContext) {
         match outcome {
-            ShardOutcome::Ids(outcome) => self.complete_id_job(outcome, context),
-            ShardOutcome::Backup { key, result } => self.complete_backup(key, result, context),
+            ShardOutcome::Pipeline(outcome) => self.complete_pipeline_job(outcome, context),
             ShardOutcome::File(outcome) => self.complete_file_job(outcome, context),
             ShardOutcome::SegmentRead(read) => self.complete_segment_read(read, context),
             ShardOutcome::ArchiveNeeded(read) => self.start_archive_read(read, context),
-            ShardOutcome::Scrub(outcome) => self.complete_disk_scrub(outcome, context),
-            ShardOutcome::Archive(outcome) => self.complete_archive_job(outcome, context),
+            ShardOutcome::Maintenance(outcome) => self
+                .run_maintainer(context, |maintainer, replica| {
+                    maintainer.complete_job(outcome, replica, context)
+                }),
+            ShardOutcome::Disposal(outcome) => self.complete_disposal_job(outcome, context),
             ShardOutcome::EventRead(read) => self.complete_event_read(read, context),
-            ShardOutcome::HistoryRead { request, result } => {
-                self.complete_history_read(request, result, context)
-            }
-            ShardOutcome::StreamRead { read, result } => {
-                self.complete_stream_read(&read, result, context)
-            }
         }
     }
 
     fn tick(&mut self, context: &NodeContext) {
-        if self.state.is_active() {
-            self.tick_raft(context);
+        if self.consensus.state.is_active() {
+            if self.consensus.tick_raft(self.get_id_index_state(), context) {
+                self.update_leadership(context);
+            }
+            self.consensus.tick_replication(context);
             self.tick_leadership(context);
-            self.forget_finished_callers();
-            self.tick_snapshot_receiver(context);
+            self.drop_obsolete_download();
             self.tick_standby(context);
         }
-        self.tick_readiness(context);
+        self.consensus.tick_readiness(context);
         if context.get_time() >= self.next_retry {
             self.next_retry = context.get_time() + RETRY_INTERVAL;
             self.send_membership_queries(context);
+            self.consensus.tick_log_repair(self.machine.is_some(), context, &mut self.output);
             self.compare_logs(context);
             self.announce_divergence(context);
-            self.invite_placed_nodes(context);
+            self.announce_peer_check();
+            self.consensus.invite_placed_nodes(context, &mut self.output);
             self.tick_snapshot_sender(context);
         }
-        self.tick_archiver(context);
-        self.prune_repairs();
-        self.expire_backup(context);
+        self.run_maintainer(context, |maintainer, replica| maintainer.tick(replica, context));
     }
 
     /// The first part of a poll, which takes little time.
     pub fn poll_consensus(&mut self, context: &NodeContext) {
-        if self.state.is_active() {
-            self.poll_early_campaign(context);
+        if self.consensus.state.is_active() {
+            if self.consensus.get_next_campaign().is_some()
+                && self.consensus.poll_early_campaign(self.get_id_index_state(), context)
+            {
+                self.update_leadership(context);
+            }
             self.process_ready(context);
         }
     }
@@ -398,28 +436,36 @@ impl ShardExecutor {
     /// Does the rest of what the inputs have made possible, except proposing an entry.
     pub fn poll_state(&mut self, context: &NodeContext) {
         self.apply_committed_entries(context);
-        if self.state.is_active() {
+        self.poll_peer_check(context);
+        if self.consensus.state.is_active() {
             self.poll_leader_check(context);
             if self.is_preparing_to_lead() {
                 self.prepare_to_lead(context);
+                self.poll_peer_check(context);
+                self.resubmit_held_requests(context);
             }
-            self.poll_tokens(context);
+            self.run_pipeline(context, ShardPipeline::poll_tokens);
             self.process_ready(context);
-            self.poll_readiness(context);
+            self.consensus.poll_readiness(context);
         }
         self.poll_repairs(context);
         self.start_file_job(context);
-        self.poll_ids(context);
+        self.poll_download(context);
+        self.run_pipeline(context, ShardPipeline::poll_id_prefetch);
+        self.poll_id_index(context);
     }
 
     /// Returns when a poll next has work without further input.
     pub fn get_deadline(&self, context: &NodeContext) -> Option<Duration> {
-        if !self.state.is_active() {
+        if !self.consensus.state.is_active() {
             self.can_apply(context).then_some(Duration::ZERO)
-        } else if self.can_apply(context) || self.raft.has_ready() || self.is_preparing_to_lead() {
+        } else if self.can_apply(context)
+            || self.consensus.raft.has_ready()
+            || self.is_preparing_to_lead()
+        {
             Some(Duration::ZERO)
         } else {
-            self.election.get_next_campaign()
+            self.consensus.get_next_campaign()
         }
     }
 
@@ -429,20 +475,12 @@ impl ShardExecutor {
 
     /// Returns the nodes that hold, or should hold, the shard's replicas, with repetitions.
     pub fn get_peer_nodes(&self, context: &NodeContext) -> impl Iterator<Item = NodeId> {
-        let placed = context.map.get_replica_nodes(self.shard).iter().copied();
-        let nodes = self.raft.get_membership().get_members().map(get_node).chain(placed);
-        nodes.filter(|&node| node != context.node && context.map.is_member(node))
+        self.consensus.get_peer_nodes(context)
     }
 
-    fn get_distinct_peer_nodes(&self, context: &NodeContext) -> Vec<NodeId> {
-        let mut nodes: Vec<_> = self.get_peer_nodes(context).collect();
-        nodes.sort_unstable();
-        nodes.dedup();
-        nodes
-    }
-
-    fn get_leader_node(&self) -> Option<NodeId> {
-        self.raft.get_leader().filter(|_| self.state.is_active()).map(get_node)
+    /// Whether this replica leads and another could.
+    pub fn can_hand_over(&self) -> bool {
+        self.consensus.can_hand_over()
     }
 
     /// Offers the node the last cluster map that the shard's log committed.

@@ -9,13 +9,14 @@ use bursa_protocol::{
 };
 use rand::rngs::SmallRng;
 
+use crate::bulk::{BulkPacer, CongestionDetector};
 use crate::context::NodeContext;
 use crate::io::Outcome;
 use crate::message::{LeaderHint, Message, PairEnvelope, RoutedMessage};
 use crate::outbox::Outbox;
 use crate::output::{Action, ReplicaOutput};
 use crate::wal_queue::WalQueue;
-use crate::{Effect, Job, JobClass};
+use crate::{Effect, Job, JobClass, Lane};
 
 pub struct Host {
     pub context: NodeContext,
@@ -30,6 +31,8 @@ pub struct Host {
     pub counters: NodeCounters,
     pub save_latency: LatencyHistogram,
     pub credit_latency: LatencyHistogram,
+    pub congestion: CongestionDetector,
+    pub bulk_pacer: BulkPacer,
     pub rng: SmallRng,
     /// The node started without state and has not compared its map with a peer's, so the map may
     /// list tokens that were revoked.
@@ -59,6 +62,9 @@ impl Host {
     fn run_action(&mut self, shard: ShardId, action: Action) {
         match action {
             Action::Send { peer, message } => self.send(peer, Message::Shard { shard, message }),
+            Action::SendOnLane { peer, lane, message } => {
+                self.enqueue_on_lane(peer, lane, Message::Shard { shard, message }, true)
+            }
             Action::SendDeferred { peer, message } => {
                 self.enqueue_message(peer, Message::Shard { shard, message }, false)
             }
@@ -71,6 +77,7 @@ impl Host {
             }
             Action::AdoptMap(map) => self.adopt_map(&map),
             Action::LearnLeader(hint) => self.learn_leader(shard, hint),
+            Action::RecordTerm(term) => self.context.router.record_term(shard, term),
             Action::AnnounceLeader(hint) => {
                 for (node, _) in self.context.map.clone().get_members() {
                     self.send_routed(node, RoutedMessage::Leader { shard, hint });
@@ -81,6 +88,7 @@ impl Host {
             }
             Action::Count(update) => update(&mut self.counters),
             Action::AddCount(get_counter, amount) => *get_counter(&mut self.counters) += amount,
+            Action::RecordCommit { latency } => self.congestion.record_latency(latency),
             Action::RecordTransfers(sample) => {
                 self.save_latency.record(sample.latency, sample.saved_count);
                 self.credit_latency.record(sample.latency, sample.credited_count);
@@ -89,12 +97,17 @@ impl Host {
         }
     }
 
-    /// Adopts `map` if it is newer. Only committed maps circulate, so the highest version wins.
+    /// Continues with the newer of `map` and the current one, and with the revocations of both. Only
+    /// committed maps circulate, so the highest version wins.
     pub fn adopt_map(&mut self, map: &Arc<ClusterMap>) {
-        if map.version > self.context.map.version && map.cluster_id == self.context.map.cluster_id {
-            self.context.map = map.clone();
-            self.context.router.update_map(map);
-            self.effects.push(Effect::MapChanged(map.clone()));
+        let current = &self.context.map;
+        let (newer, older) =
+            if map.version > current.version { (map, current) } else { (current, map) };
+        let merged = newer.merge_revocations(older).map_or_else(|| newer.clone(), Arc::new);
+        if merged.get_revision() > current.get_revision() && map.cluster_id == current.cluster_id {
+            self.context.router.update_map(&merged);
+            self.context.map = merged.clone();
+            self.effects.push(Effect::MapChanged(merged));
         }
     }
 
@@ -115,8 +128,12 @@ impl Host {
     }
 
     pub fn enqueue_message(&mut self, peer: NodeId, message: Message, is_urgent: bool) {
+        self.enqueue_on_lane(peer, message.get_lane(), message, is_urgent);
+    }
+
+    fn enqueue_on_lane(&mut self, peer: NodeId, lane: Lane, message: Message, is_urgent: bool) {
         if peer != self.context.node && self.context.map.is_member(peer) {
-            self.outbox.push(peer, message, is_urgent);
+            self.outbox.push(peer, lane, message, is_urgent);
         }
     }
 
@@ -134,7 +151,8 @@ impl Host {
 
     pub fn send_via(&mut self, hop: NodeId, target: NodeId, message: RoutedMessage) {
         if target == self.context.node && self.context.options.sends_to_self {
-            self.outbox.push(target, Message::Routed { target, is_relayed: false, message }, false);
+            let message = Message::Routed { target, is_relayed: false, message };
+            self.outbox.push(target, message.get_lane(), message, false);
         } else if target == self.context.node {
             self.loopback.push(message);
         } else {

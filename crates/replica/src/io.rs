@@ -1,14 +1,16 @@
 //! The boundary between a node and its driver.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
 use bursa_ledger::RequestId;
-use bursa_protocol::{ClusterMap, NodeId, Request, Response, ShardId};
+use bursa_protocol::{ClusterMap, MapRevision, NodeId, Request, Response, RetainedId, ShardId};
 use bursa_storage::{StorageError, Wal, WalRecord};
 
 use crate::Packet;
 use crate::executor::{ShardExecutor, ShardOutcome};
+use crate::wal_scrubber::WalScrubOutcome;
 
 #[derive(Debug)]
 pub enum Input {
@@ -49,11 +51,18 @@ pub enum Effect {
     MapChanged(Arc<ClusterMap>),
 }
 
-/// Each lane has its own connection, so that large entries cannot delay heartbeats.
+/// Each lane has its own connection, so that entries cannot delay heartbeats, and neither a hot
+/// shard nor a replica that catches up can delay the entries of others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     Control,
     Data,
+    /// The appends of a shard that proposes large entries.
+    Large,
+    /// Committed entries for a follower that lags.
+    Backlog,
+    /// Segments and snapshots. Their order does not matter, so the lane may use several connections.
+    Bulk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -64,6 +73,8 @@ pub enum JobClass {
     Shard,
     Background,
     Read,
+    /// A read of a segment for a peer.
+    Bulk,
     /// A search for the ids of transfers, which wait for it.
     Prefetch,
     /// A read of many records for this request. It must not delay the other reads.
@@ -101,9 +112,10 @@ pub(crate) enum Outcome {
         wal: Box<Wal>,
         result: Result<(), (StorageError, Vec<WalRecord>)>,
     },
+    WalScrubbed(WalScrubOutcome),
     NodeFileWritten(Result<(), StorageError>),
     MapFileWritten {
-        version: u64,
+        revision: MapRevision,
         result: Result<(), StorageError>,
     },
     StepDone {
@@ -114,6 +126,12 @@ pub(crate) enum Outcome {
         request: RequestId,
         response: Response,
     },
+    RetainedHistoriesListed(std::io::Result<BTreeSet<RetainedId>>),
+    RetainedHistoryDeleted {
+        request: RequestId,
+        id: RetainedId,
+    },
+    ArchiveProbed(Result<(), StorageError>),
     FreeSpaceMeasured(std::io::Result<u64>),
     Shard {
         shard: ShardId,

@@ -5,14 +5,20 @@
 //! server and the simulator are two such drivers.
 
 mod boot;
+mod bulk;
 mod checkpoint;
+mod consensus_replica;
 mod context;
 mod controller;
+mod event_tail;
 mod executor;
 mod file_scheduler;
+mod follower_flow;
+mod history_maintainer;
 mod host;
-mod id_prefetch;
+mod inventory;
 mod io;
+mod log_fragments;
 mod message;
 mod node;
 mod node_file;
@@ -26,20 +32,28 @@ mod permits;
 mod protocol_tests;
 mod raft_group;
 mod raft_types;
-mod repairer;
-mod replica_state;
+mod recovery;
+mod retained;
 mod router;
 mod scrub_pacer;
+mod shard_pipeline;
 mod slot;
 mod snapshot;
 mod state_machine;
 mod stored_map;
+#[cfg(test)]
+mod test_fixtures;
 mod wal_queue;
 mod wal_record;
+mod wal_replay;
+mod wal_scrubber;
 mod wal_writer;
 
 pub use checkpoint::Checkpoint;
+pub use inventory::{LogInventory, read_inventories};
 pub use io::{Completion, Effect, Input, Job, JobClass, Lane};
 pub use message::{PACKET_BYTES_MAX, PEER_PROTOCOL_VERSION, Packet};
 pub use node::{Node, create_state};
 pub use options::{NodeConfig, NodeOptions, OpenStore, Routing, ScrubOptions};
+pub use raft_types::get_recovery_epoch;
+pub use retained::{RetainedHistory, is_retained_file, list_retained_histories};

@@ -4,16 +4,20 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bursa_ledger::PairMessage;
-use bursa_protocol::{ClusterMap, Event, NodeId, ShardId};
+use bursa_protocol::{ClusterMap, IdIndexState, MapRevision, NodeId, ShardId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Lane;
+use crate::event_tail::EventTail;
+use crate::log_fragments::{LinkedEntry, LogGap};
+use crate::raft_group::LogPromise;
 use crate::raft_types::{LogPosition, Membership, RaftMessage, RaftMessageKind, ReplicaId};
+use crate::recovery::Containment;
 use crate::router::Direction;
 
 /// Changes whenever the encoding of [`Packet`] does.
-pub const PEER_PROTOCOL_VERSION: u32 = 2;
+pub const PEER_PROTOCOL_VERSION: u32 = 3;
 
 pub const PACKET_BYTES_MAX: usize = 128 << 20;
 
@@ -67,7 +71,7 @@ pub enum Message {
     /// The peer has persisted a watermark of this boot epoch.
     WatermarkPersisted {
         disk_incarnation: u64,
-        epoch: u64,
+        boot_epoch: u64,
     },
     ClusterMap(Arc<ClusterMap>),
 }
@@ -77,19 +81,23 @@ pub enum Message {
 pub struct DiskWatermark {
     /// Drawn anew whenever the node starts over. Only watermarks of one disk incarnation are comparable.
     pub disk_incarnation: u64,
-    pub epoch: u64,
+    pub boot_epoch: u64,
     pub wal_position: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Health {
     /// Withheld until the peer has answered this boot's `WatermarkQuery`.
     pub watermark: Option<DiskWatermark>,
     /// Zero while the node doubts its map, which makes the peer send its own.
-    pub map_version: u64,
+    pub map_revision: MapRevision,
     pub disk_full: bool,
     /// The node is fit to take over leaderships.
     pub can_lead: bool,
+    /// Its leaders commit more slowly than usual, so its peers slow their bulk work down.
+    pub is_congested: bool,
+    /// The node's replicas whose id index is not complete.
+    pub id_indexes: Vec<(ShardId, IdIndexState)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,12 +107,17 @@ pub enum ShardMessage {
     Committed(LogPosition),
     MembershipQuery(MembershipQuery),
     MembershipReply(MembershipReply),
-    /// A majority was restored, and `voter` asks the replica whose log ends at `last_entry` to
-    /// start a new epoch.
-    Nomination {
-        voter: ReplicaId,
-        last_entry: LogPosition,
+    /// Asks the leader whether its history holds the last events of a replica that it has replaced.
+    ContainmentQuery {
+        nonce: u64,
+        tail: EventTail,
     },
+    ContainmentReply {
+        nonce: u64,
+        containment: Containment,
+    },
+    /// The leader has compared the shard with its peers, or has given up waiting for them.
+    PeersChecked,
     CommitProbe(CommitProbe),
     CommitVerdict {
         probe: CommitProbe,
@@ -114,6 +127,8 @@ pub enum ShardMessage {
     Divergence {
         term: u64,
     },
+    GapQuery(GapQuery),
+    GapReply(GapReply),
     SnapshotOffer(SnapshotOffer),
     Fetch(Part),
     Fetched {
@@ -151,7 +166,7 @@ pub struct MembershipReply {
 }
 
 /// Asks the leader of `term` whether it holds the follower's last commit.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitProbe {
     pub nonce: u64,
     pub follower: ReplicaId,
@@ -162,14 +177,37 @@ pub struct CommitProbe {
     pub entry_checksum: Option<u32>,
     /// As of `position`.
     pub event_count: u64,
+    /// The follower's entries after `position`, with their checksums. Any of them may be committed.
+    pub later_entries: Vec<(LogPosition, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum CommitVerdict {
     Held,
     Missing,
-    /// The leader's event at the index of the follower's last one.
-    LastEvent(Event),
+    /// One of the `later_entries` is committed, and has left the leader's log. The follower applies
+    /// it and asks again, so that its last events are compared.
+    Committed(LogPosition),
+    /// The leader's history, up to the follower's `event_count`.
+    Tail(EventTail),
+}
+
+/// Asks for the entries in `gaps`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GapQuery {
+    /// Repeated in the reply, which proves that the reply is fresh.
+    pub nonce: u64,
+    /// Present if damage has left the sender's log behind it.
+    pub promise: Option<LogPromise>,
+    pub gaps: Vec<LogGap>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GapReply {
+    pub nonce: u64,
+    /// Present if the sender is valid: its id, and the last entry that it may have acknowledged.
+    pub log_end: Option<(ReplicaId, LogPosition)>,
+    pub entries: Vec<LinkedEntry>,
 }
 
 /// Tells a follower what to fetch in order to install the leader's snapshot.
@@ -187,12 +225,16 @@ pub struct SnapshotOffer {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Part {
-    /// A segment of the offered snapshot: its description, and then a copy.
-    Segment { number: u64, epoch: u64 },
+    /// The descriptions of the leader's segments from `first` on, which include their digests.
+    SegmentList { first: u64, recovery_epoch: u64 },
+    /// A copy of a listed segment, from any replica.
+    Segment { number: u64, recovery_epoch: u64 },
     /// Whatever the peer can read of a segment. The receiver verifies each page.
     Copy { number: u64 },
     /// A chunk of the state that `leader` offered at log index `index`.
     State { leader: ReplicaId, index: u64, offset: u64 },
+    /// Answered with an offer that replaces that one.
+    NewerOffer { leader: ReplicaId, index: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -242,6 +284,8 @@ pub struct LeaderHint {
 pub struct Report {
     pub node: NodeId,
     pub map_version: u64,
+    /// The commits of its leaders are slow.
+    pub is_congested: bool,
     pub shards: Vec<ShardReport>,
 }
 
@@ -289,9 +333,12 @@ impl Message {
                 RaftMessageKind::Append => Lane::Data,
                 _ => Lane::Control,
             },
+            Self::Shard { message: ShardMessage::Fetched { part, .. }, .. } => match part {
+                Part::SegmentList { .. } => Lane::Control,
+                _ => Lane::Bulk,
+            },
             Self::Shard {
-                message: ShardMessage::Fetched { .. } | ShardMessage::Committed(_),
-                ..
+                message: ShardMessage::Committed(_) | ShardMessage::GapReply(_), ..
             }
             | Self::Routed { .. }
             | Self::ClusterMap(_) => Lane::Data,
@@ -301,15 +348,17 @@ impl Message {
 
     pub fn get_size_hint(&self) -> usize {
         const HEADER_BYTES: usize = 48;
-        const RECEIPT_BYTES: usize = 28;
         HEADER_BYTES
             + match self {
                 Self::Shard { message: ShardMessage::Raft(message), .. } => {
                     message.entries.iter().map(|entry| HEADER_BYTES + entry.data.len()).sum()
                 }
                 Self::Shard { message: ShardMessage::Fetched { data, .. }, .. } => data.len(),
+                Self::Shard { message: ShardMessage::GapReply(reply), .. } => {
+                    reply.entries.iter().map(LinkedEntry::get_size).sum()
+                }
                 Self::Routed { message: RoutedMessage::Pair(envelope), .. } => {
-                    envelope.message.get_receipt_count() * RECEIPT_BYTES
+                    envelope.message.get_size_hint()
                 }
                 Self::ClusterMap(map) => map.nodes.len() * HEADER_BYTES,
                 _ => 0,

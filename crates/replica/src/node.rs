@@ -1,10 +1,14 @@
 //! One node: its replicas and everything that they share.
 
+mod archive_probe;
 mod history;
+mod load;
 mod maintenance;
 mod messages;
 mod open;
+mod retained;
 mod scheduler;
+mod wal_maintenance;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,13 +17,14 @@ use std::time::Duration;
 
 use bursa_ledger::{Ledger, RequestId};
 use bursa_protocol::{
-    BackupProgress, ClusterMap, NodeId, NodeStatus, ProcessUsage, Request, RequestError, Response,
-    ShardId, Time,
+    BackupProgress, ClusterMap, MapRevision, NodeId, NodeStatus, ProcessUsage, Request,
+    RequestError, Response, ShardId, Time,
 };
 use bursa_storage::{HistoryView, StorageError};
 
 use self::history::HistoryState;
 pub use self::open::{create_state, write_first_snapshot};
+use self::wal_maintenance::WalMaintenance;
 use crate::boot::Boot;
 use crate::executor::{ExecutorSummary, ShardInput};
 use crate::host::Host;
@@ -35,16 +40,17 @@ pub struct Node {
     boot: Boot,
     pacer: Pacer,
     history: HistoryState,
+    wal_maintenance: WalMaintenance,
     /// The next shard to propose, while a round is unfinished.
     round_cursor: Option<ShardId>,
     /// The nodes that share a shard with this one.
     raft_peers: BTreeSet<NodeId>,
     next_tick: Duration,
     tick_count: u64,
-    /// The version of the map that is on disk or on its way there.
-    stored_map_version: u64,
-    /// The version of the map that was last pushed to the Raft peers.
-    pushed_map_version: u64,
+    /// The revision of the map that is on disk or on its way there.
+    stored_map_revision: MapRevision,
+    /// The revision of the map that was last pushed to the Raft peers.
+    pushed_map_revision: MapRevision,
     /// A peer has proven a rollback, which a replica has yet to be told of.
     is_rolling_back: bool,
     is_writing_map: bool,
@@ -79,6 +85,9 @@ impl Node {
         if self.boot.poll(&self.raft_peers, &mut self.host) {
             self.handle_boot_progress();
         }
+        // A node that reports a map must have stopped using the archive of an earlier one.
+        self.update_archive();
+        self.host.bulk_pacer.refill_budget(&self.host.context.limits.bulk_budget, now);
         if now >= self.next_tick {
             self.tick();
         }
@@ -142,7 +151,7 @@ impl Node {
         if let Request::Shard { shard, .. }
         | Request::Forwarded { shard, .. }
         | Request::Backup { shard, .. }
-        | Request::RecoverShard { shard } = request
+        | Request::RecoverShard { shard, .. } = request
             && shard >= self.host.context.map.ledger.shard_count
         {
             let shard_count = self.host.context.map.ledger.shard_count;
@@ -180,13 +189,19 @@ impl Node {
             Request::RecoverShard { .. } if !self.boot.is_running() => {
                 return Err(RequestError::Unavailable("the node is starting".into()));
             }
-            Request::RecoverShard { shard } if !self.replicas.contains_key(&shard) => {
+            Request::RecoverShard { shard, .. } if !self.replicas.contains_key(&shard) => {
                 let node = self.host.context.node;
                 return Err(RequestError::Invalid(format!(
                     "node {node} has no replica of shard {shard}"
                 )));
             }
-            Request::RecoverShard { shard } => self.dispatch(shard, ShardInput::Recover { id }),
+            Request::RecoverShard { shard, plan } => {
+                tracing::info!(shard, action = "recover the shard", "admin action");
+                self.dispatch(shard, ShardInput::Recover { id, plan })
+            }
+            Request::RetainedHistory { id: history, action } => {
+                self.handle_retained_request(id, history, action)?
+            }
         }
         Ok(())
     }
@@ -204,19 +219,25 @@ impl Node {
                 }
                 host.update_wal_status();
             }
+            Outcome::WalScrubbed(outcome) => self.complete_wal_scrub(outcome),
             Outcome::NodeFileWritten(result) => {
                 let result = result
                     .inspect_err(|error| tracing::warn!(%error, "writing the node file failed"));
                 self.boot.complete_write(result.is_ok(), host);
             }
-            Outcome::MapFileWritten { version, result } => {
+            Outcome::MapFileWritten { revision, result } => {
                 self.is_writing_map = false;
                 match result {
-                    Ok(()) => self.stored_map_version = version,
+                    Ok(()) => self.stored_map_revision = revision,
                     Err(error) => tracing::warn!(%error, "writing the cluster map failed"),
                 }
             }
             Outcome::Answer { request, response } => host.respond(request, response),
+            Outcome::RetainedHistoriesListed(result) => self.complete_retained_listing(result),
+            Outcome::RetainedHistoryDeleted { request, id } => {
+                self.complete_retained_deletion(request, id)
+            }
+            Outcome::ArchiveProbed(result) => self.history.probe.record_result(result, host),
             Outcome::FreeSpaceMeasured(result) => {
                 self.is_measuring_disk = false;
                 host.context.disk_free_bytes = result
@@ -253,6 +274,9 @@ impl Node {
             history: self.get_history_status(&summaries),
             id_index: host.context.store.cache.get_status(),
             replicas: summaries.into_iter().map(|summary| summary.status).collect(),
+            announced_terms: (0..host.context.map.ledger.shard_count)
+                .map(|shard| host.context.router.get_highest_term(shard))
+                .collect(),
         }
     }
 
@@ -277,6 +301,12 @@ impl Node {
     /// Whether a job has the replica of `shard`, whose ledger and history are then unavailable.
     pub fn is_running_step(&self, shard: ShardId) -> bool {
         self.replicas.get(&shard).is_some_and(|slot| slot.get_executor().is_none())
+    }
+
+    /// Whether the files of `shard` only await their deletion or replacement.
+    pub fn has_released_state(&self, shard: ShardId) -> bool {
+        let executor = self.replicas.get(&shard).and_then(ExecutorSlot::get_executor);
+        executor.is_some_and(|executor| executor.has_released_state())
     }
 
     /// Returns the local replica's applied state, which may be stale.

@@ -1,14 +1,15 @@
-//! The node file, which says how far this node's disk and those of its peers have come.
+//! The node file, which says how far this node's disk, those of its peers and the shards' recovery
+//! epochs have come.
 //!
 //! It records its own identity and is replaced whenever the WAL has advanced. So it reveals a
 //! restore as the WAL's markers do. It lags them, but it also survives a power loss.
 
 use std::collections::BTreeMap;
 
-use bursa_protocol::NodeId;
-use bursa_protocol::wire::{decode_value, encode_value, take_value};
+use bursa_protocol::wire::{encode_value, take_value};
+use bursa_protocol::{NodeId, ShardId};
 use bursa_storage::{
-    Disk, StorageError, read_file, remove_file_if_present, write_file_with_identity,
+    Disk, StorageError, read_file_with_correction, remove_file_if_present, write_file_with_identity,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,23 +23,29 @@ const FORMAT_1_IDENTITY_FILE: &str = "identity";
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct NodeFile {
     pub disk_incarnation: u64,
-    pub epoch: u64,
+    pub boot_epoch: u64,
     identity: u128,
     /// The highest watermark of each of a peer's recent disk incarnations, oldest first.
     pub watermarks: BTreeMap<NodeId, Vec<DiskWatermark>>,
     /// The WAL's durable end. It follows the other fields, and is absent in format 1.
     #[serde(skip)]
     pub wal_position: Option<u64>,
+    /// For each shard that is known to have been recovered, a term of its latest recovery epoch. It
+    /// follows `wal_position`, and is absent before format 4.
+    #[serde(skip)]
+    pub recovery_terms: BTreeMap<ShardId, u64>,
 }
 
 impl NodeFile {
     /// Returns `None` if the file is missing or damaged.
     pub fn read(disk: &dyn Disk) -> Result<Option<Self>, StorageError> {
-        match read_file(disk, NODE_FILE) {
+        match read_file_with_correction(disk, NODE_FILE) {
             Ok(payload) => {
                 let mut input = &payload[..];
                 let file = take_value::<Self>(&mut input).ok();
-                Ok(file.map(|file| Self { wal_position: decode_value(input).ok(), ..file }))
+                let wal_position = take_value(&mut input).ok();
+                let recovery_terms = take_value(&mut input).unwrap_or_default();
+                Ok(file.map(|file| Self { wal_position, recovery_terms, ..file }))
             }
             Err(error) if error.is_not_found() || error.is_damage() => Ok(None),
             Err(error) => Err(error),
@@ -49,6 +56,7 @@ impl NodeFile {
         write_file_with_identity(disk, NODE_FILE, |identity| {
             let mut payload = Vec::new();
             encode_value(&(Self { identity, ..self.clone() }, wal_position), &mut payload);
+            encode_value(&self.recovery_terms, &mut payload);
             payload
         })?;
         if self.wal_position.is_none() {

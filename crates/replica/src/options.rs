@@ -31,9 +31,14 @@ pub struct NodeOptions {
     /// A replica writes a snapshot once it needs WAL records this far behind the end. Bounds the
     /// WAL's size and the restart time.
     pub wal_bytes_max: u64,
+    /// Every replica also writes a snapshot this often, so that no state rests on an old WAL alone.
+    pub snapshot_interval: Duration,
     /// Applied log entries kept in memory for lagging followers. A follower that is further
     /// behind gets a snapshot.
     pub log_cache_bytes: usize,
+    /// The floor of the rate at which catch-up and other bulk work shrink their backlog. It lets them
+    /// finish however long commits are slow.
+    pub bulk_bytes_per_second_min: u64,
     /// Below this much free space the node reports a full disk. The reserve lets saved transfers
     /// be credited.
     pub disk_reserve_bytes: u64,
@@ -91,7 +96,9 @@ impl Default for NodeOptions {
             history: HistoryOptions::default(),
             history_cache_bytes: 256 << 20,
             wal_bytes_max: 768 << 20,
+            snapshot_interval: Duration::from_secs(600),
             log_cache_bytes: 96 << 20,
+            bulk_bytes_per_second_min: 32 << 20,
             disk_reserve_bytes: 512 << 20,
             entry_interval: None,
             sends_to_self: false,

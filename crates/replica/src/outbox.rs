@@ -26,8 +26,8 @@ struct Batch {
 impl Outbox {
     /// Unless `is_urgent`, the message waits for a full flush or for another one to open a packet
     /// to the peer. A small packet costs as much CPU as hundreds of receipts.
-    pub fn push(&mut self, peer: NodeId, message: Message, is_urgent: bool) {
-        let batch = self.batches.entry((peer, message.get_lane())).or_default();
+    pub fn push(&mut self, peer: NodeId, lane: Lane, message: Message, is_urgent: bool) {
+        let batch = self.batches.entry((peer, lane)).or_default();
         batch.is_urgent |= is_urgent;
         batch.messages.push(message);
     }

@@ -8,11 +8,13 @@ use bursa_protocol::{
     ClusterMap, NodeCounters, NodeId, RequestError, Response, ShardId, TransferResult,
     TransferUpdates,
 };
+use bursa_storage::StorageError;
 
-use crate::JobClass;
 use crate::executor::ShardOutcome;
+use crate::history_maintainer::{HistoryRead, read_local_first};
 use crate::message::{LeaderHint, ShardMessage};
 use crate::wal_writer::WalWriter;
+use crate::{JobClass, Lane};
 
 /// The node takes it after each call to the replica, and runs the actions in order.
 #[derive(Default)]
@@ -24,6 +26,11 @@ pub struct ReplicaOutput {
 pub enum Action {
     Send {
         peer: NodeId,
+        message: ShardMessage,
+    },
+    SendOnLane {
+        peer: NodeId,
+        lane: Lane,
         message: ShardMessage,
     },
     /// Leaves with the next packet to `peer`, or with the next pair messages.
@@ -47,6 +54,8 @@ pub enum Action {
     },
     AdoptMap(Arc<ClusterMap>),
     LearnLeader(LeaderHint),
+    /// A message has shown that the shard reached this term.
+    RecordTerm(u64),
     /// Tells every node.
     AnnounceLeader(LeaderHint),
     /// Tells `node`, without a relay.
@@ -56,6 +65,9 @@ pub enum Action {
     },
     Count(fn(&mut NodeCounters)),
     AddCount(fn(&mut NodeCounters) -> &mut u64, u64),
+    RecordCommit {
+        latency: Duration,
+    },
     RecordTransfers(TransferSample),
 }
 
@@ -88,12 +100,26 @@ impl ReplicaOutput {
         self.respond(id, Response::Failed(error));
     }
 
-    pub fn run_job(
+    pub fn run_job<Outcome: Into<ShardOutcome>>(
         &mut self,
         class: JobClass,
-        work: impl FnOnce() -> ShardOutcome + Send + 'static,
+        work: impl FnOnce() -> Outcome + Send + 'static,
     ) {
-        self.push(Action::Run { class, work: Box::new(work) });
+        self.push(Action::Run { class, work: Box::new(|| work().into()) });
+    }
+
+    /// Runs `read` as a job of `class`, and again with the archive if it needs that.
+    pub fn run_history_job<T: 'static, Outcome: Into<ShardOutcome>>(
+        &mut self,
+        class: JobClass,
+        request: Option<RequestId>,
+        read: HistoryRead<T>,
+        to_outcome: impl FnOnce(Result<T, StorageError>) -> Outcome + Send + 'static,
+    ) {
+        self.run_job(class, move || {
+            read_local_first(read, request, |result| to_outcome(result).into())
+                .unwrap_or_else(ShardOutcome::ArchiveNeeded)
+        });
     }
 
     pub fn count(&mut self, update: fn(&mut NodeCounters)) {

@@ -1,8 +1,9 @@
 //! What this node has recently heard from other nodes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bursa_protocol::NodeId;
+use bursa_protocol::{IdIndexState, NodeId, ShardId};
 
 use crate::message::Health;
 
@@ -16,6 +17,8 @@ const DRAIN_TIME: Duration = Duration::from_millis(500);
 pub struct Peers {
     /// Indexed by node, and grown on demand.
     peers: Vec<Peer>,
+    /// Has only the nodes with an id index that is not complete.
+    id_indexes: BTreeMap<NodeId, Vec<(ShardId, IdIndexState)>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -27,6 +30,9 @@ pub struct Peer {
     pub is_down: bool,
     down_at: Duration,
     pub disk_full: bool,
+    pub is_congested: bool,
+    /// When a part of a snapshot or a segment last arrived from it.
+    pub last_part_received: Duration,
     can_lead_since: Option<Duration>,
 }
 
@@ -42,6 +48,23 @@ impl Peers {
         }
         &mut self.peers[index]
     }
+
+    pub fn record_health(&mut self, node: NodeId, health: Health, now: Duration) {
+        let peer = self.get_mut(node);
+        peer.is_down = false;
+        peer.disk_full = health.disk_full;
+        peer.is_congested = health.is_congested;
+        peer.can_lead_since = health.can_lead.then(|| peer.can_lead_since.unwrap_or(now));
+        match health.id_indexes.is_empty() {
+            true => self.id_indexes.remove(&node),
+            false => self.id_indexes.insert(node, health.id_indexes),
+        };
+    }
+
+    pub fn get_id_index_state(&self, node: NodeId, shard: ShardId) -> IdIndexState {
+        let mut states = self.id_indexes.get(&node).into_iter().flatten();
+        states.find(|state| state.0 == shard).map_or(IdIndexState::Complete, |state| state.1)
+    }
 }
 
 impl Peer {
@@ -55,12 +78,6 @@ impl Peer {
         }
         self.is_down &= now < self.down_at + DRAIN_TIME;
         self.last_received = Some(now);
-    }
-
-    pub fn record_health(&mut self, health: &Health, now: Duration) {
-        self.is_down = false;
-        self.disk_full = health.disk_full;
-        self.can_lead_since = health.can_lead.then(|| self.can_lead_since.unwrap_or(now));
     }
 
     pub fn is_reachable(&self, now: Duration) -> bool {

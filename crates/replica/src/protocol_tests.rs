@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{ClusterMap, LedgerConfig, NodeId, NodeInfo, NodeState, Role, Time};
+use bursa_protocol::{NodeId, Role, Time};
 use bursa_storage::MemoryDisk;
 
-use crate::message::{CommitVerdict, MembershipQuery, MembershipReply, Message, ShardMessage};
+use crate::message::{MembershipQuery, MembershipReply, Message, ShardMessage};
 use crate::raft_types::{
     FIRST_INCARNATION, GENESIS, Membership, RaftMessage, RaftMessageKind, ReplicaId,
     create_replica_id,
 };
+use crate::test_fixtures::create_map;
 use crate::{Effect, Input, Node, NodeConfig, NodeOptions, Packet, create_state};
 
 const STEP: Duration = Duration::from_millis(10);
@@ -29,23 +30,7 @@ const fn get_id(node: NodeId) -> ReplicaId {
 
 impl TestNode {
     fn start(is_restored: bool) -> Self {
-        let info = NodeInfo {
-            host: "host".into(),
-            client_port: 0,
-            peer_port: 0,
-            zone: None,
-            state: NodeState::Active,
-        };
-        let initial_map = Arc::new(ClusterMap {
-            cluster_id: Default::default(),
-            version: 1,
-            ledger: LedgerConfig::new(1, 500),
-            currency_decimals: 2,
-            nodes: vec![info; 4],
-            placement: vec![vec![0, 1, 2]],
-            tokens: Vec::new(),
-            archive: Default::default(),
-        });
+        let initial_map = Arc::new(create_map());
         let disk = Arc::new(MemoryDisk::new());
         create_state(disk.clone(), 0, &initial_map).unwrap();
         if is_restored {
@@ -180,11 +165,6 @@ fn a_removed_replica_votes_until_the_membership_is_final() {
 
     let reply = MembershipReply { is_membership_final: true, term: 3, ..reply };
     node.receive(1, ShardMessage::MembershipReply(reply));
-    let probe = node.wait_for_message(|message| match message {
-        ShardMessage::CommitProbe(probe) => Some(probe),
-        _ => None,
-    });
-    node.receive(1, ShardMessage::CommitVerdict { probe, verdict: CommitVerdict::Held });
     assert_eq!(node.get_role(), Role::Recovering);
 }
 

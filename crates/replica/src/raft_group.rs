@@ -6,6 +6,7 @@
 mod convert;
 mod log;
 mod persistence;
+mod promise;
 #[cfg(test)]
 mod tests;
 
@@ -19,9 +20,10 @@ use self::convert::{CLUSTER_MAP_CONTEXT, MANIFEST_CONTEXT, create_raft_snapshot}
 pub use self::log::{Log, StoredEntry};
 pub use self::persistence::OutgoingMessage;
 use self::persistence::PendingReady;
+pub use self::promise::LogPromise;
 use crate::message::SnapshotOffer;
 use crate::raft_types::{
-    LogEntry, LogPosition, Membership, MembershipChange, RaftMessage, ReplicaId,
+    LogEntry, LogPosition, Membership, MembershipChange, RaftMessage, RaftMessageKind, ReplicaId,
 };
 use crate::wal_record::DurableState;
 use crate::wal_writer::RecordSequence;
@@ -31,7 +33,7 @@ pub const ELECTION_TICKS_MIN: usize = 7;
 const ELECTION_TICKS_MAX: usize = 14;
 
 const APPEND_BYTES_MAX: u64 = 2 << 20;
-const APPENDS_IN_FLIGHT_MAX: usize = 64;
+pub const APPENDS_IN_FLIGHT_MAX: usize = 64;
 
 pub struct RaftGroup {
     node: RawNode<Log>,
@@ -45,6 +47,8 @@ pub struct RaftGroup {
     /// Entries up to here are committed and durable.
     apply_limit: u64,
     durable_term: u64,
+    /// The log as it was before damage shortened it, until the replica has one as good.
+    promise: Option<LogPromise>,
     pending_readies: VecDeque<PendingReady>,
     messages: Vec<OutgoingMessage>,
 }
@@ -98,6 +102,7 @@ impl RaftGroup {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         Self {
+            promise: None,
             node: RawNode::new(&config, log, &logger).expect("the Raft configuration is valid"),
             membership,
             membership_index: base.index,
@@ -189,7 +194,13 @@ impl RaftGroup {
     }
 
     pub fn step(&mut self, message: RaftMessage) {
-        self.step_raft(message.into_raft());
+        // A rolled-back leader can win a term again, and receive responses from its first time. The
+        // library would take such an index as replicated, and commit without a majority.
+        let is_beyond_log = message.kind == RaftMessageKind::AppendResponse
+            && message.log.index > self.get_last_position().index;
+        if !is_beyond_log && !self.would_break_promise(&message) {
+            self.step_raft(message.into_raft());
+        }
     }
 
     fn step_raft(&mut self, message: eraftpb::Message) {
@@ -220,9 +231,12 @@ impl RaftGroup {
         }
     }
 
-    /// Whether the replica is a voter with nothing left to persist.
+    /// Whether the replica is a voter with a whole log and nothing left to persist.
     pub fn can_campaign(&self) -> bool {
-        self.node.raft.promotable() && self.pending_readies.is_empty() && !self.node.has_ready()
+        self.node.raft.promotable()
+            && !self.has_gap()
+            && self.pending_readies.is_empty()
+            && !self.node.has_ready()
     }
 
     pub fn campaign(&mut self) {
@@ -298,6 +312,11 @@ impl RaftGroup {
     pub fn is_membership_known_to(&self, member: ReplicaId) -> bool {
         let is_known = |progress: MemberProgress| progress.commit_index >= self.membership_index;
         member == self.get_id() || self.get_progress(member).is_some_and(is_known)
+    }
+
+    /// Limits the appends in flight to `member`. The limit outlasts the term.
+    pub fn set_append_limit(&mut self, member: ReplicaId, append_count: usize) {
+        self.node.raft.adjust_max_inflight_msgs(member, append_count);
     }
 
     pub fn report_unreachable(&mut self, member: ReplicaId) {

@@ -1,6 +1,7 @@
 //! Bursa's encodings of Raft entries, messages and memberships. They replace protobuf on the wire
 //! and on disk, so the protobuf parser never reads outside input.
 
+pub use bursa_protocol::{LogPosition, get_replica_node as get_node};
 use bursa_protocol::{NODE_COUNT_MAX, NodeId, RECOVERY_CLOCK_MS_MAX, Time};
 use bytes::Bytes;
 use rand::Rng;
@@ -24,10 +25,6 @@ pub fn draw_replica_id(node: NodeId, rng: &mut impl Rng) -> ReplicaId {
     create_replica_id(node, rng.random_range(FIRST_INCARNATION + 1..1 << 48))
 }
 
-pub const fn get_node(replica: ReplicaId) -> NodeId {
-    (replica % NODE_COUNT_MAX as u64) as NodeId
-}
-
 /// The low bits of a term count elections. The rest are its recovery epoch.
 const ELECTION_BITS: u32 = 28;
 
@@ -45,7 +42,7 @@ pub const fn get_recovery_epoch(term: u64) -> u64 {
 ///
 /// Two recoveries may know nothing of each other. The clock makes their epochs differ, and lets the
 /// later one fence the earlier. If the clock is behind, a random step still makes them differ.
-pub fn draw_epoch_start(known_term: u64, now: Time, rng: &mut impl Rng) -> u64 {
+pub fn draw_recovery_epoch_start(known_term: u64, now: Time, rng: &mut impl Rng) -> u64 {
     let (known_epoch, clock_epoch) =
         (get_recovery_epoch(known_term), now.get_recovery_clock_ms() / EPOCH_CLOCK_STEP_MS);
     let epoch = match clock_epoch > known_epoch {
@@ -53,13 +50,6 @@ pub fn draw_epoch_start(known_term: u64, now: Time, rng: &mut impl Rng) -> u64 {
         false => known_epoch + rng.random_range(1..=1 << 20),
     };
     epoch << ELECTION_BITS
-}
-
-/// Ordered as Raft orders logs: by term, then by index.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LogPosition {
-    pub term: u64,
-    pub index: u64,
 }
 
 /// The log of a first voter starts after this position. An empty log is therefore behind it, and
@@ -142,6 +132,7 @@ pub struct RaftMessage {
     pub from: ReplicaId,
     pub to: ReplicaId,
     pub term: u64,
+    /// In a heartbeat, `log.index` is the leader's commit index.
     pub log: LogPosition,
     pub commit: LogPosition,
     pub reject: bool,

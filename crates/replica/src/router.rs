@@ -60,7 +60,7 @@ impl Router {
             self.paths = Paths::new(self.node, node_count, is_relayed);
         }
         for (route, nodes) in self.routes.iter_mut().zip(&map.placement) {
-            if route.highest_term == 0 || !map.is_member(route.leader.node) {
+            if route.adopted_term == 0 || !map.is_member(route.leader.node) {
                 route.leader.node = nodes[0];
             }
         }
@@ -70,15 +70,21 @@ impl Router {
         self.routes[shard as usize].leader
     }
 
-    /// Returns the highest term of `shard` that the node has ever heard of.
+    /// Returns the highest term of `shard` that the node has heard of. A restart keeps at least its
+    /// recovery epoch.
     pub fn get_highest_term(&self, shard: ShardId) -> u64 {
         self.routes[shard as usize].highest_term
     }
 
+    pub fn record_term(&mut self, shard: ShardId, term: u64) {
+        let route = &mut self.routes[shard as usize];
+        route.highest_term = term.max(route.highest_term);
+    }
+
     /// Returns whether the hint names a new leadership.
     pub fn learn_leader(&mut self, shard: ShardId, hint: LeaderHint) -> bool {
+        self.record_term(shard, hint.term);
         let route = &mut self.routes[shard as usize];
-        route.highest_term = hint.term.max(route.highest_term);
         if hint.term <= route.leader.term {
             return false;
         }

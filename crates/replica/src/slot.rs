@@ -12,6 +12,7 @@ use bursa_protocol::ShardId;
 use crate::context::NodeContext;
 use crate::executor::{ExecutorSummary, ShardExecutor, ShardInput};
 use crate::io::Outcome;
+use crate::message::LeaderHint;
 use crate::{Job, JobClass};
 
 pub struct ExecutorSlot {
@@ -105,6 +106,15 @@ impl ExecutorSlot {
         match &self.state {
             State::Idle(executor) => executor.is_leading(),
             State::Running { summary, .. } => summary.report.is_some(),
+        }
+    }
+
+    pub fn get_followed_leader(&self) -> Option<LeaderHint> {
+        match &self.state {
+            State::Idle(executor) => executor.get_followed_leader(),
+            State::Running { summary, .. } => {
+                Some(LeaderHint { node: summary.status.leader?, term: summary.status.term })
+            }
         }
     }
 

@@ -1,10 +1,13 @@
 //! The replicated state of one shard: its ledger, its history and, on one shard, the cluster map.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bursa_ledger::{IdIndex, Ledger};
 use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
-use bursa_protocol::{ClusterMap, LedgerConfig, Record, RecordBatch, ShardId, Transfer};
+use bursa_protocol::{
+    ClusterMap, DetailedRecord, HistoryPoint, LedgerConfig, RecordBatch, ShardId, Transfer,
+};
 use bursa_storage::{Disk, History, HistoryCache, HistoryOptions, HistoryView, StorageError};
 
 use crate::checkpoint::Checkpoint;
@@ -16,16 +19,19 @@ pub struct StateMachine {
     pub history: History,
     /// The last map that the shard's log committed.
     pub map: Option<Arc<ClusterMap>>,
-    /// Not replicated. It goes with this state machine if a snapshot replaces it.
-    pub cut: Option<Cut>,
+    /// Not replicated. They go with this state machine if a snapshot replaces it.
+    pub cuts: BTreeMap<BackupKey, Cut>,
 }
 
-/// A backup's cut through the shard's log.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BackupKey {
+    pub backup: uuid::Uuid,
+    pub audit_epoch: u64,
+}
+
+/// A backup's cut through the shard's log, before the first entry that reaches its audit epoch.
 pub enum Cut {
-    /// It lies before the first entry that reaches `audit_epoch`.
-    Armed {
-        audit_epoch: u64,
-    },
+    Armed,
     Taken(Box<Checkpoint>),
 }
 
@@ -64,27 +70,33 @@ impl StateMachine {
         };
         if encoded.is_empty() {
             let ledger = Ledger::new(store.ledger_config, shard);
-            return Ok(Self { ledger, history: open_history(None)?, map: None, cut: None });
+            return Ok(Self {
+                ledger,
+                history: open_history(None)?,
+                map: None,
+                cuts: BTreeMap::new(),
+            });
         }
         let to_damage = |error: DecodeError| crate::snapshot::create_damage_error(shard, &error);
         let (map, history): (SnapshotMap, &[u8]) = take_value(&mut encoded).map_err(to_damage)?;
         let ledger =
             Ledger::decode_snapshot(store.ledger_config, shard, encoded).map_err(to_damage)?;
-        Ok(Self { ledger, history: open_history(Some(history))?, map: map.into_map(), cut: None })
+        Ok(Self {
+            ledger,
+            history: open_history(Some(history))?,
+            map: map.into_map(),
+            cuts: BTreeMap::new(),
+        })
     }
 
     /// Applies anything but a membership change.
     pub fn apply(&mut self, entry: &LogEntry) -> Result<(), String> {
         match entry.kind {
             EntryKind::Ledger if !entry.data.is_empty() => {
-                if let Some(Cut::Armed { audit_epoch }) = self.cut
-                    && Ledger::reaches_audit_epoch(&entry.data, audit_epoch)
-                {
-                    let StateCopy { ledger, history, .. } = self.copy_state();
-                    self.cut = Some(Cut::Taken(Box::new(Checkpoint { ledger, history })));
-                }
+                self.take_cuts(&entry.data);
                 let mut append = |stamp, records: &RecordBatch| self.history.append(stamp, records);
                 self.ledger.apply(&entry.data, &mut append).map_err(|error| error.to_string())?;
+                self.history.sample_balances(|id| Some(self.ledger.get_account(id)?.balance));
             }
             EntryKind::ClusterMap => {
                 self.map = Some(decode_map(&entry.data).map_err(|error| error.to_string())?);
@@ -96,6 +108,28 @@ impl StateMachine {
             EntryKind::Ledger | EntryKind::Membership => {}
         }
         Ok(())
+    }
+
+    fn take_cuts(&mut self, next_entry: &[u8]) {
+        for (key, cut) in &mut self.cuts {
+            if matches!(cut, Cut::Armed) && Ledger::reaches_audit_epoch(next_entry, key.audit_epoch)
+            {
+                let (ledger, history) = (self.ledger.clone(), self.history.get_view());
+                *cut = Cut::Taken(Box::new(Checkpoint { ledger, history }));
+            }
+        }
+    }
+
+    /// Returns the newer of the committed map and `node_map`, which may not reflect the output yet.
+    pub fn get_newer_map<'a>(&'a self, node_map: &'a Arc<ClusterMap>) -> &'a Arc<ClusterMap> {
+        self.map.as_ref().filter(|map| map.version > node_map.version).unwrap_or(node_map)
+    }
+
+    pub fn get_end(&self) -> HistoryPoint {
+        HistoryPoint {
+            last_entry: self.ledger.get_stamp(),
+            event_count: self.history.get_event_count(),
+        }
     }
 
     pub fn copy_state(&self) -> StateCopy {
@@ -124,7 +158,7 @@ impl IdIndex for RecentIds<'_> {
         &mut self,
         transfers: &[Transfer],
         first_event: u64,
-        found: &mut Vec<(usize, Record)>,
+        found: &mut Vec<(usize, DetailedRecord)>,
     ) {
         self.0.find_settled(transfers, first_event, found);
     }

@@ -1,11 +1,13 @@
 //! Group commit: the records of all replicas gather here while the previous append runs.
 
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_storage::{StorageError, Wal, WalRecord};
+use bursa_storage::{StorageError, Wal, WalLayout, WalRecord};
 
 use crate::io::Outcome;
+use crate::wal_record::append_records;
 use crate::{Job, JobClass};
 
 /// An append that takes longer than this makes the node give up its leaderships.
@@ -30,6 +32,11 @@ pub struct WalQueue {
     durable_sequence: AppendSequence,
     durable_position: u64,
     file_start: u64,
+    layout: Arc<WalLayout>,
+    damage_end: u64,
+    expired_end: u64,
+    /// Set from the discovery of damage until this append has replaced the open files.
+    replacement_sequence: Option<AppendSequence>,
     /// When the oldest unfinished append was first tried.
     busy_since: Option<Duration>,
     last_latency: Duration,
@@ -44,6 +51,10 @@ pub struct WalStatus {
     pub position: u64,
     /// The position at which the newest file starts.
     pub file_start: u64,
+    /// Records below this position may be damaged.
+    pub damage_end: u64,
+    /// Records below this position are too old to rely on.
+    expired_end: u64,
     pub durable_sequence: AppendSequence,
     pub last_latency: Duration,
     pub is_out_of_space: bool,
@@ -56,6 +67,11 @@ impl WalStatus {
         append <= self.durable_sequence
     }
 
+    /// Returns the lowest position that a replica should need, given a limit of `length_max`.
+    pub fn get_oldest_allowed(&self, length_max: u64) -> u64 {
+        self.position.saturating_sub(length_max).max(self.damage_end).max(self.expired_end)
+    }
+
     pub fn is_stalled(&self, now: Duration) -> bool {
         self.busy_since.is_some_and(|since| now >= since + STALL_TIMEOUT)
     }
@@ -66,8 +82,12 @@ impl WalStatus {
 }
 
 impl WalQueue {
-    pub fn new(wal: Wal) -> Self {
+    pub fn new(wal: Wal, damage_end: u64) -> Self {
         Self {
+            layout: Arc::new(wal.get_layout()),
+            damage_end,
+            expired_end: 0,
+            replacement_sequence: None,
             durable_position: wal.get_position(),
             file_start: wal.get_file_start(),
             wal: Some(Box::new(wal)),
@@ -100,8 +120,25 @@ impl WalQueue {
         self.pending_bytes
     }
 
+    pub fn get_layout(&self) -> &Arc<WalLayout> {
+        &self.layout
+    }
+
+    /// Makes the replicas stop needing what is durable so far.
+    pub fn expire_records(&mut self) {
+        self.expired_end = self.durable_position;
+    }
+
+    /// Makes the replicas stop needing the files that are in use, and the WAL move to others.
+    pub fn record_damage(&mut self) {
+        self.damage_end = self.durable_position;
+        self.replacement_sequence = Some(self.pending_sequence);
+    }
+
     pub fn get_status(&self) -> WalStatus {
         WalStatus {
+            damage_end: self.damage_end,
+            expired_end: self.expired_end,
             position: self.durable_position,
             file_start: self.file_start,
             durable_sequence: self.durable_sequence,
@@ -125,13 +162,20 @@ impl WalQueue {
         let mut wal = self.wal.take()?;
         let records = mem::take(&mut self.pending);
         let needed_position = get_needed_position().min(self.durable_position);
+        let replaces_files = self.replacement_sequence.is_some();
         self.pending_bytes = 0;
         self.pending_sequence += 1;
         self.busy_since.get_or_insert(now);
         Some(Job::new(JobClass::Wal, move || {
-            let result = match wal.append(&records) {
-                Ok(()) => match wal.release(needed_position) {
-                    // The next append releases again.
+            let maintain_files = |wal: &mut Wal| {
+                if replaces_files {
+                    wal.replace_open_files()?;
+                }
+                wal.release(needed_position)
+            };
+            let result = match append_records(&mut wal, &records) {
+                Ok(()) => match maintain_files(&mut wal) {
+                    // The next append releases again, and the next scrub finds a damaged file.
                     Err(error) if error.is_disk_full() => Ok(()),
                     result => result.map_err(|error| (error, Vec::new())),
                 },
@@ -155,6 +199,11 @@ impl WalQueue {
                 self.durable_sequence = self.pending_sequence - 1;
                 self.durable_position = wal.get_position();
                 self.file_start = wal.get_file_start();
+                self.layout = Arc::new(wal.get_layout());
+                let durable_sequence = self.durable_sequence;
+                if self.replacement_sequence.take_if(|last| *last <= durable_sequence).is_some() {
+                    self.damage_end = self.durable_position;
+                }
                 let started_at = self.busy_since.take().expect("an append was started");
                 // A wait for space, like a pause, says nothing about the next append.
                 self.last_latency = (now - started_at).min(LATENCY_ESTIMATE_MAX);

@@ -44,6 +44,10 @@ impl WalWriter {
         self.last_sequence
     }
 
+    pub fn get_last_sequence(&self) -> RecordSequence {
+        self.last_sequence
+    }
+
     /// Returns the new records, which the caller must add to `append`.
     pub fn take_records(&mut self, append: AppendSequence) -> Vec<WalRecord> {
         if !self.records.is_empty() {

@@ -10,7 +10,8 @@ const PEER_HANDSHAKE_COUNT_MAX: usize = 1024;
 
 const CONNECTION_COUNT_MIN: usize = 8;
 
-/// Two packet lanes and a gateway connection, in each direction.
+/// Two packet lanes and a gateway connection, in each direction. The few peers that are catching up
+/// have more, which come out of the share of the files.
 const DESCRIPTORS_PER_PEER: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,6 +9,7 @@ mod frames;
 mod heap;
 mod local_cluster;
 mod logging;
+mod operator;
 mod peer;
 mod ports;
 mod process;
@@ -21,10 +22,12 @@ mod usage;
 pub use bursa_replica::Routing;
 pub use heap::prefault_heap;
 pub use local_cluster::{ClusterUsage, LocalCluster};
+pub use operator::OperatorKey;
 pub use ports::find_free_base_port;
 pub use process::run_node;
 pub use setup::{
-    ADMIN_TOKEN_NAME, Host, InitOptions, NodeProvisioner, OpenNodeDisk, Tuning,
+    ADMIN_TOKEN_NAME, Host, InitOptions, NodeProvisioner, OpenNodeDisk, TlsNames, Tuning,
     get_client_config_path, get_node_directory, holds_cluster, init_cluster, init_cluster_with,
     record_removed_nodes, write_tuning,
 };
+pub use usage::measure_process;

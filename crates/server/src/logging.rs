@@ -1,4 +1,7 @@
 //! Logs through a bounded queue, so that a standard error that nobody reads blocks no other thread.
+//!
+//! `tracing-appender` does not fit: when its queue is full at exit it prints to standard output,
+//! which may be the same blocked pipe.
 
 use std::io::{self, IsTerminal, Write};
 use std::sync::Arc;
@@ -58,11 +61,13 @@ impl LogQueue {
         Ok(queue)
     }
 
-    /// Returns false if standard error is blocked, so that a direct write would block too.
-    pub fn flush_lines(&self) -> bool {
+    /// Waits until the queued lines are written, but gives up if standard error is blocked.
+    pub fn flush_lines(&self) {
         let (sender, completion) = crossbeam_channel::bounded(0);
-        self.messages.send_timeout(Message::Flush(sender), FLUSH_TIMEOUT).is_ok()
-            && completion.recv_timeout(FLUSH_TIMEOUT).is_err_and(|error| error.is_disconnected())
+        if self.messages.send_timeout(Message::Flush(sender), FLUSH_TIMEOUT).is_ok() {
+            // The writer signals completion by dropping `sender`.
+            let _ = completion.recv_timeout(FLUSH_TIMEOUT);
+        }
     }
 
     fn write_lines(&self, messages: &Receiver<Message>) {

@@ -32,8 +32,15 @@ use crate::usage::{UsageMonitor, measure_memory_limit};
 /// The memory for requests, and as much for pages. HTTP and the binary protocol each have both.
 const CLIENT_BUDGET_BYTES: usize = 192 << 20;
 
+/// Admitted transfers may use this fraction of the node's memory if that is more. Those that
+/// wait for a congested shard hold part of it, in proportion to the rate that the machine serves.
+const TRANSFER_MEMORY_DIVISOR: u64 = 32;
+
 /// Each holds a page in several forms at once, which no budget covers.
 const ENCODER_COUNT_MAX: usize = 3;
+
+/// Touching more memory before it serves would delay a node's restart.
+const STARTUP_PREFAULT_BYTES: u64 = 1 << 30;
 
 /// The exit code of a command that fails with an error.
 const FAILURE_EXIT_CODE: i32 = 2;
@@ -110,13 +117,17 @@ impl Port {
         directory: &NodeDirectory,
         port: u16,
     ) -> anyhow::Result<Self> {
-        let mut builder = runtime::Builder::new_multi_thread();
-        builder.thread_name(name).worker_threads(thread_count as usize).enable_all();
-        let runtime = Box::leak(Box::new(builder.build()?));
+        let runtime = start_runtime(name, thread_count as usize)?;
         let _context = runtime.enter();
         let listener = bind_listener((directory.settings.listen_address, port).into())?;
         Ok(Self { runtime, listener })
     }
+}
+
+fn start_runtime(name: &str, thread_count: usize) -> io::Result<&'static Runtime> {
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder.thread_name(name).worker_threads(thread_count).enable_all();
+    Ok(Box::leak(Box::new(builder.build()?)))
 }
 
 struct Process {
@@ -142,18 +153,33 @@ impl Process {
             spawn_thread("supervisor", move || supervisor::run_commands(&partition))?;
         }
         let node = self.directory.settings.node;
-        prefault_heap(estimate_working_bytes(&self.directory.initial_map, node), self.core_count);
+        let memory_bytes =
+            measure_memory_limit(self.host_node_count).context("cannot read the size of memory")?;
+        let working_bytes = estimate_working_bytes(&self.directory.initial_map, node, memory_bytes);
+        prefault_heap(working_bytes, STARTUP_PREFAULT_BYTES, self.core_count)?;
         let clock = Clock::start();
-        let (core, worker_count) = (self.open_core(clock, recover)?, self.get_worker_count());
+        let (core, worker_count) =
+            (self.open_core(clock, recover, memory_bytes)?, self.get_worker_count());
         let client_tls =
             self.directory.settings.client_tls.then(|| self.tls.client_acceptor.clone());
         let (map_sender, map) = watch::channel(Arc::clone(core.get_map()));
         let inbox = Arc::new(Inbox::new());
-        let network = Arc::new(Network::new(node, self.tls, map.clone(), inbox.clone(), partition));
+        let bulk_runtime =
+            start_runtime("bulk-io", (self.core_count / 4).clamp(1, 2))?.handle().clone();
+        let network = Arc::new(Network::new(
+            node,
+            self.tls,
+            map.clone(),
+            inbox.clone(),
+            partition,
+            bulk_runtime,
+        ));
         let limits = ConnectionLimits::for_process(map.borrow().get_members().count());
         let encoders =
             Encoders::start(clients.runtime.metrics().num_workers().min(ENCODER_COUNT_MAX))?;
-        let budget = MemoryBudget::new(CLIENT_BUDGET_BYTES);
+        let transfer_bytes =
+            CLIENT_BUDGET_BYTES.max((memory_bytes / TRANSFER_MEMORY_DIVISOR) as usize);
+        let budget = MemoryBudget::with_transfer_capacity(CLIENT_BUDGET_BYTES, transfer_bytes);
         let usage = Arc::clone(&self.usage);
         spawn_thread("usage", move || usage.run_scans())?;
 
@@ -213,9 +239,7 @@ impl Process {
         self.directory.settings.tuning.worker_threads.map_or(default_count, |count| count as usize)
     }
 
-    fn open_core(&self, clock: Clock, recover: bool) -> anyhow::Result<Node> {
-        let memory_bytes =
-            measure_memory_limit(self.host_node_count).context("cannot read the size of memory")?;
+    fn open_core(&self, clock: Clock, recover: bool, memory_bytes: u64) -> anyhow::Result<Node> {
         let config = NodeConfig {
             node: self.directory.settings.node,
             initial_map: Arc::clone(&self.directory.initial_map),

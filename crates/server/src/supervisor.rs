@@ -15,7 +15,7 @@ pub fn run_commands(partition: &Partition) {
     for line in io::stdin().lines().map_while(Result::ok) {
         match line.as_str() {
             PARTITION_COMMAND => partition.start(),
-            HEAL_COMMAND => partition.heal(),
+            HEAL_COMMAND => partition.end_partition(),
             command => tracing::warn!(command, "unknown supervisor command"),
         }
     }

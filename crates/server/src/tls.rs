@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::Context;
+use bursa_client::create_crypto_provider;
 pub use bursa_client::identity::{get_server_name, verify_identity};
 use bursa_protocol::NodeId;
-use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -39,7 +39,7 @@ impl Tls {
         let key = PrivateKeyDer::from_pem_slice(credentials.key_pem.as_ref())
             .context("node.key is malformed")?;
 
-        let provider = Arc::new(create_provider());
+        let provider = Arc::new(create_crypto_provider());
         let create_acceptor = |verifier| -> anyhow::Result<TlsAcceptor> {
             let mut config = ServerConfig::builder_with_provider(Arc::clone(&provider))
                 .with_safe_default_protocol_versions()?
@@ -62,13 +62,4 @@ impl Tls {
         let peer_connector = Arc::new(connector_config).into();
         Ok(Self { client_acceptor, peer_acceptor, peer_connector })
     }
-}
-
-fn create_provider() -> CryptoProvider {
-    #[allow(deprecated, reason = "the other provider needs more than a C compiler to build")]
-    let mut provider = ring::default_provider();
-    // The fastest suite goes first.
-    let preferred = rustls::CipherSuite::TLS13_AES_128_GCM_SHA256;
-    provider.cipher_suites.sort_by_key(|suite| suite.suite() != preferred);
-    provider
 }

@@ -4,11 +4,18 @@
 //! any replica applies it, and a response must match the model at some moment between its request
 //! and its arrival.
 
+mod closures;
+mod copies;
 mod delay;
+mod details;
+mod holds;
 mod model;
+mod past;
 mod reads;
 mod recovery;
 mod replicas;
+mod reports;
+mod retained;
 mod timeline;
 mod transfers;
 
@@ -20,12 +27,18 @@ use bursa_protocol::{
     AccountId, AuditCapture, ClusterMap, LedgerConfig, LedgerOperation, NodeId, Operation,
     RequestError, Response, ShardId, TransferResult,
 };
+use bursa_storage::MemoryDisk;
 
+use self::closures::ClosureHistory;
+pub use self::copies::{CopyTracker, MountedDisk, take_inventories};
 use self::delay::BacklogTrace;
+use self::details::DetailChecker;
+use self::holds::HoldChecker;
 pub use self::model::{Model, TransferKey};
 pub use self::recovery::Loss;
 use self::recovery::RecoveryChecker;
 use self::replicas::{ReplicaCursor, ShardTrace};
+use self::retained::RetainedTrace;
 use self::transfers::KeyHistory;
 use crate::counters::Counters;
 use crate::violation::{Verdict, violate};
@@ -35,7 +48,10 @@ pub struct Checker {
     pub counters: Counters,
     open_requests: BTreeMap<RequestId, OpenRequest>,
     keys: BTreeMap<TransferKey, KeyHistory>,
+    details: DetailChecker,
+    holds: HoldChecker,
     external_ids: BTreeMap<String, AccountId>,
+    closures: ClosureHistory,
     /// By epoch and shard.
     audit_captures: BTreeMap<u64, BTreeMap<ShardId, AuditCapture>>,
     /// The cuts of lower epochs may span a recovery.
@@ -46,8 +62,12 @@ pub struct Checker {
     traces: Vec<ShardTrace>,
     /// By version.
     maps: BTreeMap<u64, Arc<ClusterMap>>,
-    /// Segment files and archived objects that were damaged on purpose.
-    pub damaged_files: BTreeSet<String>,
+    /// Segment files that were damaged on purpose, with their nodes.
+    pub damaged_files: BTreeMap<String, BTreeSet<NodeId>>,
+    /// By node.
+    disks: Vec<MemoryDisk>,
+    /// By node.
+    retained: BTreeMap<NodeId, RetainedTrace>,
     /// The highest id of any request so far, which orders responses against later requests.
     last_request: RequestId,
     /// Judges in place of `model` while shards may lose committed entries.
@@ -71,14 +91,19 @@ impl Checker {
             counters: Counters::default(),
             open_requests: BTreeMap::new(),
             keys: BTreeMap::new(),
+            details: DetailChecker::default(),
+            holds: HoldChecker::default(),
             external_ids: BTreeMap::new(),
+            closures: ClosureHistory::default(),
             audit_captures: BTreeMap::new(),
             first_audit_epoch: 0,
             cursors: Vec::new(),
             backlogs: BTreeMap::new(),
             traces: (0..config.shard_count).map(|_| ShardTrace::default()).collect(),
             maps: BTreeMap::new(),
-            damaged_files: BTreeSet::new(),
+            damaged_files: BTreeMap::new(),
+            disks: Vec::new(),
+            retained: BTreeMap::new(),
             last_request: 0,
             recovery: None,
         }
@@ -91,8 +116,19 @@ impl Checker {
                 self.record_attempts(id, transfers);
                 results.resize(transfers.len(), None);
             }
+            Operation::Ledger(LedgerOperation::Hold { action, rows, .. }) => {
+                self.holds.record_attempts(id, *action, rows);
+                results.resize(rows.len(), None);
+            }
+            Operation::Ledger(LedgerOperation::DetailedTransfer { transfers, details, .. }) => {
+                self.record_detailed_attempts(id, transfers, details);
+                results.resize(transfers.len(), None);
+            }
             &Operation::Ledger(LedgerOperation::Cancel { from, id }) => {
                 self.record_cancel((from, id))
+            }
+            &Operation::Ledger(LedgerOperation::CloseAccount(request)) => {
+                self.closures.record_request(request)
             }
             &Operation::Ledger(LedgerOperation::Audit { epoch }) => {
                 self.audit_captures.entry(epoch).or_default();
@@ -116,6 +152,9 @@ impl Checker {
     /// Continues from the histories that a recovery has left, and forgets what was told of others.
     fn replace_model(&mut self, model: Model) {
         self.model = model;
+        self.details.forget_state();
+        self.holds.open.clear();
+        self.closures.record_recovery();
         self.keys.values_mut().for_each(KeyHistory::forget_results);
         let last_audit_epoch = self.get_unused_audit_epoch() - 1;
         self.audit_captures = BTreeMap::from([(last_audit_epoch, BTreeMap::new())]);
@@ -138,7 +177,11 @@ impl Checker {
                 violate!("response", "valid {:?} failed with: {message}", request.operation)
             }
             Response::Failed(RequestError::Overloaded) => self.counters.add("paths/overloaded", 1),
+            &Response::Failed(RequestError::Close(error)) => {
+                self.check_close_error(request.shard, request.first_version, error)?
+            }
             Response::Failed(_) => {}
+            _ if self.check_detailed_response(&mut request, response)? => {}
             Response::Transfers(updates) => self.check_transfer_updates(&mut request, updates)?,
             response => self.check_read(&request, response)?,
         }

@@ -51,6 +51,10 @@ impl<T> Client<T> {
         self.leaders[shard as usize] = node;
     }
 
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
     pub fn send(
         &mut self,
         cluster: &mut Cluster,
@@ -58,11 +62,23 @@ impl<T> Client<T> {
         operation: Operation,
         context: T,
     ) -> RequestId {
+        self.send_with_timeout(cluster, shard, operation, context, self.timeout)
+    }
+
+    pub fn send_with_timeout(
+        &mut self,
+        cluster: &mut Cluster,
+        shard: ShardId,
+        operation: Operation,
+        context: T,
+        timeout: Duration,
+    ) -> RequestId {
         let node = self.leaders[shard as usize];
-        let id = cluster.send_request(node, Request::Shard { shard, operation });
+        let id =
+            cluster.send_request_with_timeout(node, Request::Shard { shard, operation }, timeout);
         self.calls.insert(id, Call { shard, node, context });
         let now = cluster.get_time();
-        self.deadlines.push(now + self.timeout, id);
+        self.deadlines.push(now + timeout, id);
         if now >= *self.silent_since.entry(node).or_insert(now) + SILENCE_TIMEOUT {
             self.try_next_replica(cluster, shard, node);
         }

@@ -1,6 +1,8 @@
 //! Production nodes on simulated machines, driven by one seeded event loop.
 
+mod costs;
 mod faults;
+mod ingress;
 mod machine;
 mod network;
 
@@ -12,8 +14,8 @@ use bursa_ledger::RequestId;
 use bursa_placement::create_placement;
 use bursa_protocol::wire::{decode_value, encode_value};
 use bursa_protocol::{
-    ArchiveConfig, ClusterMap, LedgerConfig, NodeId, NodeInfo, NodeState, NodeStatus, Request,
-    RequestError, Response, Scope, ShardId, Time, TokenInfo,
+    ArchiveConfig, ClusterMap, LedgerConfig, NodeId, NodeInfo, NodeState, NodeStatus, RequestError,
+    Response, Scope, ShardId, Time, TokenInfo,
 };
 use bursa_replica::{
     Effect, Input, Job, JobClass, Lane, Node, NodeOptions, OpenStore, Packet, create_state,
@@ -23,12 +25,16 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use uuid::Uuid;
 
+pub use self::costs::CostModel;
 pub use self::faults::Stop;
+use self::ingress::Arrival;
 use self::machine::Machine;
 use self::network::Delivery;
 pub use self::network::{Network, PacketFaults};
+use crate::checker::CopyTracker;
 use crate::counters::Counters;
 use crate::queue::EventQueue;
+use crate::violation::Verdict;
 
 /// The wall-clock time at which every simulation starts.
 pub const START_UNIX_MS: u64 = 1_800_000_000_000;
@@ -57,6 +63,9 @@ pub struct ClusterOptions {
     pub wal_latency: RangeInclusive<Duration>,
     /// The duration of every job that is not a WAL append.
     pub job_latency: RangeInclusive<Duration>,
+    pub costs: CostModel,
+    /// Off only to show what admission control prevents.
+    pub has_admission_control: bool,
     /// Passes every packet through the wire encoding.
     pub encodes_packets: bool,
     pub mount_disk: MountDisk,
@@ -75,6 +84,8 @@ impl ClusterOptions {
             network_latency: Duration::from_micros(100)..=Duration::from_micros(300),
             wal_latency: Duration::from_micros(500)..=Duration::from_micros(1500),
             job_latency: Duration::from_millis(1)..=Duration::from_millis(5),
+            costs: CostModel::default(),
+            has_admission_control: true,
             encodes_packets: false,
             local_history_mib: None,
             mount_disk: |disk, _, _| Arc::new(disk.clone()),
@@ -89,10 +100,11 @@ pub struct Cluster {
     pub store: MemoryObjectStore,
     /// Added to each job that uses the store.
     pub archive_delay: Duration,
-    /// For the checker, which reads during outages too.
+    /// For the checker, which reads despite outages and damaged objects.
     observed_archive: Arc<Archive>,
     options: ClusterOptions,
     machines: Vec<Machine>,
+    copies: CopyTracker,
     /// The newest map that any node has adopted.
     map: Arc<ClusterMap>,
     now: Duration,
@@ -108,6 +120,11 @@ enum Event {
         boot: u64,
         input: Input,
     },
+    Arrival {
+        node: NodeId,
+        boot: u64,
+        arrival: Arrival,
+    },
     Job {
         node: NodeId,
         boot: u64,
@@ -121,6 +138,7 @@ enum Event {
 
 /// What an observer of the cluster can react to.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "a step is consumed at once")]
 pub enum Step {
     /// The node's state may have changed.
     Polled(NodeId),
@@ -134,7 +152,7 @@ impl Cluster {
     /// Creates the state of every node, as `bursa init` does, and starts them.
     pub fn new(mut options: ClusterOptions) -> Self {
         let store = MemoryObjectStore::default();
-        let archive = Archive::new(Arc::new(store.without_outages()), ARCHIVE_ID.as_u128());
+        let archive = Archive::new(Arc::new(store.without_faults()), ARCHIVE_ID.as_u128());
         archive.write_marker().expect("a new store has no faults");
         let shared_store = Arc::new(store.clone());
         options.node.open_store = OpenStore(Arc::new(move |_| Ok(shared_store.clone())));
@@ -146,6 +164,7 @@ impl Cluster {
             archive_delay: Duration::ZERO,
             observed_archive: Arc::new(archive),
             machines: Vec::new(),
+            copies: CopyTracker::default(),
             now: Duration::ZERO,
             events: EventQueue::default(),
             next_request: 0,
@@ -170,6 +189,10 @@ impl Cluster {
     /// Returns a running replica's history, which reads through to the archive.
     pub fn get_history(&self, node: NodeId, shard: ShardId) -> Option<HistoryView> {
         Some(self.get_node(node)?.get_history(shard)?.with_archive(self.observed_archive.clone()))
+    }
+
+    pub fn get_observed_archive(&self) -> &Archive {
+        &self.observed_archive
     }
 
     pub fn get_options(&self) -> &ClusterOptions {
@@ -207,20 +230,18 @@ impl Cluster {
         &self.machines[node as usize].disk
     }
 
+    /// Requires a copy of each committed entry that had one at the last call, unless a fault has
+    /// changed a disk since.
+    pub fn check_copies(&mut self) -> Verdict {
+        let disks: Vec<_> = self.machines.iter().map(Machine::get_mounted_disk).collect();
+        self.copies.check(&disks, self.options.ledger.shard_count)
+    }
+
     /// Returns a request that a node has received and not ended.
     pub fn find_open_request(&self) -> Option<(NodeId, RequestId)> {
         self.get_node_ids().zip(&self.machines).find_map(|(node, machine)| {
             Some((node, *machine.process.as_ref()?.open_requests.first()?))
         })
-    }
-
-    /// Sends a client's request, which no partition stops. It may never be answered.
-    pub fn send_request(&mut self, node: NodeId, request: Request) -> RequestId {
-        let id = self.next_request;
-        self.next_request += 1;
-        let arrival = self.now + self.network.draw_latency(&mut self.rng);
-        self.schedule_input(arrival, node, Input::Request { id, request });
-        id
     }
 
     /// Runs until something is observable. Returns `None` once the time has reached `limit`.
@@ -238,13 +259,17 @@ impl Cluster {
     fn handle_event(&mut self, event: Event) -> Option<Step> {
         let node = match event {
             Event::Output(step) => return Some(step),
-            Event::Input { node, .. } | Event::Job { node, .. } | Event::Poll { node } => node,
+            Event::Input { node, .. }
+            | Event::Arrival { node, .. }
+            | Event::Job { node, .. }
+            | Event::Poll { node } => node,
         };
         let _span = self.enter_span(node);
         let machine = &mut self.machines[node as usize];
         let (event, current_boot) = (machine.defer_if_blocked(event)?, machine.boot_count);
         match event {
             Event::Input { boot, input, .. } => self.deliver_input(node, boot, input),
+            Event::Arrival { boot, arrival, .. } => self.admit_request(node, boot, arrival),
             Event::Job { boot, job, .. }
                 if boot == current_boot && job.get_class() == JobClass::Shard =>
             {
@@ -329,9 +354,10 @@ impl Cluster {
     fn perform_effect(&mut self, node: NodeId, effect: Effect) {
         match effect {
             Effect::Send { peer, lane, packet } => self.send_packet(node, peer, lane, packet),
-            Effect::Respond { id, response } => {
+            Effect::Respond { id, mut response } => {
                 let process = self.machines[node as usize].process.as_mut().expect("it was polled");
                 assert!(process.open_requests.contains(&id), "request {id} has already ended");
+                process.ingress.record_response(id, &mut response, self.now);
                 if response.is_last() {
                     process.open_requests.remove(&id);
                 }
@@ -347,7 +373,7 @@ impl Cluster {
                 if job.get_class() != JobClass::Shard {
                     time += self.draw_disk_delay(node);
                 }
-                if matches!(job.get_class(), JobClass::Read | JobClass::Prefetch) {
+                if matches!(job.get_class(), JobClass::Read | JobClass::Bulk | JobClass::Prefetch) {
                     time += self.machines[node as usize].read_delay;
                 }
                 if job.get_class() == JobClass::Archive {
@@ -355,11 +381,12 @@ impl Cluster {
                 }
                 self.events.push(time, Event::Job { node, boot: self.get_boot_count(node), job });
             }
-            Effect::MapChanged(map) if map.version > self.map.version => {
-                self.map = map;
-                self.add_missing_machines();
+            Effect::MapChanged(map) => {
+                self.add_missing_machines(&map);
+                if map.version > self.map.version {
+                    self.map = map;
+                }
             }
-            Effect::MapChanged(_) => {}
         }
     }
 
@@ -371,14 +398,22 @@ impl Cluster {
 
     fn send_packet(&mut self, sender: NodeId, receiver: NodeId, lane: Lane, mut packet: Packet) {
         self.counters.add("network/packets", 1);
-        self.counters.add("network/bytes", packet.get_size_hint() as u64);
+        let bytes = packet.get_size_hint();
+        self.counters.add("network/bytes", bytes as u64);
+        // A node handles its peers before its clients, so their work only delays requests.
+        let cpu_time = self.options.costs.get_packet_cpu_time(bytes);
+        self.machines[receiver as usize].cpu.schedule_work(cpu_time, self.now);
+        let (connection, duration) =
+            ((sender, receiver, lane), self.options.costs.get_transmission_time(bytes));
+        *self.network.sent_bytes.entry(connection).or_default() += bytes as u64;
+        let sent_at = self.network.transmit_packet(connection, duration, self.now);
         if self.options.encodes_packets {
             let mut bytes = Vec::new();
             encode_value(&packet, &mut bytes);
             packet = decode_value(&bytes).expect("an encoded packet decodes");
         }
         let mut deliveries = [None, None];
-        match self.network.draw_delivery((sender, receiver, lane), self.now, &mut self.rng) {
+        match self.network.draw_delivery(connection, sent_at, &mut self.rng) {
             Delivery::Lost => self.counters.add("network/lost packets", 1),
             Delivery::InOrder(time) => deliveries[0] = Some((time, packet)),
             Delivery::Reordered(time) => {
@@ -459,5 +494,6 @@ fn create_map(options: &ClusterOptions) -> ClusterMap {
         nodes,
         tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
         archive: options.local_history_mib.map(create_archive_config),
+        last_backup_unix_ms: None,
     }
 }

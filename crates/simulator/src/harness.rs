@@ -12,7 +12,7 @@ use bursa_protocol::{
     NodeId, NodeStatus, Operation, ReplicaStatus, Request, Response, Role, ShardId,
 };
 
-pub use self::call::{Call, create_transfer_operation};
+pub use self::call::{Call, create_detailed_operation, create_transfer_operation};
 use crate::checker::Checker;
 use crate::client::{Client, RESEND_DELAY};
 use crate::cluster::{Cluster, ClusterOptions, Step};
@@ -22,6 +22,9 @@ use crate::violation::{Verdict, require, violate};
 /// How often conditions are evaluated while waiting.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Each check of the copies reads every disk.
+const COPY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 const NODE_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Harness {
@@ -30,6 +33,7 @@ pub struct Harness {
     client: Client<Call>,
     completed_calls: VecDeque<Call>,
     next_call: u64,
+    next_copy_check: Duration,
     /// The request that [`Self::request_node`] waits for, and its response.
     node_request: Option<(RequestId, Option<Response>)>,
 }
@@ -45,6 +49,7 @@ impl Harness {
             client,
             completed_calls: VecDeque::new(),
             next_call: 0,
+            next_copy_check: Duration::ZERO,
             node_request: None,
         }
     }
@@ -106,6 +111,11 @@ impl Harness {
     }
 
     pub fn check_roles(&mut self) -> Verdict {
+        if self.get_time() >= self.next_copy_check {
+            self.next_copy_check = self.get_time() + COPY_CHECK_INTERVAL;
+            self.cluster.check_copies()?;
+            self.checker.check_retained_histories(&self.cluster)?;
+        }
         for status in self.get_node_statuses().into_iter().flatten() {
             for replica in &status.replicas {
                 let (node, shard) = (status.node, replica.shard);

@@ -14,17 +14,19 @@ mod seed;
 mod violation;
 mod workload;
 
+pub use bursa_client_core::{FlowPolicy, QueueOrder};
 pub use bursa_replica::Routing;
 pub use checker::{Checker, Loss, Model};
 pub use cluster::{
-    Cluster, ClusterOptions, MountDisk, Network, PacketFaults, Step, Stop, create_node_info,
+    Cluster, ClusterOptions, CostModel, MountDisk, Network, PacketFaults, Step, Stop,
+    create_node_info,
 };
 pub use counters::Counters;
-pub use harness::{Call, Harness, create_transfer_operation};
+pub use harness::{Call, Harness, create_detailed_operation, create_transfer_operation};
 pub use policy::Policy;
 pub use seed::{
-    HealthCheck, SeedOverrides, SeedReport, SweepReport, get_fault_names, run_seed, run_seed_with,
-    run_seeds,
+    DataLossScenario, Focus, HealthCheck, SeedOverrides, SeedReport, SweepReport, get_fault_names,
+    run_seed, run_seed_with, run_seeds,
 };
 pub use violation::{Verdict, Violation};
 pub use workload::{NetworkReport, SimulationError, WorkloadOptions, WorkloadReport, run_workload};

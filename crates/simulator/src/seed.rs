@@ -1,28 +1,31 @@
 //! Seed mode: one number draws the configuration, the load and the faults of a checked run.
 //!
 //! A run has three phases. Faults and load come first. Then a majority is healed and must make
-//! progress. Last, every node returns, and all replicas must converge. Some runs add a disaster.
+//! progress. Last, every node returns, and all replicas must converge. Some runs then lose data.
 
 mod config;
 mod damage;
-mod disaster;
+mod data_loss_scenario;
 mod faults;
 mod load;
+mod past_reads;
 mod restores;
 mod state_loss;
+mod wal_damage;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use bursa_protocol::LedgerConfig;
+use bursa_protocol::{LedgerConfig, REPLICA_COUNT};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use self::damage::DamageState;
+pub use self::data_loss_scenario::DataLossScenario;
 use self::faults::FaultState;
 pub use self::faults::get_fault_names;
 use self::load::Load;
@@ -80,6 +83,18 @@ pub type HealthCheck = fn(&Harness) -> bool;
 pub struct SeedOverrides {
     pub mount_disk: Option<MountDisk>,
     pub is_healthy: Option<HealthCheck>,
+    pub focus: Option<Focus>,
+    pub shard_count: Option<u32>,
+}
+
+/// Directs a run to what few seeds draw. The seed still draws all timing, load and limits, on at least
+/// three nodes.
+#[derive(Clone, Copy)]
+pub enum Focus {
+    /// Only the faults with these counter names.
+    Faults(&'static [&'static str]),
+    /// Only this scenario, after a moment of load without faults.
+    DataLoss(DataLossScenario),
 }
 
 pub fn run_seed(seed: u64) -> SeedReport {
@@ -89,12 +104,17 @@ pub fn run_seed(seed: u64) -> SeedReport {
 pub fn run_seed_with(seed: u64, overrides: SeedOverrides) -> SeedReport {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut options = config::draw_cluster_options(&mut rng);
+    while overrides.focus.is_some() && (options.node_count as usize) < REPLICA_COUNT
+        || overrides.shard_count.is_some_and(|count| count != options.ledger.shard_count)
+    {
+        options = config::draw_cluster_options(&mut rng);
+    }
     options.mount_disk = overrides.mount_disk.unwrap_or(options.mount_disk);
     tracing::info!(?options, "drew the configuration");
     let ClusterOptions { ledger, node_count, .. } = options;
     let mut run = SeedRun {
         harness: Harness::new(options),
-        load: Load::new(ledger, rng.random()),
+        load: Load::new(ledger, rng.random(), load::has_holds(seed)).with_details(seed),
         faults: FaultState::new(&mut rng),
         loss: StateLoss::new(node_count, overrides.is_healthy.unwrap_or(Harness::is_healthy)),
         damage: DamageState::default(),
@@ -102,11 +122,12 @@ pub fn run_seed_with(seed: u64, overrides: SeedOverrides) -> SeedReport {
         rng,
     };
     // Production code asserts its invariants, so a panic is a finding like any other.
-    let verdict = catch_unwind(AssertUnwindSafe(|| run.run_phases())).unwrap_or_else(|payload| {
-        let text = payload.downcast_ref::<&str>().map(|text| text.to_string());
-        let evidence = text.or_else(|| payload.downcast_ref::<String>().cloned());
-        Err(Violation { promise: "panic", evidence: evidence.unwrap_or_default() })
-    });
+    let verdict = catch_unwind(AssertUnwindSafe(|| run.run_with_focus(overrides.focus)))
+        .unwrap_or_else(|payload| {
+            let text = payload.downcast_ref::<&str>().map(|text| text.to_string());
+            let evidence = text.or_else(|| payload.downcast_ref::<String>().cloned());
+            Err(Violation { promise: "panic", evidence: evidence.unwrap_or_default() })
+        });
 
     if verdict.is_err() {
         run.harness.log_replicas();
@@ -136,6 +157,19 @@ pub fn run_seeds(seeds: Range<u64>, on_report: impl Fn(&SeedReport) + Sync) -> S
 }
 
 impl SeedRun {
+    fn run_with_focus(&mut self, focus: Option<Focus>) -> Verdict {
+        match focus {
+            Some(Focus::DataLoss(scenario)) => {
+                self.run_with_load(Duration::from_secs(1))?;
+                self.harness.verify_convergence(CONVERGENCE_TIMEOUT)?;
+                return self.run_data_loss_scenarios(Some(scenario));
+            }
+            Some(Focus::Faults(names)) => self.faults.enable_only(names),
+            None => {}
+        }
+        self.run_phases()
+    }
+
     fn run_phases(&mut self) -> Verdict {
         let end = self.rng.random_range(Duration::from_secs(3)..Duration::from_secs(15));
         while self.harness.get_time() < end {
@@ -148,7 +182,7 @@ impl SeedRun {
         self.heal_majority();
         self.verify_progress()?;
 
-        self.harness.cluster.network.heal();
+        self.harness.cluster.network.clear_faults();
         self.start_all_nodes();
         // The nodes that remain must recognize every id, whichever of them leads now.
         let timeout = self.get_progress_timeout();
@@ -160,7 +194,7 @@ impl SeedRun {
         self.harness.verify_convergence(CONVERGENCE_TIMEOUT)?;
         if self.loss.is_allowed && self.loss.damaged_files.is_empty() && self.rng.random_ratio(1, 4)
         {
-            self.run_disaster()?;
+            self.run_data_loss_scenarios(None)?;
         }
         Ok(())
     }

@@ -1,24 +1,26 @@
 //! Workload mode: the load, faults and report of `bursa bench`, on a simulated cluster.
 
 mod report;
+mod sender;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_client_core::{AttemptEnd, Contradiction, FlowPolicy, TicketId};
 use bursa_ledger::LeaderOptions;
 use bursa_protocol::{
-    BATCH_LENGTH_MAX, BlockSummary, LedgerOperation, NodeId, Operation, Response, Role, ShardId,
-    Wait,
+    BlockSummary, LedgerOperation, NodeId, Operation, Response, Role, ShardId, UnknownReason, Wait,
 };
 use bursa_replica::Routing;
 use bursa_workload::{
-    Batch, Fault, FaultAction, FaultTarget, FaultWindow, Plan, PlanOptions, Source, Workload,
+    Fault, FaultAction, FaultTarget, FaultWindow, Plan, PlanOptions, Source, Workload,
     WorkloadError,
 };
 
 pub use self::report::{NetworkReport, WorkloadReport};
+use self::sender::{Sender, TransferRequest};
 use crate::client::{Client, RESEND_DELAY};
-use crate::cluster::{Cluster, ClusterOptions, START_UNIX_MS, Step, Stop};
+use crate::cluster::{Cluster, ClusterOptions, CostModel, START_UNIX_MS, Step, Stop};
 use crate::harness::create_transfer_operation;
 use crate::policy::Policy;
 use crate::queue::EventQueue;
@@ -56,6 +58,9 @@ pub struct WorkloadOptions {
     pub routing: Routing,
     /// The time between log entries. `None` lets the nodes adapt it; a longer one runs faster.
     pub entry_interval: Option<Duration>,
+    pub costs: CostModel,
+    pub flow_policy: FlowPolicy,
+    pub has_admission_control: bool,
 }
 
 impl Default for WorkloadOptions {
@@ -69,6 +74,9 @@ impl Default for WorkloadOptions {
             seal_only: false,
             routing: Routing::Automatic,
             entry_interval: None,
+            costs: CostModel::default(),
+            flow_policy: FlowPolicy::default(),
+            has_admission_control: true,
         }
     }
 }
@@ -85,6 +93,8 @@ pub enum SimulationError {
     TooManyTransfers(u64),
     #[error("node {0} exited: {1}")]
     NodeExited(NodeId, String),
+    #[error("a response breaks the protocol: {0}")]
+    Protocol(String),
     #[error("shard {0} has no leader at the end of the run")]
     NoLeader(ShardId),
     #[error("cannot read the history: {0}")]
@@ -96,7 +106,7 @@ struct WorkloadRun {
     client: Client<Call>,
     plan: Arc<Plan>,
     /// Indexed by shard, as are the next two.
-    sources: Vec<Source>,
+    senders: Vec<Sender>,
     next_sends: Vec<Duration>,
     blocks: Vec<Vec<BlockSummary>>,
     timers: EventQueue<Timer>,
@@ -109,8 +119,9 @@ struct WorkloadRun {
     collection_count: usize,
 }
 
+#[derive(Clone, Copy)]
 enum Call {
-    Transfers(ShardId, Batch),
+    Transfers(ShardId, TicketId),
     Blocks(ShardId),
 }
 
@@ -159,6 +170,8 @@ impl WorkloadRun {
             return Err(SimulationError::TooManyTransfers(transfer_count));
         }
         let mut cluster_options = ClusterOptions::new(config, options.node_count, options.seed);
+        cluster_options.costs = options.costs;
+        cluster_options.has_admission_control = options.has_admission_control;
         cluster_options.node.routing = options.routing;
         cluster_options.node.sends_to_self = options.feedback_lag_blocks > 0;
         cluster_options.node.entry_interval = options.entry_interval;
@@ -172,10 +185,14 @@ impl WorkloadRun {
         cluster.network.pair_message_delay = lag;
 
         let shards = 0..config.shard_count;
+        let client = Client::new(cluster.get_map(), 2 * lag);
+        let create_sender = |shard| {
+            Sender::new(Source::new(plan.clone(), shard), options.flow_policy, client.get_timeout())
+        };
         let mut run = Self {
-            client: Client::new(cluster.get_map(), 2 * lag),
+            senders: shards.clone().map(create_sender).collect(),
+            client,
             cluster,
-            sources: shards.clone().map(|shard| Source::new(plan.clone(), shard)).collect(),
             next_sends: vec![Duration::MAX; shards.len()],
             blocks: vec![Vec::new(); shards.len()],
             timers: EventQueue::default(),
@@ -205,7 +222,9 @@ impl WorkloadRun {
         let step = workload.get_block_time(2) + 2 * self.lag;
         let timeout = DRAIN_TIMEOUT + 8 * step;
         self.run_until(end)?;
-        while !self.sources.iter().all(Source::is_done) && self.cluster.get_time() < end + timeout {
+        while !self.senders.iter().all(|it| it.source.is_done())
+            && self.cluster.get_time() < end + timeout
+        {
             self.run_for(step)?;
         }
         self.is_load_stopped = true;
@@ -241,21 +260,14 @@ impl WorkloadRun {
                     return Err(SimulationError::NodeExited(node, error));
                 }
                 Some(Step::Response(id, response)) => {
-                    let now = self.get_load_time();
-                    if let (Some(Call::Transfers(shard, batch)), Response::Transfers(updates)) =
-                        (self.client.get_context_mut(id), &response)
-                    {
-                        let shard = *shard;
-                        self.sources[shard as usize].record_updates(batch, updates, now);
-                        self.schedule_send(shard);
-                    }
-                    if let Some(call) = self.client.receive(&self.cluster, id, &response) {
-                        self.finish_call(call, Some(response));
+                    if let Some(&mut call) = self.client.get_context_mut(id) {
+                        self.client.receive(&self.cluster, id, &response);
+                        self.handle_response(call, Some(response))?;
                     }
                 }
                 None => {
                     while let Some(call) = self.client.pop_expired_call(&self.cluster) {
-                        self.finish_call(call, None);
+                        self.handle_response(call, None)?;
                     }
                     while let Some((_, timer)) = self.timers.pop_due(self.cluster.get_time()) {
                         self.handle_timer(timer);
@@ -266,12 +278,27 @@ impl WorkloadRun {
         Ok(())
     }
 
-    fn finish_call(&mut self, call: Call, last_response: Option<Response>) {
-        match (call, last_response) {
-            (Call::Transfers(shard, batch), _) => {
-                let now = self.get_load_time();
-                self.sources[shard as usize].finish_batch(batch, now);
-                self.schedule_send(shard);
+    /// `None` is a timeout.
+    fn handle_response(
+        &mut self,
+        call: Call,
+        response: Option<Response>,
+    ) -> Result<(), SimulationError> {
+        let now = self.get_load_time();
+        match (call, response) {
+            (Call::Transfers(shard, ticket), response) => {
+                let sender = &mut self.senders[shard as usize];
+                match response {
+                    Some(response) => sender
+                        .record_response(ticket, response, now)
+                        .map_err(|Contradiction(evidence)| SimulationError::Protocol(evidence))?,
+                    None => sender.finish_attempt(
+                        ticket,
+                        AttemptEnd::TimedOut(UnknownReason::Timeout),
+                        now,
+                    ),
+                }
+                self.send_requests(shard);
             }
             (Call::Blocks(shard), Some(Response::Blocks(blocks))) => {
                 let first_height = self.get_first_missing_height(shard);
@@ -283,6 +310,7 @@ impl WorkloadRun {
                 .timers
                 .push(self.cluster.get_time() + RESEND_DELAY, Timer::CollectBlocks(shard)),
         }
+        Ok(())
     }
 
     fn handle_timer(&mut self, timer: Timer) {
@@ -320,19 +348,28 @@ impl WorkloadRun {
 
     fn send_due_transfers(&mut self, shard: ShardId) {
         let now = self.get_load_time();
-        while !self.is_load_stopped
-            && let Some((batch, transfers)) =
-                self.sources[shard as usize].take_batch(now, BATCH_LENGTH_MAX)
-        {
-            let operation = create_transfer_operation(transfers, Wait::Credited);
-            self.client.send(&mut self.cluster, shard, operation, Call::Transfers(shard, batch));
+        if !self.is_load_stopped {
+            self.senders[shard as usize].offer_due_transfers(now);
         }
         self.next_sends[shard as usize] = Duration::MAX;
+        self.send_requests(shard);
+    }
+
+    fn send_requests(&mut self, shard: ShardId) {
+        let now = self.get_load_time();
+        while !self.is_load_stopped
+            && let Some(request) = self.senders[shard as usize].poll_request(now)
+        {
+            let TransferRequest { ticket, transfers, timeout } = request;
+            let operation = create_transfer_operation(transfers, Wait::Credited);
+            let call = Call::Transfers(shard, ticket);
+            self.client.send_with_timeout(&mut self.cluster, shard, operation, call, timeout);
+        }
         self.schedule_send(shard);
     }
 
     fn schedule_send(&mut self, shard: ShardId) {
-        let due = self.sources[shard as usize].get_next_due().filter(|_| !self.is_load_stopped);
+        let due = self.senders[shard as usize].get_next_due().filter(|_| !self.is_load_stopped);
         let Some(due) = due else { return };
         let time = (WARM_UP + due).max(self.cluster.get_time() + self.send_interval);
         if time < self.next_sends[shard as usize] {
@@ -342,8 +379,8 @@ impl WorkloadRun {
     }
 
     fn collect_all_blocks(&mut self) {
-        self.collection_count += self.sources.len();
-        (0..self.sources.len() as ShardId)
+        self.collection_count += self.senders.len();
+        (0..self.senders.len() as ShardId)
             .for_each(|shard| self.handle_timer(Timer::CollectBlocks(shard)));
     }
 
@@ -396,7 +433,7 @@ impl WorkloadRun {
             let leader = self.cluster.get_node(self.cluster.find_leader(shard)?)?;
             Some(leader.get_ledger(shard)?.get_summary().outbox_receipts)
         };
-        (0..self.sources.len() as ShardId).map(count_outbox).sum()
+        (0..self.senders.len() as ShardId).map(count_outbox).sum()
     }
 }
 

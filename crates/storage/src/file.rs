@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 use std::io;
 
+use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
-use crate::checksum::{Checksummed, compute_checksum};
+use crate::checksum::{Checksummed, compute_checksum, correct_bit};
 use crate::disk::AlignedBuffer;
 use crate::{BLOCK_BYTES, Disk, DiskFile, FORMAT_VERSION, OpenMode, StorageError};
 
@@ -15,6 +16,13 @@ const TEMPORARY_PREFIX: &str = "tmp-";
 
 /// The offset of the payload in a file.
 pub const PAYLOAD_OFFSET: usize = Checksummed::<FileHeader>::BYTES;
+
+/// In this version, the payload ends with the SHA-256 digest of the rest.
+const DIGEST_VERSION: u32 = 2;
+
+/// Without a digest, the checksum alone must both locate a bit and rule out other damage, which is
+/// safe only over few bytes. These cover the node file of a small cluster.
+const CORRECTED_PAYLOAD_BYTES: usize = 128;
 
 thread_local! {
     /// Reused, because the kernel would zero the pages of a fresh buffer for every file.
@@ -32,11 +40,15 @@ struct FileHeader {
 
 impl FileHeader {
     fn for_payload(payload: &[u8]) -> Checksummed<Self> {
+        Self::for_parts(FORMAT_VERSION, &[payload])
+    }
+
+    fn for_parts(version: u32, parts: &[&[u8]]) -> Checksummed<Self> {
         Checksummed::new(Self {
             magic: MAGIC,
-            version: FORMAT_VERSION.into(),
-            payload_length: (payload.len() as u64).into(),
-            payload_checksum: compute_checksum(&[payload]).into(),
+            version: version.into(),
+            payload_length: parts.iter().map(|part| part.len() as u64).sum::<u64>().into(),
+            payload_checksum: compute_checksum(parts).into(),
         })
     }
 }
@@ -44,6 +56,65 @@ impl FileHeader {
 /// Creates or replaces the file `name`, atomically and durably.
 pub fn write_file(disk: &dyn Disk, name: &str, payload: &[u8]) -> Result<(), StorageError> {
     Ok(replace_file(disk, name, &[FileHeader::for_payload(payload).as_bytes(), payload])?)
+}
+
+/// Like [`write_file`], but [`read_file_with_correction`] corrects a flipped bit anywhere in it.
+pub fn write_file_with_digest(
+    disk: &dyn Disk,
+    name: &str,
+    payload: &[u8],
+) -> Result<(), StorageError> {
+    let digest = digest(&SHA256, payload);
+    let header = FileHeader::for_parts(DIGEST_VERSION, &[payload, digest.as_ref()]);
+    Ok(replace_file(disk, name, &[header.as_bytes(), payload, digest.as_ref()])?)
+}
+
+/// A reusable buffer that holds a payload where direct I/O can write it without a copy.
+pub struct PayloadBuffer {
+    /// Padding up to `file_start`, room for the header, and then the payload.
+    bytes: Vec<u8>,
+    file_start: usize,
+}
+
+impl Default for PayloadBuffer {
+    fn default() -> Self {
+        Self { bytes: vec![0; PAYLOAD_OFFSET], file_start: 0 }
+    }
+}
+
+impl PayloadBuffer {
+    pub fn clear(&mut self) {
+        self.bytes.truncate(self.file_start + PAYLOAD_OFFSET);
+    }
+
+    /// `encode` must only append to its argument.
+    pub fn append_with(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+        encode(&mut self.bytes);
+    }
+
+    pub fn get_payload(&self) -> &[u8] {
+        &self.bytes[self.file_start + PAYLOAD_OFFSET..]
+    }
+
+    /// Writes the same file as [`write_file`].
+    pub fn write_file(&mut self, disk: &dyn Disk, name: &str) -> Result<(), StorageError> {
+        let header = FileHeader::for_payload(self.get_payload());
+        let length = self.bytes.len() - self.file_start;
+        let padded_length = length.next_multiple_of(BLOCK_BYTES);
+        self.bytes.resize(padded_length + BLOCK_BYTES, 0);
+        // The offset changes only when the buffer has grown.
+        let start = self.bytes.as_ptr().align_offset(BLOCK_BYTES);
+        if start != self.file_start {
+            self.bytes.copy_within(self.file_start..self.file_start + length, start);
+            self.file_start = start;
+        }
+        let blocks = &mut self.bytes[start..start + padded_length];
+        blocks[..PAYLOAD_OFFSET].copy_from_slice(header.as_bytes());
+        blocks[length..].fill(0);
+        let result = replace_file_with(disk, name, |_, file| file.write_at(0, blocks));
+        self.bytes.truncate(start + length);
+        Ok(result?)
+    }
 }
 
 /// Like [`write_file`], but `encode_payload` takes the identity that the new file will have. A
@@ -61,22 +132,57 @@ pub fn write_file_with_identity(
 
 /// Returns the verified payload of a file that [`write_file`] wrote.
 pub fn read_file(disk: &dyn Disk, name: &str) -> Result<Vec<u8>, StorageError> {
+    match read_payload(disk, name)? {
+        (payload, true) => Ok(payload),
+        _ => Err(StorageError::damaged(name, "the file has a flipped bit or damaged padding")),
+    }
+}
+
+/// Like [`read_file`], but tolerates damage to the padding, and corrects one flipped bit in the
+/// header and one in the payload. In a file without a digest, that must be in its first bytes.
+pub fn read_file_with_correction(disk: &dyn Disk, name: &str) -> Result<Vec<u8>, StorageError> {
+    Ok(read_payload(disk, name)?.0)
+}
+
+/// Also returns whether the file is intact.
+fn read_payload(disk: &dyn Disk, name: &str) -> Result<(Vec<u8>, bool), StorageError> {
     let file = disk.open_file(name, OpenMode::Direct)?;
     let mut buffer = AlignedBuffer::default();
-    let bytes = buffer.read_prefix(&*file, name, file.get_length()?)?;
-    let header = Checksummed::<FileHeader>::decode(bytes)
+    let bytes = buffer.read_range(&*file, name, 0, file.get_length()?)?;
+    let header = Checksummed::<FileHeader>::decode_with_correction(bytes)
         .filter(|header| header.magic == MAGIC)
         .ok_or_else(|| StorageError::damaged(name, "the header fails its checksum"))?;
-    StorageError::check_version(name, header.version.get(), FORMAT_VERSION)?;
+    StorageError::check_version(name, header.version.get(), DIGEST_VERSION)?;
 
     let (payload, padding) = bytes[PAYLOAD_OFFSET..]
         .split_at_checked(header.payload_length.get() as usize)
         .ok_or_else(|| StorageError::damaged(name, "the file is truncated"))?;
-    let is_padding_intact = padding.len() < BLOCK_BYTES && padding.iter().all(|&byte| byte == 0);
-    if header.payload_checksum != compute_checksum(&[payload]) || !is_padding_intact {
+    let syndrome = header.payload_checksum.get() ^ compute_checksum(&[payload]);
+    let mut payload = payload.to_vec();
+    let has_digest = header.version.get() == DIGEST_VERSION;
+    if syndrome != 0 && !correct_payload(&mut payload, syndrome, has_digest) {
         return Err(StorageError::damaged(name, "the payload fails its checksum"));
     }
-    Ok(payload.to_vec())
+    if has_digest {
+        payload.truncate(payload.len().saturating_sub(SHA256_OUTPUT_LEN));
+    }
+    let is_intact = syndrome == 0
+        && Checksummed::<FileHeader>::decode(bytes).is_some()
+        && padding.len() < BLOCK_BYTES
+        && padding.iter().all(|&byte| byte == 0);
+    Ok((payload, is_intact))
+}
+
+/// Returns whether one flipped bit explains `syndrome`.
+fn correct_payload(payload: &mut [u8], syndrome: u32, has_digest: bool) -> bool {
+    if !has_digest {
+        let (prefix, suffix) = payload.split_at_mut(payload.len().min(CORRECTED_PAYLOAD_BYTES));
+        return correct_bit(prefix, suffix.len(), syndrome);
+    }
+    correct_bit(payload, 0, syndrome)
+        && payload
+            .split_last_chunk::<SHA256_OUTPUT_LEN>()
+            .is_some_and(|(content, expected)| digest(&SHA256, content).as_ref() == expected)
 }
 
 /// Removes what a crash left of unfinished [`write_file`] calls. None may be running.
@@ -95,16 +201,16 @@ pub fn remove_file_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
 }
 
 /// Atomically replaces the file `name` with `parts`, padded with zeros to whole blocks.
-pub fn replace_file(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> io::Result<()> {
+fn replace_file(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> io::Result<()> {
     replace_file_with(disk, name, |_, file| write_parts(file, parts))
 }
 
-fn write_parts(file: &dyn DiskFile, parts: &[&[u8]]) -> io::Result<()> {
+pub fn write_parts(file: &dyn DiskFile, parts: &[&[u8]]) -> io::Result<()> {
     WRITE_BUFFER.with_borrow_mut(|buffer| buffer.write_parts(file, 0, parts))
 }
 
 /// `write` takes the temporary file and its name.
-fn replace_file_with(
+pub fn replace_file_with(
     disk: &dyn Disk,
     name: &str,
     write: impl FnOnce(&str, &dyn DiskFile) -> io::Result<()>,
@@ -128,6 +234,29 @@ fn create_temporary_file(disk: &dyn Disk) -> io::Result<(String, Box<dyn DiskFil
         match disk.open_file(&name, OpenMode::Create) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
             result => return Ok((name, result?)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::OsDisk;
+
+    #[test]
+    fn a_payload_buffer_writes_the_same_file_as_it_grows_and_shrinks() {
+        let directory = tempfile::tempdir().unwrap();
+        let (disk, mut buffer) =
+            (OsDisk::open(directory.path()).unwrap(), PayloadBuffer::default());
+        for length in [0, 100, BLOCK_BYTES - PAYLOAD_OFFSET, 70_000, 5_000, 1 << 20, 1] {
+            let payload = Vec::from_iter((0..length).map(|index| (index % 251 + 1) as u8));
+            buffer.clear();
+            buffer.append_with(|output| output.extend_from_slice(&payload));
+            buffer.write_file(&disk, "actual").unwrap();
+            write_file(&disk, "expected", &payload).unwrap();
+            let read_bytes = |name| std::fs::read(directory.path().join(name)).unwrap();
+            assert!(read_bytes("actual") == read_bytes("expected"), "{length} bytes");
+            assert!(buffer.get_payload() == payload, "{length} bytes");
         }
     }
 }

@@ -16,7 +16,7 @@ pub struct Outcome {
     saved_tick: u32,
     credited_tick: u32,
     status: Status,
-    /// Sends that were not refused. It sticks at its maximum.
+    /// Sends that were neither refused nor shed. It sticks at its maximum.
     unrefused_send_count: u8,
     pub(crate) retry_count: u8,
 }
@@ -26,12 +26,36 @@ const _: () = assert!(size_of::<Outcome>() == 24);
 /// The last answer, unless an earlier one was further along.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
+    /// The generator fell behind, and never offered the transfer to the client.
+    Unsent,
     Unknown(UnknownReason),
     Refused(RetryReason),
+    /// The last attempt was shed unprocessed, and no other can have been saved.
+    Shed(Shedder),
     Rejected(RejectReason),
     Saved,
     Credited,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shedder {
+    Client,
+    Node,
+}
+
+/// A packed outcome holds an index into this. The most frequent come first.
+const UNSETTLED_STATUSES: [Status; 10] = [
+    Status::Unknown(UnknownReason::Timeout),
+    Status::Shed(Shedder::Client),
+    Status::Shed(Shedder::Node),
+    Status::Refused(RetryReason::Congested),
+    Status::Refused(RetryReason::FeeTooLow),
+    Status::Refused(RetryReason::DestinationUnavailable),
+    Status::Refused(RetryReason::DiskFull),
+    Status::Unknown(UnknownReason::NoLeader),
+    Status::Unknown(UnknownReason::Overloaded),
+    Status::Unsent,
+];
 
 /// What the client knew when it sent an attempt, which limits the valid answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +68,11 @@ pub(crate) enum Knowledge {
 impl Status {
     /// Whether the transfer has a committed record.
     pub fn is_settled(self) -> bool {
-        !matches!(self, Self::Unknown(_) | Self::Refused(_))
+        matches!(self, Self::Rejected(_) | Self::Saved | Self::Credited)
+    }
+
+    pub fn is_refused(self) -> bool {
+        matches!(self, Self::Refused(_) | Self::Shed(_))
     }
 
     pub fn is_final(self) -> bool {
@@ -58,10 +86,29 @@ impl Outcome {
         fee: 0,
         saved_tick: 0,
         credited_tick: 0,
-        status: Status::Unknown(UnknownReason::Timeout),
+        status: Status::Unsent,
         unrefused_send_count: 0,
         retry_count: 0,
     };
+
+    pub(crate) fn with_status(self, status: Status) -> Self {
+        Self { status, ..self }
+    }
+
+    /// Returns all that an unsettled outcome holds, in 24 bits.
+    #[inline]
+    pub(crate) fn pack_unsettled(&self) -> u32 {
+        let index = UNSETTLED_STATUSES.iter().position(|&status| status == self.status);
+        let index = index.expect("UNSETTLED_STATUSES is complete") as u8;
+        u32::from_le_bytes([index, self.unrefused_send_count, self.retry_count, 0])
+    }
+
+    #[inline]
+    pub(crate) fn unpack_unsettled(bits: u32) -> Self {
+        let [index, unrefused_send_count, retry_count, _] = bits.to_le_bytes();
+        let status = UNSETTLED_STATUSES[usize::from(index)];
+        Self { status, unrefused_send_count, retry_count, ..Self::UNSENT }
+    }
 
     pub fn get_status(&self) -> Status {
         self.status
@@ -90,6 +137,8 @@ impl Outcome {
         let (fee, replayed) = (self.get_fee(), false);
         match self.status {
             Status::Unknown(reason) => TransferResult::Unknown { reason },
+            Status::Unsent => TransferResult::Unknown { reason: UnknownReason::Timeout },
+            Status::Shed(_) => TransferResult::Unknown { reason: UnknownReason::Overloaded },
             Status::Refused(reason) => {
                 TransferResult::RetryLater { reason, current_fee: 0, retry_after_ms: 0 }
             }
@@ -101,7 +150,7 @@ impl Outcome {
         }
     }
 
-    /// Whether every send was answered with `retry_later`, so that no record may exist.
+    /// Whether every send was shed or answered with `retry_later`, so that no record may exist.
     pub(crate) fn is_every_send_refused(&self) -> bool {
         self.unrefused_send_count == 0
     }
@@ -109,9 +158,12 @@ impl Outcome {
     pub(crate) fn record_send(&mut self) -> Knowledge {
         self.unrefused_send_count = self.unrefused_send_count.saturating_add(1);
         match self.status {
-            Status::Unknown(_) | Status::Refused(_) => Knowledge::Nothing,
             Status::Rejected(_) | Status::Saved => Knowledge::Settled,
             Status::Credited => Knowledge::Credited,
+            _ => {
+                self.status = Status::Unknown(UnknownReason::Timeout);
+                Knowledge::Nothing
+            }
         }
     }
 
@@ -164,14 +216,27 @@ impl Outcome {
         Ok(())
     }
 
+    /// Records that an attempt was dropped with no id check, which says nothing about the others.
+    pub(crate) fn record_shed(&mut self, shedder: Shedder) {
+        self.count_refused_send();
+        self.set_unsettled_status(match self.is_every_send_refused() {
+            true => Status::Shed(shedder),
+            false => Status::Unknown(UnknownReason::Overloaded),
+        });
+    }
+
+    fn count_refused_send(&mut self) {
+        if self.unrefused_send_count != u8::MAX {
+            self.unrefused_send_count = self.unrefused_send_count.saturating_sub(1);
+        }
+    }
+
     fn record_refusal(
         &mut self,
         knowledge: Knowledge,
         reason: RetryReason,
     ) -> Result<(), &'static str> {
-        if self.unrefused_send_count != u8::MAX {
-            self.unrefused_send_count = self.unrefused_send_count.saturating_sub(1);
-        }
+        self.count_refused_send();
         self.set_unsettled_status(Status::Refused(reason));
         match knowledge {
             Knowledge::Nothing => Ok(()),

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{AccountId, LedgerConfig, ShardId, Transfer, TransferId};
+use bursa_protocol::{AccountId, LedgerConfig, ShardId, Transfer, TransferId, get_shard};
 
 use crate::account_set::AccountSet;
 use crate::ids::{INDEX_COUNT_MAX, IdCodec, Position};
@@ -147,9 +147,7 @@ impl Plan {
         position: Position,
         scheduled_us: u64,
     ) -> Draw {
-        let stream = &self.workload.streams[position.get_stream()];
-        let plan = &self.streams[position.get_stream()];
-        let random = &mut Random::new(plan.shares[shard as usize].key, position.get_index());
+        let (stream, plan, ref mut random) = self.start_draw(shard, position);
 
         let unix_ms = self.options.start_unix_ms + scheduled_us / 1000;
         let unix_ms = (!self.options.random_ids).then_some(unix_ms);
@@ -165,6 +163,26 @@ impl Plan {
             scheduled_us + (random.draw_fraction().powi(2) * self.get_interval_us() as f64) as u64
         });
         Draw { transfer: Transfer { id, from, to, amount, max_fee }, resubmit_us }
+    }
+
+    /// Returns the payer of a transfer, unless its first draw of a payee is repeated.
+    #[inline]
+    pub(crate) fn draw_payer(&self, shard: ShardId, position: Position) -> AccountId {
+        let (stream, plan, mut random) = self.start_draw(shard, position);
+        plan.draw_is_local(stream, shard, &mut random);
+        plan.skewed_sets[0].draw_account_in(shard, &mut random)
+    }
+
+    pub(crate) fn draw_destination(&self, shard: ShardId, position: Position) -> ShardId {
+        let (stream, plan, mut random) = self.start_draw(shard, position);
+        get_shard(plan.draw_accounts(stream, shard, &mut random).1, self.workload.shard_count)
+    }
+
+    #[inline]
+    fn start_draw(&self, shard: ShardId, position: Position) -> (&Stream, &StreamPlan, Random) {
+        let plan = &self.streams[position.get_stream()];
+        let random = Random::new(plan.shares[shard as usize].key, position.get_index());
+        (&self.workload.streams[position.get_stream()], plan, random)
     }
 
     /// Returns the only position that can have `id`. The caller must compare the transfer.
@@ -230,6 +248,12 @@ impl StreamPlan {
         self.skewed_sets.iter().map(|set| set.get_account_count(shard)).product::<u64>() > 1
     }
 
+    /// Absent if the payee's shard is drawn freely.
+    fn draw_is_local(&self, stream: &Stream, shard: ShardId, random: &mut Random) -> Option<bool> {
+        let fraction = stream.cross_shard_fraction?;
+        Some(random.draw_fraction() >= fraction && self.has_local_pair(shard))
+    }
+
     fn draw_accounts(
         &self,
         stream: &Stream,
@@ -237,9 +261,7 @@ impl StreamPlan {
         random: &mut Random,
     ) -> (AccountId, AccountId) {
         // Decided once, so that repeated draws do not bias the fraction.
-        let is_local = stream
-            .cross_shard_fraction
-            .map(|fraction| random.draw_fraction() >= fraction && self.has_local_pair(shard));
+        let is_local = self.draw_is_local(stream, shard, random);
         let mut draw_count = 0;
         loop {
             let is_skewed = draw_count < SKEWED_DRAW_COUNT_MAX;

@@ -12,7 +12,7 @@ impl Random {
 
     pub fn draw_bits(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(GOLDEN_RATIO);
-        mix(self.0)
+        mix_bits(self.0)
     }
 
     /// Uniform in `[0, 1)`.
@@ -28,10 +28,10 @@ impl Random {
 
 /// Folds `value` into `state`. A bijection in either argument.
 pub fn hash(state: u64, value: u64) -> u64 {
-    mix(state.wrapping_add(value.wrapping_add(1).wrapping_mul(GOLDEN_RATIO)))
+    mix_bits(state.wrapping_add(value.wrapping_add(1).wrapping_mul(GOLDEN_RATIO)))
 }
 
-fn mix(value: u64) -> u64 {
+fn mix_bits(value: u64) -> u64 {
     let value = (value ^ (value >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
     value ^ (value >> 31)

@@ -7,7 +7,8 @@ use std::ops::AddAssign;
 use bursa_protocol::{Amount, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::source_tally::{FaultTally, StreamTally};
+use crate::source_tally::FaultTally;
+use crate::stream_tally::{Counts, StreamTally, WindowTally};
 use crate::{FaultAction, Violation};
 
 const ON_TIME_FRACTION_MIN: f64 = 0.99;
@@ -36,6 +37,10 @@ pub struct Report {
     pub unmeasured_nodes: u64,
     pub elections: u64,
     pub generator_cpu_seconds: f64,
+    /// Of the largest part, up to the end of the load.
+    pub generator_peak_rss_bytes: u64,
+    /// The longest that the generator offered a transfer after its scheduled send.
+    pub generator_lag_ms: u64,
     pub checked_events: u64,
     /// From arrival to credit, as the destinations report it.
     pub max_credit_delay_blocks: u64,
@@ -54,13 +59,43 @@ pub struct StreamReport {
     pub offered: u64,
     pub credited: u64,
     pub rejected: u64,
+    /// Answered with `retry_later`, or shed.
     pub refused: u64,
     /// Never sent, never answered, or saved without a report of the credit.
     pub unknown: u64,
+    /// The parts of `refused` that were shed.
+    pub client_shed: u64,
+    pub node_shed: u64,
+    /// The part of `unknown` that the generator never offered to the client.
+    pub unsent: u64,
     pub fees: Amount,
     pub on_time_fraction: f64,
+    /// The share with a first outcome or refusal within 2 s of the scheduled send.
+    pub answered_fraction: f64,
     pub latency_ms: Percentiles,
     pub cross_shard_latency_ms: Percentiles,
+    pub routes: Routes,
+    /// Without the windows in which the stream scheduled nothing.
+    pub windows: Vec<WindowReport>,
+}
+
+/// The transfers of one stream that were scheduled in one window of time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct WindowReport {
+    pub start_ms: u64,
+    #[serde(flatten)]
+    pub counts: Counts,
+    pub latency_ms: Percentiles,
+    pub routes: Routes,
+}
+
+/// Transfers by source and destination. A shard is hot if any stream lists it by its index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Routes {
+    pub cold_to_cold: Counts,
+    pub cold_to_hot: Counts,
+    pub hot_to_cold: Counts,
+    pub hot_to_hot: Counts,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -85,12 +120,14 @@ pub struct FaultReport {
     pub within_limits: bool,
 }
 
-/// Incoming receipts, with one value per nominal block.
+/// One value per nominal block. All but `goodput` are of incoming receipts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardSeries {
     pub credited: Vec<u64>,
     pub backlog: Vec<u64>,
     pub base_fee: Vec<Amount>,
+    /// The transfers from this shard that their senders saw credited.
+    pub goodput: Vec<u64>,
 }
 
 /// Resources, summed over nodes.
@@ -108,6 +145,8 @@ pub struct Usage {
     /// Leader changes during the load, handovers included.
     pub elections: u64,
     pub generator_cpu_ms: u64,
+    /// The maximum over parts.
+    pub generator_peak_rss_bytes: u64,
 }
 
 impl Report {
@@ -130,6 +169,7 @@ impl Report {
         self.unmeasured_nodes = usage.unmeasured_nodes;
         self.elections = usage.elections;
         self.generator_cpu_seconds = divide(usage.generator_cpu_ms, 1000);
+        self.generator_peak_rss_bytes = usage.generator_peak_rss_bytes;
     }
 
     fn write_streams(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -143,8 +183,7 @@ impl Report {
             let Percentiles { p50, p99, max } = stream.latency_ms;
             let mut row = vec![name.clone()];
             row.extend([offered, credited, rejected, refused, unknown, fees].map(format_count));
-            // Rounded down, so that a miss never reads as 100%.
-            row.push(format!("{:.2}%", (stream.on_time_fraction * 10_000.0).floor() / 100.0));
+            row.push(format_percentage(stream.on_time_fraction));
             row.extend([p50, p99, max].map(|latency_ms| format!("{latency_ms:.1}")));
             rows.push(row);
         }
@@ -157,6 +196,22 @@ impl Report {
             writeln!(formatter)?;
         }
         Ok(())
+    }
+
+    fn write_overload(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let sum = |get: fn(&StreamReport) -> u64| self.streams.values().map(get).sum::<u64>();
+        let counts = [sum(|it| it.client_shed), sum(|it| it.node_shed), sum(|it| it.unsent)];
+        if counts == [0; 3] {
+            return Ok(());
+        }
+        let [client_shed, node_shed, unsent] = counts.map(format_count);
+        let answered_count = sum(|it| it.routes.get_total().answered);
+        writeln!(
+            formatter,
+            "Overload    {client_shed} shed by the client, {node_shed} by nodes, {unsent} unsent; \
+             {} answered within 2 s",
+            format_percentage(divide(answered_count, sum(|it| it.offered)))
+        )
     }
 
     fn write_usage(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -178,6 +233,13 @@ impl Report {
             formatter,
             "Writes      {:.0} bytes per credited transfer, on all nodes",
             self.written_bytes_per_transfer
+        )?;
+        writeln!(
+            formatter,
+            "Generator   {:.1} CPU-seconds, {} MiB peak memory, at most {} ms behind",
+            self.generator_cpu_seconds,
+            format_count(self.generator_peak_rss_bytes >> 20),
+            format_count(self.generator_lag_ms)
         )?;
         if self.unmeasured_nodes > 0 {
             let count = self.unmeasured_nodes;
@@ -201,6 +263,7 @@ impl Display for Report {
             "Delay       at most {} blocks from arrival to credit; the bound is {}",
             self.max_credit_delay_blocks, self.delay_bound_blocks
         )?;
+        self.write_overload(formatter)?;
         for fault in &self.faults {
             writeln!(formatter, "Fault       {fault}")?;
         }
@@ -218,21 +281,53 @@ impl Display for Report {
 }
 
 impl StreamReport {
-    pub(crate) fn new(tally: &StreamTally) -> Self {
-        let StreamTally { credited, rejected, refused, unknown, fees, .. } = *tally;
-        let on_time_fraction =
-            if tally.judged == 0 { 1.0 } else { divide(tally.on_time, tally.judged) };
+    pub(crate) fn new(tally: &StreamTally, window_ms: u64) -> Self {
+        let StreamTally { credited, rejected, client_shed, node_shed, unsent, fees, .. } = *tally;
+        let routes = Routes::new(tally.routes);
+        let total = routes.get_total();
+        let windows =
+            (0..).zip(&tally.windows).map(|(it, tally)| WindowReport::new(tally, it * window_ms));
         Self {
-            offered: credited + rejected + refused + unknown,
+            offered: total.offered,
             credited,
             rejected,
-            refused,
-            unknown,
+            refused: tally.retry_later + client_shed + node_shed,
+            unknown: tally.unresolved + unsent,
+            client_shed,
+            node_shed,
+            unsent,
             fees,
-            on_time_fraction,
+            on_time_fraction: total.get_on_time_fraction(),
+            answered_fraction: get_fraction(total.answered, total.offered),
             latency_ms: tally.latencies_us.get_percentiles(1000.0),
             cross_shard_latency_ms: tally.cross_shard_latencies_us.get_percentiles(1000.0),
+            routes,
+            windows: windows.filter(|window| window.counts.offered > 0).collect(),
         }
+    }
+}
+
+impl WindowReport {
+    fn new(tally: &WindowTally, start_ms: u64) -> Self {
+        let routes = Routes::new(tally.routes);
+        let latency_ms = tally.latencies_ms.get_percentiles(1.0);
+        Self { start_ms, counts: routes.get_total(), latency_ms, routes }
+    }
+}
+
+impl Routes {
+    fn new([[cold_to_cold, cold_to_hot], [hot_to_cold, hot_to_hot]]: [[Counts; 2]; 2]) -> Self {
+        Self { cold_to_cold, cold_to_hot, hot_to_cold, hot_to_hot }
+    }
+
+    fn get_total(&self) -> Counts {
+        [self.cold_to_cold, self.cold_to_hot, self.hot_to_cold, self.hot_to_hot].into_iter().sum()
+    }
+}
+
+impl Counts {
+    pub fn get_on_time_fraction(&self) -> f64 {
+        get_fraction(self.on_time, self.judged)
     }
 }
 
@@ -277,6 +372,8 @@ impl AddAssign for Usage {
         self.stored_records += other.stored_records;
         self.elections += other.elections;
         self.generator_cpu_ms += other.generator_cpu_ms;
+        self.generator_peak_rss_bytes =
+            self.generator_peak_rss_bytes.max(other.generator_peak_rss_bytes);
     }
 }
 
@@ -286,6 +383,16 @@ pub fn format_count(count: u64) -> String {
         0..1000 => count.to_string(),
         _ => format!("{},{:03}", format_count(count / 1000), count % 1000),
     }
+}
+
+/// Rounds down, so that a miss never reads as 100%.
+fn format_percentage(fraction: f64) -> String {
+    format!("{:.2}%", (fraction * 10_000.0).floor() / 100.0)
+}
+
+/// An empty set has no miss, so its fraction is 1.
+fn get_fraction(count: u64, total: u64) -> f64 {
+    if total == 0 { 1.0 } else { divide(count, total) }
 }
 
 /// Returns zero for a zero `divisor`, since JSON has no infinity.

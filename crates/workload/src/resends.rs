@@ -1,7 +1,7 @@
 //! The transfers of one source that are to be sent again, by due time in microseconds.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use crate::ids::Position;
 
@@ -9,9 +9,9 @@ use crate::ids::Position;
 #[derive(Debug, Default)]
 pub struct Resends {
     duplicates: BinaryHeap<Reverse<(u64, Position)>>,
-    /// One queue per delay, which is therefore in order. An overloaded cluster causes millions of
-    /// retries, and a heap of them would take most of the generator's time.
-    retries: Vec<(u64, VecDeque<(u64, Position)>)>,
+    /// The retries of one response share a due time. An overloaded cluster causes millions of
+    /// them, and a heap would take most of the generator's time.
+    retries: BTreeMap<u64, VecDeque<Position>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,25 +27,24 @@ impl Resends {
         self.duplicates.push(Reverse((due_us, position)));
     }
 
-    pub fn push_retry(&mut self, position: Position, now_us: u64, delay_us: u64) {
-        let retry = (now_us + delay_us, position);
-        match self.retries.iter_mut().find(|(queue_delay_us, _)| *queue_delay_us == delay_us) {
-            Some((_, queue)) => queue.push_back(retry),
-            None => self.retries.push((delay_us, VecDeque::from([retry]))),
-        }
+    pub fn push_retry(&mut self, position: Position, due_us: u64) {
+        self.retries.entry(due_us).or_default().push_back(position);
     }
 
     pub fn get_next_due_us(&self) -> Option<u64> {
-        let retries = self.retries.iter().filter_map(|(_, queue)| queue.front());
-        retries.chain(self.duplicates.peek().map(|first| &first.0)).map(|next| next.0).min()
+        let first_duplicate = self.duplicates.peek().map(|first| first.0.0);
+        self.retries.keys().next().copied().into_iter().chain(first_duplicate).min()
     }
 
-    pub fn pop_next(&mut self) -> Option<(Position, ResendCause)> {
-        let due_us = self.get_next_due_us()?;
-        let mut queues = self.retries.iter_mut();
-        match queues.find_map(|(_, queue)| queue.pop_front_if(|first| first.0 == due_us)) {
-            Some((_, position)) => Some((position, ResendCause::Retry)),
-            None => self.duplicates.pop().map(|first| (first.0.1, ResendCause::Duplicate)),
+    pub fn pop_due(&mut self, now_us: u64) -> Option<(Position, ResendCause)> {
+        if self.duplicates.peek().is_some_and(|first| first.0.0 <= now_us) {
+            return self.duplicates.pop().map(|first| (first.0.1, ResendCause::Duplicate));
         }
+        let mut first = self.retries.first_entry().filter(|first| *first.key() <= now_us)?;
+        let position = first.get_mut().pop_front()?;
+        if first.get().is_empty() {
+            first.remove();
+        }
+        Some((position, ResendCause::Retry))
     }
 }

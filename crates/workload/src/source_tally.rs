@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, ShardId, get_shard};
+use bursa_protocol::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::histogram::Histogram;
-use crate::ids::Position;
+use crate::stream_tally::{Observation, StreamTally, get_window_ms};
 use crate::{Fault, FaultAction, Outcome, Source, Status};
 
 /// A transfer is on time if it is credited within this many blocks of its first scheduled send.
@@ -33,20 +32,9 @@ pub struct FaultWindow {
 pub struct SourceTally {
     pub(crate) streams: Vec<StreamTally>,
     pub(crate) faults: Vec<FaultTally>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct StreamTally {
-    pub credited: u64,
-    pub rejected: u64,
-    pub refused: u64,
-    pub unknown: u64,
-    pub fees: u64,
-    /// Transfers that count toward the on-time fraction.
-    pub judged: u64,
-    pub on_time: u64,
-    pub latencies_us: Histogram,
-    pub cross_shard_latencies_us: Histogram,
+    /// By source shard and nominal block: the transfers that were reported as credited in it.
+    pub(crate) goodput: BTreeMap<ShardId, Vec<u64>>,
+    pub(crate) lag_us_max: u64,
 }
 
 /// Covers the transfers in one fault's window.
@@ -77,24 +65,43 @@ struct Outage {
 
 impl SourceTally {
     pub fn new(source: &Source, windows: &[FaultWindow]) -> Self {
-        let plan = source.get_plan();
+        let (plan, shard) = (source.get_plan(), source.get_shard());
+        let workload = plan.get_workload();
         let mut tally = Self {
-            streams: vec![StreamTally::default(); plan.get_workload().streams.len()],
+            streams: vec![StreamTally::default(); workload.streams.len()],
             faults: windows.iter().map(FaultTally::new).collect(),
+            goodput: BTreeMap::new(),
+            lag_us_max: source.get_progress().lag_us_max,
         };
-        let latency_limit = plan.get_workload().get_block_time(ON_TIME_BLOCKS);
+        let mut goodput = vec![0; workload.get_block_count() as usize];
+        let latency_limit = workload.get_block_time(ON_TIME_BLOCKS);
+        let window_us = get_window_ms(workload.get_duration().as_millis() as u64) * 1000;
+        let is_hot = workload.find_hot_shards();
         for position in source.get_positions() {
-            let outcome = source.get_outcome(position).unwrap_or(&Outcome::UNSENT);
-            let scheduled_us = plan.get_scheduled_us(source.get_shard(), position);
+            let outcome = source.get_outcome(position).unwrap_or(Outcome::UNSENT);
+            let scheduled_us = plan.get_scheduled_us(shard, position);
             let scheduled = Duration::from_micros(scheduled_us);
+            let route = [shard, plan.draw_destination(shard, position)];
             let is_judged = !matches!(outcome.get_status(), Status::Rejected(_))
-                && !tally.record_in_windows(windows, source, position, scheduled, outcome);
-            let latency = outcome.get_credited_time().map(|time| time.saturating_sub(scheduled));
-            let stream = &mut tally.streams[position.get_stream()];
-            stream.record(outcome, latency);
-            stream.judged += u64::from(is_judged);
-            stream.on_time += u64::from(is_judged && latency.is_some_and(|it| it <= latency_limit));
+                && !tally.record_in_windows(windows, route, scheduled, &outcome);
+            let credited_time = outcome.get_credited_time();
+            if let Some(time) = credited_time
+                && let Some(count) = goodput.get_mut(plan.get_block(time) as usize)
+            {
+                *count += 1;
+            }
+            let latency = credited_time.map(|time| time.saturating_sub(scheduled));
+            tally.streams[position.get_stream()].record(&Observation {
+                outcome,
+                window: (scheduled_us / window_us) as usize,
+                is_hot: route.map(|shard| is_hot[shard as usize]),
+                latency_us: latency.map(convert_to_us),
+                is_judged,
+                is_on_time: is_judged && latency.is_some_and(|it| it <= latency_limit),
+                is_answered_in_time: source.is_answered_in_time(position),
+            });
         }
+        tally.goodput.insert(shard, goodput);
         tally
     }
 
@@ -104,57 +111,25 @@ impl SourceTally {
         }
         self.streams.iter_mut().zip(&other.streams).for_each(|(tally, other)| tally.merge(other));
         self.faults.iter_mut().zip(&other.faults).for_each(|(tally, other)| tally.merge(other));
+        self.goodput.extend(other.goodput.clone());
+        self.lag_us_max = self.lag_us_max.max(other.lag_us_max);
     }
 
     /// Returns whether any of `windows` covers the transfer.
     fn record_in_windows(
         &mut self,
         windows: &[FaultWindow],
-        source: &Source,
-        position: Position,
+        route: [ShardId; 2],
         scheduled: Duration,
         outcome: &Outcome,
     ) -> bool {
-        let (plan, shard) = (source.get_plan(), source.get_shard());
         let mut is_covered = false;
         for (window, tally) in windows.iter().zip(&mut self.faults) {
             if (window.start..window.start + FAULT_WINDOW).contains(&scheduled) {
-                let to = plan.get_transfer(shard, position).to;
-                let destination = get_shard(to, plan.get_workload().shard_count);
-                is_covered |= tally.record(window, [shard, destination], scheduled, outcome);
+                is_covered |= tally.record(window, route, scheduled, outcome);
             }
         }
         is_covered
-    }
-}
-
-impl StreamTally {
-    fn record(&mut self, outcome: &Outcome, latency: Option<Duration>) {
-        *match outcome.get_status() {
-            Status::Credited => &mut self.credited,
-            Status::Rejected(_) => &mut self.rejected,
-            Status::Refused(_) => &mut self.refused,
-            Status::Saved | Status::Unknown(_) => &mut self.unknown,
-        } += 1;
-        self.fees += outcome.get_fee();
-        if let Some(latency_us) = latency.map(convert_to_us) {
-            self.latencies_us.record(latency_us, 1);
-            if outcome.get_sequence().is_some() {
-                self.cross_shard_latencies_us.record(latency_us, 1);
-            }
-        }
-    }
-
-    fn merge(&mut self, other: &Self) {
-        self.credited += other.credited;
-        self.rejected += other.rejected;
-        self.refused += other.refused;
-        self.unknown += other.unknown;
-        self.fees += other.fees;
-        self.judged += other.judged;
-        self.on_time += other.on_time;
-        self.latencies_us.merge(&other.latencies_us);
-        self.cross_shard_latencies_us.merge(&other.cross_shard_latencies_us);
     }
 }
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checker::{ReceiptSum, check_delays};
 use crate::histogram::Histogram;
+use crate::stream_tally::{StreamTally, get_window_ms};
 use crate::violation::Violations;
 use crate::*;
 
@@ -99,15 +100,13 @@ impl Tally {
         Ok(())
     }
 
-    /// Shrinks the tally without weakening the verdict. It loses the per-block series, latency
+    /// Shrinks the tally without weakening the verdict. It loses the series over time, latency
     /// precision, and the ability to name the pair that lost a receipt.
     pub fn compact(&mut self) {
         self.fold_pair_sums();
         self.series.clear();
-        for stream in &mut self.sources.streams {
-            stream.latencies_us.coarsen();
-            stream.cross_shard_latencies_us.coarsen();
-        }
+        self.sources.goodput.clear();
+        self.sources.streams.iter_mut().for_each(StreamTally::compact);
     }
 
     pub fn get_missing_shards(&self) -> Vec<ShardId> {
@@ -117,11 +116,16 @@ impl Tally {
     /// Runs the checks that span shards. The tally must cover every shard.
     pub fn into_report(mut self) -> Report {
         self.check_totals();
-        let streams = self.sources.streams.iter().map(StreamReport::new);
+        let window_ms = get_window_ms(self.duration_ms);
+        let streams = self.sources.streams.iter().map(|tally| StreamReport::new(tally, window_ms));
+        for (shard, series) in &mut self.series {
+            series.goodput = self.sources.goodput.remove(shard).unwrap_or_default();
+        }
         let mut report = Report {
             violations: self.violations.listed,
             violation_count: self.violations.count,
             duration_ms: self.duration_ms,
+            generator_lag_ms: self.sources.lag_us_max.div_ceil(1000),
             checked_events: self.event_count,
             max_credit_delay_blocks: self.max_credit_delay_blocks,
             delay_bound_blocks: self.delay_bound_blocks,

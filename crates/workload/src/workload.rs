@@ -174,6 +174,17 @@ impl Workload {
         self.streams.iter().map(|stream| stream.end_block).max().unwrap_or(0)
     }
 
+    /// Returns, by shard, whether any stream lists it as a source or a destination.
+    pub fn find_hot_shards(&self) -> Vec<bool> {
+        let mut is_hot = vec![false; self.shard_count as usize];
+        for selection in self.streams.iter().flat_map(|it| [&it.source, &it.destination]) {
+            if let Shards::List(shards) = &selection.shards {
+                shards.iter().for_each(|&shard| is_hot[shard as usize] = true);
+            }
+        }
+        is_hot
+    }
+
     pub fn get_duration(&self) -> Duration {
         self.get_block_time(self.get_block_count())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{RetryReason, TransferResult, TransferUpdates, UnknownReason};
-use bursa_workload::{Plan, PlanOptions, Row, Source, Status, Workload};
+use bursa_workload::{Plan, PlanOptions, Row, Shedder, Source, Status, Workload};
 
 const WORKLOAD: &str = r#"
 seed = 7
@@ -208,7 +208,11 @@ fn answer_sends(options: &str, answers: &[Option<TransferResult>]) -> (Vec<Durat
         assert!(source.take_batch(now - Duration::from_micros(1), 1).is_none());
         let (mut batch, _) = source.take_batch(now, 1).unwrap();
         let results = answer.iter().map(|&result| (0, result)).collect();
-        source.record_updates(&mut batch, &TransferUpdates { results, ..Default::default() }, now);
+        source.record_updates(
+            &mut batch,
+            &TransferUpdates { results, retry_after_ms: 450, ..Default::default() },
+            now,
+        );
         source.finish_batch(batch, now);
         send_times.push(now);
     }
@@ -233,4 +237,35 @@ fn resends_follow_the_retry_rules() {
         (times[2] - times[0], status),
         (Duration::from_millis(600), Status::Refused(reason))
     );
+}
+
+#[test]
+fn resends_honor_retry_after_ms_and_a_doubtful_transfer_is_never_shed() {
+    let reason = RetryReason::Congested;
+    let refused = Some(TransferResult::RetryLater { reason, current_fee: 1, retry_after_ms: 700 });
+    let shed = Some(TransferResult::Unknown { reason: UnknownReason::Overloaded });
+    let retry = "retry_refused = { attempts = 2, backoff_blocks = 1 }";
+    let (times, status) = answer_sends(retry, &[refused, shed, shed]);
+    let delays_ms = [times[1] - times[0], times[2] - times[1]].map(|delay| delay.as_millis());
+    assert_eq!((delays_ms, status), ([700, 450], Status::Shed(Shedder::Node)));
+    assert_eq!(answer_sends("", &[None, shed, shed, refused]).1, Status::Refused(reason));
+}
+
+#[test]
+fn an_overdue_resend_is_dropped_unless_its_outcome_is_unknown() {
+    let retry = "retry_refused = { attempts = 2, backoff_blocks = 1 }";
+    let replacements = [(OPTIONS, retry), (SOURCE, "source = { shards = [0] }")];
+    let plan =
+        create_plan(&replacements, PlanOptions { scale: 1e-5, ..Default::default() }).unwrap();
+    for (reason, is_dropped) in [(UnknownReason::Overloaded, true), (UnknownReason::Timeout, false)]
+    {
+        let mut source = Source::new(plan.clone(), 0);
+        let now = source.get_next_due().unwrap();
+        let (mut batch, _) = source.take_batch(now, 1).unwrap();
+        let results = vec![(0, TransferResult::Unknown { reason })];
+        source.record_updates(&mut batch, &TransferUpdates { results, ..Default::default() }, now);
+        source.finish_batch(batch, now);
+        source.skip_overdue_transfers(now + Duration::from_secs(2), Duration::from_secs(1));
+        assert_eq!(source.is_done(), is_dropped);
+    }
 }

@@ -1,11 +1,19 @@
 //! Replaces `crc32fast` in fuzz builds. Every checksum matches, so that mutated input reaches the
 //! decoders behind the checksums.
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Hasher;
 
 impl Hasher {
     pub fn new() -> Self {
+        Self
+    }
+
+    pub fn new_with_initial(_checksum: u32) -> Self {
+        Self
+    }
+
+    pub fn new_with_initial_len(_checksum: u32, _length: u64) -> Self {
         Self
     }
 

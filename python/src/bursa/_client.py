@@ -1,28 +1,38 @@
 """The client: one method per operation of the HTTP API."""
 
+import math
 import re
+import time
 import tomllib
 from collections.abc import Iterable, Iterator, Mapping
+from datetime import UTC, datetime
 from functools import partial
 from itertools import islice
 from pathlib import Path
 from types import NoneType
-from typing import Self, TypeVar
+from typing import Literal, Self, TypeVar
 from urllib.parse import quote
 from uuid import UUID
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from bursa._errors import ApiError
 from bursa._models import (
     Account,
     AccountReference,
     Audit,
+    Capture,
+    Closure,
     CreatedAccount,
     EventPage,
+    FeedPage,
+    Hold,
+    HoldStatus,
+    Order,
     Quote,
     Scope,
     Shard,
+    Split,
     Statement,
     StatementLine,
     Token,
@@ -40,13 +50,26 @@ T = TypeVar("T")
 DEFAULT_TIMEOUT_SECONDS = 30.0
 DEFAULT_PAGE_LENGTH = 1000
 STREAM_PAGE_LENGTH = 16_384
+FIRST_DESCENDING_PAGE_LENGTH = 64
+# A longer wait takes several requests, so that a silent node is noticed.
+LONG_POLL_SECONDS_MAX = 5.0
 BATCH_LENGTH_MAX = 16_384
 # JSON escapes can expand a 128-byte external id sixfold, and a body is limited to 4 MiB.
 EXTERNAL_ID_BATCH_LENGTH_MAX = 5000
+# The same for transfers with an escaped reference and 16 legs.
+DETAILED_BATCH_LENGTH_MAX = 2048
 
 
 class _Results(Struct):
     results: list[TransferResult]
+
+
+class _Void(Struct):
+    payer: int = field(name="from")
+    id: UUID
+
+
+_Row = Transfer | Split | Hold | Capture | _Void
 
 
 class _CreatedAccounts(Struct):
@@ -59,6 +82,10 @@ class _FoundAccounts(Struct):
 
 class _Tokens(Struct):
     tokens: list[Token]
+
+
+class _PastBalance(Struct):
+    balance: int
 
 
 class _Secret(Struct):
@@ -84,6 +111,7 @@ class Client:
     ) -> None:
         tls_context = create_tls_context(ca_file, removed_nodes)
         self._transport = Transport(endpoints, token, tls_context, timeout)
+        self._long_poll_seconds = min(LONG_POLL_SECONDS_MAX, timeout / 4)
 
     @classmethod
     def from_config(cls, path: str | Path, *, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> Self:
@@ -107,23 +135,18 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def send_transfer(self, transfer: Transfer, *, wait: Wait = "saved") -> TransferResult:
+    def send_transfer(self, transfer: Transfer | Split, *, wait: Wait = "saved") -> TransferResult:
         return self.send_transfers([transfer], wait=wait)[0]
 
     def send_transfers(
-        self, transfers: Iterable[Transfer], *, wait: Wait = "saved"
+        self, transfers: Iterable[Transfer | Split], *, wait: Wait = "saved"
     ) -> list[TransferResult]:
         """Send any number of transfers, and return one result for each, in order.
 
         The timeout applies to each batch of 16,384. After an exception, some of the transfers
         may be saved: send the same objects again.
         """
-        results = []
-        for batch in _split_batches(transfers, BATCH_LENGTH_MAX):
-            ids = [transfer.id for transfer in batch]
-            send_attempt = partial(self._send_batch_once, batch, wait)
-            results += settle_transfers(ids, self._transport.schedule_attempts(), send_attempt)
-        return results
+        return self._send_rows("/v1/transfers", "transfers", transfers, wait)
 
     def get_transfer(self, payer: AccountReference, id: UUID) -> TransferResult | None:
         """Return `None` if no outcome is committed yet, which is not final."""
@@ -136,6 +159,43 @@ class Client:
 
     def trace_transfer(self, payer: AccountReference, id: UUID) -> Trace | None:
         return self._find(Request("GET", f"{_get_transfer_path(payer, id)}/trace"), Trace)
+
+    def create_hold(self, hold: Hold) -> TransferResult:
+        return self.create_holds([hold])[0]
+
+    def create_holds(self, holds: Iterable[Hold]) -> list[TransferResult]:
+        """Reserve funds. The status of each hold that was created is `held`."""
+        return self._send_rows("/v1/holds", "holds", holds, "saved")
+
+    def capture_hold(
+        self,
+        payer: int,
+        id: UUID,
+        amount: int | None = None,
+        *,
+        max_fee: int = 0,
+        wait: Wait = "saved",
+    ) -> TransferResult:
+        """Pay `amount`, or else the whole hold, and release the rest."""
+        return self.capture_holds([Capture(payer, id, amount, max_fee)], wait=wait)[0]
+
+    def capture_holds(
+        self, captures: Iterable[Capture], *, wait: Wait = "saved"
+    ) -> list[TransferResult]:
+        return self._send_rows("/v1/holds/capture", "captures", captures, wait)
+
+    def void_hold(self, payer: int, id: UUID) -> TransferResult:
+        return self.void_holds([(payer, id)])[0]
+
+    def void_holds(self, holds: Iterable[tuple[int, UUID]]) -> list[TransferResult]:
+        """Release the holds of these payers and ids. The status of each is then `voided`."""
+        voids = (_Void(payer, id) for payer, id in holds)
+        return self._send_rows("/v1/holds/void", "voids", voids, "saved")
+
+    def get_hold(self, payer: int, id: UUID) -> HoldStatus | None:
+        """Return `None` if the hold is not created yet, which is not final."""
+        path = f"{_get_account_path(payer)}/holds/{quote(str(id), safe='')}"
+        return self._find(Request("GET", path), HoldStatus)
 
     def get_quote(self, payer: AccountReference, payee: AccountReference) -> Quote:
         request = Request("GET", "/v1/quote", query={"from": payer, "to": payee})
@@ -159,6 +219,12 @@ class Client:
     def get_account(self, account: AccountReference) -> Account | None:
         return self._find(Request("GET", _get_account_path(account)), Account)
 
+    def get_balance_as_of(self, account: AccountReference, as_of: datetime) -> int | None:
+        """Return the balance after every line at or before `as_of`, which must have passed."""
+        query = {"as_of": _format_time("as_of", as_of)}
+        found = self._find(Request("GET", _get_account_path(account), query=query), _PastBalance)
+        return None if found is None else found.balance
+
     def freeze_account(self, account: int) -> Account:
         return self._transport.send(
             Request("POST", f"{_get_account_path(account)}/freeze"), Account
@@ -169,20 +235,62 @@ class Client:
             Request("POST", f"{_get_account_path(account)}/unfreeze"), Account
         )
 
+    def close_account(
+        self, account: int, sweep_to: int, *, wait: Literal["closing", "closed"] = "closed"
+    ) -> Closure:
+        """Close `account` for ever, and move its balance to `sweep_to`. Safe to repeat.
+
+        The result is still "closing" while a hold, a shard or an operator is awaited.
+        """
+        path = f"{_get_account_path(account)}/close"
+        request = Request("POST", path, {"sweep_to": sweep_to}, {"wait": wait})
+        return self._transport.send(request, Closure)
+
+    def get_closure(self, account: int) -> Closure | None:
+        """Return `None` if the account is open or does not exist."""
+        return self._find(Request("GET", f"{_get_account_path(account)}/closure"), Closure)
+
     def get_statement(
-        self, account: AccountReference, *, cursor: str = "", limit: int = DEFAULT_PAGE_LENGTH
+        self,
+        account: AccountReference,
+        *,
+        cursor: str = "",
+        limit: int = DEFAULT_PAGE_LENGTH,
+        order: Order = "asc",
+        start: datetime | None = None,
+        end: datetime | None = None,
     ) -> Statement:
-        path = f"{_get_account_path(account)}/statement"
-        request = Request("GET", path, query={"cursor": cursor, "limit": limit})
+        """Return one page of the lines at or after `start` and before `end`.
+
+        `cursor` is the `next_cursor` of a page with the same `order`, `start` and `end`.
+        """
+        query: dict[str, str | int] = {"cursor": cursor, "limit": limit}
+        # Version 0.2.0 of the server refuses the parameter.
+        if order != "asc":
+            query["order"] = order
+        if start is not None:
+            query["from"] = _format_time("start", start)
+        if end is not None:
+            query["to"] = _format_time("end", end)
+        request = Request("GET", f"{_get_account_path(account)}/statement", query=query)
         return self._transport.send(request, Statement)
 
     def iterate_statement(
-        self, account: AccountReference, *, cursor: str = ""
+        self,
+        account: AccountReference,
+        *,
+        cursor: str = "",
+        order: Order = "asc",
+        start: datetime | None = None,
+        end: datetime | None = None,
     ) -> Iterator[StatementLine]:
-        """Yield the account's lines, oldest first, until caught up."""
-        while (page := self.get_statement(account, cursor=cursor, limit=STREAM_PAGE_LENGTH)).lines:
+        """Yield the account's lines, oldest first until caught up, or with "desc" newest first."""
+        # A reader of the newest lines often stops early, so its pages start short.
+        limit = STREAM_PAGE_LENGTH if order == "asc" else FIRST_DESCENDING_PAGE_LENGTH
+        get_page = partial(self.get_statement, account, order=order, start=start, end=end)
+        while (page := get_page(cursor=cursor, limit=limit)).lines:
             yield from page.lines
-            cursor = page.next_cursor
+            cursor, limit = page.next_cursor, min(4 * limit, STREAM_PAGE_LENGTH)
 
     def mint_money(
         self, id: UUID, payee: int, amount: int, *, max_fee: int = 0, wait: Wait = "saved"
@@ -226,6 +334,33 @@ class Client:
         request = Request("GET", path, query={"cursor": cursor, "limit": limit})
         return self._transport.send(request, EventPage)
 
+    def get_feed(
+        self, *, cursor: str = "", limit: int = DEFAULT_PAGE_LENGTH, wait_seconds: float = 0.0
+    ) -> FeedPage:
+        """Return one page of all shards' events. If there are none, wait for up to `wait_seconds`.
+
+        `cursor` is a `next_cursor`, empty for the first event, or "latest" for only new ones.
+        """
+        if not wait_seconds >= 0:
+            raise ValueError(f"wait_seconds must not be negative, but is {wait_seconds!r}")
+        deadline = time.monotonic() + wait_seconds
+        while True:
+            wait_ms = round(1000 * min(wait_seconds, self._long_poll_seconds))
+            query: dict[str, str | int] = {"cursor": cursor, "limit": limit, "wait_ms": wait_ms}
+            page = self._transport.send(Request("GET", "/v1/events", query=query), FeedPage)
+            cursor, wait_seconds = page.next_cursor, deadline - time.monotonic()
+            if page.events or wait_seconds <= 0:
+                return page
+
+    def follow_feed(
+        self, *, cursor: str = "", limit: int = DEFAULT_PAGE_LENGTH
+    ) -> Iterator[FeedPage]:
+        """Yield each page that has events, without end."""
+        while True:
+            page = self.get_feed(cursor=cursor, limit=limit, wait_seconds=math.inf)
+            yield page
+            cursor = page.next_cursor
+
     def create_token(
         self, name: str, scope: Scope, *, accounts: Iterable[int] | None = None
     ) -> str:
@@ -257,12 +392,21 @@ class Client:
                 return None
             raise
 
-    def _send_batch_once(
-        self, batch: list[Transfer], wait: Wait, indexes: list[int], seconds_left: float
+    def _send_rows(
+        self, path: str, key: str, rows: Iterable[_Row], wait: Wait
     ) -> list[TransferResult]:
-        body = {"transfers": [batch[index] for index in indexes]}
-        request = Request("POST", "/v1/transfers", body, {"wait": wait})
-        return self._transport.send_once(request, _Results, seconds_left).results
+        def send_once(
+            batch: list[_Row], indexes: list[int], seconds_left: float
+        ) -> list[TransferResult]:
+            body = {key: [batch[index] for index in indexes]}
+            request = Request("POST", path, body, {"wait": wait})
+            return self._transport.send_once(request, _Results, seconds_left).results
+
+        results = []
+        for batch in _split_rows(rows):
+            ids, attempts = [row.id for row in batch], self._transport.schedule_attempts()
+            results += settle_transfers(ids, attempts, partial(send_once, batch))
+        return results
 
     def _change_supply(
         self,
@@ -302,8 +446,22 @@ def _get_account_path(account: AccountReference) -> str:
     return f"/v1/accounts/{account}"
 
 
+def _format_time(name: str, value: datetime) -> str:
+    if value.utcoffset() is None:
+        raise ValueError(f"{name} is {value!r}, but must have a time zone")
+    return value.astimezone(UTC).isoformat()
+
+
 def _get_transfer_path(payer: AccountReference, id: UUID) -> str:
     return f"{_get_account_path(payer)}/transfers/{quote(str(id), safe='')}"
+
+
+def _split_rows(rows: Iterable[_Row]) -> Iterator[list[_Row]]:
+    for batch in _split_batches(rows, BATCH_LENGTH_MAX):
+        is_detailed = any(
+            row.reference if isinstance(row, Transfer) else isinstance(row, Split) for row in batch
+        )
+        yield from _split_batches(batch, DETAILED_BATCH_LENGTH_MAX) if is_detailed else [batch]
 
 
 def _split_batches(items: Iterable[T], length: int) -> Iterator[list[T]]:

@@ -1,17 +1,22 @@
 """Requests and responses. docs/api.md describes each field.
 
 They form no reference cycles, so `gc=False` spares the collector from scanning large pages.
+A later server may add fields and enumeration values, so a response's enumerations take any string.
 """
 
 import os
 import time
+from collections.abc import Sequence
 from typing import Literal
 from uuid import UUID
 
 from msgspec import Struct, field
 
+AccountStatus = Literal["open", "closing", "closed"]
+Order = Literal["asc", "desc"]
 Wait = Literal["saved", "credited"]
-Status = Literal["saved", "credited", "rejected", "retry_later", "unknown"]
+Status = Literal["saved", "credited", "rejected", "retry_later", "unknown", "held", "voided"]
+HoldState = Literal["held", "captured", "voided", "expired"]
 Scope = Literal["read", "transfer", "admin", "mint", "metrics"]
 # An id, or the name of a system account: "issuer", "recovery" or "fees:SHARD".
 AccountReference = int | str
@@ -26,25 +31,48 @@ def create_transfer_id() -> UUID:
     return UUID(int=bits & ~_VERSION_AND_VARIANT_MASK | _VERSION_AND_VARIANT)
 
 
-class Transfer(Struct, frozen=True, gc=False):
-    """A payment. Its id is fixed at construction, so sending it again never pays twice."""
+class Transfer(Struct, frozen=True, gc=False, omit_defaults=True):
+    """A payment. Its id is fixed at construction, so sending it again never pays twice.
+
+    With `refund_of`, it pays back part or all of that transfer from `payee` to `payer`.
+    """
 
     payer: int = field(name="from")
     payee: int = field(name="to")
     amount: int
     max_fee: int = 0
     id: UUID = field(default_factory=create_transfer_id)
+    reference: str | None = None
+    refund_of: UUID | None = None
+
+
+class Leg(Struct, frozen=True, gc=False):
+    payee: int = field(name="to")
+    amount: int
+
+
+class Split(Struct, frozen=True, gc=False, omit_defaults=True):
+    """A payment to up to 16 payees, of which all legs are saved or none. `max_fee` is for all."""
+
+    payer: int = field(name="from")
+    legs: Sequence[Leg]
+    max_fee: int = 0
+    id: UUID = field(default_factory=create_transfer_id)
+    reference: str | None = None
 
 
 class TransferResult(Struct, frozen=True, gc=False):
     id: UUID
-    status: Status
+    status: Status | str
     reason: str | None = None
     fee: int | None = None
     sequence: int | None = None
     current_fee: int | None = None
     retry_after_ms: int | None = None
     replayed: bool = False
+    # With the status `held`: the hold's current state, and its expiry while it is open.
+    state: HoldState | str | None = None
+    expires_at_ms: int | None = None
 
     @property
     def is_paid(self) -> bool:
@@ -52,7 +80,45 @@ class TransferResult(Struct, frozen=True, gc=False):
         return self.status in ("saved", "credited")
 
 
-class Trace(Struct, frozen=True, gc=False):
+class Hold(Struct, frozen=True, gc=False):
+    """A reservation. Its id is fixed at construction, so sending it again never reserves twice."""
+
+    payer: int = field(name="from")
+    payee: int = field(name="to")
+    amount: int
+    expires_in_ms: int
+    id: UUID = field(default_factory=create_transfer_id)
+
+
+class Capture(Struct, frozen=True, gc=False, omit_defaults=True):
+    """The payment of the hold `id`. Without an `amount`, it pays the whole hold."""
+
+    payer: int = field(name="from")
+    id: UUID
+    amount: int | None = None
+    max_fee: int = 0
+
+
+class HoldStatus(Struct, frozen=True, gc=False):
+    id: UUID
+    payer: int = field(name="from")
+    payee: int = field(name="to")
+    amount: int
+    state: HoldState | str
+    expires_at_ms: int | None = None
+    captured_amount: int | None = None
+    capture: TransferResult | None = None
+
+
+class _Details(Struct, frozen=True, gc=False, kw_only=True):
+    reference: str | None = None
+    refund_of: UUID | None = None
+    # For a leg of a split, its index from 0.
+    leg_index: int | None = None
+    leg_count: int | None = None
+
+
+class Trace(_Details, frozen=True, gc=False):
     result: TransferResult
     stage: str
     payer: int = field(name="from")
@@ -64,6 +130,7 @@ class Trace(Struct, frozen=True, gc=False):
     blocks_left_max: int | None
     payer_name: str | None = field(name="from_name", default=None)
     payee_name: str | None = field(name="to_name", default=None)
+    legs: tuple["Trace", ...] = ()
 
 
 class Quote(Struct, frozen=True, gc=False):
@@ -80,15 +147,37 @@ class Account(Struct, frozen=True, gc=False):
     external_id: str | None
     height: int
     name: str | None = None
+    # The part of `balance` that open holds reserve.
+    held: int = 0
+    status: AccountStatus | str = "open"
+
+    @property
+    def available(self) -> int:
+        """What transfers, fees and new holds may spend."""
+        return self.balance - self.held
 
 
 class CreatedAccount(Struct, frozen=True, gc=False):
     id: int
     external_id: str
     replayed: bool
+    status: AccountStatus | str = "open"
 
 
-class _Movement(Struct, frozen=True, gc=False):
+class Closure(Struct, frozen=True, gc=False):
+    """The progress of an account's closure, which is complete once `status` is "closed"."""
+
+    account: int
+    status: AccountStatus | str
+    sweep_to: int
+    swept: int
+    balance: int
+    held: int
+    pending_shards: list[int]
+    blocked_by: Literal["account_frozen", "sweep_target_closed"] | str | None
+
+
+class _Movement(_Details, frozen=True, gc=False):
     height: int
     unix_ms: int
     id: UUID
@@ -99,14 +188,18 @@ class _Movement(Struct, frozen=True, gc=False):
 
 
 class StatementLine(_Movement, frozen=True, gc=False):
-    kind: Literal["debit", "credit", "fee"]
+    kind: Literal["debit", "credit", "fee"] | str
     balance: int
     payer_name: str | None = field(name="from_name", default=None)
     payee_name: str | None = field(name="to_name", default=None)
 
 
 class Statement(Struct, frozen=True, gc=False):
-    """One page. No lines means caught up."""
+    """One page. No lines means caught up, or the start of the history if the order is "desc".
+
+    In either order, `opening_balance` precedes the oldest line and `closing_balance` follows the
+    newest.
+    """
 
     opening_balance: int
     closing_balance: int
@@ -129,6 +222,25 @@ class EventPage(Struct, frozen=True, gc=False):
     next_cursor: str
 
 
+class FeedEvent(Event, frozen=True, gc=False, kw_only=True):
+    shard: int
+    # The record's position in the shard's history. The halves of a local transfer share it.
+    index: int
+
+
+class FeedPage(Struct, frozen=True, gc=False):
+    """One page of all shards' events. Later pages have those of `unavailable_shards`."""
+
+    events: list[FeedEvent]
+    next_cursor: str
+    unavailable_shards: list[int]
+
+    @property
+    def is_caught_up(self) -> bool:
+        """Whether the reader has seen every event that was committed before its call."""
+        return not self.events and not self.unavailable_shards
+
+
 class Shard(Struct, frozen=True, gc=False):
     index: int
     leader: int
@@ -148,10 +260,11 @@ class Audit(Struct, frozen=True, gc=False):
     in_flight: int
     recovery_adjustment: int
     ok: bool
+    closed_balances: int = 0
 
 
 class Token(Struct, frozen=True, gc=False, omit_defaults=True):
     name: str
-    scope: Scope
+    scope: Scope | str
     # The only accounts that the token may debit, read or mint to. None is all.
     accounts: tuple[int, ...] | None = None

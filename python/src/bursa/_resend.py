@@ -1,38 +1,47 @@
 """Resending transfers without misreporting an outcome."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from uuid import UUID
 
 from bursa._models import TransferResult
-from bursa._transport import AttemptError
+from bursa._transport import AttemptError, AttemptSchedule
 
 SendAttempt = Callable[[list[int], float], list[TransferResult]]
 """Sends the transfers at the given indexes once, within the given seconds."""
 
 
 def settle_transfers(
-    ids: Sequence[UUID], attempts: Iterable[float], send_attempt: SendAttempt
+    ids: Sequence[UUID], attempts: AttemptSchedule, send_attempt: SendAttempt
 ) -> list[TransferResult]:
     """Resend each transfer whose outcome is unknown, until it is known or `attempts` ends."""
     results: dict[int, TransferResult] = {}
     open_indexes = list(range(len(ids)))
-    # An earlier attempt may still land. A later `retry_later` covers only its own attempt, so
-    # reporting it would wrongly tell the caller that nothing can be saved.
-    is_in_doubt = False
+    # An earlier attempt of these may still land. A later `retry_later` or `overloaded` covers only
+    # its own attempt, so reporting it would wrongly tell the caller that nothing can be saved.
+    doubtful_indexes: set[int] = set()
+    shed_results: dict[int, TransferResult] = {}
     for seconds_left in attempts:
         try:
             answers = send_attempt(open_indexes, seconds_left)
         except AttemptError as error:
-            is_in_doubt |= error.was_sent
+            if error.was_sent:
+                doubtful_indexes.update(open_indexes)
             continue
-        open_statuses = ("unknown", "retry_later") if is_in_doubt else ("unknown",)
         for index, answer in zip(open_indexes, answers, strict=True):
-            if answer.status not in open_statuses:
+            if answer.status == "unknown" and answer.reason == "overloaded":
+                shed_results[index] = answer
+            elif answer.status == "unknown":
+                doubtful_indexes.add(index)
+            elif answer.status != "retry_later" or index not in doubtful_indexes:
                 results[index] = answer
+                continue
+            attempts.postpone_next((answer.retry_after_ms or 0) / 1000)
         open_indexes = [index for index in open_indexes if index not in results]
         if not open_indexes:
             break
-        is_in_doubt = True
     for index in open_indexes:
-        results[index] = TransferResult(ids[index], "unknown", "timeout")
+        if index in shed_results and index not in doubtful_indexes:
+            results[index] = shed_results[index]
+        else:
+            results[index] = TransferResult(ids[index], "unknown", "timeout")
     return [results[index] for index in range(len(ids))]

@@ -37,6 +37,28 @@ class AttemptError(UnavailableError):
         self.was_sent = was_sent
 
 
+class AttemptSchedule:
+    """Yields the seconds left for each attempt, with jittered backoff, until the timeout."""
+
+    def __init__(self, timeout: float) -> None:
+        self._timeout = timeout
+        self._retry_after_seconds = 0.0
+
+    def postpone_next(self, seconds: float) -> None:
+        """Make the next attempt wait for at least `seconds`, or drop it if that is too long."""
+        self._retry_after_seconds = max(self._retry_after_seconds, seconds)
+
+    def __iter__(self) -> Iterator[float]:
+        deadline = time.monotonic() + self._timeout
+        yield self._timeout
+        backoff = FIRST_DELAY_SECONDS
+        while time.monotonic() + self._retry_after_seconds + backoff < deadline:
+            time.sleep(self._retry_after_seconds + random.uniform(backoff / 2, backoff))
+            self._retry_after_seconds = 0.0
+            yield max(deadline - time.monotonic(), FIRST_DELAY_SECONDS)
+            backoff = min(2 * backoff, DELAY_SECONDS_MAX)
+
+
 class _Problem(msgspec.Struct):
     detail: str
     field: str | None = None
@@ -68,26 +90,22 @@ class Transport:
     def close(self) -> None:
         self._http.close()
 
-    def schedule_attempts(self) -> Iterator[float]:
-        """Yield the seconds left for each attempt, with jittered backoff, until the timeout."""
-        deadline = time.monotonic() + self._timeout
-        yield self._timeout
-        delay = FIRST_DELAY_SECONDS
-        while time.monotonic() + delay < deadline:
-            time.sleep(random.uniform(delay / 2, delay))
-            yield max(deadline - time.monotonic(), FIRST_DELAY_SECONDS)
-            delay = min(2 * delay, DELAY_SECONDS_MAX)
+    def schedule_attempts(self) -> AttemptSchedule:
+        return AttemptSchedule(self._timeout)
 
     def send(self, request: Request, response_type: type[T], *, is_idempotent: bool = True) -> T:
         """Send `request` until a node answers. Unless idempotent, it reaches at most one node."""
+        errors: list[AttemptError] = []
         for seconds_left in self.schedule_attempts():
             try:
                 return self.send_once(request, response_type, seconds_left)
             except AttemptError as error:
-                last_error = error
+                errors.append(error)
                 if error.was_sent and not is_idempotent:
                     break
-        raise UnavailableError(f"{request.method} {request.path}: {last_error}") from last_error
+        # The deadline may have cut the last attempt short, so its timeout alone hides the cause.
+        details = "; then ".join(dict.fromkeys(map(str, errors[-2:])))
+        raise UnavailableError(f"{request.method} {request.path}: {details}") from errors[-1]
 
     def send_once(self, request: Request, response_type: type[T], seconds_left: float) -> T:
         index = self._endpoint_index

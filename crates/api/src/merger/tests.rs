@@ -36,6 +36,7 @@ impl MockLeader {
             placement: vec![vec![0]; SHARD_COUNT as usize + 1],
             tokens: Vec::new(),
             archive: None,
+            last_backup_unix_ms: None,
         };
         Client::with_connector(Arc::new(map), Arc::new(self.clone()))
     }
@@ -56,7 +57,7 @@ impl MockLeader {
         let credited = Vec::from_iter(reachable.map(|(index, _)| index));
         let is_last = credited.len() == transfers.len();
         let saves = TransferUpdates { results, ..TransferUpdates::default() };
-        let credits = TransferUpdates { results: Vec::new(), credited, is_last };
+        let credits = TransferUpdates { results: Vec::new(), credited, is_last, retry_after_ms: 0 };
         [saves, credits].map(Response::Transfers).into()
     }
 }
@@ -67,7 +68,7 @@ impl Connector for MockLeader {
         let (sender, responses) = mpsc::channel(64);
         let leader = self.clone();
         tokio::spawn(async move {
-            while let Some(RequestFrame { tag, request }) = frames.recv().await {
+            while let Some(RequestFrame { tag, request, .. }) = frames.recv().await {
                 let (responses, sender) = (leader.create_responses(&request), sender.clone());
                 tokio::spawn(async move {
                     for response in responses {
@@ -100,14 +101,15 @@ async fn submit_batches(
     leader: &MockLeader,
     batches: &[Vec<Transfer>],
     token_count: u8,
-) -> Vec<(Results, Duration)> {
+) -> Vec<(Result<Vec<TransferResult>, ClientError>, Duration)> {
     let (merger, client) = (Arc::<Merger>::default(), leader.create_client());
     let reservation = Arc::new(MemoryBudget::new(1).add_connection().force_reserve(0));
     let started_at = Instant::now();
     let submit_batch = async |(index, batch): (u8, &Vec<Transfer>)| {
         let (digest, batch) = ([index % token_count; 32], batch.clone());
-        let results = merger.submit_transfers(&client, digest, batch, Wait::Credited, &reservation);
-        (results.await, started_at.elapsed())
+        let results =
+            merger.submit_transfers(&client, (digest, None, Wait::Credited), batch, &reservation);
+        (results.await.map(|outcomes| outcomes.results), started_at.elapsed())
     };
     let outcomes = join_all((0..).zip(batches).map(&submit_batch)).await;
     assert!(merger.queues.lock().is_empty());

@@ -3,9 +3,11 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bursa_protocol::{
-    ClusterMap, LATENCY_BOUNDS_MS, LatencyHistogram, NodeStatus, ReplicaStatus, Role, ShardSummary,
+    AdmissionStatus, ClusterMap, HealthVerdict, LATENCY_BOUNDS_MS, LatencyHistogram, NodeStatus,
+    ReplicaStatus, Role, ShardSummary,
 };
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
@@ -25,6 +27,7 @@ const CONFIG_METRICS: &[Metric<ClusterMap>] = &[
     ("block_interval_seconds", Gauge, "Time between blocks.", |map| map.ledger.get_block_interval().as_secs_f64()),
     ("map_version", Gauge, "Version of the node's cluster map.", |map| map.version as f64),
     ("archive_enabled", Gauge, "The cluster has an archive.", |map| map.archive.is_some().into()),
+    ("last_backup_age_seconds", Gauge, "Time since the cut of the last backup. Infinite without one.", get_backup_age_seconds),
 ];
 
 #[rustfmt::skip]
@@ -60,6 +63,7 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
     ("scrub_passes", Counter, "Passes of the scrubber over one replica.", |node| node.counters.scrub_passes as f64),
     ("damaged_files_found", Counter, "Files that were found damaged or missing.", |node| node.counters.damaged_files_found as f64),
     ("files_repaired", Counter, "Files that were repaired completely.", |node| node.counters.files_repaired as f64),
+    ("entries_repaired", Counter, "Log entries that were restored from peers after damage to a WAL.", |node| node.counters.entries_repaired as f64),
     ("pages_repaired", Counter, "Segment pages that were repaired.", |node| node.counters.pages_repaired as f64),
     ("archive_failing", Gauge, "The node cannot use the archive.", |node| node.history.archive_error.is_some().into()),
     ("archived_segments", Gauge, "Segments of the node's replicas that are archived.", |node| node.history.archived_segment_count as f64),
@@ -77,6 +81,7 @@ const REPLICA_METRICS: &[Metric<ReplicaStatus>] = &[
     ("replica_stopped", Gauge, "The replica stopped on a broken invariant.", |replica| (replica.role == Role::Stopped).into()),
     ("replica_damaged_files", Gauge, "Damaged or missing files that are not repaired yet.", |replica| replica.damaged_file_count as f64),
     ("replica_damaged_objects", Gauge, "Damaged or missing objects of the shard in the archive, up to 64.", |replica| replica.damaged_objects.len() as f64),
+    ("replica_id_index_missing", Gauge, "The replica needs the archive or a repair to complete its id index.", |replica| replica.is_missing_id_index().into()),
     ("replica_term", Gauge, "Raft term.", |replica| replica.term as f64),
     ("replica_applied_index", Gauge, "Last applied log index.", |replica| replica.applied_index as f64),
 ];
@@ -100,7 +105,15 @@ const SHARD_METRICS: &[Metric<ShardSummary>] = &[
 ];
 
 #[rustfmt::skip]
+const ADMISSION_METRICS: &[Metric<AdmissionStatus>] = &[
+    ("shard_queueing_delay_seconds", Gauge, "The longest wait of a request for its first answer, in the last 5 s.", |admission| admission.queueing_delay_us as f64 / 1e6),
+    ("shard_shed_transfers", Counter, "Attempts that this node answered with overloaded.", |admission| admission.shed_count as f64),
+];
+
+#[rustfmt::skip]
 const CLUSTER_METRICS: &[Metric<Overview>] = &[
+    ("cluster_degraded", Gauge, "The cluster is degraded or unavailable.", |cluster| (cluster.health <= HealthVerdict::Degraded).into()),
+    ("cluster_critical_zones", Gauge, "Zones whose failure would stop a shard.", |cluster| cluster.critical_zones.iter().flatten().count() as f64),
     ("cluster_down_nodes", Gauge, "Members that did not answer.", |cluster| cluster.nodes.iter().filter(|node| node.health == Health::Down).count() as f64),
     ("cluster_mismatched_shards", Gauge, "Shards whose replicas differ or have stopped.", |cluster| cluster.shards.iter().filter(|shard| shard.replica_mismatch).count() as f64),
 ];
@@ -154,11 +167,23 @@ impl Collector for Scrape {
         encode_by_shard(encoder, SHARD_METRICS, &status.replicas, |replica| {
             replica.summary.as_ref()
         })?;
+        encode_by_shard(encoder, ADMISSION_METRICS, &status.replicas, |replica| {
+            replica.load.as_ref().map(|load| &load.admission)
+        })?;
         if let Some(overview) = &self.overview {
             encode_unlabelled(encoder, CLUSTER_METRICS, overview)?;
         }
         self.audit.map_or(Ok(()), |report| encode_unlabelled(encoder, AUDIT_METRICS, &report))
     }
+}
+
+/// The time is from the clock of the machine that made the backup. If that is ahead, its error
+/// counts as age, so that a wrong clock cannot silence the alert.
+fn get_backup_age_seconds(map: &ClusterMap) -> f64 {
+    map.last_backup_unix_ms.map_or(f64::INFINITY, |unix_ms| {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        now.abs_diff(Duration::from_millis(unix_ms)).as_secs_f64()
+    })
 }
 
 fn encode_unlabelled<T>(

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bursa_client::ClientError;
 use bursa_protocol::{
-    Amount, ClusterHealth, ClusterMap, LATENCY_BOUNDS_MS, LatencyHistogram, NodeId, NodeStatus,
-    ReplicaStatus, Role, ShardHealth, ShardId, ShardLoad, ShardSummary,
+    Amount, ClusterHealth, ClusterMap, HealthVerdict, LATENCY_BOUNDS_MS, LatencyHistogram, NodeId,
+    NodeStatus, ReplicaStatus, Role, ShardCondition, ShardHealth, ShardId, ShardLoad, ShardSummary,
+    ShardSurvey,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -26,10 +27,18 @@ pub(crate) struct Overview {
     unix_ms: u64,
     /// The version of the cluster map whose members were polled.
     map_version: u64,
+    /// `healthy`, `no_redundancy`, `degraded` or `unavailable`, as in `bursa status`.
+    #[schema(value_type = String)]
+    pub health: HealthVerdict,
+    /// The zones whose failure would now stop shards, each with the number of those shards. Null if
+    /// no node has a zone.
+    pub critical_zones: Option<BTreeMap<String, usize>>,
     /// Local and cross-shard transfers credited.
     credited_per_second: Option<f64>,
     /// Attempts answered with `retry_later`.
     refused_per_second: Option<f64>,
+    /// Attempts answered with `overloaded`.
+    shed_per_second: Option<f64>,
     /// From arrival at the source shard's leader until it reports `saved`.
     save_latency_ms: Option<Percentiles>,
     /// The same until it reports `credited`, for local transfers and callers that wait for it.
@@ -47,6 +56,8 @@ struct Sample {
     time: Instant,
     /// By shard.
     credited_counts: Vec<Option<u64>>,
+    /// By shard: the leader's node, and what that node has shed.
+    shed_counts: Vec<Option<(NodeId, u64)>>,
     /// Without their replicas.
     nodes: BTreeMap<NodeId, NodeStatus>,
 }
@@ -72,6 +83,8 @@ pub(crate) struct NodeOverview {
     uptime_ms: u64,
     /// Why the node currently cannot use the archive.
     archive_error: Option<String>,
+    /// Histories that lost to a recovery, and are kept until an operator deletes them.
+    retained_history_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
@@ -89,9 +102,11 @@ pub(crate) enum Health {
 pub(crate) struct ShardOverview {
     index: ShardId,
     pub leader: Option<NodeId>,
-    /// `healthy`, `degraded`, `damaged`, `leaderless` or `diverged`.
+    /// `healthy`, `no_redundancy`, `degraded`, `damaged`, `refusing`, `leaderless` or `diverged`.
     #[schema(value_type = String)]
     health: ShardHealth,
+    /// It has no leader, since its replicas run on copied files, and waits for `resume-shard`.
+    awaits_resume: bool,
     /// The leader has loaded its state and answers requests.
     serving: bool,
     /// The leader's node is short of disk space, so the shard refuses new transfers.
@@ -100,6 +115,10 @@ pub(crate) struct ShardOverview {
     recovery_phase: &'static str,
     /// Replicas that the leader sees as caught up, itself included.
     caught_up_replicas: usize,
+    /// The nodes whose replica needs the archive or a repair to complete its id index.
+    nodes_without_id_index: Vec<NodeId>,
+    /// An outgoing receipt is unacknowledged after twice the delay bound.
+    receipts_overdue: bool,
     /// A replica has stopped on a broken invariant, or two differ at the same log index.
     pub replica_mismatch: bool,
     height: u64,
@@ -114,6 +133,11 @@ pub(crate) struct ShardOverview {
     outbox_receipts: u64,
     oldest_receipt_age_blocks: u64,
     halted_pair_count: u32,
+    /// The longest wait of a request for its first answer, in the last 5 s.
+    queueing_delay_ms: f64,
+    /// The leader answered transfers with `overloaded` in the last 5 s.
+    shedding: bool,
+    shed_per_second: Option<f64>,
     credited_per_second: Option<f64>,
 }
 
@@ -146,18 +170,29 @@ impl Overview {
             .map(|(shard, group)| {
                 let (health, fee) =
                     (health.shards[shard as usize], congestion_fees[shard as usize]);
-                group.create_overview(shard, health, fee, &sample, interval)
+                let survey =
+                    || ShardSurvey::new(map, shard, statuses.iter().flat_map(|(_, status)| status));
+                let awaits_resume = health == ShardHealth::Leaderless
+                    && survey().get_condition() == ShardCondition::Moved;
+                ShardOverview {
+                    awaits_resume,
+                    ..group.create_overview(shard, health, fee, &sample, interval)
+                }
             })
             .collect();
         let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Self {
             unix_ms: since_epoch.saturating_sub(time.elapsed()).as_millis() as u64,
             map_version: map.version,
+            health: health.verdict,
+            critical_zones: health.critical_zones,
             credited_per_second: interval
                 .map(|_| shards.iter().filter_map(|shard| shard.credited_per_second).sum()),
             refused_per_second: interval.map(|interval| {
                 interval.get_rate(interval.sum_growth(|node| node.counters.transfers_refused))
             }),
+            shed_per_second: interval
+                .map(|_| shards.iter().filter_map(|shard| shard.shed_per_second).sum()),
             save_latency_ms: interval
                 .and_then(|interval| interval.get_percentiles(|node| &node.save_latency)),
             credit_latency_ms: interval
@@ -204,6 +239,7 @@ impl NodeOverview {
             disk_free_bytes: status.disk_free_bytes,
             uptime_ms: status.process.uptime_ms,
             archive_error: status.history.archive_error.clone(),
+            retained_history_count: status.history.retained_histories.len(),
         }
     }
 }
@@ -270,16 +306,23 @@ impl<'a> Group<'a> {
         let load = self.get_serving_leader().map(|(_, load)| load);
         let members = leader.iter().flat_map(|(_, replica)| &replica.members);
         let summary = self.get_latest_summary().unwrap_or_default();
+        let admission = load.map(|load| load.admission).unwrap_or_default();
         ShardOverview {
             index,
             leader: leader.map(|(node, _)| node),
             health,
+            awaits_resume: false,
             serving: load.is_some(),
             disk_full: leader
                 .and_then(|(node, _)| sample.nodes.get(&node))
                 .is_some_and(|node| node.disk_full),
             recovery_phase: summary.recovery.phase.get_name(),
             caught_up_replicas: members.filter(|member| member.caught_up).count(),
+            nodes_without_id_index: (self.0.iter())
+                .filter(|(_, replica)| replica.is_missing_id_index())
+                .map(|&(node, _)| node)
+                .collect(),
+            receipts_overdue: summary.has_overdue_receipt(),
             replica_mismatch: self.has_mismatch(),
             height: summary.height,
             backlog: summary.backlog,
@@ -290,6 +333,9 @@ impl<'a> Group<'a> {
             outbox_receipts: summary.outbox_receipts,
             oldest_receipt_age_blocks: summary.oldest_receipt_age_blocks,
             halted_pair_count: summary.halted_pair_count,
+            queueing_delay_ms: admission.queueing_delay_us as f64 / 1e3,
+            shedding: admission.is_shedding,
+            shed_per_second: interval.and_then(|interval| interval.get_shed_rate(index)),
             credited_per_second: interval.and_then(|interval| interval.get_credit_rate(index)),
         }
     }
@@ -322,16 +368,26 @@ impl Sample {
             let (leader, _) = group.get_serving_leader()?;
             leader.summary.map(|summary| summary.local_count + summary.credit_count)
         };
+        let get_shed_count = |group: &Group| {
+            let (node, leader) = group.get_leader()?;
+            Some((node, leader.load.as_ref()?.admission.shed_count))
+        };
         let nodes = statuses.iter().filter_map(|(node, status)| {
             let status = status.as_ref().ok()?;
             Some((
                 *node,
-                NodeStatus { replicas: Vec::new(), history: status.history.clone(), ..*status },
+                NodeStatus {
+                    replicas: Vec::new(),
+                    announced_terms: Vec::new(),
+                    history: status.history.clone(),
+                    ..*status
+                },
             ))
         });
         Self {
             time,
             credited_counts: groups.iter().map(get_credited_count).collect(),
+            shed_counts: groups.iter().map(get_shed_count).collect(),
             nodes: nodes.collect(),
         }
     }
@@ -352,6 +408,13 @@ impl Interval<'_> {
     fn get_credit_rate(self, shard: ShardId) -> Option<f64> {
         let get_count = |sample: &Sample| sample.credited_counts[shard as usize];
         Some(self.get_rate(get_count(self.end)?.saturating_sub(get_count(self.start)?)))
+    }
+
+    /// The counts of two leaders are unrelated.
+    fn get_shed_rate(self, shard: ShardId) -> Option<f64> {
+        let get_count = |sample: &Sample| sample.shed_counts[shard as usize];
+        let ((start_node, start), (end_node, end)) = (get_count(self.start)?, get_count(self.end)?);
+        (start_node == end_node).then(|| self.get_rate(end.saturating_sub(start)))
     }
 
     /// Sums the growth of a counter over the nodes. A restart resets the counter, so it saturates.
@@ -413,6 +476,7 @@ mod tests {
             voter_ids: Vec::new(),
             members: Vec::new(),
             in_flight: Vec::new(),
+            id_index: Default::default(),
             load: None,
         }
     }

@@ -1,19 +1,21 @@
 //! Creating, reading and freezing accounts.
 
-use bursa_client::Client;
+use bursa_client::{Client, Timestamp, format_time};
 use bursa_protocol::{
-    Account, AccountId, CreatedAccount, EXTERNAL_ID_BYTES_MAX, format_account, get_account_name,
+    Account, AccountId, AccountStatus, CreatedAccount, EXTERNAL_ID_BYTES_MAX, format_account,
+    get_account_name,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::statements::require_statement;
 use super::transfers::validate_ordinary_account;
 use crate::Problem;
 use crate::account_input::AccountParameter;
 use crate::auth::{AdminAccess, ReadAccess, TransferAccess};
 use crate::extract::{Json, Path, Query};
 use crate::json::{Batch, Decimal};
-use crate::schemas::{AnyAccount, OrdinaryAccount};
+use crate::schemas::{AccountStatusName, AnyAccount, OrdinaryAccount};
 
 /// The caller's own key for an account: 1 to 128 bytes of UTF-8.
 #[derive(Deserialize, ToSchema)]
@@ -63,7 +65,7 @@ pub(super) struct AccountPath {
 #[into_params(parameter_in = Path)]
 pub(super) struct OrdinaryAccountPath {
     #[param(value_type = OrdinaryAccount)]
-    id: AccountParameter,
+    pub id: AccountParameter,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -73,25 +75,65 @@ pub(super) struct AccountView {
     /// The name of `id`, if it is a system account.
     #[serde(skip_serializing_if = "Option::is_none")]
     name: Option<String>,
+    /// Includes `held`.
     balance: Decimal,
+    /// The sum of the account's open holds.
+    held: Decimal,
+    /// `balance` less `held`: what transfers, fees and new holds may spend.
+    available: Decimal,
     /// A frozen account cannot pay, but can be paid.
     frozen: bool,
+    /// Only an open account can pay or be paid.
+    #[schema(value_type = AccountStatusName)]
+    status: AccountStatus,
     external_id: Option<String>,
     /// The shard's height when the account was read.
     height: u64,
 }
 
 impl From<Account> for AccountView {
-    fn from(Account { id, balance, frozen, external_id, height }: Account) -> Self {
+    fn from(account: Account) -> Self {
+        let available = account.get_available().into();
+        let Account { id, balance, held, frozen, status, external_id, height } = account;
         Self {
             id,
             name: get_account_name(id),
             balance: balance.into(),
+            held: held.into(),
+            available,
             frozen,
+            status,
             external_id,
             height,
         }
     }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct AccountQuery {
+    /// Asks for only the balance after every line at or before this time, which must have passed.
+    #[param(value_type = Option<String>, format = DateTime)]
+    as_of: Option<Timestamp>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct PastBalance {
+    id: u64,
+    /// The name of `id`, if it is a system account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
+    balance: Decimal,
+    /// The requested time, in UTC and rounded down to milliseconds.
+    as_of: String,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+pub(super) enum AccountState {
+    Current(AccountView),
+    Past(PastBalance),
 }
 
 #[derive(Serialize, ToSchema)]
@@ -101,6 +143,9 @@ pub(super) struct CreatedView {
     external_id: String,
     /// The external id already had this account.
     replayed: bool,
+    /// An external id stays with its account, also once that is closed.
+    #[schema(value_type = AccountStatusName)]
+    status: AccountStatus,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -151,8 +196,12 @@ async fn create_missing_accounts(
     external_ids: Vec<String>,
 ) -> Result<Vec<CreatedView>, Problem> {
     let accounts = client.create_accounts(external_ids.clone()).await?;
-    let create_view =
-        |(CreatedAccount { id, replayed }, external_id)| CreatedView { id, external_id, replayed };
+    let create_view = |(CreatedAccount { id, replayed, status }, external_id)| CreatedView {
+        id,
+        external_id,
+        replayed,
+        status,
+    };
     Ok(accounts.into_iter().zip(external_ids).map(create_view).collect())
 }
 
@@ -182,15 +231,29 @@ pub(super) async fn find_accounts(
     Ok(axum::Json(FoundAccounts { accounts }))
 }
 
-/// Get an account
+/// Get an account, or its balance at a past time
 #[utoipa::path(get, path = "/v1/accounts/{id}", tag = "accounts", security(("token" = ["read"])),
-    params(AccountPath),
-    responses((status = OK, description = "The account.", body = AccountView)))]
+    params(AccountPath, AccountQuery),
+    responses((status = OK, description = "The account, or with `as_of` its balance.",
+        body = AccountState)))]
 pub(super) async fn get_account(
     access: ReadAccess,
     Path(AccountPath { id: AccountParameter(id) }): Path<AccountPath>,
-) -> Result<axum::Json<AccountView>, Problem> {
-    Ok(axum::Json(require_account(id, access.client.get_account(id).await?)?.into()))
+    Query(AccountQuery { as_of }): Query<AccountQuery>,
+) -> Result<axum::Json<AccountState>, Problem> {
+    let Some(unix_ms) = as_of.map(Timestamp::floor_to_unix_ms) else {
+        let account = require_account(id, access.client.get_account(id).await?)?;
+        return Ok(axum::Json(AccountState::Current(account.into())));
+    };
+    require_statement(id)?;
+    let balance = access.client.get_balance_as_of(id, unix_ms).await;
+    let balance = balance.map_err(|error| Problem::from_client_error("as_of", error))?;
+    Ok(axum::Json(AccountState::Past(PastBalance {
+        id,
+        name: get_account_name(id),
+        balance: require_account(id, balance)?.into(),
+        as_of: format_time(unix_ms),
+    })))
 }
 
 /// Block debits from an account

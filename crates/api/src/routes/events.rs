@@ -3,19 +3,32 @@
 use axum::extract::State;
 use axum::response::Response;
 use bursa_client::Page;
-use bursa_protocol::{Event, RecordKind, get_account_name};
-use serde::Serialize;
-use utoipa::ToSchema;
+use bursa_protocol::{Event, HoldState, RecordKind, get_account_name};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
 
 use super::shards::ShardPath;
-use super::statements::PageQuery;
 use super::{validate_limit, validate_shard};
 use crate::auth::ReadAccess;
 use crate::budget::read_page;
+use crate::details_view::DetailsView;
 use crate::extract::{Path, Query};
 use crate::json::Decimal;
 use crate::{Gateway, Problem};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PageQuery {
+    /// The `next_cursor` of the previous page. Absent or empty for the first page. Any other
+    /// text is refused.
+    #[serde(default)]
+    cursor: String,
+    /// The most records in the page. Defaults to 1000.
+    #[param(minimum = 1, maximum = 65536)]
+    limit: Option<u32>,
+}
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct EventPage {
@@ -27,44 +40,56 @@ pub(super) struct EventPage {
 /// Fields that a kind does not use are zero, or null for `sequence`.
 #[derive(Clone, Serialize, ToSchema)]
 #[schema(as = Event)]
-struct EventView {
-    kind: EventKind,
-    height: u64,
-    unix_ms: u64,
-    id: Uuid,
-    from: u64,
+pub struct EventView {
+    pub kind: EventKind,
+    pub height: u64,
+    pub unix_ms: u64,
+    pub id: Uuid,
+    pub from: u64,
     /// The name of `from`, if it is a system account.
     #[serde(skip_serializing_if = "Option::is_none")]
-    from_name: Option<String>,
-    to: u64,
+    pub from_name: Option<String>,
+    pub to: u64,
     /// The name of `to`, if it is a system account.
     #[serde(skip_serializing_if = "Option::is_none")]
-    to_name: Option<String>,
-    amount: Decimal,
-    fee: Decimal,
+    pub to_name: Option<String>,
+    pub amount: Decimal,
+    pub fee: Decimal,
     /// The receipt's number in its pair, for either half of a cross-shard transfer.
-    sequence: Option<u64>,
+    pub sequence: Option<u64>,
     /// For `rejected`.
     #[serde(skip_serializing_if = "Option::is_none")]
-    reason: Option<&'static str>,
+    pub reason: Option<&'static str>,
+    #[serde(flatten)]
+    #[schema(inline)]
+    pub details: DetailsView,
 }
 
-#[derive(Clone, Copy, Serialize, ToSchema)]
+#[derive(Clone, Copy, Serialize, ToSchema, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
-enum EventKind {
+#[strum(serialize_all = "snake_case")]
+pub enum EventKind {
     Debit,
     Credit,
     Rejected,
     AccountCreated,
     Frozen,
     Unfrozen,
+    AccountClosing,
+    AccountClosed,
     PairResumed,
     Shortfall,
     Recovered,
+    HoldCreated,
+    HoldCaptured,
+    HoldVoided,
+    HoldExpired,
 }
 
 /// A local transfer is one record, and is shown as a debit followed by a credit.
-fn create_views(Event { stamp, record, .. }: Event) -> impl Iterator<Item = EventView> {
+pub(super) fn create_views(
+    Event { stamp, record, details, .. }: Event,
+) -> impl Iterator<Item = EventView> {
     let (kind, sequence, reason) = match record.kind {
         RecordKind::Local => (EventKind::Debit, None, None),
         RecordKind::Debit => (EventKind::Debit, Some(record.sequence), None),
@@ -73,9 +98,15 @@ fn create_views(Event { stamp, record, .. }: Event) -> impl Iterator<Item = Even
         RecordKind::AccountCreated => (EventKind::AccountCreated, None, None),
         RecordKind::Frozen => (EventKind::Frozen, None, None),
         RecordKind::Unfrozen => (EventKind::Unfrozen, None, None),
+        RecordKind::AccountClosing => (EventKind::AccountClosing, None, None),
+        RecordKind::AccountClosed => (EventKind::AccountClosed, None, None),
         RecordKind::PairResumed => (EventKind::PairResumed, None, None),
         RecordKind::Shortfall => (EventKind::Shortfall, None, None),
         RecordKind::Recovered => (EventKind::Recovered, None, None),
+        RecordKind::Hold(HoldState::Held) => (EventKind::HoldCreated, None, None),
+        RecordKind::Hold(HoldState::Captured) => (EventKind::HoldCaptured, None, None),
+        RecordKind::Hold(HoldState::Voided) => (EventKind::HoldVoided, None, None),
+        RecordKind::Hold(HoldState::Expired) => (EventKind::HoldExpired, None, None),
     };
     let view = EventView {
         kind,
@@ -91,6 +122,7 @@ fn create_views(Event { stamp, record, .. }: Event) -> impl Iterator<Item = Even
         fee: record.fee.into(),
         sequence,
         reason,
+        details: details.into(),
     };
     let credit = (record.kind == RecordKind::Local).then(|| EventView {
         kind: EventKind::Credit,

@@ -1,8 +1,11 @@
 //! The handlers, with their request and response types.
 
 mod accounts;
+mod closures;
 mod cluster;
 mod events;
+mod feed;
+mod holds;
 mod service;
 mod shards;
 mod statements;
@@ -15,7 +18,8 @@ use bursa_protocol::{PAGE_LENGTH_MAX, ShardId};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(crate) use self::transfers::{TRANSFERS_PATH, submit_transfers};
+pub use self::feed::{FeedEvent, FeedView, create_feed_events};
+pub(crate) use self::transfers::{TRANSFERS_PATH, submit_transfers, validate_ordinary_account};
 use crate::{Gateway, Problem};
 
 const DEFAULT_PAGE_LENGTH: u32 = 1000;
@@ -27,12 +31,20 @@ pub(crate) fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(transfers::cancel_transfer))
         .routes(routes!(transfers::trace_transfer))
         .routes(routes!(transfers::get_quote))
+        .routes(routes!(holds::create_holds))
+        .routes(routes!(holds::capture_holds))
+        .routes(routes!(holds::void_holds))
+        .routes(routes!(holds::capture_hold))
+        .routes(routes!(holds::void_hold))
+        .routes(routes!(holds::get_hold))
         .routes(routes!(accounts::create_account, accounts::find_account))
         .routes(routes!(accounts::create_accounts))
         .routes(routes!(accounts::find_accounts))
         .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::freeze_account))
         .routes(routes!(accounts::unfreeze_account))
+        .routes(routes!(closures::close_account))
+        .routes(routes!(closures::get_closure))
         .routes(routes!(statements::get_statement))
         .routes(routes!(statements::export_statement))
         .routes(routes!(supply::mint_money))
@@ -43,6 +55,7 @@ pub(crate) fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(shards::get_queues))
         .routes(routes!(shards::get_blocks))
         .routes(routes!(events::get_events))
+        .routes(routes!(feed::get_feed))
         .routes(routes!(tokens::list_tokens, tokens::create_token))
         .routes(routes!(tokens::revoke_token))
         .routes(routes!(cluster::get_cluster))

@@ -6,8 +6,10 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use bursa_client::{LineKind, Page, StatementLine, create_statement_lines};
-use bursa_protocol::{AccountId, Event, RECOVERY_ACCOUNT, StatementPage, get_account_name};
+use bursa_client::{LineKind, Page, StatementLine, Timestamp, create_period, escape_cell};
+use bursa_protocol::{
+    AccountId, Event, RECOVERY_ACCOUNT, StatementOrder, StatementPage, get_account_name,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -18,6 +20,7 @@ use super::validate_limit;
 use crate::account_input::AccountParameter;
 use crate::auth::ReadAccess;
 use crate::budget::read_page;
+use crate::details_view::DetailsView;
 use crate::extract::{Path, Query};
 use crate::json::Decimal;
 use crate::{Gateway, Problem};
@@ -25,19 +28,46 @@ use crate::{Gateway, Problem};
 const EXPORT_PAGE_LENGTH: u32 = 16_384;
 
 /// The fields of [`LineView`], in order.
-const CSV_HEADER: &str = "kind,height,unix_ms,id,from,to,amount,fee,balance\n";
+const CSV_HEADER: &str =
+    "kind,height,unix_ms,id,from,to,amount,fee,balance,refund_of,leg_index,reference\n";
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-pub(super) struct PageQuery {
-    /// The `next_cursor` of the previous page. Absent or empty for the first page. Any other
-    /// text is refused.
+pub(super) struct StatementQuery {
+    /// The `next_cursor` of the previous page, which had the same `order`, `from` and `to`. Absent
+    /// or empty for the first page. Any other text is refused.
     #[serde(default)]
-    pub cursor: String,
-    /// The most records in the page. Defaults to 1000.
+    cursor: String,
+    /// The most transfers in the page. Defaults to 1000.
     #[param(minimum = 1, maximum = 65536)]
-    pub limit: Option<u32>,
+    limit: Option<u32>,
+    /// `asc`, the default, starts at the oldest line, and `desc` at the newest.
+    #[serde(default)]
+    #[param(value_type = String, pattern = "^(asc|desc)$")]
+    order: StatementOrder,
+    /// Only the lines at or after this time.
+    #[param(value_type = Option<String>, format = DateTime)]
+    from: Option<Timestamp>,
+    /// Only the lines before this time.
+    #[param(value_type = Option<String>, format = DateTime)]
+    to: Option<Timestamp>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ExportQuery {
+    /// `asc`, the default, starts at the oldest line, and `desc` at the newest.
+    #[serde(default)]
+    #[param(value_type = String, pattern = "^(asc|desc)$")]
+    order: StatementOrder,
+    /// Only the lines at or after this time.
+    #[param(value_type = Option<String>, format = DateTime)]
+    from: Option<Timestamp>,
+    /// Only the lines before this time.
+    #[param(value_type = Option<String>, format = DateTime)]
+    to: Option<Timestamp>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -46,9 +76,11 @@ pub(super) struct Statement {
     /// The name of `account`, if it is a system account.
     #[serde(skip_serializing_if = "Option::is_none")]
     account_name: Option<String>,
+    /// Before the page's oldest line.
     opening_balance: Decimal,
+    /// After its newest line.
     closing_balance: Decimal,
-    /// Oldest first. An empty page means caught up.
+    /// In the requested order. An empty page means caught up, or with `desc`, past the oldest line.
     lines: Vec<NamedLine>,
     next_cursor: String,
 }
@@ -65,15 +97,22 @@ struct NamedLine {
     /// The name of `to`, if it is a system account.
     #[serde(skip_serializing_if = "Option::is_none")]
     to_name: Option<String>,
+    #[serde(flatten)]
+    #[schema(inline)]
+    details: DetailsView,
 }
 
-impl From<LineView> for NamedLine {
-    fn from(line: LineView) -> Self {
-        Self { from_name: get_account_name(line.from), to_name: get_account_name(line.to), line }
+impl From<(LineView, DetailsView)> for NamedLine {
+    fn from((line, details): (LineView, DetailsView)) -> Self {
+        Self {
+            from_name: get_account_name(line.from),
+            to_name: get_account_name(line.to),
+            line,
+            details,
+        }
     }
 }
 
-/// No field holds users' text, so the CSV form cannot contain a spreadsheet formula.
 #[derive(Serialize, ToSchema)]
 struct LineView {
     /// A `debit` subtracts `amount + fee`. A `credit` adds `amount`, and so does a `fee`, which
@@ -91,10 +130,20 @@ struct LineView {
     balance: Decimal,
 }
 
-fn create_views(account: AccountId, page: &StatementPage) -> impl Iterator<Item = LineView> {
-    create_statement_lines(account, page).into_iter().map(|line| {
-        let StatementLine { kind, event: Event { stamp, record, .. }, amount, fee, balance } = line;
-        LineView {
+fn create_views(
+    account: AccountId,
+    order: StatementOrder,
+    page: &Page<StatementPage>,
+) -> impl Iterator<Item = (LineView, DetailsView)> {
+    page.create_lines(account, order).into_iter().map(|line| {
+        let StatementLine {
+            kind,
+            event: Event { stamp, record, details, .. },
+            amount,
+            fee,
+            balance,
+        } = line;
+        let view = LineView {
             kind,
             height: stamp.height,
             unix_ms: stamp.unix_ms,
@@ -104,70 +153,81 @@ fn create_views(account: AccountId, page: &StatementPage) -> impl Iterator<Item 
             amount: amount.into(),
             fee: fee.into(),
             balance: balance.into(),
-        }
+        };
+        (view, details.into())
     })
 }
 
 /// Get a page of an account's debits, credits and fees, with the running balance
 #[utoipa::path(get, path = "/v1/accounts/{id}/statement", tag = "accounts",
-    security(("token" = ["read"])), params(AccountPath, PageQuery),
+    security(("token" = ["read"])), params(AccountPath, StatementQuery),
     responses((status = OK, description = "One page of lines.", body = Statement)))]
 pub(super) async fn get_statement(
     access: ReadAccess,
     State(gateway): State<Gateway>,
     Path(AccountPath { id: AccountParameter(id) }): Path<AccountPath>,
-    Query(query): Query<PageQuery>,
+    Query(query): Query<StatementQuery>,
 ) -> Result<Response, Problem> {
     let limit = validate_limit(query.limit)?;
     require_statement(id)?;
-    let (client, cursor) = (&access.client, &query.cursor);
+    let period =
+        create_period(query.from, query.to).map_err(|error| Problem::invalid("to", error))?;
+    let (client, order, cursor) = (&access.client, query.order, &query.cursor);
     let read = |limit| async move {
-        let page = client.get_statement_page(id, cursor, limit).await;
+        let page = client.get_ordered_statement_page(id, period, order, cursor, limit).await;
         require_account(id, page.map_err(|error| Problem::from_client_error("cursor", error))?)
     };
     let page = read_page(&access.memory, limit, read, |page| page.content.events.len()).await?;
-    let create_view = move |Page { content: page, next_cursor }: Page<StatementPage>| Statement {
+    let create_view = move |page: Page<StatementPage>| Statement {
         account: id,
         account_name: get_account_name(id),
-        opening_balance: page.opening_balance.into(),
-        closing_balance: page.next_cursor.balance.into(),
-        lines: create_views(id, &page).map(NamedLine::from).collect(),
-        next_cursor,
+        opening_balance: page.content.opening_balance.into(),
+        closing_balance: page.content.next_cursor.balance.into(),
+        lines: create_views(id, order, &page).map(NamedLine::from).collect(),
+        next_cursor: page.next_cursor,
     };
     Ok(page.encode_json(&gateway.encoders, create_view).await)
 }
 
-/// Export an account's whole statement as CSV
+/// Export an account's statement as CSV
 ///
 /// The file is streamed. If a read fails midway, the connection closes without the final chunk.
 #[utoipa::path(get, path = "/v1/accounts/{id}/statement.csv", tag = "accounts",
-    security(("token" = ["read"])), params(AccountPath),
+    security(("token" = ["read"])), params(AccountPath, ExportQuery),
     responses((status = OK, description = "Every line.",
         body = String, content_type = "text/csv")))]
 pub(super) async fn export_statement(
     access: ReadAccess,
     State(gateway): State<Gateway>,
     Path(AccountPath { id: AccountParameter(id) }): Path<AccountPath>,
+    Query(ExportQuery { order, from, to }): Query<ExportQuery>,
 ) -> Result<Response, Problem> {
     // Once the stream has begun, an error can only close the connection.
     require_statement(id)?;
-    require_account(id, access.client.get_account(id).await?)?;
+    let period = create_period(from, to).map_err(|error| Problem::invalid("to", error))?;
+    require_account(id, access.client.get_ordered_statement_page(id, period, order, "", 1).await?)?;
     let end_index = access.client.get_shard_status(access.client.get_shard(id)).await?.event_count;
-    let state = Some((access, gateway, None));
+    let state = Some((access, gateway, String::new()));
     let rows = stream::try_unfold(state, move |state| async move {
         let Some((access, gateway, cursor)) = state else { return Ok(None) };
-        let client = &access.client;
+        let (client, cursor) = (&access.client, &cursor);
         let read = |limit| async move {
-            require_account(id, client.get_statement(id, cursor, limit).await?)
+            require_account(
+                id,
+                client.get_ordered_statement_page(id, period, order, cursor, limit).await?,
+            )
         };
         let page =
-            read_page(&access.memory, EXPORT_PAGE_LENGTH, read, |page| page.events.len()).await?;
-        let next_cursor = page.get_content().next_cursor;
+            read_page(&access.memory, EXPORT_PAGE_LENGTH, read, |page| page.content.events.len())
+                .await?;
+        let next_cursor = page.get_content().next_cursor.clone();
+        let has_next = page.get_content().has_successor(order, end_index);
         let rows = page
-            .encode_bytes(&gateway.encoders, move |page, output| encode_rows(id, &page, output))
+            .encode_bytes(&gateway.encoders, move |page, output| {
+                encode_rows(id, order, &page, output)
+            })
             .await;
-        let has_next = next_cursor.event_index < end_index;
-        Ok(Some((rows, has_next.then_some((access, gateway, Some(next_cursor))))))
+        Ok(Some((rows, has_next.then_some((access, gateway, next_cursor)))))
     });
     let rows = rows.map_err(|problem: Problem| io::Error::other(format!("{problem:?}")));
     let header = stream::iter([Ok(CSV_HEADER.into())]);
@@ -178,15 +238,25 @@ pub(super) async fn export_statement(
     Ok((headers, Body::from_stream(header.chain(rows))).into_response())
 }
 
-fn require_statement(account: AccountId) -> Result<(), Problem> {
+pub(super) fn require_statement(account: AccountId) -> Result<(), Problem> {
     let detail = "the recovery account has no statement; its payments are the `shortfall` events";
     if account == RECOVERY_ACCOUNT { Err(Problem::not_found("id", detail)) } else { Ok(()) }
 }
 
-fn encode_rows(account: AccountId, page: &StatementPage, output: &mut Vec<u8>) {
+fn encode_rows(
+    account: AccountId,
+    order: StatementOrder,
+    page: &Page<StatementPage>,
+    output: &mut Vec<u8>,
+) {
     let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(output);
-    for line in create_views(account, page) {
-        writer.serialize(line).expect("writing to a Vec cannot fail");
+    for (line, DetailsView { reference, refund_of, leg_index, .. }) in
+        create_views(account, order, page)
+    {
+        let reference = reference.as_ref().map(|reference| escape_cell(reference.as_str()));
+        writer
+            .serialize((line, refund_of, leg_index, reference))
+            .expect("writing to a Vec cannot fail");
     }
     writer.flush().expect("writing to a Vec cannot fail");
 }

@@ -118,8 +118,8 @@ async fn submit_transfer(
     transfer: Transfer,
     wait: Wait,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    let results = client.transfer(vec![transfer], wait).await?;
-    Ok(axum::Json(ResultView::new(transfer.id, results[0])))
+    let outcomes = client.submit_transfers(vec![transfer], wait).await?;
+    Ok(axum::Json(ResultView::from_outcomes(transfer.id, &outcomes, 0)))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -131,7 +131,9 @@ pub(super) struct AuditView {
     in_flight: Decimal,
     /// Money that disaster recovery created (positive) or lost (negative).
     recovery_adjustment: Decimal,
-    /// `balances + fees + in_flight` equals `supply + recovery_adjustment`.
+    /// The part of `balances` that is in closed accounts.
+    closed_balances: Decimal,
+    /// `balances + fees + in_flight` equals `supply + recovery_adjustment`, and `closed_balances` is 0.
     ok: bool,
 }
 
@@ -143,6 +145,7 @@ impl From<Audit> for AuditView {
             fees: Decimal(audit.fees.cast_signed()),
             in_flight: Decimal(audit.in_flight.cast_signed()),
             recovery_adjustment: Decimal(audit.recovery_adjustment),
+            closed_balances: Decimal(audit.closed_balances.cast_signed()),
             ok: audit.is_ok(),
         }
     }

@@ -3,7 +3,7 @@
 use axum::http::StatusCode;
 use bursa_client::Revocation;
 use bursa_protocol::{AccountId, Scope};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::transfers::validate_ordinary_account;
@@ -21,20 +21,14 @@ pub(super) struct Token {
     #[schema(value_type = TokenScope)]
     scope: Scope,
     /// The only accounts that the token may debit, read or mint to. Absent for all.
+    // A caller's unset variable must not become a token for all accounts.
     #[serde(
         default,
-        deserialize_with = "deserialize_present",
+        deserialize_with = "crate::json::deserialize_present",
         skip_serializing_if = "Option::is_none"
     )]
     #[schema(value_type = Option<Vec<OrdinaryAccount>>, nullable = false, min_items = 1, max_items = 16384)]
     accounts: Option<Batch<AccountId>>,
-}
-
-/// Refuses `null`, which would turn a caller's unset variable into a token for all accounts.
-fn deserialize_present<'de, D: Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Option<Batch<AccountId>>, D::Error> {
-    Batch::deserialize(deserializer).map(Some)
 }
 
 #[derive(Serialize, ToSchema)]

@@ -1,24 +1,30 @@
 //! Submitting, looking up, cancelling and tracing transfers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::extract::State;
+use axum::body::HttpBody;
+use axum::extract::{FromRequest, Request, State};
 use axum::http::header::{CONTENT_TYPE, HeaderValue};
 use axum::response::{IntoResponse, Response};
-use bursa_client::{ClientError, TraceStage};
+use bursa_client::{ClientError, Trace, TraceStage, TransferOutcomes};
 use bursa_protocol::{
-    AccountId, RequestError, ShardId, Transfer, TransferResult, Wait, format_account,
-    get_account_name,
+    AccountId, Details, HoldAction, HoldResult, RequestError, ShardId, TransferResult,
+    UnknownReason, Wait, format_account, get_account_name,
 };
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
 
-use crate::account_input::{AccountField, AccountParameter};
+use crate::account_input::AccountParameter;
 use crate::auth::{CancelAccess, LookupAccess, ReadAccess, TransferAccess};
+use crate::batch_gate::GATED_BODY_BYTES_MIN;
+use crate::details_view::DetailsView;
 use crate::extract::{Json, Path, Query};
-use crate::json::{AmountInput, Batch, Decimal, Object};
-use crate::schemas::{AnyAccount, MinorUnits, OrdinaryAccount, TransferStatus, WaitStage};
+use crate::json::Decimal;
+use crate::schemas::{AnyAccount, HoldState, TransferStatus, WaitStage};
+use crate::transfer_input::{TransferBatch, ValidBatch};
 use crate::{Gateway, Problem};
 
 pub(crate) const TRANSFERS_PATH: &str = "/v1/transfers";
@@ -29,29 +35,9 @@ const RESULT_BYTES_ESTIMATE: usize = 128;
 /// The memory of a parsed transfer: its copies on the way to its shard, and then its result as JSON.
 const OPEN_TRANSFER_BYTES: usize = 256;
 
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct TransferBatch {
-    #[schema(value_type = Vec<NewTransfer>, max_items = 16384)]
-    transfers: Batch<Object<NewTransfer>>,
-}
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct NewTransfer {
-    /// Chosen by the caller and scoped to the payer. Version 7 is fastest.
-    id: Uuid,
-    #[schema(value_type = OrdinaryAccount)]
-    from: AccountField,
-    #[schema(value_type = OrdinaryAccount)]
-    to: AccountField,
-    #[schema(value_type = MinorUnits)]
-    amount: AmountInput,
-    /// The highest congestion fee that the payer accepts. Defaults to 0.
-    #[serde(default)]
-    #[schema(value_type = MinorUnits)]
-    max_fee: AmountInput,
-}
+/// How long the gateway resends shed transfers before it answers `overloaded`. It covers a brief
+/// peak, and leaves a caller with a timeout of one second the time to get the answer.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_millis(150);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -64,7 +50,7 @@ pub(crate) struct WaitQuery {
 }
 
 #[derive(Serialize, ToSchema)]
-struct TransferResults {
+pub(super) struct TransferResults {
     /// One per transfer, in request order.
     results: Vec<ResultView>,
 }
@@ -87,9 +73,16 @@ pub(super) struct ResultView {
     /// For `retry_later`.
     #[serde(skip_serializing_if = "Option::is_none")]
     current_fee: Option<Decimal>,
-    /// For `retry_later`.
+    /// For `retry_later`, and for `unknown` with `overloaded`.
     #[serde(skip_serializing_if = "Option::is_none")]
     retry_after_ms: Option<u32>,
+    /// For `held`: the hold's current state, which a resend may find ended.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<HoldState>, nullable = false)]
+    state: Option<&'static str>,
+    /// Unix time, for a hold that has not ended.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_at_ms: Option<u64>,
     /// An earlier attempt produced this outcome.
     replayed: bool,
 }
@@ -104,6 +97,8 @@ impl ResultView {
             sequence: None,
             current_fee: None,
             retry_after_ms: None,
+            state: None,
+            expires_at_ms: None,
             replayed: false,
         };
         match result {
@@ -122,11 +117,44 @@ impl ResultView {
             TransferResult::Unknown { .. } => view,
         }
     }
+
+    /// Like [`Self::from_outcomes`], for transfers, or with an `action` for the rows of holds.
+    pub fn from_row_outcomes(
+        id: Uuid,
+        action: Option<HoldAction>,
+        outcomes: &TransferOutcomes,
+        index: usize,
+    ) -> Self {
+        let view = Self::from_outcomes(id, outcomes, index);
+        let Some(action) = action else { return view };
+        let result = HoldResult::from_row_result(action, outcomes.results[index]);
+        let (state, expires_at_ms) = match result {
+            HoldResult::Held { state, expires_at_ms, .. } => {
+                (Some(state.get_name()), expires_at_ms)
+            }
+            HoldResult::Voided { .. } => (None, None),
+            HoldResult::Other(_) => return view,
+        };
+        let status = result.get_status_name();
+        Self { status, state, expires_at_ms, fee: None, sequence: None, ..view }
+    }
+
+    /// Returns the view of the result at `index`, which has a hint if the transfer was shed.
+    pub fn from_outcomes(id: Uuid, outcomes: &TransferOutcomes, index: usize) -> Self {
+        let (result, retry_after_ms) = (outcomes.results[index], Some(outcomes.retry_after_ms));
+        match result {
+            TransferResult::Unknown { reason: UnknownReason::Overloaded } => {
+                Self { retry_after_ms, ..Self::new(id, result) }
+            }
+            _ => Self::new(id, result),
+        }
+    }
 }
 
 /// Submit a batch of transfers
 ///
-/// The batch is not atomic and may span shards. Resending an id never moves money twice.
+/// The batch is not atomic and may span shards. Resending an id never moves money twice. A
+/// transfer with `refund_of` is a refund, and one with `legs` is a split, which is atomic.
 #[utoipa::path(post, path = TRANSFERS_PATH, tag = "transfers", security(("token" = ["transfer"])),
     params(WaitQuery), request_body = TransferBatch,
     responses((status = OK, description = "One result per transfer.", body = TransferResults)))]
@@ -134,48 +162,82 @@ pub(crate) async fn submit_transfers(
     access: TransferAccess,
     State(gateway): State<Gateway>,
     Query(WaitQuery { wait }): Query<WaitQuery>,
-    Json(batch, mut reservation): Json<TransferBatch>,
+    request: Request,
 ) -> Result<Response, Problem> {
-    let transfers = validate_transfers(batch)?;
+    submit_batch(&access, &gateway, None, wait, request, TransferBatch::validate).await
+}
+
+/// Answers a batch of transfers, or with an `action` of holds. `validate` returns its rows.
+pub(super) async fn submit_batch<
+    Body: DeserializeOwned + Send + 'static,
+    Rows: Into<ValidBatch>,
+>(
+    access: &TransferAccess,
+    gateway: &Gateway,
+    action: Option<HoldAction>,
+    wait: Wait,
+    request: Request,
+    validate: impl FnOnce(Body) -> Result<Rows, Problem>,
+) -> Result<Response, Problem> {
+    if request.body().size_hint().upper().is_some_and(|bytes| bytes < GATED_BODY_BYTES_MIN) {
+        return settle_batch(access, gateway, action, wait, request, validate).await;
+    }
+    let permit = gateway.batch_gate.acquire_permit(access.get_token().digest).await;
+    let permit = permit.ok_or_else(|| {
+        Problem::unavailable("the node is overloaded by batches that their clients abandon")
+    })?;
+    let response = settle_batch(access, gateway, action, wait, request, validate).await;
+    permit.record_answer();
+    response
+}
+
+async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidBatch>>(
+    access: &TransferAccess,
+    gateway: &Gateway,
+    action: Option<HoldAction>,
+    wait: Wait,
+    request: Request,
+    validate: impl FnOnce(Body) -> Result<Rows, Problem>,
+) -> Result<Response, Problem> {
+    let Json(batch, mut reservation) = Json::<Body>::from_request(request, gateway).await?;
+    let batch = validate(batch)?.into();
     // Each shard checks this too, but only for its part of the batch.
     let token = access.get_token();
-    token.authorize_transfers(&transfers)?;
+    let payments = batch.get_payments();
+    token.authorize_transfers(&payments)?;
     // The body is freed. The reservation bounds how many batches can wait for their results.
-    reservation.resize(reservation.get_bytes().min((transfers.len() + 4) * OPEN_TRANSFER_BYTES));
-    let reservation = Arc::new(reservation);
-    let ids: Vec<Uuid> = transfers.iter().map(|transfer| transfer.id).collect();
-    let results = gateway.merger.submit_transfers(
-        &access.client,
-        token.digest,
-        transfers,
-        wait,
-        &reservation,
+    // A detailed transfer is about three times as large.
+    let copy_count = if matches!(batch, ValidBatch::Plain(_)) { 1 } else { 3 };
+    reservation.resize(
+        reservation.get_bytes().min((copy_count * payments.len() + 4) * OPEN_TRANSFER_BYTES),
     );
-    let results = results.await.map_err(|error| match error {
+    let reservation = Arc::new(reservation);
+    let ids = batch.get_ids();
+    let client = access.client.with_overload_timeout(OVERLOAD_TIMEOUT);
+    let outcomes = match batch {
+        ValidBatch::Plain(transfers) => {
+            let key = (token.digest, action, wait);
+            gateway.merger.submit_transfers(&client, key, transfers, &reservation).await
+        }
+        ValidBatch::Detailed(transfers) => client.submit_detailed_transfers(transfers, wait).await,
+    };
+    let outcomes = outcomes.map_err(|error| match error {
         // A 4xx would promise that the batch changed nothing on the other shards either.
         ClientError::Request(RequestError::Unauthorized) => Problem::unavailable(error),
         error => error.into(),
     })?;
 
     let mut body = Vec::with_capacity((ids.len() + 1) * RESULT_BYTES_ESTIMATE);
-    let results = ids.into_iter().zip(results).map(|(id, result)| ResultView::new(id, result));
+    let results = ids
+        .into_iter()
+        .enumerate()
+        .map(|(index, id)| ResultView::from_row_outcomes(id, action, &outcomes, index));
     serde_json::to_writer(&mut body, &TransferResults { results: results.collect() })
         .expect("writing to a Vec cannot fail");
     Ok(([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response())
 }
 
-fn validate_transfers(batch: TransferBatch) -> Result<Vec<Transfer>, Problem> {
-    let transfers = batch.transfers.0.into_iter().enumerate();
-    transfers
-        .map(|(index, Object(NewTransfer { id, from, to, amount, max_fee }))| {
-            let from = validate_ordinary_account(format_args!("transfers[{index}].from"), from.0)?;
-            let to = validate_ordinary_account(format_args!("transfers[{index}].to"), to.0)?;
-            Ok(Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 })
-        })
-        .collect()
-}
-
-pub(super) fn validate_ordinary_account(
+pub(crate) fn validate_ordinary_account(
     field: impl std::fmt::Display,
     account: AccountId,
 ) -> Result<AccountId, Problem> {
@@ -219,7 +281,8 @@ pub(super) async fn get_transfer(
 
 /// Settle an unknown outcome
 ///
-/// Returns the transfer's result if it has one, and otherwise rejects its id permanently.
+/// Returns the transfer's result if it has one, and otherwise rejects its id permanently. The
+/// status is 409 if the account is the payee of a transfer with that id, which stays paid.
 #[utoipa::path(post, path = "/v1/accounts/{id}/transfers/{uuid}/cancel", tag = "transfers",
     security(("token" = ["transfer"]), ("token" = ["mint"])), params(TransferPath),
     responses((status = OK, description = "The outcome of the id.", body = ResultView)))]
@@ -235,7 +298,7 @@ pub(super) async fn cancel_transfer(
 pub(super) struct TraceView {
     result: ResultView,
     #[schema(
-        pattern = "^(rejected|in_outbox|queued|pair_halted|destination_unavailable|credited)$"
+        pattern = "^(rejected|in_outbox|queued|pair_halted|destination_unavailable|credited|incomplete)$"
     )]
     stage: &'static str,
     from: u64,
@@ -256,6 +319,14 @@ pub(super) struct TraceView {
     receipts_ahead: Option<u64>,
     /// The most blocks from the transfer's save to its credit. For `in_outbox` and `queued`.
     blocks_left_max: Option<u64>,
+    #[serde(flatten)]
+    #[schema(inline)]
+    details: DetailsView,
+    /// For a paid split. Its own `to` is the first leg's, its `amount` is the total, and its `stage`
+    /// is that of the leg that is furthest from its credit.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(no_recursion, required = false)]
+    legs: Vec<TraceView>,
 }
 
 /// Locate a transfer between its shards
@@ -268,29 +339,39 @@ pub(super) async fn trace_transfer(
 ) -> Result<axum::Json<TraceView>, Problem> {
     let trace = access.client.trace(path.id.0, path.uuid).await?;
     let trace = trace.ok_or_else(|| path.create_not_found())?;
-    let (receipts_ahead, blocks_left_max) = match trace.stage {
-        TraceStage::InOutbox { receipts_ahead, blocks_left_max }
-        | TraceStage::Queued { receipts_ahead, blocks_left_max } => {
-            (Some(receipts_ahead), Some(blocks_left_max))
+    Ok(axum::Json(TraceView::new(&trace)))
+}
+
+impl TraceView {
+    fn new(trace: &Trace) -> Self {
+        let (receipts_ahead, blocks_left_max) = match trace.stage {
+            TraceStage::InOutbox { receipts_ahead, blocks_left_max }
+            | TraceStage::Queued { receipts_ahead, blocks_left_max } => {
+                (Some(receipts_ahead), Some(blocks_left_max))
+            }
+            _ => (None, None),
+        };
+        let event = trace.status.event;
+        let is_leg = trace.legs.is_empty() && !event.record.is_rejection();
+        let details = Details { leg: event.details.leg.filter(|_| is_leg), ..event.details };
+        Self {
+            result: ResultView::new(event.record.id, trace.status.result),
+            stage: trace.stage.get_name(),
+            from: event.record.from,
+            from_name: get_account_name(event.record.from),
+            to: event.record.to,
+            to_name: get_account_name(event.record.to),
+            amount: trace.get_amount().into(),
+            source_shard: trace.source_shard,
+            destination_shard: trace.destination_shard,
+            height: event.stamp.height,
+            unix_ms: event.stamp.unix_ms,
+            receipts_ahead,
+            blocks_left_max,
+            details: details.into(),
+            legs: trace.legs.iter().map(Self::new).collect(),
         }
-        _ => (None, None),
-    };
-    let event = trace.status.event;
-    Ok(axum::Json(TraceView {
-        result: ResultView::new(path.uuid, trace.status.result),
-        stage: trace.stage.get_name(),
-        from: event.record.from,
-        from_name: get_account_name(event.record.from),
-        to: event.record.to,
-        to_name: get_account_name(event.record.to),
-        amount: event.record.amount.into(),
-        source_shard: trace.source_shard,
-        destination_shard: trace.destination_shard,
-        height: event.stamp.height,
-        unix_ms: event.stamp.unix_ms,
-        receipts_ahead,
-        blocks_left_max,
-    }))
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -331,61 +412,4 @@ pub(super) async fn get_quote(
         expected_delay_ms: quote.expected_delay_blocks.saturating_mul(block_interval_ms),
         delay_bound_blocks: quote.delay_bound_blocks,
     }))
-}
-
-#[cfg(test)]
-mod tests {
-    use bursa_protocol::{BATCH_LENGTH_MAX, ISSUER_ACCOUNT, get_fee_account};
-
-    use super::*;
-    use crate::extract::parse_body;
-
-    const VALID: &str =
-        r#"{"id":"00000000-0000-0000-0000-000000000001","from":1,"to":2,"amount":"3"}"#;
-
-    fn parse_transfers(body: &str) -> Result<Vec<Transfer>, Problem> {
-        validate_transfers(parse_body(body.as_bytes())?)
-    }
-
-    fn create_body(pattern: &str, replacement: &str) -> String {
-        format!(r#"{{"transfers":[{VALID},{}]}}"#, VALID.replace(pattern, replacement))
-    }
-
-    #[test]
-    fn amounts_are_strings_or_integers() {
-        let body = create_body(r#""3""#, r#"18446744073709551615,"max_fee":"7""#);
-        let first = Transfer { id: Uuid::from_u128(1), from: 1, to: 2, amount: 3, max_fee: 0 };
-        let second = Transfer { amount: u64::MAX, max_fee: 7, ..first };
-        assert_eq!(parse_transfers(&body).unwrap(), [first, second]);
-    }
-
-    #[test]
-    fn problems_name_the_field() {
-        let oversized = vec![VALID; BATCH_LENGTH_MAX + 1].join(",");
-        let cases = [
-            (String::new(), "body"),
-            ("[]".into(), "body"),
-            ("{}".into(), "transfers"),
-            (r#"{"transfers":[]} x"#.into(), "body"),
-            (format!(r#"{{"transfers":{}"#, "[".repeat(100_000)), "transfers[0]"),
-            (format!(r#"{{"transfers":[{oversized}]}}"#), "transfers"),
-            (create_body(r#""3""#, "-3"), "transfers[1].amount"),
-            (create_body(r#""3""#, "3.5"), "transfers[1].amount"),
-            (create_body(r#""3""#, r#""+3""#), "transfers[1].amount"),
-            (create_body(r#""3""#, r#""18446744073709551616""#), "transfers[1].amount"),
-            (create_body(r#""3""#, r#"3,"amount":4"#), "transfers[1].amount"),
-            (create_body(r#""3""#, r#"3,"maxfee":4"#), "transfers[1].maxfee"),
-            (create_body(r#""to":2,"#, ""), "transfers[1].to"),
-            (create_body("-000000000001", ""), "transfers[1].id"),
-            (create_body(":1,", &format!(":{ISSUER_ACCOUNT},")), "transfers[1].from"),
-            (create_body(":1,", r#":"issuer","#), "transfers[1].from"),
-            (create_body(":2,", r#":"2","#), "transfers[1].to"),
-            (create_body(":2,", &format!(":{},", get_fee_account(3))), "transfers[1].to"),
-        ];
-        for (body, expected_field) in cases {
-            let problem = serde_json::to_value(parse_transfers(&body).unwrap_err()).unwrap();
-            assert_eq!(problem["field"], expected_field, "{problem}");
-            assert_eq!(problem["status"], 400);
-        }
-    }
 }

@@ -1,11 +1,12 @@
 //! A MinIO server on loopback, from the program that `MINIO` names or from `PATH`.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use bursa_archive::{Credentials, open_store_with};
+use bursa_server::find_free_base_port;
 use tempfile::TempDir;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -28,7 +29,7 @@ impl S3Server {
     pub fn start() -> Self {
         let directory = tempfile::tempdir().unwrap();
         fs::create_dir_all(directory.path().join("data/ledger")).unwrap();
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let address = (Ipv4Addr::LOCALHOST, find_free_base_port(1).unwrap()).into();
         let mut server = Self { directory, address, process: None };
         server.restart();
         server

@@ -1,9 +1,11 @@
+mod closure;
+
 use std::io;
 use std::path::{Path, PathBuf};
 
 use bursa_payroll::spreadsheet::escape_cell;
 use bursa_payroll::{check_new_accounts, read_account_rows};
-use bursa_protocol::{AccountId, CreatedAccount};
+use bursa_protocol::{AccountId, AccountStatus, CreatedAccount};
 use serde::Serialize;
 
 use super::balance::create_account_json;
@@ -41,6 +43,15 @@ enum Action {
     Freeze { account: AccountArgument },
     /// Allow debits from an account again
     Unfreeze { account: AccountArgument },
+    /// Close an account for ever, and move its balance to another. Safe to repeat
+    Close {
+        account: AccountArgument,
+        /// The account that gets the balance
+        #[arg(long, value_name = "ACCOUNT")]
+        sweep_to: AccountArgument,
+    },
+    /// Show the progress of an account's closure
+    Closure { account: AccountArgument },
 }
 
 #[derive(Serialize)]
@@ -53,6 +64,7 @@ struct AccountReport<'a> {
     external_id: &'a str,
     id: AccountId,
     replayed: bool,
+    status: AccountStatus,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
@@ -64,6 +76,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         Action::Create { external_ids, .. } => create_accounts(&context, &external_ids).await,
         Action::Freeze { account } => set_frozen(&context, &account, true).await,
         Action::Unfreeze { account } => set_frozen(&context, &account, false).await,
+        Action::Close { account, sweep_to } => {
+            closure::close_account(&context, &account, &sweep_to).await
+        }
+        Action::Closure { account } => closure::show_closure(&context, &account).await,
     }
 }
 
@@ -91,22 +107,35 @@ async fn create_accounts(context: &Context, external_ids: &[String]) -> anyhow::
     let mut accounts = Vec::with_capacity(external_ids.len());
     for external_ids in external_ids.chunks(CALL_ACCOUNT_COUNT) {
         let created = context.client.create_accounts(external_ids.to_vec()).await?;
-        for (external_id, CreatedAccount { id, replayed }) in external_ids.iter().zip(created) {
-            accounts.push(AccountReport { external_id, id, replayed });
+        for (external_id, CreatedAccount { id, replayed, status }) in
+            external_ids.iter().zip(created)
+        {
+            accounts.push(AccountReport { external_id, id, replayed, status });
         }
     }
+    let closed_count = accounts.iter().filter(|it| it.status != AccountStatus::Open).count();
+    if closed_count > 0 {
+        eprintln!(
+            "error: {closed_count} of these external ids belong to closed accounts, and cannot be reused"
+        );
+    }
+    let exit = Exit::from_check(closed_count == 0);
     if context.is_json {
         context.print_result(&CreationReport { accounts }, String::new)?;
-        return Ok(Exit::Done);
+        return Ok(exit);
     }
     let mut writer = csv::Writer::from_writer(io::stdout().lock());
     writer.write_record(["external_id", "account", "status"])?;
-    for AccountReport { external_id, id, replayed } in accounts {
-        let status = if replayed { "exists" } else { "created" };
+    for AccountReport { external_id, id, replayed, status } in accounts {
+        let status = match status {
+            AccountStatus::Open if replayed => "exists",
+            AccountStatus::Open => "created",
+            status => status.get_name(),
+        };
         writer.serialize((escape_cell(external_id), id, status))?;
     }
     writer.flush()?;
-    Ok(Exit::Done)
+    Ok(exit)
 }
 
 async fn set_frozen(

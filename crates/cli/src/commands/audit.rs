@@ -21,6 +21,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         "fees": audit.fees.to_string(),
         "in_flight": audit.in_flight.to_string(),
         "recovery_adjustment": audit.recovery_adjustment.to_string(),
+        "closed_balances": audit.closed_balances.to_string(),
         "ok": audit.is_ok(),
     });
     context.print_result(&json, || format_audit(&audit, context.currency))?;
@@ -38,6 +39,9 @@ pub fn format_audit(audit: &Audit, currency: Currency) -> String {
         let name =
             if audit.recovery_adjustment < 0 { "lost in recovery" } else { "created in recovery" };
         fields.push((name, currency.format_amount(audit.recovery_adjustment.unsigned_abs())));
+    }
+    if audit.closed_balances > 0 {
+        fields.push(("in closed accounts", currency.format_amount(audit.closed_balances)));
     }
     fields.push(("audit", if audit.is_ok() { "ok" } else { "MISMATCH" }.into()));
     format_fields(fields)

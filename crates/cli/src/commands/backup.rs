@@ -1,4 +1,7 @@
-use bursa_backup::{BackupFailure, BackupStore, Manifest, create_backup, verify_backups};
+use bursa_backup::{
+    BackupStore, Manifest, UploadFailure, create_backup, record_backup, verify_backups,
+};
+use bursa_protocol::ObjectCheck;
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
@@ -17,12 +20,16 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Back the running cluster up at one consistent cut. Only new history is copied
+    /// Back the running cluster up at one consistent cut. Checks the history that the store has,
+    /// and copies only what is missing or damaged
     Create {
         /// file:///DIRECTORY or s3://BUCKET/PREFIX, which this machine and all nodes must share
         url: String,
-        /// Also check the history that the store already has, and repair it
+        /// Take the segments that the store lists as intact, without reading them
         #[arg(long)]
+        quick: bool,
+        /// Read and repair every segment in the store, which is the default
+        #[arg(long, conflicts_with = "quick")]
         full: bool,
     },
     /// List the backups in a store, oldest first, and exit with 2 if it has none. Needs no cluster
@@ -38,7 +45,10 @@ enum Action {
 
 pub async fn run(Arguments { action, client }: Arguments) -> anyhow::Result<Exit> {
     match action {
-        Action::Create { url, full } => create(&client, &url, full).await,
+        Action::Create { url, quick, full: _ } => {
+            create(&client, &url, if quick { ObjectCheck::Presence } else { ObjectCheck::Digest })
+                .await
+        }
         Action::List { url } => block_in_place(|| list(&url, client.json)),
         Action::Verify { url, backup } => {
             block_in_place(|| verify(&url, backup.as_deref(), client.json))
@@ -46,16 +56,19 @@ pub async fn run(Arguments { action, client }: Arguments) -> anyhow::Result<Exit
     }
 }
 
-async fn create(options: &ClientOptions, url: &str, is_full: bool) -> anyhow::Result<Exit> {
+async fn create(options: &ClientOptions, url: &str, check: ObjectCheck) -> anyhow::Result<Exit> {
     let store = BackupStore::open(url)?;
     let context = options.connect().await?;
-    let manifest = match create_backup(&context.client, &store, is_full).await {
-        Err(error) if error.is::<BackupFailure>() => {
+    let manifest = match create_backup(&context.client, &store, check).await {
+        Err(error) if error.is::<UploadFailure>() => {
             eprintln!("error: no backup was made: {error}");
             return Ok(Exit::RetryLater);
         }
         result => result?,
     };
+    if let Err(error) = record_backup(&context.client, &manifest).await {
+        eprintln!("warning: the backup is complete, but the cluster has not recorded it: {error}");
+    }
     context.print_result(&create_json(&manifest), || {
         format!(
             "Created backup {} with {} events up to {}. It added {} to the store.",
@@ -70,14 +83,12 @@ async fn create(options: &ClientOptions, url: &str, is_full: bool) -> anyhow::Re
 
 fn list(url: &str, is_json: bool) -> anyhow::Result<Exit> {
     let store = BackupStore::open(url)?;
-    // A mistyped URL is an empty store, which must not look like a success.
-    store.find_id(None)?;
     let (mut manifests, mut exit) = (Vec::new(), Exit::Done);
     for id in store.list_ids()? {
         match store.read_manifest(&id) {
             Ok(manifest) => manifests.push(manifest),
             Err(error) => {
-                eprintln!("error: cannot read backup {id}: {error:#}");
+                eprintln!("error: {error:#}");
                 exit = Exit::Failed;
             }
         }
@@ -100,9 +111,10 @@ fn list(url: &str, is_json: bool) -> anyhow::Result<Exit> {
 
 fn verify(url: &str, id: Option<&str>, is_json: bool) -> anyhow::Result<Exit> {
     let store = BackupStore::open(url)?;
-    // A store without a backup must not pass.
-    let found = store.find_id(id)?;
-    let ids = if id.is_some() { vec![found] } else { store.list_ids()? };
+    let ids = match id {
+        Some(id) => store.require_id(id).map(|()| vec![id.into()])?,
+        None => store.list_ids()?,
+    };
     let results = verify_backups(&store, ids)?;
     let is_ok = results.iter().all(|result| result.problems.is_empty());
     print_result(is_json, &json!({"ok": is_ok, "backups": results}), || {

@@ -8,6 +8,7 @@ use bursa_bench::{
     Benchmark, Cluster, LocalOptions, Merger, Options, Part, Results, encode_tally, print_status,
     run_until_interrupted,
 };
+use bursa_client::{FlowPolicy, QueueOrder};
 use bursa_protocol::BATCH_LENGTH_MAX;
 use bursa_server::{Routing, Tuning};
 use bursa_workload::{Report, Workload};
@@ -41,6 +42,16 @@ pub struct Arguments {
     #[arg(long, value_name = "LENGTH", num_args = 0..=1, require_equals = true, default_missing_value = "1000",
         value_parser = value_parser!(u16).range(1..=BATCH_LENGTH_MAX as i64), conflicts_with = "send_interval_ms")]
     http: Option<u16>,
+    /// Abandon an HTTP request after MS, and resend at once whatever retry_after_ms says
+    #[arg(long, value_name = "MS", num_args = 0..=1, require_equals = true, default_missing_value = "1000",
+        value_parser = value_parser!(u64).range(1..=60_000), requires = "http")]
+    http_timeout_ms: Option<u64>,
+    /// Send everything at once, and leave all shedding to the nodes
+    #[arg(long, conflicts_with = "http")]
+    no_client_shedding: bool,
+    /// Send the newest of the batches that wait in the client first
+    #[arg(long, conflicts_with_all = ["http", "no_client_shedding"])]
+    newest_first: bool,
     /// How long after the last block open transfers are still resent and awaited
     #[arg(long, value_name = "SECONDS", default_value_t = 20, value_parser = value_parser!(u64).range(1..=3600))]
     drain_seconds: u64,
@@ -98,7 +109,7 @@ struct ExistingArguments {
     /// Load and check only the shards that nodes I, I + N, ... should lead, and print a partial result
     #[arg(long, value_name = "I/N", requires = "start_at")]
     part: Option<Part>,
-    /// Shrink the partial result, at the cost of the per-block series and latency precision
+    /// Shrink the partial result, at the cost of the series over time and latency precision
     #[arg(long, requires = "part")]
     compact: bool,
     /// Merge the output of all parts into one report; - is standard input
@@ -131,6 +142,8 @@ async fn run_workload(workload: Workload, arguments: &Arguments) -> anyhow::Resu
         start_unix_ms: existing.start_at,
         send_interval: Duration::from_millis(arguments.send_interval_ms),
         http_batch_length: arguments.http.map(usize::from),
+        http_timeout: arguments.http_timeout_ms.map(Duration::from_millis),
+        flow_policy: arguments.get_flow_policy(),
         drain_timeout: Duration::from_secs(arguments.drain_seconds),
         history_file: arguments.history.clone(),
     };
@@ -155,6 +168,16 @@ async fn run_workload(workload: Workload, arguments: &Arguments) -> anyhow::Resu
     tally.get_violations().iter().for_each(print_status);
     print_line(&encode_tally(&tally)?)?;
     Ok(Exit::from_check(tally.get_violations().is_empty()))
+}
+
+impl Arguments {
+    fn get_flow_policy(&self) -> FlowPolicy {
+        match (self.no_client_shedding, self.newest_first) {
+            (true, _) => FlowPolicy::Unlimited,
+            (false, true) => FlowPolicy::Shed(QueueOrder::NewestFirst),
+            (false, false) => FlowPolicy::default(),
+        }
+    }
 }
 
 impl LocalArguments {

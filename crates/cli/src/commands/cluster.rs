@@ -1,9 +1,12 @@
 //! Membership changes, the archive and disaster recovery.
 
 mod archive;
+mod key;
 mod membership;
 mod recovery;
 mod recovery_report;
+mod retained;
+mod tls_names;
 
 use std::path::Path;
 
@@ -46,12 +49,22 @@ enum Action {
     },
     /// Remove a drained or dead node for good
     RemoveNode { node: NodeId },
+    /// Reissue the nodes' certificates with these further names, such as a load balancer's
+    SetTlsNames {
+        /// DNS names or IP addresses, which replace the earlier ones. Pass none to remove all
+        #[arg(value_name = "NAME", value_delimiter = ',')]
+        names: Vec<String>,
+    },
     /// Archive sealed history to a directory or an S3 bucket that all nodes share
     SetArchive(archive::SetArguments),
     /// Replace damaged or missing objects of the archive with those of a backup
     RepairArchive(archive::RepairArguments),
     /// Rebuild a shard that has lost its majority, or was rewound, from one replica
     RecoverShard(recovery::RecoverArguments),
+    /// Reopen a shard whose replicas were moved as copies, without losing anything that they hold
+    ResumeShard(recovery::ShardSelection),
+    /// List, show or delete the histories that lost to a recovery
+    Retained(retained::Arguments),
     /// Show what the latest recovery or restore of a shard could and could not restore
     RecoveryReport(recovery_report::ReportArguments),
     /// Wait until receipts flow between two shards again
@@ -64,8 +77,14 @@ enum Action {
 struct Refusal(String);
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let context = &arguments.client.connect().await?;
-    match run_action(context, arguments).await {
+    let Arguments { action, client } = arguments;
+    let result = match action {
+        Action::RecoverShard(arguments) => recovery::recover_shards(&client, arguments).await,
+        Action::ResumeShard(selection) => recovery::resume_shards(&client, selection).await,
+        Action::Retained(arguments) => retained::run(&client, arguments).await,
+        action => run_action(&client.connect().await?, Arguments { action, client }).await,
+    };
+    match result {
         Err(error) if error.is::<Refusal>() => {
             eprintln!("refused: {error}");
             Ok(Exit::Failed)
@@ -75,10 +94,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
 }
 
 async fn run_action(context: &Context, arguments: Arguments) -> anyhow::Result<Exit> {
+    let parent = arguments.client.config.parent().filter(|path| *path != Path::new(""));
+    let data_directory = parent.unwrap_or(Path::new("."));
     let result = match arguments.action {
         Action::AddNode { host, port } => {
-            let parent = arguments.client.config.parent().filter(|path| *path != Path::new(""));
-            membership::add_node(context, parent.unwrap_or(Path::new(".")), &host, port).await
+            membership::add_node(context, data_directory, &host, port).await
+        }
+        Action::SetTlsNames { names } => {
+            tls_names::set_tls_names(context, data_directory, &names).await
         }
         Action::DrainNode { node, cancel: true, .. } => {
             membership::cancel_drain(context, node).await
@@ -91,8 +114,8 @@ async fn run_action(context: &Context, arguments: Arguments) -> anyhow::Result<E
         }
         Action::SetArchive(arguments) => archive::set_archive(context, arguments).await,
         Action::RepairArchive(arguments) => archive::repair_archive(context, arguments).await,
-        Action::RecoverShard(arguments) => {
-            return recovery::recover_shards(context, arguments).await;
+        Action::RecoverShard(_) | Action::ResumeShard(_) | Action::Retained(_) => {
+            unreachable!("these connect with a key")
         }
         Action::RecoveryReport(arguments) => {
             return recovery_report::print_report(context, arguments).await;

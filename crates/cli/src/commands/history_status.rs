@@ -1,8 +1,9 @@
-//! The part of `status` about disk space, damage and the archive.
+//! The part of `status` about disk space, damage, the archive and backups.
 
 use bursa_protocol::{HistoryStatus, NodeCounters, NodeStatus};
 use serde_json::{Value, json};
 
+use crate::context::format_time;
 use crate::overview::{Overview, format_mebibytes};
 
 /// Further notes of one kind are summed up in one line.
@@ -38,7 +39,7 @@ pub fn create_history_json(status: &NodeStatus) -> Value {
     })
 }
 
-pub fn list_history_fields(overview: &Overview) -> [(&'static str, String); 3] {
+pub fn list_history_fields(overview: &Overview) -> [(&'static str, String); 4] {
     let sum_counters = |get_counter: fn(&NodeCounters) -> u64| {
         get_statuses(overview).map(|status| get_counter(&status.counters)).sum::<u64>()
     };
@@ -65,7 +66,8 @@ pub fn list_history_fields(overview: &Overview) -> [(&'static str, String); 3] {
         }
         None => "no estimate of days, as there were no recent transfers".into(),
     };
-    [("disk left", disk_left), ("archive", archive), ("scrub", scrub)]
+    let last_backup = overview.map.last_backup_unix_ms.map_or("none".into(), format_time);
+    [("disk left", disk_left), ("archive", archive), ("last backup", last_backup), ("scrub", scrub)]
 }
 
 pub fn list_history_notes(overview: &Overview) -> Vec<String> {

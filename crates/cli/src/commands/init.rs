@@ -2,7 +2,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, anyhow, ensure};
 use bursa_protocol::{Amount, ArchiveConfig, LedgerConfig};
-use bursa_server::{Host, InitOptions, get_client_config_path, get_node_directory, init_cluster};
+use bursa_server::{
+    Host, InitOptions, TlsNames, get_client_config_path, get_node_directory, init_cluster,
+};
 
 use super::cluster::create_archive_config;
 use crate::context::print_line;
@@ -30,6 +32,10 @@ pub struct NodeArguments {
     /// Serve clients over TLS even if every host is a loopback address
     #[arg(long)]
     pub tls: bool,
+    /// Further DNS names or IP addresses for every node's certificate, such as a load balancer's,
+    /// separated by commas. Implies --tls
+    #[arg(long = "tls-name", value_name = "NAME", value_delimiter = ',')]
+    tls_names: Vec<String>,
     /// Archive sealed history to file:///DIRECTORY or s3://BUCKET/PREFIX, which this machine and
     /// all nodes must share
     #[arg(long, value_name = "URL")]
@@ -89,6 +95,7 @@ impl Arguments {
             ledger: self.get_ledger_config(),
             currency_decimals: self.currency_decimals,
             tls: self.nodes.tls,
+            tls_names: self.nodes.get_tls_names()?,
             archive: self.nodes.get_archive(),
         };
         init_cluster(&options)?;
@@ -116,6 +123,10 @@ impl Arguments {
 impl NodeArguments {
     pub fn get_archive(&self) -> Option<ArchiveConfig> {
         self.archive.clone().map(|url| create_archive_config(url, self.local_history_mib))
+    }
+
+    pub fn get_tls_names(&self) -> anyhow::Result<TlsNames> {
+        TlsNames::parse(&self.tls_names).context("--tls-name")
     }
 
     pub fn get_hosts(&self) -> anyhow::Result<Vec<Host>> {

@@ -9,14 +9,19 @@ mod burn;
 mod cancel;
 mod cluster;
 mod demo;
+mod events;
+mod export;
 mod fees;
 mod history_status;
+mod hold;
 mod init;
 mod mint;
 mod node;
 mod payroll;
 mod queues;
 mod quote;
+mod refund;
+mod resend;
 mod restore;
 mod simulate;
 mod statement;
@@ -26,6 +31,8 @@ mod top;
 mod trace;
 mod transfer;
 mod up;
+
+use tokio::runtime::Runtime;
 
 use crate::exit::Exit;
 
@@ -37,8 +44,12 @@ pub enum Command {
     Node(node::Arguments),
     /// Run a whole cluster on this machine, and create it first if needed
     Up(up::Arguments),
-    /// Move money between two accounts
+    /// Move money between two accounts, or from one account to several
     Transfer(transfer::Arguments),
+    /// Pay back all or part of a transfer
+    Refund(refund::Arguments),
+    /// Reserve funds, and then capture or void them
+    Hold(hold::Arguments),
     /// Settle a transfer whose outcome is unknown
     Cancel(cancel::Arguments),
     /// Show where a transfer is
@@ -49,6 +60,10 @@ pub enum Command {
     Balance(balance::Arguments),
     /// List the changes to an account's balance
     Statement(statement::Arguments),
+    /// Read or follow the events of all shards
+    Events(events::Arguments),
+    /// Write events and balances to Parquet or CSV files
+    Export(export::Arguments),
     /// Create, freeze or unfreeze accounts
     Account(account::Arguments),
     /// Pay the rows of a CSV file, each exactly once
@@ -71,6 +86,8 @@ pub enum Command {
     Backup(backup::Arguments),
     /// Write a new cluster from a backup
     Restore(restore::Arguments),
+    /// Pay the transfers that a restore has lost, each once and only when it is funded
+    Resend(resend::Arguments),
     /// Create, list or revoke API tokens
     Token(token::Arguments),
     /// Settle a payday on a temporary local cluster, with a node killed at the peak
@@ -90,13 +107,17 @@ impl Command {
             Self::Node(arguments) => node::run(arguments),
             Self::Up(arguments) => run_async(up::run(arguments)),
             Self::Transfer(arguments) => run_async(transfer::run(arguments)),
+            Self::Hold(arguments) => run_async(hold::run(arguments)),
+            Self::Refund(arguments) => run_async(refund::run(arguments)),
             Self::Cancel(arguments) => run_async(cancel::run(arguments)),
             Self::Trace(arguments) => run_async(trace::run(arguments)),
             Self::Quote(arguments) => run_async(quote::run(arguments)),
             Self::Balance(arguments) => run_async(balance::run(arguments)),
             Self::Statement(arguments) => run_async(statement::run(arguments)),
+            Self::Events(arguments) => run_async(events::run(arguments)),
+            Self::Export(arguments) => run_async(export::run(arguments)),
             Self::Account(arguments) => run_async(account::run(arguments)),
-            Self::Payroll(arguments) => run_async(payroll::run(arguments)),
+            Self::Payroll(arguments) => run_on(arguments.start_threads()?, payroll::run(arguments)),
             Self::Mint(arguments) => run_async(mint::run(arguments)),
             Self::Burn(arguments) => run_async(burn::run(arguments)),
             Self::Fees(arguments) => run_async(fees::run(arguments)),
@@ -107,6 +128,7 @@ impl Command {
             Self::Audit(arguments) => run_async(audit::run(arguments)),
             Self::Backup(arguments) => run_async(backup::run(arguments)),
             Self::Restore(arguments) => restore::run(arguments),
+            Self::Resend(arguments) => run_async(resend::run(arguments)),
             Self::Token(arguments) => run_async(token::run(arguments)),
             Self::Demo(arguments) => demo::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
@@ -116,7 +138,13 @@ impl Command {
 }
 
 fn run_async(command: impl Future<Output = anyhow::Result<Exit>>) -> anyhow::Result<Exit> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    run_on(Runtime::new()?, command)
+}
+
+fn run_on(
+    runtime: Runtime,
+    command: impl Future<Output = anyhow::Result<Exit>>,
+) -> anyhow::Result<Exit> {
     let result = runtime.block_on(command);
     // A name lookup that hangs must not delay the exit.
     runtime.shutdown_background();

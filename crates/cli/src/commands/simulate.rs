@@ -1,15 +1,16 @@
 //! `bursa simulate`
 
 use std::fs;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context as _;
 use bursa_bench::write_history_rows;
 use bursa_simulator::{
-    Policy, Routing, SeedReport, SweepReport, WorkloadOptions, run_seed, run_seeds, run_workload,
+    CostModel, FlowPolicy, Policy, Routing, SeedReport, SweepReport, WorkloadOptions, run_seed,
+    run_seeds, run_workload,
 };
 use bursa_workload::Workload;
 use serde::Serialize;
@@ -61,6 +62,18 @@ struct WorkloadArguments {
     /// How messages travel between shards: automatic, direct or relay
     #[arg(long, default_value = "automatic", value_parser = parse_routing, requires = "workload")]
     routing: Routing,
+    /// The CPU time that a leader needs for one transfer
+    #[arg(long, value_name = "NS", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=1_000_000), requires = "workload")]
+    transfer_cpu_ns: u64,
+    /// The bandwidth of each connection to a node [default: unlimited]
+    #[arg(long, value_name = "BYTES", requires = "workload")]
+    link_bytes_per_second: Option<NonZeroU64>,
+    /// Send everything at once, and leave all shedding to the nodes
+    #[arg(long, requires = "workload")]
+    no_client_shedding: bool,
+    /// Let nodes queue every transfer
+    #[arg(long, requires = "workload")]
+    no_admission_control: bool,
     /// Write one CSV row per unique transfer
     #[arg(long, value_name = "FILE.csv", requires = "workload")]
     history: Option<PathBuf>,
@@ -90,6 +103,10 @@ fn simulate_workload(path: &Path, arguments: &Arguments) -> anyhow::Result<Exit>
         feedback_lag_blocks,
         seal_only,
         routing,
+        transfer_cpu_ns,
+        link_bytes_per_second,
+        no_client_shedding,
+        no_admission_control,
         ref history,
     } = arguments.workload_arguments;
     let seed = arguments.seed.unwrap_or(0);
@@ -102,6 +119,12 @@ fn simulate_workload(path: &Path, arguments: &Arguments) -> anyhow::Result<Exit>
         seal_only,
         routing,
         entry_interval: None,
+        costs: CostModel {
+            transfer_cpu_time: Duration::from_nanos(transfer_cpu_ns),
+            link_bytes_per_second,
+        },
+        flow_policy: if no_client_shedding { FlowPolicy::Unlimited } else { FlowPolicy::default() },
+        has_admission_control: !no_admission_control,
     };
     let create_writer = |path: &PathBuf| {
         csv::Writer::from_path(path).with_context(|| format!("cannot create {}", path.display()))

@@ -1,27 +1,50 @@
-use std::io;
-use std::pin::pin;
+use std::io::{self, IsTerminal};
 
-use bursa_client::{LineKind, Page, StatementLine, create_statement_lines};
-use bursa_protocol::{AccountId, Event, PAGE_LENGTH_MAX};
-use futures::TryStreamExt;
+use bursa_client::{LineKind, Page, StatementLine, Timestamp, create_period, escape_cell};
+use bursa_protocol::{AccountId, Event, PAGE_LENGTH_MAX, Period, StatementOrder};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::{Value, json};
 
 use crate::account_argument::{
     AccountArgument, add_account_name, create_not_found, format_account,
 };
 use crate::context::{ClientOptions, Context, format_time};
+use crate::details::{add_details, format_details};
 use crate::exit::Exit;
-use crate::table::{format_fields, format_table};
+use crate::table::{escape_controls, format_fields, format_table};
 
 /// Debits and credits have their own columns, so that no cell starts with a formula's `-`.
-const COLUMNS: [&str; 8] =
-    ["time", "height", "id", "counterparty", "debit", "credit", "fee", "balance"];
+const COLUMNS: [&str; 11] = [
+    "time",
+    "height",
+    "id",
+    "counterparty",
+    "debit",
+    "credit",
+    "fee",
+    "balance",
+    "refund_of",
+    "leg_index",
+    "reference",
+];
+
+const EXPORT_PAGE_LENGTH: u32 = 16_384;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// An account id, @EXTERNAL_ID, issuer or fees:SHARD
     account: AccountArgument,
-    /// Continue after an earlier page
+    /// Start at the oldest line (asc) or at the newest (desc)
+    #[arg(long, default_value = "asc")]
+    #[arg(value_parser = PossibleValuesParser::new(["asc", "desc"]).map(parse_order))]
+    order: StatementOrder,
+    /// Only the lines at or after this RFC 3339 time
+    #[arg(long, value_name = "TIME")]
+    from: Option<Timestamp>,
+    /// Only the lines before this RFC 3339 time
+    #[arg(long, value_name = "TIME")]
+    to: Option<Timestamp>,
+    /// Continue after an earlier page of the same order and times
     #[arg(long)]
     cursor: Option<String>,
     /// The most transfers in the page
@@ -35,13 +58,20 @@ pub struct Arguments {
     client: ClientOptions,
 }
 
+fn parse_order(name: String) -> StatementOrder {
+    if name == "desc" { StatementOrder::NewestFirst } else { StatementOrder::OldestFirst }
+}
+
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    let period = create_period(arguments.from, arguments.to).map_err(anyhow::Error::msg)?;
     let context = arguments.client.connect().await?;
     let account = arguments.account.resolve_id(&context.client).await?;
     let cursor = arguments.cursor.as_deref().unwrap_or_default();
     match arguments.csv {
-        true => export_lines(&context, account, cursor).await?,
-        false => print_page(&context, account, cursor, arguments.limit).await?,
+        true => export_lines(&context, account, period, arguments.order, cursor).await?,
+        false => {
+            print_page(&context, account, period, arguments.order, cursor, arguments.limit).await?
+        }
     }
     Ok(Exit::Done)
 }
@@ -49,12 +79,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
 async fn print_page(
     context: &Context,
     account: AccountId,
+    period: Period,
+    order: StatementOrder,
     cursor: &str,
     limit: u32,
 ) -> anyhow::Result<()> {
-    let page = context.client.get_statement_page(account, cursor, limit).await?;
-    let Page { content: page, next_cursor } = page.ok_or_else(|| create_not_found(account))?;
-    let lines = create_statement_lines(account, &page);
+    let page =
+        context.client.get_ordered_statement_page(account, period, order, cursor, limit).await?;
+    let page = page.ok_or_else(|| create_not_found(account))?;
+    let lines = page.create_lines(account, order);
+    let Page { content: page, next_cursor } = page;
     let mut json = json!({
         "account": account,
         "opening_balance": page.opening_balance.to_string(),
@@ -65,29 +99,53 @@ async fn print_page(
     add_account_name(&mut json, "account_name", account);
     Ok(context.print_result(&json, || {
         let table = format_table(COLUMNS, lines.iter().map(|line| format_line(context, line)));
+        let order_flag = if order == StatementOrder::NewestFirst { "--order desc " } else { "" };
+        let format_flag = |name, unix_ms: Option<u64>| {
+            unix_ms.map_or(String::new(), |unix_ms| format!("--{name} {} ", format_time(unix_ms)))
+        };
+        let period_flags =
+            format_flag("from", period.from_unix_ms) + &format_flag("to", period.to_unix_ms);
         let totals = format_fields([
             ("opening balance", context.format_amount(page.opening_balance)),
             ("closing balance", context.format_amount(page.next_cursor.balance)),
-            ("next page", format!("--cursor {next_cursor}")),
+            ("next page", format!("{period_flags}{order_flag}--cursor {next_cursor}")),
         ]);
         format!("{table}\n{totals}")
     })?)
 }
 
-async fn export_lines(context: &Context, account: AccountId, cursor: &str) -> anyhow::Result<()> {
-    let cursor = context.client.resolve_statement_cursor(account, cursor).await?;
-    let mut pages = pin!(context.client.stream_statement(account, cursor).await?);
-    let mut page = pages.try_next().await?.ok_or_else(|| create_not_found(account))?;
+async fn export_lines(
+    context: &Context,
+    account: AccountId,
+    period: Period,
+    order: StatementOrder,
+    cursor: &str,
+) -> anyhow::Result<()> {
+    let client = &context.client;
+    let fetch_page = async |cursor: &str| {
+        let page =
+            client.get_ordered_statement_page(account, period, order, cursor, EXPORT_PAGE_LENGTH);
+        anyhow::Ok(page.await?.ok_or_else(|| create_not_found(account))?)
+    };
+    let event_count = client.get_shard_status(client.get_shard(account)).await?.event_count;
+    let mut page = fetch_page(cursor).await?;
     let mut writer = csv::Writer::from_writer(io::stdout().lock());
+    let is_terminal = io::stdout().is_terminal();
     writer.write_record(COLUMNS)?;
     loop {
-        for line in create_statement_lines(account, &page) {
-            writer.write_record(format_line(context, &line))?;
+        for line in page.create_lines(account, order) {
+            let mut cells = format_line(context, &line);
+            let [.., reference] = &mut cells;
+            *reference = escape_cell(reference).into_owned();
+            if is_terminal {
+                escape_controls(reference);
+            }
+            writer.write_record(cells)?;
         }
-        match pages.try_next().await? {
-            Some(next_page) => page = next_page,
-            None => return Ok(writer.flush()?),
+        if !page.has_successor(order, event_count) {
+            return Ok(writer.flush()?);
         }
+        page = fetch_page(&page.next_cursor).await?;
     }
 }
 
@@ -98,6 +156,7 @@ fn format_line(context: &Context, line: &StatementLine) -> [String; COLUMNS.len(
         LineKind::Debit => (record.to, amount, String::new(), context.format_amount(line.fee)),
         LineKind::Credit | LineKind::Fee => (record.from, String::new(), amount, String::new()),
     };
+    let [refund_of, leg, reference] = format_details(&line.event.details);
     [
         format_time(stamp.unix_ms),
         stamp.height.to_string(),
@@ -107,6 +166,9 @@ fn format_line(context: &Context, line: &StatementLine) -> [String; COLUMNS.len(
         credit,
         fee,
         context.format_amount(line.balance),
+        refund_of,
+        leg,
+        reference,
     ]
 }
 
@@ -125,5 +187,6 @@ fn create_line_json(line: &StatementLine) -> Value {
     });
     add_account_name(&mut json, "from_name", record.from);
     add_account_name(&mut json, "to_name", record.to);
+    add_details(&mut json, &line.event.details);
     json
 }

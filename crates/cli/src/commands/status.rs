@@ -1,10 +1,11 @@
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use bursa_protocol::{REPLICA_COUNT, ShardHealth, ShardId};
+use bursa_protocol::{HealthVerdict, REPLICA_COUNT, ShardCondition, ShardHealth, ShardId};
 use serde_json::{Value, json};
 
 use super::history_status::{create_history_json, list_history_fields, list_history_notes};
-use crate::context::{ClientOptions, Context, parse_duration};
+use crate::context::{ClientOptions, Context, format_time, parse_duration};
 use crate::exit::Exit;
 use crate::overview::{NodeOverview, Overview, ShardLeader, format_mebibytes};
 use crate::table::{format_fields, format_table};
@@ -12,15 +13,19 @@ use crate::table::{format_fields, format_table};
 /// Longer tables are cut off unless `--all` is given.
 const ROW_COUNT_MAX: usize = 16;
 
+const LIST_LENGTH_MAX: usize = 6;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
-#[command(after_help = "Exits with 1 if a shard has no leader or a pair is halted.")]
+#[command(
+    after_help = "Exits with 1 if the cluster is unavailable: a shard has no leader or refuses transfers."
+)]
 pub struct Arguments {
     /// List every node and shard. By default, large clusters list those that need attention
     #[arg(long)]
     all: bool,
-    /// Wait up to this long for a healthy cluster, and exit with 1 if it is not
+    /// Wait up to this long for `healthy` or `no_redundancy`, and otherwise exit with 1
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     wait: Option<Duration>,
     #[command(flatten)]
@@ -33,8 +38,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let json = json!({
         "cluster_id": overview.map.cluster_id,
         "map_version": overview.map.version,
-        "health": overview.get_health_name(),
+        "health": overview.health.verdict,
+        "survives_zone_failure": overview.health.critical_zones.as_ref().map(BTreeMap::is_empty),
+        "critical_zones": overview.health.critical_zones,
         "archive": overview.map.archive,
+        "last_backup_time": overview.map.last_backup_unix_ms.map(format_time),
         "notes": list_notes(&overview),
         "nodes": Vec::from_iter(overview.nodes.iter().map(create_node_json)),
         "shards": Vec::from_iter(overview.get_shards().map(|shard| create_shard_json(&overview, shard))),
@@ -47,12 +55,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         let notes = list_notes(&overview).into_iter().map(|note| note + "\n");
         Vec::from_iter(tables.into_iter().chain(notes)).join("\n")
     })?;
-    let is_ok =
-        if arguments.wait.is_some() { overview.is_healthy() } else { overview.is_available() };
+    let is_ok = match arguments.wait {
+        Some(_) => overview.health.is_complete(),
+        None => overview.health.verdict != HealthVerdict::Unavailable,
+    };
     Ok(Exit::from_check(is_ok))
 }
 
-/// Returns the first healthy overview, or the last result once `timeout` has passed.
+/// Returns the first overview of a complete cluster, or the last result once `timeout` has passed.
 async fn poll_overview(
     options: &ClientOptions,
     timeout: Duration,
@@ -63,7 +73,7 @@ async fn poll_overview(
         match options.connect().await {
             Ok(context) => {
                 let overview = Overview::fetch(&context.client).await?;
-                if is_last_poll || overview.is_healthy() {
+                if is_last_poll || overview.health.is_complete() {
                     return Ok((context, overview));
                 }
             }
@@ -100,17 +110,111 @@ fn list_notes(overview: &Overview) -> Vec<String> {
              image. Choose the one to continue from with `bursa cluster recover-shard {shard}`."
         )
     }));
+    notes.extend(list_recovery_notes(overview));
     notes.extend(list_history_notes(overview));
     let closures = overview
         .get_shards()
         .filter_map(|(shard, leader)| leader?.summary.recovery.phase.describe_closure(shard));
     notes.extend(closures.map(|closure| format!("Closed: {closure}.")));
-    if overview.nodes.len() < REPLICA_COUNT {
+    notes.extend(describe_missing_id_indexes(overview));
+    notes.extend(describe_overdue_receipts(overview));
+    if overview.health.critical_zones.as_ref().is_some_and(|zones| !zones.is_empty()) {
         notes.push(format!(
-            "With fewer than {REPLICA_COUNT} nodes, the cluster survives no node's failure."
+            "To survive the failure of a zone, the cluster needs working nodes in {REPLICA_COUNT} zones."
+        ));
+    }
+    if overview.map.placement.iter().any(|nodes| nodes.len() < REPLICA_COUNT) {
+        notes.push(format!(
+            "With fewer than {REPLICA_COUNT} replicas per shard, the cluster survives no node's failure."
         ));
     }
     notes
+}
+
+fn list_recovery_notes(overview: &Overview) -> impl Iterator<Item = String> {
+    let shards = (0..).zip(&overview.health.shards);
+    let leaderless = shards.filter(|(_, health)| **health == ShardHealth::Leaderless);
+    let conditions = Vec::from_iter(
+        leaderless.map(|(shard, _)| (shard, overview.survey_shard(shard).get_condition())),
+    );
+    let list_shards = |expected| {
+        let shards = conditions.iter().filter(|&&(_, condition)| condition == expected);
+        format_list(shards.map(|(shard, _)| format!("shard {shard}")))
+    };
+    // A resumed shard opens only once every other has answered, so `--all` refuses a part.
+    let advice = match list_shards(ShardCondition::Stopped) {
+        None => {
+            "If you moved them, run `bursa cluster resume-shard --all`, which loses nothing. If they \
+             are old copies, stop them, or see `bursa cluster recover-shard --all`."
+        }
+        Some(_) => {
+            "If they are old copies, stop them. Otherwise see to the following shards first: a \
+             recovery of all shards also resumes these, and loses nothing that the copies hold."
+        }
+    };
+    let moved = list_shards(ShardCondition::Moved).map(|shards| {
+        format!("The replicas of {shards} run on copied files, and wait for you. {advice}")
+    });
+    let stateless = list_shards(ShardCondition::Stateless).map(|shards| {
+        format!(
+            "No node that answered has a usable state of {shards}. Start the nodes that still have \
+             their disks, or put back the files that their logs name. If there are none, only \
+             `bursa restore` brings the ledger back, from a backup."
+        )
+    });
+    let stopped = list_shards(ShardCondition::Stopped).map(|shards| {
+        format!(
+            "No majority of the replicas of {shards} is up and intact. Start the nodes that still \
+             have their disks. If there are none, see `bursa cluster recover-shard --all`."
+        )
+    });
+    let retained =
+        overview.get_retained_histories().map(|(node, id)| format!("{id} on node {node}"));
+    let retained = format_list(retained).map(|histories| {
+        format!(
+            "Retained histories may hold confirmed transfers that the ledger lacks: {histories}. \
+             List them with `bursa cluster retained show ID`."
+        )
+    });
+    [moved, stopped, stateless, retained].into_iter().flatten()
+}
+
+fn describe_missing_id_indexes(overview: &Overview) -> Option<String> {
+    let replicas = overview.nodes.iter().flat_map(|node| {
+        let replicas = node.get_replicas().iter().filter(|replica| replica.is_missing_id_index());
+        replicas.map(|replica| format!("shard {} on node {}", replica.shard, node.id))
+    });
+    Some(format!(
+        "The id index of {} is incomplete, and needs the archive or a repair. Such a replica leads \
+         only if no other can, and may then answer `unknown` to ids that are not of version 7.",
+        format_list(replicas)?
+    ))
+}
+
+fn describe_overdue_receipts(overview: &Overview) -> Option<String> {
+    let sources = (overview.get_shards())
+        .filter(|(_, leader)| leader.is_some_and(|leader| leader.summary.has_overdue_receipt()))
+        .map(|(shard, _)| format!("shard {shard}"));
+    Some(format!(
+        "Receipts from {} are overdue: their destination is down, cut off or halted.",
+        format_list(sources)?
+    ))
+}
+
+pub fn describe_zones(critical_zones: &BTreeMap<String, usize>) -> String {
+    let losses = critical_zones
+        .iter()
+        .map(|(zone, shard_count)| format!("losing {zone} stops {shard_count} shard(s)"));
+    format_list(losses).unwrap_or_else(|| "any one may fail".into())
+}
+
+/// Returns `None` if there are no `items`.
+fn format_list(mut items: impl Iterator<Item = String>) -> Option<String> {
+    let list = Vec::from_iter(items.by_ref().take(LIST_LENGTH_MAX)).join(", ");
+    match items.count() {
+        0 => Some(list).filter(|list| !list.is_empty()),
+        hidden_count => Some(format!("{list} and {hidden_count} more")),
+    }
 }
 
 fn create_shard_json(
@@ -134,6 +238,9 @@ fn create_shard_json(
         "congested": congestion_fee.is_some(),
         "base_fee": summary.base_fee.to_string(),
         "current_fee": congestion_fee.unwrap_or(0).to_string(),
+        "queueing_delay_ms": leader.get_admission().queueing_delay_us as f64 / 1e3,
+        "shedding": leader.get_admission().is_shedding,
+        "shed_count": leader.get_admission().shed_count,
         "outbox_receipts": summary.outbox_receipts,
         "halted_pair_count": summary.halted_pair_count,
         "replicas": replica.members,
@@ -143,18 +250,24 @@ fn create_shard_json(
 fn format_summary(overview: &Overview) -> String {
     let (node_count, shard_count) = (overview.nodes.len(), overview.leaders.len());
     let transfer_count = overview.sum_summaries(|shard| shard.local_count + shard.debit_count);
-    let [disk_left, archive, scrub] = list_history_fields(overview);
+    let [disk_left, archive, last_backup, scrub] = list_history_fields(overview);
     format_fields([
-        ("cluster", overview.get_health_name().into()),
+        ("cluster", overview.health.verdict.get_name().into()),
         ("nodes", format!("{} of {node_count} ready", overview.get_ready_node_count())),
         ("shards", format!("{} of {shard_count} have a leader", overview.get_led_shard_count())),
+        ("zones", overview.health.critical_zones.as_ref().map_or("none".into(), describe_zones)),
         ("congested", format!("{} of {shard_count} shards", overview.get_congested_shard_count())),
+        (
+            "overloaded",
+            format!("{} of {shard_count} shards", overview.get_overloaded_shard_count()),
+        ),
         ("accounts", overview.sum_summaries(|shard| shard.account_count).to_string()),
         ("transfers", transfer_count.to_string()),
         ("in flight", overview.sum_summaries(|shard| shard.outbox_receipts).to_string()),
         ("halted pairs", overview.get_halted_pair_count().to_string()),
         disk_left,
         archive,
+        last_backup,
         scrub,
     ])
 }
@@ -181,7 +294,7 @@ fn format_shards(context: &Context, overview: &Overview, row_limit: usize) -> St
     let rows = overview.get_shards().map(|(shard, leader)| {
         let health = overview.health.shards[shard as usize];
         let Some(leader @ ShardLeader { summary, .. }) = leader else {
-            let mut cells = ["-"; 7].map(String::from);
+            let mut cells = ["-"; 9].map(String::from);
             let state = if health == ShardHealth::Diverged { "diverged" } else { "none" };
             (cells[0], cells[1]) = (shard.to_string(), state.into());
             return (true, cells);
@@ -192,19 +305,26 @@ fn format_shards(context: &Context, overview: &Overview, row_limit: usize) -> St
             leader.node.to_string(),
             format!("{}/{}", leader.get_caught_up_count(), leader.replica.members.len()),
             summary.height.to_string(),
+            leader.format_queueing_delay(),
+            leader.get_admission().shed_count.to_string(),
             leader.get_backlog_peak().to_string(),
             congestion_fee.map_or("-".into(), |fee| context.format_amount(fee)),
             summary.halted_pair_count.to_string(),
         ];
-        (
-            health != ShardHealth::Healthy
-                || congestion_fee.is_some()
-                || summary.halted_pair_count > 0,
-            cells,
-        )
+        let is_busy = congestion_fee.is_some() || leader.get_admission().is_shedding;
+        (!health.is_complete() || is_busy, cells)
     });
-    let header =
-        ["shard", "leader", "caught up", "height", "peak backlog", "congestion fee", "halted"];
+    let header = [
+        "shard",
+        "leader",
+        "caught up",
+        "height",
+        "peak delay",
+        "shed",
+        "peak backlog",
+        "congestion fee",
+        "halted",
+    ];
     format_limited_table(header, rows.collect(), row_limit)
 }
 

@@ -1,9 +1,10 @@
-use bursa_client::TraceStage;
-use bursa_protocol::TransferId;
-use serde_json::json;
+use bursa_client::{Trace, TraceStage};
+use bursa_protocol::{Event, Record, TransferId};
+use serde_json::{Value, json};
 
 use crate::account_argument::{AccountArgument, add_account_name, format_account};
-use crate::context::{ClientOptions, format_time};
+use crate::context::{ClientOptions, Context, format_time};
+use crate::details::{DETAIL_COLUMNS, add_details, format_details};
 use crate::exit::{Exit, NotFound};
 use crate::submission::{create_result_json, format_result};
 use crate::table::format_fields;
@@ -24,14 +25,22 @@ pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result
     let trace = context.client.trace(from, id).await?.ok_or_else(|| {
         NotFound(format!("a record of transfer {id} from account {}", format_account(from)))
     })?;
-    let (record, stamp) = (trace.status.event.record, trace.status.event.stamp);
+    let (json, fields) = describe_trace(&context, &trace);
+    context.print_result(&json, || format_fields(fields))?;
+    Ok(Exit::Done)
+}
 
+/// Returns the JSON and the text fields. Those of a split end with each leg's.
+fn describe_trace(context: &Context, trace: &Trace) -> (Value, Vec<(&'static str, String)>) {
+    let Event { record: record @ Record { id, from, .. }, stamp, mut details, .. } =
+        trace.status.event;
+    details.leg = details.leg.filter(|_| trace.legs.is_empty() && !record.is_rejection());
     let mut json = create_result_json(id, &trace.status.result);
     json["from"] = json!(from);
     json["to"] = json!(record.to);
     add_account_name(&mut json, "from_name", from);
     add_account_name(&mut json, "to_name", record.to);
-    json["amount"] = json!(record.amount.to_string());
+    json["amount"] = json!(trace.get_amount().to_string());
     json["source_shard"] = json!(trace.source_shard);
     json["destination_shard"] = json!(trace.destination_shard);
     json["height"] = json!(stamp.height);
@@ -39,9 +48,9 @@ pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result
     let mut fields = vec![
         ("from", format!("{} (shard {})", format_account(from), trace.source_shard)),
         ("to", format!("{} (shard {})", format_account(record.to), trace.destination_shard)),
-        ("amount", context.format_amount(record.amount)),
+        ("amount", context.format_amount(trace.get_amount())),
         ("recorded", format!("{} (block {})", format_time(stamp.unix_ms), stamp.height)),
-        ("result", format_result(&context, &trace.status.result)),
+        ("result", format_result(context, &trace.status.result)),
         ("stage", trace.stage.get_name().into()),
     ];
     if let TraceStage::InOutbox { receipts_ahead, blocks_left_max }
@@ -52,6 +61,26 @@ pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result
         fields.push(("receipts ahead", receipts_ahead.to_string()));
         fields.push(("blocks left", format!("at most {blocks_left_max} after its save")));
     }
-    context.print_result(&json, || format_fields(fields))?;
-    Ok(Exit::Done)
+    add_details(&mut json, &details);
+    let cells = DETAIL_COLUMNS.into_iter().zip(format_details(&details));
+    fields.extend(cells.filter(|(_, cell)| !cell.is_empty()));
+    if !trace.legs.is_empty() {
+        json["legs"] = trace.legs.iter().map(|leg| describe_trace(context, leg).0).collect();
+        fields.retain(|(name, _)| *name != "to");
+        fields.extend(trace.legs.iter().map(|leg| {
+            let (payee, amount) = (
+                format_account(leg.status.event.record.to),
+                context.format_amount(leg.get_amount()),
+            );
+            (
+                "leg",
+                format!(
+                    "{amount} to {payee} (shard {}): {}",
+                    leg.destination_shard,
+                    leg.stage.get_name()
+                ),
+            )
+        }));
+    }
+    (json, fields)
 }

@@ -1,6 +1,12 @@
+use std::str::FromStr;
+
+use anyhow::ensure;
+use bursa_protocol::{DetailedTransfer, LEG_COUNT_MAX, Leg, Reference, is_system_account};
+use futures::future::try_join_all;
+
 use crate::account_argument::AccountArgument;
 use crate::exit::Exit;
-use crate::submission::Submission;
+use crate::submission::{Submission, SubmissionOptions, parse_positive_amount};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -8,12 +14,67 @@ pub struct Arguments {
     #[arg(long, value_name = "ACCOUNT")]
     from: AccountArgument,
     /// The payee: an account id or @EXTERNAL_ID
-    #[arg(long, value_name = "ACCOUNT")]
-    to: AccountArgument,
+    #[arg(long, value_name = "ACCOUNT", required_unless_present = "legs")]
+    to: Option<AccountArgument>,
+    /// The amount in major units, such as 12.50
+    #[arg(long, allow_negative_numbers = true, required_unless_present = "legs")]
+    amount: Option<String>,
+    /// One payee of a split, up to 16 times, in place of --to and --amount. All are paid, or none
+    #[arg(long = "leg", value_name = "ACCOUNT=AMOUNT", conflicts_with_all = ["to", "amount"])]
+    legs: Vec<LegArgument>,
+    /// Up to 64 bytes of text, shown on both statements
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    reference: Option<Reference>,
     #[command(flatten)]
-    submission: Submission,
+    options: SubmissionOptions,
+}
+
+#[derive(Clone)]
+struct LegArgument {
+    to: AccountArgument,
+    amount: String,
+}
+
+impl FromStr for LegArgument {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        // An external id may contain `=`, and an amount cannot.
+        let (to, amount) =
+            text.rsplit_once('=').ok_or("expected ACCOUNT=AMOUNT, such as 7=12.50")?;
+        match to.parse()? {
+            AccountArgument::Id(id) if is_system_account(id) => {
+                Err("a leg cannot pay a system account")
+            }
+            to => Ok(Self { to, amount: amount.into() }),
+        }
+    }
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    arguments.submission.submit_transfer(arguments.from, arguments.to).await
+    let Arguments { from, to, amount, legs, reference, options } = arguments;
+    if let Some((to, amount)) = to.zip(amount) {
+        let submission = Submission { amount, options };
+        return submission.submit_detailed(from, to, |it| it.with_reference(reference)).await;
+    }
+    ensure!(
+        legs.len() <= LEG_COUNT_MAX,
+        "--leg is given {} times, but a split has at most {LEG_COUNT_MAX} legs",
+        legs.len()
+    );
+    let context = &options.client.connect().await?;
+    let resolve_leg = async |leg: &LegArgument| {
+        let amount = parse_positive_amount(context, "--leg", &leg.amount)?;
+        anyhow::Ok(Leg { to: leg.to.resolve_id(&context.client).await?, amount })
+    };
+    let (from, legs) = tokio::try_join!(
+        from.resolve_id(&context.client),
+        try_join_all(legs.iter().map(resolve_leg))
+    )?;
+    options
+        .send_transfer(context, |id, max_fee| {
+            let split = DetailedTransfer::from_legs(id, from, legs, max_fee);
+            split.expect("clap requires --to or --leg").with_reference(reference)
+        })
+        .await
 }

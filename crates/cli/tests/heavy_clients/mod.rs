@@ -292,7 +292,7 @@ impl Drop for HeavyLoad {
 fn encode_operation(operation: Operation) -> Vec<u8> {
     let mut frame = Vec::new();
     wire::encode_frame(
-        &RequestFrame { tag: 1, request: Request::Shard { shard: 0, operation } },
+        &RequestFrame::without_timeout(1, Request::Shard { shard: 0, operation }),
         &mut frame,
     );
     frame

@@ -20,6 +20,8 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+const LOG_TAIL_LINES: usize = 30;
+
 /// Fields drop in order, so the nodes stop before their directory is removed.
 pub struct TestCluster {
     pub nodes: LocalCluster,
@@ -136,6 +138,24 @@ impl TestDirectory {
 
     pub fn run_command(&self, arguments: &str) -> CommandOutput {
         self.create_command(arguments).output().unwrap().into()
+    }
+}
+
+/// Prints the end of each node's log when a test fails, since the directory is about to be removed.
+impl Drop for TestDirectory {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            return;
+        }
+        for entry in std::fs::read_dir(self.get_data_directory()).into_iter().flatten().flatten() {
+            let path = entry.path();
+            if path.extension().is_some_and(|extension| extension == "log") {
+                let log = std::fs::read_to_string(&path).unwrap_or_default();
+                let lines: Vec<_> = log.lines().collect();
+                let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n");
+                eprintln!("The end of {}:\n{tail}", path.display());
+            }
+        }
     }
 }
 

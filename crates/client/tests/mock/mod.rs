@@ -86,7 +86,7 @@ impl MockCluster {
     ) {
         let mut tasks = tokio::task::JoinSet::new();
         let mut is_silent = false;
-        while let Some(RequestFrame { tag, request }) = requests.recv().await {
+        while let Some(RequestFrame { tag, request, .. }) = requests.recv().await {
             let mut state = self.lock_state();
             // Like TCP, a connection delivers nothing after the first request that it loses.
             is_silent |= state.nodes[node as usize].is_silent;
@@ -185,6 +185,7 @@ fn create_map() -> ClusterMap {
         placement: vec![vec![0, 1, 2]; SHARD_COUNT as usize],
         tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
         archive: None,
+        last_backup_unix_ms: None,
     }
 }
 
@@ -202,5 +203,10 @@ pub fn create_updates(
     is_last: bool,
 ) -> Response {
     let results = results.into_iter().collect();
-    Response::Transfers(TransferUpdates { results, credited: credited.into(), is_last })
+    Response::Transfers(TransferUpdates {
+        results,
+        credited: credited.into(),
+        is_last,
+        retry_after_ms: 0,
+    })
 }

@@ -8,7 +8,17 @@ use crate::ledger::Ledger;
 use crate::policy::{AdmissionMode, CongestionPolicy};
 
 /// How many auctions an attempt enters before it is refused.
-const AUCTION_COUNT_MAX: u64 = 2;
+pub const AUCTION_COUNT_MAX: u64 = 2;
+
+/// A queue of up to this length costs too little for its order or its memory to matter.
+const SHORT_QUEUE_LENGTH: usize = 1024;
+
+/// Between seals, a window is allocated once it covers this fraction of the queue. That bounds how
+/// often the queue is ordered per attempt that it serves.
+const ALLOCATION_DIVISOR: usize = 8;
+
+/// Waiting attempts are copied this many at a time, which stays in the CPU cache.
+const RESOLVE_LENGTH: usize = 1024;
 
 /// The admission rules, applied to one link during one entry.
 pub struct AdmissionControl<'a> {
@@ -39,7 +49,7 @@ impl<'a> AdmissionControl<'a> {
 
     /// Decides a new attempt, or makes it wait.
     #[inline(always)]
-    pub fn offer(&mut self, decisions: &mut Decisions, attempt: &Attempt) {
+    pub fn offer_attempt(&mut self, decisions: &mut Decisions, attempt: &Attempt) {
         let payee = attempt.transfer.to;
         if self.link.is_halted {
             self.refuse(decisions, attempt, RetryReason::DestinationUnavailable);
@@ -50,21 +60,14 @@ impl<'a> AdmissionControl<'a> {
         } else if self.is_unavailable() {
             self.refuse(decisions, attempt, RetryReason::DestinationUnavailable);
         } else {
-            self.link.queue.unverified.push(WaitingAttempt {
-                attempt: *attempt,
-                arrival_height: self.height,
-                bid: 0,
-                probe_number: self.link.retransmitter.get_next_number(),
-            });
+            let waiting = WaitingAttempt { attempt: *attempt, arrival_height: self.height };
+            self.link.queue.push_unverified(self.link.retransmitter.get_next_number(), waiting);
         }
     }
 
     #[inline]
     fn is_known_payee(&self, payee: AccountId) -> bool {
-        let (index, _) = split_account(payee, self.ledger.config.shard_count);
-        index < self.link.account_count && !self.ledger.is_skipped_account(self.peer, index)
-            || payee == get_fee_account(self.peer)
-            || payee == ISSUER_ACCOUNT
+        self.link.is_known_payee(self.ledger, self.peer, payee)
     }
 
     fn is_unavailable(&self) -> bool {
@@ -83,22 +86,18 @@ impl<'a> AdmissionControl<'a> {
             Ok(funds) => funds,
             Err(reason) => return decisions.reject(attempt, reason),
         };
+        if decisions.is_reservation() {
+            return decisions.reserve(attempt, funds);
+        }
         self.link.demand.count_offer(self.height);
-        let bid = match self.rule.mode {
-            AdmissionMode::WindowOnly => 0,
-            AdmissionMode::Auction | AdmissionMode::Windowless => attempt
-                .transfer
-                .max_fee
-                .min(self.ledger.config.fee_ceiling)
-                .min(funds.remaining_balance),
-        };
+        let bid = self.get_bid(attempt, funds);
         if self.rule.mode == AdmissionMode::Windowless {
             return self.offer_without_window(decisions, attempt, bid, funds);
         }
 
         let has_window = self.link.get_remaining_window() > 0;
         match self.link.get_base_fee(self.height) {
-            None if has_window && self.link.queue.waiting.is_empty() => {
+            None if has_window && self.link.queue.get_waiting_count() == 0 => {
                 self.save(decisions, attempt, 0, funds);
             }
             None if !has_window && self.is_unavailable() => {
@@ -107,10 +106,21 @@ impl<'a> AdmissionControl<'a> {
             Some(base_fee) if bid < base_fee => {
                 self.refuse(decisions, attempt, RetryReason::FeeTooLow);
             }
-            _ => {
-                let waiting =
-                    WaitingAttempt { attempt: *attempt, arrival_height, bid, probe_number: 0 };
-                self.link.queue.waiting.push(waiting);
+            _ => self
+                .link
+                .queue
+                .push_waiting(bid, WaitingAttempt { attempt: *attempt, arrival_height }),
+        }
+    }
+
+    /// Returns `max_fee`, limited by the fee ceiling and by what the payer can afford.
+    #[inline(always)]
+    fn get_bid(&self, attempt: &Attempt, funds: Funds) -> Amount {
+        let fee_max = attempt.transfer.max_fee.min(self.ledger.config.fee_ceiling);
+        match self.rule.mode {
+            AdmissionMode::WindowOnly => 0,
+            AdmissionMode::Auction | AdmissionMode::Windowless => {
+                fee_max.min(funds.remaining_balance)
             }
         }
     }
@@ -159,14 +169,35 @@ impl<'a> AdmissionControl<'a> {
             });
         }
         self.verify_payees(decisions);
+        let (base_fee, window) = (self.link.get_base_fee(self.height), self.get_window());
+        let waiting_count = self.link.queue.get_waiting_count();
+        let is_window_large = window > 0
+            && (waiting_count <= SHORT_QUEUE_LENGTH
+                || window >= waiting_count / ALLOCATION_DIVISOR);
         // A congested pair waits for the seal, so that early attempts cannot preempt higher bids.
-        let base_fee = self.link.get_base_fee(self.height);
-        if is_seal || (base_fee.is_none() && self.link.get_remaining_window() > 0) {
+        if is_seal || (base_fee.is_none() && is_window_large) {
             self.allocate_window(decisions, base_fee);
         }
         if is_seal {
             self.expire_waiting(decisions, base_fee.is_some());
         }
+        if base_fee.is_some() {
+            self.refuse_excess(decisions, window);
+        }
+    }
+
+    /// Refuses the attempts that would lose the next auction, which has about as much window as the
+    /// last. Some losers stay, since they set its price.
+    fn refuse_excess(&mut self, decisions: &mut Decisions, window: usize) {
+        let window = window.max(self.link.queue.last_window).max(SHORT_QUEUE_LENGTH);
+        if self.link.queue.get_waiting_count() / 2 > window {
+            let excess = self.link.queue.take_excess(window + window / 4);
+            self.refuse_losers(decisions, &excess);
+        }
+    }
+
+    fn get_window(&self) -> usize {
+        self.link.get_remaining_window() as usize
     }
 
     /// Calls `decide` for each attempt whose id was not settled while it waited.
@@ -176,15 +207,15 @@ impl<'a> AdmissionControl<'a> {
         attempts: &[WaitingAttempt],
         mut decide: impl FnMut(&mut Self, &mut Decisions, &WaitingAttempt),
     ) {
-        if attempts.is_empty() {
-            return;
+        for attempts in attempts.chunks(RESOLVE_LENGTH) {
+            let transfers: Vec<_> =
+                attempts.iter().map(|waiting| waiting.attempt.transfer).collect();
+            decisions.deduplicate(
+                &transfers,
+                |index| attempts[index].attempt.slot,
+                |decisions, index| decide(self, decisions, &attempts[index]),
+            )
         }
-        let transfers: Vec<_> = attempts.iter().map(|waiting| waiting.attempt.transfer).collect();
-        decisions.deduplicate(
-            &transfers,
-            |index| attempts[index].attempt.slot,
-            |decisions, index| decide(self, decisions, &attempts[index]),
-        )
     }
 
     /// Rejects a payee only on an account count that was read after the attempt arrived.
@@ -203,19 +234,16 @@ impl<'a> AdmissionControl<'a> {
     /// Gives the window to the highest bids. If the destination is congested, they pay the highest
     /// losing bid, and at least `base_fee`.
     fn allocate_window(&mut self, decisions: &mut Decisions, base_fee: Option<Amount>) {
-        let window = self.link.get_remaining_window();
-        let queue = self.link.queue.take_by_priority(window, base_fee.is_some());
-        let mut losers = &queue[..];
+        self.link.queue.last_window = self.get_window();
         // A winner that turns out to be settled or unfunded passes its window to the next round.
-        while !losers.is_empty() && self.link.get_remaining_window() > 0 {
-            let winners;
-            let count = self.link.get_remaining_window().min(losers.len() as u64);
-            (winners, losers) = losers.split_at(count as usize);
-            let highest_losing_bid = losers.first().map_or(0, |waiting| waiting.bid);
+        while self.link.queue.get_waiting_count() > 0 && self.get_window() > 0 {
+            let window = self.get_window();
+            let winners = self.link.queue.take_winners(window, base_fee.is_some());
+            let highest_losing_bid = self.link.queue.get_highest_bid().unwrap_or(0);
             let fee = base_fee.map_or(0, |base_fee| base_fee.max(highest_losing_bid));
-            self.resolve(decisions, winners, |control, decisions, waiting| {
+            self.resolve(decisions, &winners, |control, decisions, waiting| {
                 match decisions.check_funds(&waiting.attempt.transfer) {
-                    Ok(funds) if fee <= waiting.bid.min(funds.remaining_balance) => {
+                    Ok(funds) if fee <= control.get_bid(&waiting.attempt, funds) => {
                         control.save(decisions, &waiting.attempt, fee, funds);
                     }
                     Ok(_) => decisions.refuse(&waiting.attempt, RetryReason::FeeTooLow, fee),
@@ -223,7 +251,7 @@ impl<'a> AdmissionControl<'a> {
                 }
             });
         }
-        self.link.queue.return_losers(losers);
+        self.link.queue.record_losers();
     }
 
     fn expire_waiting(&mut self, decisions: &mut Decisions, is_congested: bool) {

@@ -13,16 +13,25 @@ const NO_ACCOUNT: AccountId = AccountId::MAX;
 const SLOTS_PER_ACCOUNT_MIN: usize = 3;
 
 /// The largest entries come from a few busy payers, so a larger table would mostly stay empty.
-const INITIAL_CAPACITY_MAX: usize = 2048;
+const INITIAL_CAPACITY_MAX: usize = 16_384;
 
 /// A hash table with linear probing. A lookup is one load that can be prefetched, where a
 /// `HashMap` needs two in sequence. See journal/hot-leader.md.
+#[derive(Clone)]
 pub struct BalanceOverlay {
     /// Its length is a power of 2.
-    slots: Vec<(AccountId, Amount)>,
+    slots: Vec<BalanceSlot>,
     account_count: usize,
     /// With some seeds, the fast variant maps evenly spaced keys to long runs of slots.
     hasher: RandomState,
+}
+
+#[derive(Clone, Copy)]
+struct BalanceSlot {
+    account: AccountId,
+    balance: Amount,
+    /// Before the entry's records.
+    initial_balance: Amount,
 }
 
 /// Where a balance is, until the next call of [`BalanceOverlay::load_balance`].
@@ -40,31 +49,45 @@ impl BalanceOverlay {
         prefetch_index(&self.slots, self.get_home(account));
     }
 
-    /// Finds the balance of `account`, which must exist, and starts it at `get_applied()`.
+    /// Finds the balance of `account`, which must exist, and starts it at `get_initial()`.
     #[inline(always)]
     pub fn load_balance(
         &mut self,
         account: AccountId,
-        get_applied: impl FnOnce() -> Amount,
+        get_initial: impl FnOnce() -> Amount,
     ) -> BalanceIndex {
         let position = self.find_position(account);
-        match self.slots[position].0 {
-            NO_ACCOUNT => self.insert_balance(account, get_applied()),
+        match self.slots[position].account {
+            NO_ACCOUNT => self.insert_balance(account, get_initial()),
             _ => BalanceIndex(position),
         }
+    }
+
+    /// Adds `amount` that the account had before the entry, which is no change of this entry's.
+    pub fn raise_initial_balance(&mut self, index: BalanceIndex, amount: Amount) {
+        let slot = &mut self.slots[index.0];
+        slot.balance = slot.balance.wrapping_add(amount);
+        slot.initial_balance = slot.initial_balance.wrapping_add(amount);
+    }
+
+    /// Returns what the entry adds to the balance of `account`, in wrapping arithmetic.
+    #[inline]
+    pub fn get_change(&self, account: AccountId) -> Amount {
+        let slot = self.slots[self.find_position(account)];
+        slot.balance.wrapping_sub(slot.initial_balance)
     }
 
     fn insert_balance(&mut self, account: AccountId, balance: Amount) -> BalanceIndex {
         self.account_count += 1;
         if self.account_count * SLOTS_PER_ACCOUNT_MIN > self.slots.len() {
             let slots = std::mem::replace(&mut self.slots, create_slots(2 * self.account_count));
-            for slot in slots.into_iter().filter(|slot| slot.0 != NO_ACCOUNT) {
-                let position = self.find_position(slot.0);
+            for slot in slots.into_iter().filter(|slot| slot.account != NO_ACCOUNT) {
+                let position = self.find_position(slot.account);
                 self.slots[position] = slot;
             }
         }
         let position = self.find_position(account);
-        self.slots[position] = (account, balance);
+        self.slots[position] = BalanceSlot { account, balance, initial_balance: balance };
         BalanceIndex(position)
     }
 
@@ -72,7 +95,8 @@ impl BalanceOverlay {
     #[inline(always)]
     fn find_position(&self, account: AccountId) -> usize {
         let mut position = self.get_home(account);
-        while self.slots[position].0 != account && self.slots[position].0 != NO_ACCOUNT {
+        while self.slots[position].account != account && self.slots[position].account != NO_ACCOUNT
+        {
             position = (position + 1) & (self.slots.len() - 1);
         }
         position
@@ -89,19 +113,20 @@ impl Index<BalanceIndex> for BalanceOverlay {
 
     #[inline]
     fn index(&self, index: BalanceIndex) -> &Amount {
-        &self.slots[index.0].1
+        &self.slots[index.0].balance
     }
 }
 
 impl IndexMut<BalanceIndex> for BalanceOverlay {
     #[inline]
     fn index_mut(&mut self, index: BalanceIndex) -> &mut Amount {
-        &mut self.slots[index.0].1
+        &mut self.slots[index.0].balance
     }
 }
 
-fn create_slots(account_count: usize) -> Vec<(AccountId, Amount)> {
-    vec![(NO_ACCOUNT, 0); (account_count * SLOTS_PER_ACCOUNT_MIN).next_power_of_two()]
+fn create_slots(account_count: usize) -> Vec<BalanceSlot> {
+    let empty = BalanceSlot { account: NO_ACCOUNT, balance: 0, initial_balance: 0 };
+    vec![empty; (account_count * SLOTS_PER_ACCOUNT_MIN).next_power_of_two()]
 }
 
 #[cfg(test)]
@@ -125,6 +150,7 @@ mod tests {
                 prop_assert_eq!(overlay[index], *balance);
                 overlay[index] += amount;
                 *balance += amount;
+                prop_assert_eq!(overlay.get_change(account), *balance - 7 * account);
             }
         }
     }

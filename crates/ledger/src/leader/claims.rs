@@ -9,7 +9,7 @@ use bursa_protocol::{
 
 use crate::entry::AccountUpdate;
 use crate::ledger::Ledger;
-use crate::payroll::{BatchDebits, BatchKey, BatchUpdate};
+use crate::payroll::{BatchDebits, BatchKey, BatchUpdate, MemoryUsage};
 
 /// Marks the transfers of a request as rows of a payroll batch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -22,6 +22,8 @@ pub struct BatchTag {
 #[derive(Default)]
 pub struct EntryClaims {
     debits: BTreeMap<BatchKey, BatchDebits>,
+    /// The memory that the entry's other payroll updates may take.
+    pub reserved: MemoryUsage,
 }
 
 impl BatchTag {
@@ -53,7 +55,9 @@ impl EntryClaims {
         let has_all_claims = || {
             ledger.payroll.get_record(&tag.key).is_some_and(|record| record.batch.has_all_claims)
         };
-        if tag.allows_repeated_payee {
+        if ledger.payroll.get_usage().is_exhausted(tag.key.0) {
+            Err(RejectReason::BatchNotOpen)
+        } else if tag.allows_repeated_payee {
             Ok(!is_claimed)
         } else if is_claimed || ledger.payroll.has_restored_debit(tag.key.0, payee) {
             Err(RejectReason::PayeeAlreadyPaid)

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use hashbrown::HashMap;
 
-use crate::receipt::Receipt;
+use crate::receipt::{CopiedReceipt, Receipt};
 use crate::stream::{StreamCursor, StreamPage, StreamPoint};
 
 /// The first page of a search whose length is unknown. Later ones double.
@@ -30,7 +30,7 @@ pub enum ComparisonState {
 #[derive(Clone, Debug)]
 pub struct Difference {
     /// What this end lacks, oldest first, with the peer's sequences.
-    pub missing: VecDeque<(u64, Receipt)>,
+    pub missing: VecDeque<(u64, CopiedReceipt)>,
     pub is_peer_missing_receipts: bool,
 }
 
@@ -52,9 +52,9 @@ pub struct Search {
 struct Walk {
     point: StreamPoint,
     /// The receipts after `point`, newest first, with their sequences.
-    passed: Vec<(u64, Receipt)>,
+    passed: Vec<(u64, CopiedReceipt)>,
     /// The rest of the last page.
-    buffered: VecDeque<(Receipt, StreamPoint)>,
+    buffered: VecDeque<(CopiedReceipt, StreamPoint)>,
     cursor: StreamCursor,
 }
 
@@ -151,11 +151,15 @@ impl Walk {
     }
 }
 
-/// Both arguments are newest first.
-fn compute_difference(local: &[(u64, Receipt)], remote: &[(u64, Receipt)]) -> Difference {
+/// Both arguments are newest first. Details are not compared, so that a resend with another
+/// reference is not paid twice.
+fn compute_difference(
+    local: &[(u64, CopiedReceipt)],
+    remote: &[(u64, CopiedReceipt)],
+) -> Difference {
     let mut unmatched_counts: HashMap<Receipt, u64> = HashMap::new();
     if !remote.is_empty() {
-        local.iter().for_each(|(_, receipt)| *unmatched_counts.entry(*receipt).or_default() += 1);
+        local.iter().for_each(|(_, copy)| *unmatched_counts.entry(copy.receipt).or_default() += 1);
     }
     let mut is_missing = |receipt: &Receipt| match unmatched_counts.get_mut(receipt) {
         Some(count @ 1..) => {
@@ -165,7 +169,7 @@ fn compute_difference(local: &[(u64, Receipt)], remote: &[(u64, Receipt)]) -> Di
         _ => true,
     };
     let missing: VecDeque<_> =
-        remote.iter().rev().filter(|(_, receipt)| is_missing(receipt)).copied().collect();
+        remote.iter().rev().filter(|(_, copy)| is_missing(&copy.receipt)).cloned().collect();
     Difference { is_peer_missing_receipts: local.len() > remote.len() - missing.len(), missing }
 }
 
@@ -208,12 +212,14 @@ mod tests {
             let request = PageRequest { nonce: 1, side, cursor, receipt_limit };
             let read = StreamRead { shard_count: 2, peer, request, is_for_peer: false };
             let Ok(page) = read.run(history.len() as u64, |indexes| {
-                Ok::<_, Infallible>(history[indexes.start as usize..indexes.end as usize].to_vec())
+                Ok::<_, Infallible>(
+                    history[indexes.start as usize..indexes.end as usize].iter().copied().collect(),
+                )
             });
             comparison.receive_page(location, page);
         }
         let difference = comparison.get_difference().unwrap();
-        let missing = difference.missing.iter().map(|(_, receipt)| receipt.id.1);
+        let missing = difference.missing.iter().map(|(_, copy)| copy.receipt.id.1);
         (missing.collect(), difference.is_peer_missing_receipts)
     }
 

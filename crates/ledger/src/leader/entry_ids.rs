@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use bursa_protocol::{AccountId, Record, RecordBatch, Transfer, TransferId};
+use bursa_protocol::{AccountId, DetailedRecord, Details, Record, RecordBatch, TransferId};
 use foldhash::quality::RandomState;
 use prefetch_index::prefetch_index;
 
@@ -17,46 +17,79 @@ const SLOTS_PER_RECORD_MIN: usize = 3;
 
 /// A hash table with linear probing. A large one exceeds the L2 cache, and `hashbrown` offers no
 /// prefetch. See journal/hot-leader.md.
+#[derive(Clone)]
 pub struct IndexedRecords {
     records: RecordBatch,
     /// Its length is a power of 2.
     slots: Vec<u32>,
+    /// No id has a greater upper half.
+    id_high_max: u64,
     /// With some seeds, the fast variant maps evenly spaced keys to long runs of slots.
     hasher: RandomState,
 }
 
+/// A payer and an id, with their hash. The tables of one leader share a hasher, so that it is
+/// computed once.
+#[derive(Clone, Copy, Default)]
+pub struct IdKey {
+    from: AccountId,
+    id: (u64, u64),
+    hash: u64,
+}
+
 impl IndexedRecords {
-    pub fn with_capacity(capacity: usize) -> Self {
-        Self {
-            records: RecordBatch::with_capacity(capacity),
-            slots: create_slots(capacity),
-            hasher: RandomState::default(),
-        }
+    pub fn new(capacity: usize, hasher: RandomState) -> Self {
+        let (records, slots) = (RecordBatch::with_capacity(capacity), create_slots(capacity));
+        Self { records, slots, id_high_max: 0, hasher }
     }
 
     pub fn get_records(&self) -> &RecordBatch {
         &self.records
     }
 
-    pub fn into_records(self) -> RecordBatch {
-        self.records
-    }
-
-    #[inline]
-    pub fn prefetch(&self, transfer: &Transfer) {
-        prefetch_index(&self.slots, self.locate(transfer.from, transfer.id).0);
-    }
-
-    /// Returns the index of the record that settles the id of `transfer`.
     #[inline(always)]
-    pub fn find_index(&self, transfer: &Transfer) -> Option<usize> {
-        let (mut position, fingerprint) = self.locate(transfer.from, transfer.id);
+    pub fn create_key(&self, from: AccountId, id: TransferId) -> IdKey {
+        IdKey { from, id: id.as_u64_pair(), hash: self.hasher.hash_one((from, id.as_u128())) }
+    }
+
+    /// Time-ordered ids are mostly newer than all those of an earlier entry, and then need no probe.
+    #[inline(always)]
+    pub fn may_contain(&self, key: &IdKey) -> bool {
+        key.id.0 <= self.id_high_max
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, key: &IdKey) {
+        prefetch_index(&self.slots, self.locate(key).0);
+    }
+
+    #[inline(always)]
+    pub fn contains(&self, key: &IdKey) -> bool {
+        self.find_index(key).is_some()
+    }
+
+    /// Returns the records that settle `key`, oldest first. A split and a hold have several.
+    pub fn find_records(&self, key: &IdKey) -> impl Iterator<Item = DetailedRecord> {
+        let (home, fingerprint) = self.locate(key);
+        let slots = (home..).map(|position| self.slots[position & (self.slots.len() - 1)]);
+        (slots.take_while(|&slot| slot != EMPTY_SLOT))
+            .filter(move |&slot| slot & !INDEX_MASK == fingerprint)
+            .map(|slot| (slot & INDEX_MASK) as usize - 1)
+            .filter(|&index| self.get_id(index) == (key.from, key.id))
+            .map(|index| self.records.get_detailed_record(index))
+    }
+
+    pub fn set_last_details(&mut self, details: &Details) {
+        self.records.details.push(self.records.get_length() - 1, details);
+    }
+
+    #[inline(always)]
+    fn find_index(&self, key: &IdKey) -> Option<usize> {
+        let (mut position, fingerprint) = self.locate(key);
         while self.slots[position] != EMPTY_SLOT {
             let slot = self.slots[position];
             let index = (slot & INDEX_MASK) as usize - 1;
-            if slot & !INDEX_MASK == fingerprint
-                && self.get_key(index) == (transfer.from, transfer.id)
-            {
+            if slot & !INDEX_MASK == fingerprint && self.get_id(index) == (key.from, key.id) {
                 return Some(index);
             }
             position = (position + 1) & (self.slots.len() - 1);
@@ -64,14 +97,16 @@ impl IndexedRecords {
         None
     }
 
-    /// No earlier record may settle the id of `record`.
+    /// `key` must be that of `record`.
     #[inline(always)]
-    pub fn push(&mut self, record: Record) {
+    pub fn push(&mut self, record: Record, key: &IdKey) {
+        debug_assert_eq!((key.from, key.id), (record.from, record.id.as_u64_pair()));
         let index = self.records.get_length();
         if (index + 1) * SLOTS_PER_RECORD_MIN > self.slots.len() {
             self.grow_slots();
         }
-        self.insert_index(record.from, record.id, index);
+        self.insert_index(key, index);
+        self.id_high_max = self.id_high_max.max(key.id.0);
         self.records.push(record);
     }
 
@@ -80,15 +115,16 @@ impl IndexedRecords {
         let length = self.records.get_length();
         self.slots = create_slots(2 * length + 1);
         for index in 0..length {
-            let (from, id) = self.get_key(index);
-            self.insert_index(from, id, index);
+            let (from, (id_high, id_low)) = self.get_id(index);
+            let key = self.create_key(from, TransferId::from_u64_pair(id_high, id_low));
+            self.insert_index(&key, index);
         }
     }
 
     #[inline(always)]
-    fn insert_index(&mut self, from: AccountId, id: TransferId, index: usize) {
+    fn insert_index(&mut self, key: &IdKey, index: usize) {
         assert!(index < SECTION_LENGTH_MAX, "an entry has too many transfers");
-        let (mut position, fingerprint) = self.locate(from, id);
+        let (mut position, fingerprint) = self.locate(key);
         while self.slots[position] != EMPTY_SLOT {
             position = (position + 1) & (self.slots.len() - 1);
         }
@@ -97,14 +133,13 @@ impl IndexedRecords {
 
     /// Returns the first slot to probe, and the fingerprint.
     #[inline(always)]
-    fn locate(&self, from: AccountId, id: TransferId) -> (usize, u32) {
-        let hash = self.hasher.hash_one((from, id.as_u128()));
+    fn locate(&self, &IdKey { hash, .. }: &IdKey) -> (usize, u32) {
         (hash as usize & (self.slots.len() - 1), (hash >> u32::BITS) as u32 & !INDEX_MASK)
     }
 
-    fn get_key(&self, index: usize) -> (AccountId, TransferId) {
+    fn get_id(&self, index: usize) -> (AccountId, (u64, u64)) {
         let RecordBatch { from, id_high, id_low, .. } = &self.records;
-        (from[index], TransferId::from_u64_pair(id_high[index], id_low[index]))
+        (from[index], (id_high[index], id_low[index]))
     }
 }
 
@@ -125,13 +160,15 @@ mod tests {
             capacity in 0..40_usize,
             keys in prop::collection::vec((0..4_u64, 0..6_u64, 0..6_u64), 0..300),
         ) {
-            let (mut records, mut expected) = (IndexedRecords::with_capacity(capacity), Vec::new());
+            let (mut records, mut expected) = (IndexedRecords::new(capacity, RandomState::default()), Vec::new());
             for key @ (from, id_high, id_low) in keys {
                 let id = TransferId::from_u64_pair(id_high, id_low);
-                let index = records.find_index(&Transfer { id, from, to: 0, amount: 0, max_fee: 0 });
+                let id_key = records.create_key(from, id);
+                let index = records.find_index(&id_key);
+                prop_assert!(index.is_none() || records.may_contain(&id_key));
                 prop_assert_eq!(index, expected.iter().position(|&other| other == key));
                 if index.is_none() {
-                    records.push(Record { id, ..Record::new(RecordKind::Local, from, 0) });
+                    records.push(Record { id, ..Record::new(RecordKind::Local, from, 0) }, &id_key);
                     expected.push(key);
                 }
             }

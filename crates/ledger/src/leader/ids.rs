@@ -3,7 +3,7 @@
 //! The history is divided at an event. A request brings what a prefetch found before that event,
 //! and the [`IdIndex`] searches from it on whenever one of the request's transfers is decided.
 
-use bursa_protocol::{AccountId, LedgerOperation, Record, Transfer, TransferId};
+use bursa_protocol::{AccountId, DetailedRecord, Details, LedgerOperation, Transfer, TransferId};
 
 /// The settled transfer ids of the recently applied records, in memory.
 pub trait IdIndex {
@@ -16,7 +16,7 @@ pub trait IdIndex {
         &mut self,
         transfers: &[Transfer],
         first_event: u64,
-        found: &mut Vec<(usize, Record)>,
+        found: &mut Vec<(usize, DetailedRecord)>,
     );
 }
 
@@ -31,36 +31,47 @@ pub struct PrefetchedIds {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PrefetchedId {
-    Settled(Record),
+    Settled(DetailedRecord),
     /// It may be settled, so its transfer must not be decided.
     Unreadable,
 }
 
 impl PrefetchedId {
+    pub(super) fn is_hold(&self) -> bool {
+        matches!(self, Self::Settled(settled) if settled.record.kind.is_hold())
+    }
+
     /// Of all that was found for the id of `transfer`, the oldest with the lowest rank answers it.
     ///
     /// A shard that did not know of its rewind may have rejected the id of a lost debit, or paid it
     /// with other fields. Recovery restores the debit regardless, and no transfer that has moved
     /// money may be reported as rejected.
-    pub(super) fn get_rank(&self, transfer: &Transfer) -> u8 {
+    pub(super) fn get_rank(&self, transfer: &Transfer, details: &Details) -> u8 {
         match self {
-            Self::Settled(record) if record.is_rejection() => 3,
-            Self::Settled(record) if has_same_fields(record, transfer) => 0,
-            Self::Unreadable => 1,
-            Self::Settled(_) => 2,
+            _ if self.is_hold() => 0,
+            Self::Settled(settled) if settled.record.is_rejection() => 4,
+            Self::Settled(settled) if has_same_fields(settled, transfer, details) => 1,
+            Self::Unreadable => 2,
+            Self::Settled(_) => 3,
         }
     }
 }
 
-/// Whether `transfer` is a resend of the transfer that `record` settled under the same id.
-pub(super) fn has_same_fields(record: &Record, transfer: &Transfer) -> bool {
-    (record.to, record.amount) == (transfer.to, transfer.amount)
+/// Whether `transfer` is a resend of the transfer that `settled` records under the same id.
+pub(super) fn has_same_fields(
+    settled: &DetailedRecord,
+    transfer: &Transfer,
+    details: &Details,
+) -> bool {
+    (settled.record.to, settled.record.amount) == (transfer.to, transfer.amount)
+        && settled.details == *details
+        && !settled.record.kind.is_hold()
 }
 
 /// Returns each pair `(from, id)` that `operation` may settle.
 pub fn get_transfer_ids(
     operation: &LedgerOperation,
-) -> impl Iterator<Item = (AccountId, TransferId)> {
+) -> impl Iterator<Item = (AccountId, TransferId)> + Clone {
     let transfers = operation.get_transfers().unwrap_or_default();
     let cancelled = match *operation {
         LedgerOperation::Cancel { from, id } => Some((from, id)),

@@ -2,20 +2,25 @@
 
 use std::collections::VecDeque;
 
+use bursa_protocol::ShardId;
+
 use super::source_demand::SourceDemand;
 use crate::backlog::{ArrivalRuns, Backlog};
-use crate::entry::PairUpdate;
+use crate::entry::{IncomingDetails, PairUpdate};
 use crate::message::{Delivery, Demand, Serial};
 use crate::pair::{Incoming, Window, trim_capacity};
 use crate::receipt::{Position, Receipt};
+use crate::receipt_details::ReceiptDetails;
 
-/// Counters here include the entry in flight. If that entry is not applied, the leader is dropped.
+/// Counters here include the entries in flight. If one is not applied, the leader is dropped.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Inlink {
-    /// The receipts that have arrived and are not credited yet are `logged_count` receipts in the
-    /// replicated backlog, followed by `unlogged`. They end at `arrived`.
-    logged_count: u64,
-    unlogged: VecDeque<Receipt>,
+    /// The receipts that have arrived and are not credited yet. They end at `arrived`.
+    receipts: VecDeque<Receipt>,
+    /// How many of them, from the first, are in the replicated backlog.
+    logged_count: usize,
+    /// Of those that are not.
+    details: ReceiptDetails,
     arrivals: ArrivalRuns,
     arrived: Position,
     pub window: Window,
@@ -27,15 +32,34 @@ pub struct Inlink {
     sent_end: u64,
     /// Measured only while the destination has excess demand.
     pub offered: SourceDemand,
-    /// The latest delivery that arrived before the last entry was built, and the gap it showed.
-    pub confirmed: Serial,
-    pub resend_from: Option<u64>,
-    /// `confirmed` changed with the last entry that covered this source.
-    pub is_newly_confirmed: bool,
+    /// The latest delivery that arrived before the last entry was built.
+    confirmed: Serial,
     /// The source may hold receipts that were sent to an earlier leader and lost with it.
     pub is_unsynchronized: bool,
     /// How much of the shared window this source holds.
     pub shared_window: u64,
+}
+
+/// The latest delivery that an entry covers, and the gap that it showed.
+#[derive(Clone, Copy, Debug)]
+pub struct Confirmation {
+    pub serial: Serial,
+    /// No earlier entry covers it.
+    pub is_new: bool,
+    pub resend_from: Option<u64>,
+}
+
+/// The incoming receipts of the entry that is being built.
+#[derive(Default)]
+pub struct EntryReceipts {
+    /// Credited from the entry itself.
+    pub carried: Vec<Receipt>,
+    /// Moved to the replicated backlogs.
+    pub enqueued: Vec<Receipt>,
+    /// Credited from the replicated backlogs.
+    pub dequeued: Vec<Receipt>,
+    /// Of `carried` and `enqueued`.
+    pub details: IncomingDetails,
 }
 
 impl Inlink {
@@ -43,22 +67,28 @@ impl Inlink {
         let mut link = Self { arrived: pair.credited, window: pair.window, ..Self::default() };
         if let Some(Backlog { receipts, arrivals }) = backlog {
             receipts.iter().for_each(|receipt| link.arrived.advance(receipt));
-            (link.logged_count, link.arrivals) = (receipts.len() as u64, arrivals.clone());
+            (link.receipts, link.arrivals) = (receipts.clone(), arrivals.clone());
+            link.logged_count = receipts.len();
         }
         link
     }
 
     pub fn get_backlog(&self) -> u64 {
-        self.logged_count + self.get_unlogged_count()
+        self.receipts.len() as u64
     }
 
     pub fn get_unlogged_count(&self) -> u64 {
-        self.unlogged.len() as u64
+        (self.receipts.len() - self.logged_count) as u64
     }
 
     /// Whether `delivery` leaves no gap after the receipts that have arrived.
     pub fn is_contiguous(&self, delivery: &Delivery) -> bool {
         delivery.first_sequence <= self.arrived.sequence
+    }
+
+    /// Whether a leader of the source has said how far it has sent, and all of that has arrived.
+    pub fn has_all_sent_receipts(&self) -> bool {
+        self.demand.serial != Serial::default() && self.sent_end <= self.arrived.sequence
     }
 
     pub fn get_next_expected(&self) -> u64 {
@@ -121,9 +151,16 @@ impl Inlink {
     /// Appends the receipts that continue the stream, and returns how many. Receipts after a gap
     /// are dropped, since the source retransmits from the gap.
     pub fn accept_receipts(&mut self, delivery: &Delivery, height: u64) -> u64 {
-        let Some((_, receipts @ [_, ..])) = self.split_duplicates(delivery) else { return 0 };
+        let Some((duplicates, receipts @ [_, ..])) = self.split_duplicates(delivery) else {
+            return 0;
+        };
+        for (index, details) in
+            delivery.details.get_range(duplicates.len()..delivery.receipts.len())
+        {
+            self.details.push(delivery.first_sequence + *index as u64, details);
+        }
         receipts.iter().for_each(|receipt| self.arrived.advance(receipt));
-        self.unlogged.extend(receipts);
+        self.receipts.extend(receipts);
         self.arrivals.push(height, receipts.len() as u64);
         receipts.len() as u64
     }
@@ -140,28 +177,42 @@ impl Inlink {
     }
 
     /// Marks what has arrived so far as covered by the entry that is being built.
-    pub fn confirm(&mut self) {
-        self.is_newly_confirmed = self.confirmed != self.demand.serial;
-        self.confirmed = self.demand.serial;
-        self.resend_from = (self.sent_end > self.arrived.sequence).then_some(self.arrived.sequence);
+    pub fn confirm(&mut self) -> Confirmation {
+        let serial = self.demand.serial;
+        Confirmation {
+            serial,
+            is_new: std::mem::replace(&mut self.confirmed, serial) != serial,
+            resend_from: (self.sent_end > self.arrived.sequence).then_some(self.arrived.sequence),
+        }
     }
 
-    /// Moves the oldest `count` unlogged receipts to the entry's `receipts`, to be queued.
-    pub fn log_receipts(&mut self, count: u64, receipts: &mut Vec<Receipt>) {
+    /// Has the entry queue the oldest `count` unlogged receipts.
+    pub fn log_receipts(&mut self, source: ShardId, count: usize, entry: &mut EntryReceipts) {
+        entry.enqueued.extend(self.receipts.range(self.logged_count..).take(count));
         self.logged_count += count;
-        receipts.extend(self.unlogged.drain(..count as usize));
-        trim_capacity(&mut self.unlogged);
+        self.log_details(source, entry);
     }
 
-    /// Removes the oldest `count` receipts, and adds the unlogged ones to the entry's `receipts`.
-    pub fn credit_receipts(&mut self, count: u64, receipts: &mut Vec<Receipt>) {
-        self.log_receipts(count.saturating_sub(self.logged_count), receipts);
-        self.logged_count -= count;
-        self.arrivals.pop(count);
+    /// Has the entry credit the oldest `count` receipts.
+    pub fn credit_receipts(&mut self, source: ShardId, count: usize, entry: &mut EntryReceipts) {
+        let dequeued_count = count.min(self.logged_count);
+        entry.dequeued.extend(self.receipts.drain(..dequeued_count));
+        entry.carried.extend(self.receipts.drain(..count - dequeued_count));
+        self.logged_count -= dequeued_count;
+        self.arrivals.pop(count as u64);
+        trim_capacity(&mut self.receipts);
+        self.log_details(source, entry);
+    }
+
+    fn log_details(&mut self, source: ShardId, entry: &mut EntryReceipts) {
+        let logged_end = self.arrived.sequence - self.get_unlogged_count();
+        self.details.remove_before(logged_end, |sequence, details| {
+            entry.details.push((source, sequence, *details));
+        });
     }
 
     pub fn drop_backlog(&mut self) {
         self.arrived.sequence = self.get_next_expected();
-        (self.logged_count, self.unlogged, self.arrivals) = Default::default();
+        (self.logged_count, self.receipts, self.details, self.arrivals) = Default::default();
     }
 }

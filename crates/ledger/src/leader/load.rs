@@ -38,6 +38,7 @@ impl Leader {
                 .take_while(|block| block.height >= first_height)
                 .fold(ledger.progress.open_block.backlog, |peak, block| peak.max(block.backlog)),
             congestion_fees: self.sender.recent_fees.get_peaks(first_height),
+            ..ShardLoad::default()
         }
     }
 }

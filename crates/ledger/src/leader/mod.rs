@@ -3,55 +3,63 @@
 mod admission;
 mod balance_overlay;
 mod claims;
+mod closures;
 mod comparison;
 mod congestion;
 mod decisions;
 mod entry_ids;
-mod entry_limit;
 mod fair_share;
 mod ids;
+mod in_flight;
 mod inlink;
+mod intake;
 mod load;
 mod operations;
+mod options;
 mod outlink;
 mod pair_reconciler;
 mod payroll;
 mod receiver;
 mod reconciler;
+mod refunds;
 mod requests;
 mod sender;
 mod shard_set;
 mod source_demand;
+mod speculative_state;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::limits::{ENTRY_TRANSFERS_MAX, SHARD_TRANSFERS_MAX};
 use bursa_protocol::*;
 
-use self::claims::BatchTag;
+use self::closures::{BLOCK_STEPS_MAX, Closer};
 use self::comparison::Location;
-use self::decisions::{Attempt, Decisions};
-use self::entry_limit::EntryLimit;
+use self::decisions::{Attempt, Decisions, EntryHolds};
 pub use self::ids::{IdIndex, PrefetchedId, PrefetchedIds, get_transfer_ids};
+use self::in_flight::{InFlightEntry, PendingQuery, has_only_payments};
+use self::intake::{Intake, IntakeLimits, TransferRequest};
 use self::operations::{Planner, Query};
+pub use self::options::LeaderOptions;
 use self::receiver::{ENTRY_ENQUEUES_MAX, Receiver};
 use self::reconciler::Reconciler;
+use self::refunds::{Refunds, WAITING_REFUNDS_MAX};
 use self::requests::{OpenRequests, Slot};
-use self::sender::Sender;
-use crate::entry::{Header, PairUpdate, SECTION_LENGTH_MAX, encode_entry};
+use self::sender::{Sender, WAITING_SPLITS_MAX};
+use self::speculative_state::{EntryEffects, SpeculativeState};
+use crate::entry::{Header, NO_DIGEST, PairUpdate, SECTION_LENGTH_MAX, encode_entry};
 use crate::ledger::Ledger;
 use crate::message::{Body, PairMessage};
-use crate::policy::{CongestionPolicy, WindowAndPrice};
-use crate::receipt::mix;
+use crate::receipt::fold_checksum;
+use crate::refund_read::{RefundRead, RefundTotals, Subject};
 use crate::stream::{Side, StreamPage, StreamRead};
 
 /// The most operations other than transfers in the intake, weighted by their size.
 const OPERATION_WEIGHT_MAX: usize = 1 << 16;
 
-/// Alternate [`Leader::build_entry`] and [`Leader::complete_entry`], applying the entry in between.
-/// If an entry is not applied, drop the leader.
+/// Call [`Leader::build_entry`] while [`Leader::can_build_entry`], and [`Leader::complete_entry`]
+/// after applying each entry, in order. If an entry is not applied, drop the leader.
 #[derive(Clone, Debug)]
 pub struct Leader {
     config: LedgerConfig,
@@ -64,49 +72,20 @@ pub struct Leader {
     retransmission_deadline: Duration,
     /// The highest audit epoch that any pair message has carried.
     audit_epoch: u64,
+    /// Entry times never decrease, so that a recovery's report can order them against a loss.
+    last_entry_unix_ms: u64,
     intake: Intake,
-    entry_limit: EntryLimit,
+    /// Oldest first, like `speculative_state`.
+    in_flight: VecDeque<InFlightEntry>,
+    speculative_state: SpeculativeState,
     requests: OpenRequests,
-    /// Operations that an entry has covered, with the heights at which they time out.
-    queries: Vec<(RequestId, Query, u64)>,
-    /// Destinations whose acknowledgement is in the entry in flight.
-    acknowledged_peers: Vec<ShardId>,
+    /// Operations that an applied entry has covered, and that wait for another shard.
+    queries: Vec<PendingQuery>,
     sender: Sender,
     receiver: Receiver,
     reconciler: Reconciler,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct LeaderOptions {
-    /// Builds one entry per block. That saves messages and disk syncs, but is off because every
-    /// transfer then waits for block boundaries. Turn it on where syncs are very expensive. See
-    /// journal/sub-block-entries.md.
-    pub seal_only: bool,
-    pub policy: &'static dyn CongestionPolicy,
-    /// The most transfers between two entries. A request beyond it fails with `Overloaded`, unless
-    /// it is the only one.
-    pub intake_transfers_max: usize,
-    /// The most transfers that wait, unsaved, for their destinations.
-    pub waiting_transfers_max: usize,
-    /// An entry takes no further request once it has this many transfers, or fewer while entries
-    /// commit slowly. Larger entries overflow the CPU's caches, which slows a shard down just when
-    /// it has fallen behind.
-    pub entry_transfers_max: usize,
-    /// The most credits in one entry.
-    pub entry_credits_max: usize,
-}
-
-impl Default for LeaderOptions {
-    fn default() -> Self {
-        Self {
-            seal_only: false,
-            policy: &WindowAndPrice,
-            intake_transfers_max: SHARD_TRANSFERS_MAX,
-            waiting_transfers_max: 1 << 19,
-            entry_transfers_max: ENTRY_TRANSFERS_MAX,
-            entry_credits_max: 1 << 17,
-        }
-    }
+    refunds: Refunds,
+    closer: Closer,
 }
 
 pub type RequestId = u64;
@@ -117,52 +96,17 @@ pub struct Output {
     /// Each with the shard that it is for.
     pub messages: Vec<(ShardId, PairMessage)>,
     pub stream_reads: Vec<StreamRead>,
-}
-
-/// The requests for the next entry. Transfers have their own limit, so reads cannot displace them.
-#[derive(Clone, Debug, Default)]
-struct Intake {
-    batches: VecDeque<TransferRequest>,
-    transfer_count: usize,
-    operations: Vec<(RequestId, LedgerOperation, PrefetchedIds)>,
-    operation_weight: usize,
-}
-
-#[derive(Clone, Debug)]
-struct TransferRequest {
-    id: RequestId,
-    transfers: Vec<Transfer>,
-    wait: Wait,
-    prefetched: PrefetchedIds,
-    tag: Option<Arc<BatchTag>>,
-}
-
-impl Intake {
-    /// Takes every operation, and the oldest batches up to about `transfer_count` transfers.
-    fn take_prefix(&mut self, transfer_count: usize) -> Self {
-        let mut prefix =
-            Self { operations: std::mem::take(&mut self.operations), ..Self::default() };
-        self.operation_weight = 0;
-        while prefix.transfer_count < transfer_count
-            && let Some(batch) = self.batches.pop_front()
-        {
-            prefix.transfer_count += batch.transfers.len().max(1);
-            prefix.batches.push_back(batch);
-        }
-        self.transfer_count -= prefix.transfer_count;
-        prefix
-    }
+    pub refund_reads: Vec<RefundRead>,
 }
 
 impl Leader {
     /// `nonce` must be unique per leadership of the shard, and `ledger` must be fully applied.
     pub fn new(ledger: &Ledger, options: LeaderOptions, nonce: u64, now: Time) -> Self {
-        let transfers_max = options.intake_transfers_max + options.waiting_transfers_max;
-        assert!(transfers_max + OPERATION_WEIGHT_MAX <= SECTION_LENGTH_MAX, "{options:?}");
+        assert!(options.intake_transfers_max <= get_free_record_count(&options), "{options:?}");
         let credits_max = SECTION_LENGTH_MAX - ENTRY_ENQUEUES_MAX;
         assert!((1..=credits_max).contains(&options.entry_credits_max), "{options:?}");
         // A shard that was rebuilt from an old replica can repeat a nonce that its peers have seen.
-        let nonce = mix(nonce, now.monotonic.subsec_micros().into());
+        let nonce = fold_checksum(nonce, now.monotonic.subsec_micros().into());
         // Under `seal_only`, it takes a seal to ask the sources.
         let round_trip_blocks =
             if options.seal_only { 0 } else { ledger.limits.round_trip_blocks as u32 };
@@ -175,28 +119,22 @@ impl Leader {
             next_seal: get_next_seal(&ledger.config, now),
             retransmission_deadline: now.monotonic + round_trip_limit,
             audit_epoch: 0,
+            last_entry_unix_ms: ledger.get_stamp().unix_ms,
             intake: Intake::default(),
-            entry_limit: EntryLimit::new(
-                ledger.config.get_block_interval(),
-                options.entry_transfers_max,
-            ),
+            in_flight: VecDeque::new(),
+            speculative_state: SpeculativeState::default(),
             requests: OpenRequests::new(ledger.config.shard_count),
             queries: Vec::new(),
-            acknowledged_peers: Vec::new(),
             sender: Sender::new(ledger, &options, nonce),
             receiver: Receiver::new(ledger, &options, nonce),
             reconciler: Reconciler::new(ledger, nonce),
+            refunds: Refunds::new(nonce),
+            closer: Closer::new(nonce),
         }
     }
 
     /// Like [`Self::submit_prefetched`], for an [`IdIndex`] that has the whole history.
-    pub fn submit(
-        &mut self,
-        request: RequestId,
-        operation: LedgerOperation,
-        _now: Time,
-        output: &mut Output,
-    ) {
+    pub fn submit(&mut self, request: RequestId, operation: LedgerOperation, output: &mut Output) {
         self.submit_prefetched(request, operation, PrefetchedIds::default(), output);
     }
 
@@ -222,55 +160,20 @@ impl Leader {
         let weight = operations::validate(&operation, &self.config, self.shard)
             .map_err(RequestError::Invalid)?
             .max(1);
-        let reserve = |used: &mut usize, limit| {
-            if *used > 0 && *used + weight > limit {
-                return Err(RequestError::Overloaded);
-            }
-            *used += weight;
-            Ok(())
-        };
-        match operation {
-            LedgerOperation::Transfer { transfers, wait } => {
-                reserve(&mut self.intake.transfer_count, self.options.intake_transfers_max)?;
-                self.intake.batches.push_back(TransferRequest {
-                    id: request,
-                    transfers,
-                    wait,
-                    prefetched,
-                    tag: None,
-                });
-            }
-            LedgerOperation::Payroll(payroll)
-                if matches!(payroll.action, PayrollAction::Pay { .. }) =>
-            {
-                reserve(&mut self.intake.transfer_count, self.options.intake_transfers_max)?;
-                let (transfers, wait, tag) = BatchTag::split_payment(*payroll);
-                self.intake.batches.push_back(TransferRequest {
-                    id: request,
-                    transfers,
-                    wait,
-                    prefetched,
-                    tag: Some(tag),
-                });
-            }
-            LedgerOperation::CreateAccounts { .. } if self.is_disk_full => {
-                return Err(RequestError::DiskFull);
-            }
-            operation => {
-                let limit = OPERATION_WEIGHT_MAX.saturating_sub(self.queries.len());
-                reserve(&mut self.intake.operation_weight, limit)?;
-                self.intake.operations.push((request, operation, prefetched));
-            }
+        if self.is_disk_full && matches!(operation, LedgerOperation::CreateAccounts { .. }) {
+            return Err(RequestError::DiskFull);
         }
-        Ok(())
+        let limits = IntakeLimits {
+            transfer_count: self.options.intake_transfers_max,
+            operation_weight: OPERATION_WEIGHT_MAX.saturating_sub(self.queries.len()),
+        };
+        self.intake.push_request(request, operation, prefetched, weight, limits)
     }
 
     /// Returns the first event that the [`IdIndex`] may still be asked to search.
     pub fn get_first_pinned_event(&self) -> Option<u64> {
-        let batches = self.intake.batches.iter().map(|batch| &batch.prefetched);
-        let operations = self.intake.operations.iter().map(|(.., prefetched)| prefetched);
-        let queued = batches.chain(operations).map(|prefetched| prefetched.first_event);
-        queued.chain(self.requests.get_first_pinned_event()).min()
+        let queued = self.intake.get_first_pinned_event();
+        queued.into_iter().chain(self.requests.get_first_pinned_event()).min()
     }
 
     /// Takes a message from the shard `peer`. Any answer follows the next entry.
@@ -279,16 +182,24 @@ impl Leader {
         ledger: &Ledger,
         peer: ShardId,
         message: PairMessage,
-        _now: Time,
         output: &mut Output,
     ) {
         if !ledger.is_peer(peer) {
             return;
         }
         self.audit_epoch = self.audit_epoch.max(message.audit_epoch);
+        self.closer.observe_log_end(ledger, peer, &message.body);
         match message.body {
+            Body::ClosurePage(page) => self.closer.copier.receive_page(ledger, peer, page, output),
+            Body::ClosureReport(report) => {
+                self.closer.announcer.receive_report(ledger, peer, report)
+            }
             Body::Delivery(delivery) => self.receiver.receive_delivery(ledger, peer, &delivery),
             Body::Feedback(feedback) => self.sender.receive_feedback(peer, feedback),
+            Body::OriginalQuery(query) => self.refunds.receive_query(peer, query),
+            Body::OriginalReply(reply) => {
+                self.refunds.record_totals(Subject::Payments { requester: self.shard }, reply)
+            }
             Body::StateReport(report) => self.reconciler.receive_report(ledger, peer, *report),
             Body::PageRequest(request) => {
                 self.reconciler.receive_page_request(ledger, peer, request, output);
@@ -310,6 +221,16 @@ impl Leader {
         self.reconciler.complete_read(ledger, read, page, output);
     }
 
+    /// Takes the result of one of [`Output::refund_reads`], of this term or an earlier one.
+    pub fn complete_refund_read(
+        &mut self,
+        ledger: &Ledger,
+        totals: RefundTotals,
+        output: &mut Output,
+    ) {
+        self.refunds.complete_read(ledger, totals, output);
+    }
+
     /// A hint that `peer` has a new leader, which may lack the receipts in flight.
     pub fn handle_peer_leader_change(
         &mut self,
@@ -322,6 +243,14 @@ impl Leader {
         self.sender.handle_peer_leader_change(peer);
     }
 
+    /// Whether every peer has answered the probes of this term, and none contradicts the shard.
+    pub fn have_peers_confirmed(&self, ledger: &Ledger) -> bool {
+        self.sender.have_peers_confirmed(ledger)
+            && self.receiver.have_peers_confirmed()
+            && !ledger.has_halted_pair()
+            && !ledger.get_peers().any(|peer| self.closer.copier.is_behind(peer))
+    }
+
     /// While set, the shard refuses new transfers and grants no window, but keeps crediting.
     pub fn set_disk_full(&mut self, is_full: bool) {
         self.is_disk_full = is_full;
@@ -332,20 +261,39 @@ impl Leader {
         self.reconciler.set_reopening_allowed(is_allowed);
     }
 
+    /// Whether an entry may follow those in flight. Halts and reconciliation compare messages with
+    /// the applied state, so they wait until that is complete.
+    pub fn can_build_entry(&self, ledger: &Ledger) -> bool {
+        let Some(last) = self.in_flight.back() else { return true };
+        let record_count = self.intake.transfer_count + self.receiver.get_pending_count();
+        !last.is_barrier
+            && self.in_flight.len() < self.options.entries_in_flight_max
+            && record_count >= self.options.pipelined_records_min
+            && self.reconciler.is_idle(ledger)
+            && !self.receiver.has_pending_halt()
+            && !self.sender.has_contradicting_feedback(ledger)
+    }
+
     /// Whether an entry is worth building now.
     pub fn has_work(&self, now: Time) -> bool {
-        let has_requests = self.intake.transfer_count + self.intake.operation_weight > 0;
-        let has_early_work = has_requests
+        let has_early_work = !self.intake.is_empty()
             || self.sender.has_work()
             || self.receiver.has_work()
+            || self.refunds.has_work()
             || self.reconciler.has_work();
         now.monotonic >= self.get_next_seal() || (has_early_work && !self.options.seal_only)
     }
 
     /// Whether waiting would not make the next entry any larger.
     pub fn has_full_entry(&self) -> bool {
-        let has_transfers = self.intake.transfer_count >= self.entry_limit.get_transfer_count();
+        let has_transfers = self.intake.transfer_count >= self.options.entry_transfers_max;
         (has_transfers || self.receiver.has_full_entry()) && !self.options.seal_only
+    }
+
+    /// Returns how many transfers and receipts building the next entry may have to visit.
+    pub fn get_pending_count(&self) -> usize {
+        let waiting_count = self.sender.get_waiting_count();
+        self.intake.transfer_count + waiting_count + self.receiver.get_pending_count()
     }
 
     /// Returns the monotonic time at which the open block is due to be sealed.
@@ -356,16 +304,21 @@ impl Leader {
         }
     }
 
-    /// Builds the next entry, which covers every message and read so far. No entry may be in
-    /// flight.
+    /// Builds the next entry, which covers every message and read so far.
     pub fn build_entry(&mut self, ledger: &Ledger, ids: &mut dyn IdIndex, now: Time) -> Vec<u8> {
+        assert!(self.can_build_entry(ledger), "the entry would depend on unapplied state");
+        self.last_entry_unix_ms = self.last_entry_unix_ms.max(now.unix_ms);
         let mut header = Header {
-            previous_digest: ledger.get_digest(),
-            unix_ms: now.unix_ms,
+            previous_digest: if self.in_flight.is_empty() {
+                ledger.get_digest()
+            } else {
+                NO_DIGEST
+            },
+            unix_ms: self.last_entry_unix_ms,
             audit_epoch: self.audit_epoch.max(ledger.audit.epoch),
             ..Header::default()
         };
-        let receipts = self.receiver.take_receipts(ledger, &mut header);
+        let mut receipts = self.receiver.take_receipts(ledger, &mut header);
         if now.monotonic >= self.get_next_seal() && self.receiver.can_seal() {
             let next_seal = get_next_seal(&self.config, now);
             let elapsed_ms = (next_seal - self.next_seal).as_millis() as u64;
@@ -378,85 +331,168 @@ impl Leader {
         if !self.is_disk_full {
             self.receiver.grant_windows(ledger);
         }
-        self.receiver.finish_entry(ledger, &mut header);
+        let replies = self.receiver.finish_entry(ledger, &mut header);
 
         self.sender.process_feedback(ledger, &mut header);
+        let mut queries = Vec::new();
         if let Some(error) = ledger.get_closure_error() {
-            self.refuse_intake(&error);
+            queries = self.refuse_intake(&error, ledger.get_recovery_phase().is_reconciling());
         }
-        self.entry_limit.record_build(self.intake.transfer_count, now.monotonic);
-        let transfers = self.decide_requests(ledger, ids, &mut header);
-        self.reconciler.plan_entry(ledger, now, &mut header);
+        let effects = self.decide_requests(ledger, ids, now, &mut header, &mut queries);
+        if header.seal.is_some() {
+            self.closer.plan_seal(ledger, &mut header);
+        }
+        self.reconciler.plan_entry(ledger, &self.closer.copier, now, &mut header);
+        let carried_count = receipts.carried.len();
+        receipts.carried.append(&mut receipts.enqueued);
+        let entry = encode_entry(
+            &header,
+            effects.records.get_records(),
+            &receipts.carried,
+            &receipts.details,
+        );
+
+        let mut credits = receipts.carried;
+        credits.splice(carried_count.., receipts.dequeued);
+        let is_barrier = !has_only_payments(&header, ledger) || !self.reconciler.is_idle(ledger);
+        self.speculative_state.push_entry(EntryEffects { credits, ..effects });
         let updates = header.pair_updates.iter();
         let acknowledgements =
             updates.filter(|(_, update)| matches!(update, PairUpdate::Outgoing { .. }));
-        self.acknowledged_peers.extend(acknowledgements.map(|&(peer, _)| peer));
-        encode_entry(&header, &transfers, &receipts)
+        let acknowledged_peers: Vec<_> = acknowledgements.map(|&(peer, _)| peer).collect();
+        let height = ledger.get_height() + u64::from(header.seal.is_some());
+        let responses = self.collect_responses(&acknowledged_peers, height);
+        self.in_flight.push_back(InFlightEntry {
+            is_barrier,
+            responses,
+            queries,
+            acknowledged_peers,
+            deliveries: self.sender.take_due_links(),
+            replies,
+            refund_queries: self.refunds.take_queries(ledger),
+        });
+        entry
     }
 
-    /// A closed shard takes only the operator's `ResumePair`, which also starts its recovery.
-    fn refuse_intake(&mut self, error: &RequestError) {
+    /// Returns what the requests may be told once the shard is at `height`, and has committed the
+    /// acknowledgements of `peers` and of the entries in flight. A resend can refer to any of them.
+    fn collect_responses(&mut self, peers: &[ShardId], height: u64) -> Vec<(RequestId, Response)> {
+        let earlier_peers = self.in_flight.iter().flat_map(|entry| &entry.acknowledged_peers);
+        for &peer in earlier_peers.chain(peers) {
+            self.requests.report_credits(peer, self.sender.get_acknowledged(peer));
+        }
+        self.requests.expire(height);
+        self.requests.take_responses()
+    }
+
+    /// A closed shard takes only `ResumePair`, and only while it reconciles, which ends by itself.
+    fn refuse_intake(&mut self, error: &RequestError, is_reconciling: bool) -> Vec<PendingQuery> {
         let Intake { batches, operations, .. } = self.intake.take_prefix(usize::MAX);
         let mut refused: Vec<_> = batches.into_iter().map(|batch| batch.id).collect();
         for (request, operation, prefetched) in operations {
-            if let LedgerOperation::ResumePair { .. } = operation {
-                self.reconciler.request_recovery();
+            if is_reconciling && matches!(operation, LedgerOperation::ResumePair { .. }) {
                 self.intake.operations.push((request, operation, prefetched));
             } else {
                 refused.push(request);
             }
         }
-        self.queries.extend(refused.into_iter().map(|id| (id, Query::Fail(error.clone()), 0)));
+        let query = Query::Fail(error.clone());
+        let refuse = |request| PendingQuery { request, query: query.clone(), deadline_height: 0 };
+        refused.into_iter().map(refuse).collect()
     }
 
     fn decide_requests(
         &mut self,
         ledger: &Ledger,
         ids: &mut dyn IdIndex,
+        now: Time,
         header: &mut Header,
-    ) -> RecordBatch {
+        queries: &mut Vec<PendingQuery>,
+    ) -> EntryEffects {
         let transfer_count =
-            if self.options.seal_only { usize::MAX } else { self.entry_limit.get_transfer_count() };
-        let intake = self.intake.take_prefix(transfer_count);
+            if self.options.seal_only { usize::MAX } else { self.options.entry_transfers_max };
+        let mut intake = self.intake.take_prefix(transfer_count);
         let peer_deadline = ledger.get_height() + ledger.limits.wait_timeout_blocks + 1;
         let credit_deadline = peer_deadline + ledger.limits.delay_bound_blocks;
-        let serials: Vec<u64> = (intake.batches.iter())
-            .map(|TransferRequest { id, transfers, wait, prefetched, tag }| {
-                let serial = self.requests.open(
-                    *id,
-                    *wait,
-                    transfers.len(),
-                    credit_deadline,
-                    prefetched.first_event,
-                );
-                if let Some(tag) = tag {
-                    self.requests.set_batch_tag(serial, Arc::clone(tag));
-                }
-                serial
-            })
+        let serials: Vec<u64> = (intake.batches.iter_mut())
+            .map(
+                |TransferRequest {
+                     id,
+                     transfers,
+                     details,
+                     wait,
+                     prefetched,
+                     tag,
+                     hold_action,
+                     ..
+                 }| {
+                    let serial = self.requests.open(
+                        *id,
+                        *wait,
+                        transfers.len(),
+                        credit_deadline,
+                        prefetched.first_event,
+                    );
+                    if let Some(tag) = tag {
+                        self.requests.set_batch_tag(serial, Arc::clone(tag));
+                    }
+                    self.requests.set_details(serial, std::mem::take(details));
+                    if let Some(action) = *hold_action {
+                        self.requests.set_hold_action(serial, action);
+                    }
+                    serial
+                },
+            )
             .collect();
 
-        let mut decisions = Decisions::new(ledger, ids, &mut self.requests, intake.transfer_count);
-        for (serial, TransferRequest { transfers, prefetched, .. }) in
+        let seal_count = header
+            .seal
+            .map_or(0, |_| self.sender.get_waiting_count() + Closer::get_sweep_count_max(ledger));
+        let captures =
+            intake.batches.iter().filter(|it| it.hold_action == Some(HoldAction::Capture));
+        let capture_count: usize = captures.map(|batch| batch.transfers.len()).sum();
+        let capacity = intake.transfer_count + capture_count + seal_count;
+        let mut decisions = Decisions::new(
+            ledger,
+            &self.speculative_state,
+            ids,
+            &mut self.requests,
+            &mut self.refunds,
+            capacity,
+        );
+        let spare_count = get_free_record_count(&self.options) - intake.transfer_count;
+        decisions.holds = EntryHolds::new(header.unix_ms, now, self.is_disk_full, spare_count);
+        if header.seal.is_some() {
+            decisions.expire_holds();
+            if !self.is_disk_full {
+                self.closer.plan_sweeps(&mut decisions, &mut self.sender, header);
+            }
+        }
+        decide_waiting_refunds(
+            &mut decisions,
+            &mut self.sender,
+            header.seal.is_some(),
+            self.is_disk_full,
+        );
+        for (serial, TransferRequest { transfers, prefetched, hold_action, .. }) in
             serials.into_iter().zip(&intake.batches)
         {
             let get_slot = |index| Slot::new(serial, index);
+            let (sender, is_disk_full) = (&mut self.sender, self.is_disk_full);
+            if let Some(action) = *hold_action {
+                let decide = &mut |decisions: &mut Decisions, _, attempt: &Attempt| {
+                    decide_attempt(decisions, sender, attempt, is_disk_full);
+                };
+                decisions.deduplicate_holds(action, transfers, prefetched, &get_slot, decide);
+                continue;
+            }
             decisions.deduplicate_prefetched(
                 transfers,
                 prefetched,
                 get_slot,
                 |decisions, index| {
                     let attempt = Attempt { transfer: transfers[index], slot: get_slot(index) };
-                    let destination = decisions.get_shard(attempt.transfer.to);
-                    if self.is_disk_full {
-                        decisions.refuse(&attempt, RetryReason::DiskFull, 0);
-                    } else if let Err(reason) = decisions.validate(&attempt.transfer) {
-                        decisions.reject(&attempt, reason);
-                    } else if destination == self.shard {
-                        decisions.decide_local(&attempt);
-                    } else {
-                        self.sender.offer(decisions, destination, &attempt);
-                    }
+                    decide_attempt(decisions, sender, &attempt, is_disk_full);
                 },
             );
         }
@@ -467,53 +503,113 @@ impl Leader {
             header,
             sender,
             created: Default::default(),
+            closing: Default::default(),
             is_disk_full: self.is_disk_full,
         };
         for (request, operation, prefetched) in intake.operations {
-            self.queries.push((request, planner.plan(operation, &prefetched), peer_deadline));
+            let query = planner.plan(operation, &prefetched);
+            queries.push(PendingQuery { request, query, deadline_height: peer_deadline });
         }
         self.sender.finish_entry(&mut decisions, self.is_disk_full, header);
-        decisions.claims.prepend_updates(&mut header.account_updates);
+        std::mem::take(&mut decisions.claims).prepend_updates(&mut header.account_updates);
         payroll::plan_expiry(ledger, header);
-        decisions.records.into_records()
+        decisions.into_effects()
     }
 
-    /// Releases the replies and messages of the entry that was just applied to `ledger`.
-    pub fn complete_entry(&mut self, ledger: &Ledger, now: Time, output: &mut Output) {
-        self.entry_limit.record_commit(now.monotonic);
+    /// Releases the replies and messages of the oldest entry, which was just applied to `ledger`.
+    pub fn complete_entry(&mut self, ledger: &Ledger, output: &mut Output) {
+        let mut entry = self.in_flight.pop_front().expect("an entry is in flight");
+        self.speculative_state.pop_entry();
+        output.responses.append(&mut entry.responses);
+        if self.in_flight.is_empty() {
+            self.complete_reconciliation(ledger, output);
+        }
+        self.refunds.complete_entry(ledger, entry.refund_queries, output);
+        // A seal is a barrier, so no entry is in flight after it.
+        if ledger.get_stamp().height < ledger.get_height() {
+            self.refunds.forget_originals(ledger, self.requests.get_first_undecided_serial());
+            self.closer.complete_seal(ledger, output);
+        }
+        self.answer_queries(ledger, entry.queries, output);
+        self.sender.send_deliveries(ledger, &entry.deliveries, output);
+        self.receiver.send_replies(ledger, &entry.replies, output);
+    }
+
+    fn answer_queries(&mut self, ledger: &Ledger, added: Vec<PendingQuery>, output: &mut Output) {
+        for query in std::mem::take(&mut self.queries).into_iter().chain(added) {
+            if let Some(operation) = query.query.get_resubmission(ledger) {
+                self.submit(query.request, operation, output);
+            } else if let Some(response) = query.answer(ledger, &self.sender, &self.closer) {
+                output.responses.push((query.request, response));
+            } else {
+                self.queries.push(query);
+            }
+        }
+    }
+
+    fn complete_reconciliation(&mut self, ledger: &Ledger, output: &mut Output) {
         for (side, peer) in self.reconciler.complete_entry(ledger, output) {
             if side == Side::Source {
                 self.sender.reload_link(ledger, peer);
-                self.acknowledged_peers.push(peer);
+                output.responses.append(&mut self.collect_responses(&[peer], ledger.get_height()));
             } else {
                 self.receiver.reload_link(ledger, peer);
                 self.receiver.send_feedback(peer);
             }
         }
-        for peer in self.acknowledged_peers.drain(..) {
-            self.requests
-                .report_credits(peer, ledger.outgoing[peer as usize].acknowledged.sequence);
-        }
-        self.requests.expire(ledger.get_height());
-        self.requests.flush(output);
-        self.answer_queries(ledger, output);
-        self.sender.complete_entry(ledger, output);
-        self.receiver.complete_entry(ledger, output);
     }
+}
 
-    fn answer_queries(&mut self, ledger: &Ledger, output: &mut Output) {
-        self.queries.retain(|(request, query, deadline_height)| {
-            let timeout = || {
-                let message = "the other shard of the pair did not answer in time".to_owned();
-                (ledger.get_height() >= *deadline_height)
-                    .then_some(Response::Failed(RequestError::Unavailable(message)))
-            };
-            let response = query.answer(ledger, &self.sender).or_else(timeout);
-            let is_pending = response.is_none();
-            output.responses.extend(response.map(|response| (*request, response)));
-            is_pending
-        });
+/// Returns how many records an entry has room for, besides operations, waiting attempts and sweeps.
+fn get_free_record_count(options: &LeaderOptions) -> usize {
+    let waiting_count_max =
+        options.waiting_transfers_max + WAITING_REFUNDS_MAX + WAITING_SPLITS_MAX * LEG_COUNT_MAX;
+    SECTION_LENGTH_MAX.saturating_sub(waiting_count_max + OPERATION_WEIGHT_MAX + BLOCK_STEPS_MAX)
+}
+
+/// Decides an attempt whose id is unused, or makes it wait.
+#[inline(always)]
+fn decide_attempt(
+    decisions: &mut Decisions,
+    sender: &mut Sender,
+    attempt: &Attempt,
+    is_disk_full: bool,
+) {
+    if is_disk_full {
+        decisions.refuse(attempt, RetryReason::DiskFull, 0);
+    } else if decisions.is_split() {
+        sender.offer_split(decisions, attempt);
+    } else if let Err(reason) = decisions.validate(&attempt.transfer) {
+        decisions.reject(attempt, reason);
+    } else if decisions.admit_refund(attempt) {
+        route_attempt(decisions, sender, attempt);
     }
+}
+
+/// Decides a valid attempt, or makes it wait for its destination.
+#[inline(always)]
+fn route_attempt(decisions: &mut Decisions, sender: &mut Sender, attempt: &Attempt) {
+    match decisions.get_shard(attempt.transfer.to) {
+        destination if destination == decisions.ledger.shard => decisions.decide_local(attempt),
+        destination => sender.offer_attempt(decisions, destination, attempt),
+    }
+}
+
+fn decide_waiting_refunds(
+    decisions: &mut Decisions,
+    sender: &mut Sender,
+    is_seal: bool,
+    is_disk_full: bool,
+) {
+    let (attempts, verdicts): (Vec<_>, Vec<_>) =
+        decisions.refunds.take_verdicts(decisions.ledger, is_seal).into_iter().unzip();
+    decisions.deduplicate_attempts(&attempts, |decisions, index| {
+        if is_disk_full {
+            decisions.refuse(&attempts[index], RetryReason::DiskFull, 0);
+        } else if decisions.apply_refund_verdict(&attempts[index], verdicts[index]) {
+            route_attempt(decisions, sender, &attempts[index]);
+        }
+    });
 }
 
 /// Seals fall on multiples of the block interval, so that a node's shards seal in one disk write.

@@ -1,10 +1,11 @@
 //! Every operation except transfers: validation, the writes that it needs, and its answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bursa_protocol::*;
 
+use super::closures::{Closer, plan_close_request, validate_close_request};
 use super::decisions::Decisions;
 use super::ids::PrefetchedIds;
 use super::payroll;
@@ -19,7 +20,7 @@ const AUDIT_EPOCH_STEP_MAX: u64 = 1 << 24;
 #[derive(Clone, Debug)]
 pub enum Query {
     Cancel {
-        record: Record,
+        records: Vec<DetailedRecord>,
         replayed: bool,
     },
     CreateAccounts(Vec<(String, bool)>),
@@ -27,6 +28,14 @@ pub enum Query {
     SetFrozen {
         account: Option<AccountId>,
         is_frozen: bool,
+        /// At the point of the entry where the request takes effect.
+        status: AccountStatus,
+    },
+    GetClosure(AccountId),
+    /// Waits for the feedback to `probe_number`, which shows whether the sweep target exists.
+    VerifySweepTarget {
+        request: CloseRequest,
+        probe_number: u64,
     },
     GetAccounts(Vec<AccountId>),
     FindAccounts(Vec<String>),
@@ -80,11 +89,26 @@ pub fn validate(
             transfers.iter().try_for_each(|transfer| check_account("from", &transfer.from))?;
             check_batch(transfers.len())
         }
+        DetailedTransfer { transfers, details, .. } => {
+            check_range("the length of details", details.len(), transfers.len()..=transfers.len())?;
+            for (transfer, details) in transfers.iter().zip(details) {
+                check_account("from", &transfer.from).and(details.validate(transfer))?;
+            }
+            check_batch(details.iter().map(TransferDetails::get_record_count).sum())
+        }
+        Hold { action, rows, .. } => {
+            rows.iter().try_for_each(|row| check_account("from", &row.from))?;
+            validate_hold_rows(*action, rows).and(check_batch(rows.len()))
+        }
         Payroll(request) => {
             check_account("payer", &request.payer).and(payroll::validate_request(request))
         }
         GetIdPaddings => Ok(1),
         Cancel { from, .. } => check_account("from", from).map(|()| 1),
+        CloseAccount(request) => {
+            check_account("account", &request.account).and(validate_close_request(request))
+        }
+        GetClosure { account } => check_account("account", account).map(|()| 16),
         SetFrozen { account, .. } => check_account("account", account).map(|()| 1),
         GetAccounts { accounts } | ResolveAccounts { accounts } => {
             accounts.iter().try_for_each(|account| check_account("account", account))?;
@@ -136,6 +160,8 @@ pub struct Planner<'a, 'b> {
     pub sender: &'a mut Sender,
     /// The external ids that this entry creates.
     pub created: BTreeSet<String>,
+    /// The closures that this entry starts or changes.
+    pub closing: BTreeMap<AccountId, CloseRequest>,
     pub is_disk_full: bool,
 }
 
@@ -143,20 +169,27 @@ impl Planner<'_, '_> {
     pub fn plan(&mut self, operation: LedgerOperation, prefetched: &PrefetchedIds) -> Query {
         let ledger = self.decisions.ledger;
         match operation {
-            LedgerOperation::Transfer { .. } => unreachable!("transfers have their own intake"),
+            LedgerOperation::Transfer { .. }
+            | LedgerOperation::DetailedTransfer { .. }
+            | LedgerOperation::Hold { .. } => {
+                unreachable!("transfers have their own intake")
+            }
             LedgerOperation::Cancel { from, id } => {
                 match self.decisions.cancel(from, id, prefetched, self.is_disk_full) {
-                    Ok((record, replayed)) => Query::Cancel { record, replayed },
+                    Ok((records, replayed)) => Query::Cancel { records, replayed },
                     Err(error) => Query::Fail(error),
                 }
             }
             LedgerOperation::CreateAccounts { external_ids } => self.create_accounts(external_ids),
             LedgerOperation::SetFrozen { account, frozen } => self.set_frozen(account, frozen),
+            LedgerOperation::CloseAccount(request) => plan_close_request(self, request),
+            LedgerOperation::GetClosure { account } => Query::GetClosure(account),
             LedgerOperation::ResumePair { peer } => {
                 Query::ResumePair { peer, probe_number: self.sender.send_probe(peer) }
             }
             LedgerOperation::Payroll(request) => {
-                match payroll::plan_request(ledger, self.header, *request) {
+                let reserved = &mut self.decisions.claims.reserved;
+                match payroll::plan_request(ledger, self.header, reserved, *request) {
                     Ok(response) => Query::Payroll(response),
                     Err(message) => Query::Fail(RequestError::Invalid(message)),
                 }
@@ -208,33 +241,55 @@ impl Planner<'_, '_> {
     fn set_frozen(&mut self, account: AccountId, is_frozen: bool) -> Query {
         let accounts = &self.decisions.ledger.accounts;
         let exists = accounts.get_balance(account).is_some();
+        // A request that changes nothing takes effect before all of the entry's updates.
+        let mut status = self.decisions.ledger.closures.get_status(account);
         if exists && accounts.is_frozen(account) != is_frozen {
+            if self.closing.contains_key(&account) {
+                status = AccountStatus::Closing;
+            }
             self.header.account_updates.push(AccountUpdate::SetFrozen { account, is_frozen });
         }
-        Query::SetFrozen { account: exists.then_some(account), is_frozen }
+        Query::SetFrozen { account: exists.then_some(account), is_frozen, status }
     }
 }
 
 impl Query {
+    /// Returns the operation to plan again, now that the shard knows what it lacked.
+    pub fn get_resubmission(&self, ledger: &Ledger) -> Option<LedgerOperation> {
+        let Self::VerifySweepTarget { request, .. } = *self else { return None };
+        ledger.is_known_account(request.sweep_to).then_some(LedgerOperation::CloseAccount(request))
+    }
+
     /// Returns `None` while the query waits for another shard.
-    pub fn answer(&self, ledger: &Ledger, sender: &Sender) -> Option<Response> {
+    pub fn answer(&self, ledger: &Ledger, sender: &Sender, closer: &Closer) -> Option<Response> {
         let find_account = |external_id: &String| ledger.accounts.find_account(external_id);
         Some(match *self {
-            Self::Cancel { ref record, replayed } => {
-                Response::Cancelled(ledger.get_result(record, replayed))
+            Self::Cancel { ref records, replayed } => {
+                Response::Cancelled(ledger.get_combined_result(records, replayed))
             }
             Self::CreateAccounts(ref results) => {
-                let get_result = |&(ref external_id, replayed)| CreatedAccount {
-                    id: find_account(external_id).expect("the entry created the account"),
-                    replayed,
+                let get_result = |&(ref external_id, replayed)| {
+                    let id = find_account(external_id).expect("the entry created the account");
+                    CreatedAccount { id, replayed, status: ledger.closures.get_status(id) }
                 };
                 Response::AccountsCreated(results.iter().map(get_result).collect())
             }
-            Self::SetFrozen { account, is_frozen } => {
+            Self::SetFrozen { account, is_frozen, status } => {
                 let account = account.and_then(|id| ledger.get_account(id));
-                Response::Accounts(vec![
-                    account.map(|account| Account { frozen: is_frozen, ..account }),
-                ])
+                Response::Accounts(vec![account.map(|account| Account {
+                    frozen: is_frozen,
+                    status,
+                    ..account
+                })])
+            }
+            Self::GetClosure(account) => {
+                Response::Closure(closer.get_closure(ledger, account).map(Box::new))
+            }
+            Self::VerifySweepTarget { request: CloseRequest { sweep_to, .. }, probe_number } => {
+                let is_missing = sender.is_account_missing(ledger, sweep_to, probe_number);
+                Response::Failed(
+                    is_missing.then_some(CloseError::SweepTargetUnknown(sweep_to))?.into(),
+                )
             }
             Self::Payroll(ref response) => Response::Payroll(response.clone()),
             Self::GetRecoveryDetails => {
@@ -249,15 +304,16 @@ impl Query {
                 Response::Accounts(ids.map(|id| ledger.get_account(id?)).collect())
             }
             Self::ResolveAccounts(ref ids) => {
-                let resolve = |&id: &AccountId| ledger.accounts.get_balance(id).map(|_| id);
-                Response::AccountIds(ids.iter().map(resolve).collect())
+                let resolve = |&id: &AccountId| {
+                    ledger.accounts.get_balance(id).map(|_| ledger.closures.get_status(id))
+                };
+                Response::AccountStatuses(ids.iter().map(resolve).collect())
             }
             Self::ResolveExternalIds(ref external_ids) => {
-                Response::AccountIds(external_ids.iter().map(find_account).collect())
+                Response::ResolvedExternalIds(external_ids.iter().map(find_account).collect())
             }
             Self::GetBalances { first_index, limit } => {
-                let balances = ledger.accounts.get_balances().iter().skip(first_index as usize);
-                Response::Balances(balances.take(limit as usize).copied().collect())
+                Response::Balances(ledger.get_balances(first_index as usize, limit as usize))
             }
             Self::GetBlocks { first_height } => {
                 let blocks = &ledger.progress.sealed_blocks;

@@ -4,7 +4,7 @@ mod admission_queue;
 mod demand_estimator;
 mod retransmitter;
 
-use bursa_protocol::{Amount, ShardId};
+use bursa_protocol::{AccountId, Amount, ISSUER_ACCOUNT, ShardId, get_fee_account, split_account};
 
 use self::admission_queue::AdmissionQueue;
 pub use self::admission_queue::WaitingAttempt;
@@ -21,7 +21,7 @@ use crate::policy::PairLoad;
 /// A congested destination repeats its fee every block, so an older one is void.
 const FEE_LIFETIME_BLOCKS: u64 = 3;
 
-/// Counters here include the entry in flight. If that entry is not applied, the leader is dropped.
+/// Counters here include the entries in flight. If one is not applied, the leader is dropped.
 #[derive(Clone, Debug, Default)]
 pub struct Outlink {
     pub next_send: u64,
@@ -42,6 +42,8 @@ pub struct Outlink {
     pub retransmitter: Retransmitter,
     pub demand: DemandEstimator,
     pub queue: AdmissionQueue,
+    /// The legs of waiting splits, which are not in `queue`.
+    pub waiting_leg_count: u64,
     /// See [`PairLoad::state`].
     pub policy_state: u64,
 }
@@ -64,6 +66,19 @@ impl Outlink {
     #[inline]
     pub fn get_remaining_window(&self) -> u64 {
         self.window.get_remaining(self.next_send)
+    }
+
+    #[inline]
+    pub fn is_known_payee(&self, ledger: &Ledger, peer: ShardId, payee: AccountId) -> bool {
+        let (index, _) = split_account(payee, ledger.config.shard_count);
+        index < self.account_count && !ledger.is_skipped_account(peer, index)
+            || payee == get_fee_account(peer)
+            || payee == ISSUER_ACCOUNT
+    }
+
+    /// Returns how many receipts wait for window.
+    fn get_waiting_count(&self) -> u64 {
+        self.queue.get_waiting_count() as u64 + self.waiting_leg_count
     }
 
     /// Returns the base fee if the destination is congested.
@@ -93,17 +108,14 @@ impl Outlink {
     }
 
     /// Checks `feedback` for a rewind of either end, and returns the halt to commit, if any.
-    ///
-    /// The feedback's counters were committed, and `pair` is fully applied. So a contradiction is
-    /// real however old the message is, unless this leader is deposed, and then the entry that
-    /// would halt the pair cannot commit.
-    pub fn check_feedback(&mut self, pair: &Outgoing, feedback: &Feedback) -> Option<PairUpdate> {
-        let Feedback { resume_count, next_expected, .. } = *feedback;
-        let is_consistent = !feedback.is_halted
-            && (next_expected < pair.acknowledged.sequence
-                || pair.get_checksum(next_expected) == Some(feedback.checksum));
-        let must_halt = resume_count > pair.resume_count
-            || resume_count == pair.resume_count && !is_consistent && pair.halt.is_none();
+    pub fn check_feedback(
+        &mut self,
+        ledger: &Ledger,
+        peer: ShardId,
+        feedback: &Feedback,
+    ) -> Option<PairUpdate> {
+        let (must_halt, resume_count) =
+            (is_contradiction(ledger, peer, feedback), feedback.resume_count);
         self.is_halted |= must_halt;
         must_halt.then_some(PairUpdate::HaltOutgoing { resume_count, halt: Halt::default() })
     }
@@ -126,7 +138,7 @@ impl Outlink {
     /// Returns the window beyond the base that covers the demand until the next grant arrives.
     fn get_extra_window(&self, limits: &Limits) -> u64 {
         let blocks = self.retransmitter.get_round_trip_blocks().min(2 * limits.round_trip_blocks);
-        self.demand.predict_offers(blocks + 1) + self.queue.waiting.len() as u64
+        self.demand.predict_offers(blocks + 1) + self.get_waiting_count()
     }
 
     /// Hands back window that the demand does not justify. Returns whether there was any.
@@ -146,6 +158,7 @@ impl Outlink {
             || self.retransmitter.is_awaiting_confirmation()
             || self.confirmed_released < self.window.released
             || self.queue.get_length() > 0
+            || self.waiting_leg_count > 0
             || self.is_halted
     }
 
@@ -165,10 +178,10 @@ impl Outlink {
     pub fn is_due(&self, height: u64) -> bool {
         let is_contended = self.get_base_fee(height).is_some() && self.demand.height == height;
         let has_timed_out = self.retransmitter.has_timed_out(height);
-        is_contended || !self.queue.waiting.is_empty() || (self.is_unanswered() && has_timed_out)
+        is_contended || self.get_waiting_count() > 0 || (self.is_unanswered() && has_timed_out)
     }
 
-    /// Sends at most `receipt_limit` of the receipts that were not sent yet, or else a probe.
+    /// Sends at most `receipt_limit` of the applied receipts that were not sent yet, or else a probe.
     pub fn transmit(
         &mut self,
         ledger: &Ledger,
@@ -178,9 +191,10 @@ impl Outlink {
         output: &mut Output,
     ) {
         let pair = &ledger.outgoing[peer as usize];
-        assert_eq!(self.next_send, pair.get_next_send(), "next_send for shard {peer}");
+        let saved_end = pair.get_next_send();
+        assert!(saved_end <= self.next_send, "next_send for shard {peer}");
         let limit = if self.is_halted { 0 } else { receipt_limit };
-        let range = self.retransmitter.take_unsent(self.acknowledged..self.next_send, limit);
+        let range = self.retransmitter.take_unsent(self.acknowledged..saved_end, limit);
         let limits = &ledger.limits;
         let window = limits.base_window + self.get_extra_window(limits);
         for mut delivery in Delivery::split_outbox(pair, range) {
@@ -195,4 +209,18 @@ impl Outlink {
         }
         self.retransmitter.start_timers(ledger.get_stamp().height, ledger.get_height());
     }
+}
+
+/// The feedback's counters were committed. So if `ledger` is fully applied, a contradiction is real
+/// however old the message is, unless this leader is deposed, and then the entry that would halt
+/// the pair cannot commit.
+pub fn is_contradiction(ledger: &Ledger, peer: ShardId, feedback: &Feedback) -> bool {
+    let pair = &ledger.outgoing[peer as usize];
+    let Feedback { resume_count, next_expected, .. } = *feedback;
+    let is_consistent = !feedback.is_halted
+        && feedback.skipped_account_count == ledger.get_peer_accounts(peer).gaps.count_indexes()
+        && (next_expected < pair.acknowledged.sequence
+            || pair.get_checksum(next_expected) == Some(feedback.checksum));
+    resume_count > pair.resume_count
+        || resume_count == pair.resume_count && !is_consistent && pair.halt.is_none()
 }

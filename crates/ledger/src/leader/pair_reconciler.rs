@@ -15,7 +15,7 @@ use crate::entry::PairUpdate;
 use crate::ledger::{Ledger, RecoveryStep};
 use crate::message::{Body, EndState, PairState, Serial, StateReport};
 use crate::planted_bugs::{PlantedBug, is_planted};
-use crate::receipt::{Position, Receipt, mix};
+use crate::receipt::{CopiedReceipt, Position, fold_checksum};
 use crate::stream::{PageRequest, Side, StreamPage, StreamPoint, StreamRead};
 
 #[derive(Clone, Debug)]
@@ -210,7 +210,11 @@ impl PairReconciler {
     }
 
     /// Removes and returns the oldest missing receipts, up to `limit`.
-    pub fn take_missing_receipts(&mut self, side: Side, limit: usize) -> Option<Vec<Receipt>> {
+    pub fn take_missing_receipts(
+        &mut self,
+        side: Side,
+        limit: usize,
+    ) -> Option<Vec<CopiedReceipt>> {
         let missing = &mut self.get_difference(side)?.missing;
         let count = limit.min(missing.len());
         if count == 0 {
@@ -272,7 +276,9 @@ impl PairReconciler {
         };
         if self.last_report.as_ref().is_none_or(is_changed) {
             let (confirmed_nonce, state) = self.last_report.insert(report).clone();
-            let body = Body::StateReport(Box::new(StateReport { serial, confirmed_nonce, state }));
+            let closure_log_end = ledger.closures.get_log_end();
+            let report = StateReport { serial, confirmed_nonce, closure_log_end, state };
+            let body = Body::StateReport(Box::new(report));
             output.messages.push((self.peer, ledger.create_message(body)));
         }
     }
@@ -305,5 +311,5 @@ fn get_pair_state(ledger: &Ledger, peer: ShardId) -> PairState {
 fn compute_resume_token(source_end: Position, destination_head: StreamPoint, gaps: &Gaps) -> u64 {
     let points = [source_end.into(), destination_head];
     let values = points.into_iter().flat_map(|point| [point.sequence, point.checksum]);
-    values.chain(gaps.0.iter().flat_map(|gap| [gap.start, gap.end])).fold(1, mix)
+    values.chain(gaps.0.iter().flat_map(|gap| [gap.start, gap.end])).fold(1, fold_checksum)
 }

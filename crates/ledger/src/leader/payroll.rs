@@ -5,10 +5,13 @@ use bursa_protocol::*;
 use super::operations::check_range;
 use crate::entry::{AccountUpdate, Header};
 use crate::ledger::Ledger;
-use crate::payroll::{BatchKey, BatchRecord, BatchUpdate};
+use crate::payroll::{BatchKey, BatchRecord, BatchUpdate, MemoryUsage, PayeeSet, get_chunk_bytes};
 
-/// Claims are checked for expiry once in this many blocks.
+/// Claims and rows are checked for expiry once in this many blocks.
 const EXPIRY_INTERVAL_BLOCKS: u64 = 64;
+
+/// Bounds the time of one update of a batch's claims. It holds over 100 million dense account ids.
+const BATCH_CLAIM_BYTES_MAX: u64 = 16 << 20;
 
 /// Returns the request's weight against the intake limits. The caller checks the payer's shard.
 pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
@@ -20,9 +23,16 @@ pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
         PayrollAction::List { limit } => {
             check_range("limit", *limit as usize, 1..=PAYROLL_PAGE_LENGTH_MAX as usize)
         }
-        PayrollAction::Check(opening) | PayrollAction::Open(opening) => {
+        PayrollAction::Check(opening) | PayrollAction::Open { opening, .. } => {
             check_name("the byte length of normalized_name", &opening.normalized_name, 0)
                 .map(|_| 256)
+        }
+        PayrollAction::StoreChunk { rows, .. } => {
+            check_range("the byte length of rows", rows.len(), 1..=PAYROLL_CHUNK_BYTES_MAX)
+                .map(|length| 256 + length / 32)
+        }
+        PayrollAction::ReadChunks { first_key, .. } => {
+            check_name("the byte length of first_key", &first_key.batch_name, 0).map(|_| 256)
         }
         PayrollAction::Pay { transfers, .. }
             if transfers.iter().any(|row| row.from != request.payer) =>
@@ -38,22 +48,29 @@ pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
 pub fn plan_request(
     ledger: &Ledger,
     header: &mut Header,
+    reserved: &mut MemoryUsage,
     request: PayrollRequest,
 ) -> Result<PayrollResponse, String> {
     let (batches, key) = (&ledger.payroll, (request.payer, request.batch_name));
     let is_open = batches.get_claims(&key).is_some();
-    let (update, response) = match request.action {
+    let mut reserve_bytes = |bytes| {
+        let balance = ledger.get_account(key.0).map(|account| account.balance);
+        let balance =
+            balance.ok_or_else(|| format!("the payer, account {}, does not exist", key.0))?;
+        batches.get_usage().reserve_bytes(reserved, key.0, balance, bytes)
+    };
+    let updates = match request.action {
         PayrollAction::Pay { .. } => unreachable!("payments go with the transfers"),
         PayrollAction::List { limit } => {
             let records = batches.get_records(key.0, &key.1).take(limit as usize);
             let times = batches.get_records(key.0, "").map(|record| record.batch.recorded_unix_ms);
-            let page = PayrollPage {
+            return Ok(PayrollResponse::Page(PayrollPage {
                 batches: records.map(|record| record.batch.clone()).collect(),
                 first_recorded_unix_ms: times.min(),
+                unrecorded_until_unix_ms: batches.get_unrecorded_until(key.0),
                 has_restored_debits: batches.has_restored_debits(key.0),
                 unix_ms: header.unix_ms,
-            };
-            (None, PayrollResponse::Page(page))
+            }));
         }
         PayrollAction::FindClaims { mut payees } => {
             let claims = batches.get_claims(&key);
@@ -61,61 +78,101 @@ pub fn plan_request(
                 claims.is_some_and(|claims| claims.contains(payee))
                     || batches.has_restored_debit(key.0, payee)
             });
-            (None, PayrollResponse::Claims(payees))
+            return Ok(PayrollResponse::Claims(payees));
+        }
+        PayrollAction::ReadChunks { compared_revision, first_key } => {
+            let is_selected = |other: &BatchKey| {
+                let record = batches.get_record(other);
+                *other != key && record.is_some_and(|record| record.is_recent(header.unix_ms))
+            };
+            let (chunks, next_key) =
+                batches.get_rows().read_chunks(key.0, compared_revision, first_key, is_selected);
+            return Ok(PayrollResponse::Chunks { chunks, next_key });
         }
         PayrollAction::Check(opening) => {
-            (None, PayrollResponse::Conflicts(find_conflicts(ledger, header, &key, &opening)))
+            let review = review_opening(ledger, header, &key, &opening);
+            return Ok(PayrollResponse::Review(review.into()));
         }
-        PayrollAction::Open(_) if ledger.accounts.get_balance(key.0).is_none() => {
-            return Err(format!("the payer, account {}, does not exist", key.0));
+        PayrollAction::StoreChunk { digest, index, rows } => {
+            reserve_bytes(get_chunk_bytes(&key, &rows))?;
+            vec![BatchUpdate::StoreChunk { digest, index, rows }]
         }
-        PayrollAction::Open(opening) => {
-            let conflicts = find_conflicts(ledger, header, &key, &opening);
-            (
-                conflicts.is_empty().then_some(BatchUpdate::Open(opening)),
-                PayrollResponse::Conflicts(conflicts),
-            )
+        PayrollAction::Open { opening, chunk_count, compared_revision } => {
+            let review = review_opening(ledger, header, &key, &opening);
+            if review.similar_batch.is_some()
+                || review.identical_batch.is_some()
+                || review.needs_comparison && review.revision != compared_revision
+            {
+                return Ok(PayrollResponse::Review(review.into()));
+            }
+            let digest = opening.content.digest;
+            let stored_count = batches.get_rows().get_chunk_count(&key, digest);
+            if chunk_count > 0 && stored_count != chunk_count as usize {
+                return Err(format!("chunk_count is {chunk_count}, but {stored_count} are stored"));
+            }
+            // A batch that is open can always be resumed.
+            if !(is_open && review.has_rows) {
+                let mut record = BatchRecord::new(&key.1, header.unix_ms);
+                record.open(&opening, header.unix_ms);
+                reserve_bytes(record.get_bytes())?;
+            }
+            let acceptance = (chunk_count > 0).then_some(BatchUpdate::AcceptRows { digest });
+            [BatchUpdate::Open(opening)].into_iter().chain(acceptance).collect()
         }
         PayrollAction::RestoreClaims { .. } | PayrollAction::Complete { .. } if !is_open => {
             return Err(format!("batch {:?} is not open", key.1));
         }
+        PayrollAction::RestoreClaims { .. }
+            if batches.get_record(&key).is_some_and(|record| record.batch.has_all_claims) =>
+        {
+            Vec::new()
+        }
         PayrollAction::RestoreClaims { payees, payment_count } => {
-            (Some(BatchUpdate::RestoreClaims { payees, payment_count }), PayrollResponse::Done)
+            let bytes = PayeeSet(payees.iter().collect()).get_bytes();
+            if batches.get_claim_bytes(&key) + bytes > BATCH_CLAIM_BYTES_MAX {
+                let name = &key.1;
+                return Err(format!(
+                    "the payees of batch {name:?} would take over {BATCH_CLAIM_BYTES_MAX} bytes"
+                ));
+            }
+            reserve_bytes(bytes)?;
+            vec![BatchUpdate::RestoreClaims { payees, payment_count }]
         }
-        PayrollAction::Complete { digest } => {
-            (Some(BatchUpdate::Complete { digest }), PayrollResponse::Done)
-        }
+        PayrollAction::Complete { digest } => vec![BatchUpdate::Complete { digest }],
     };
-    header
-        .account_updates
-        .extend(update.map(|update| AccountUpdate::PayrollBatch(key, Box::new(update))));
-    Ok(response)
+    let create_update = |update| AccountUpdate::PayrollBatch(key.clone(), Box::new(update));
+    header.account_updates.extend(updates.into_iter().map(create_update));
+    Ok(PayrollResponse::Done)
 }
 
 /// Must follow the entry's other payroll updates, which rely on the claims.
 pub fn plan_expiry(ledger: &Ledger, header: &mut Header) {
     let is_due =
         header.seal.is_some() && ledger.get_height().is_multiple_of(EXPIRY_INTERVAL_BLOCKS);
-    if is_due && ledger.payroll.has_expired_claims(header.unix_ms) {
+    if is_due && ledger.payroll.has_expired_state(header.unix_ms) {
         header.account_updates.push(AccountUpdate::ExpirePayrollClaims);
     }
 }
 
 /// Compares `opening` with the payer's other batches, including those that `header` opens.
-fn find_conflicts(
+fn review_opening(
     ledger: &Ledger,
     header: &Header,
     key: &BatchKey,
     opening: &PayrollOpening,
-) -> Vec<(PayrollConflict, PayrollBatch)> {
-    let (&(payer, ref name), unix_ms) = (key, header.unix_ms);
-    let mut opened = Vec::new();
+) -> PayrollReview {
+    let (&(payer, ref name), unix_ms, rows) = (key, header.unix_ms, ledger.payroll.get_rows());
+    let (mut opened, mut revision) = (Vec::new(), rows.get_revision(payer));
     for update in &header.account_updates {
-        if let AccountUpdate::PayrollBatch(key, update) = update
-            && let BatchUpdate::Open(opening) = &**update
-            && key.0 == payer
-        {
-            opened.push_mut(BatchRecord::new(&key.1, unix_ms)).open(opening, unix_ms);
+        match update {
+            AccountUpdate::PayrollBatch(key, update) if key.0 == payer => match &**update {
+                BatchUpdate::Open(opening) => {
+                    opened.push_mut(BatchRecord::new(&key.1, unix_ms)).open(opening, unix_ms);
+                }
+                BatchUpdate::AcceptRows { .. } => revision += 1,
+                _ => {}
+            },
+            _ => {}
         }
     }
     let get_records = || ledger.payroll.get_records(payer, "").chain(&opened);
@@ -126,12 +183,18 @@ fn find_conflicts(
     let checks_name =
         !opening.allows_similar_name && own_records.is_empty() && opening.paid.count == 0;
     let is_resumed = own_records.iter().any(|record| record.has_recent_content(opening, unix_ms));
-    let checks_content = !opening.allows_same_content && opening.has_pending_rows && !is_resumed;
+    let needs_comparison = !opening.allows_same_content && opening.has_pending_rows && !is_resumed;
+    let has_rows = |name: &str| rows.has_file(&(payer, name.into()), opening.content.digest);
+    let is_identical = |other: &BatchRecord| {
+        other.has_recent_content(opening, unix_ms) && !has_rows(&other.batch.name)
+    };
     let similar = get_others().find(|other| checks_name && other.has_similar_name(opening));
-    let same =
-        get_others().find(|other| checks_content && other.has_recent_content(opening, unix_ms));
-    [(PayrollConflict::SimilarName, similar), (PayrollConflict::SameContent, same)]
-        .into_iter()
-        .filter_map(|(conflict, other)| Some((conflict, other?.batch.clone())))
-        .collect()
+    let identical = get_others().find(|other| needs_comparison && is_identical(other));
+    PayrollReview {
+        similar_batch: similar.map(|record| record.batch.clone()),
+        identical_batch: identical.map(|record| record.batch.clone()),
+        needs_comparison,
+        revision,
+        has_rows: has_rows(name),
+    }
 }

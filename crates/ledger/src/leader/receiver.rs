@@ -4,7 +4,7 @@ use bursa_protocol::ShardId;
 
 use super::congestion::Congestion;
 use super::fair_share::divide_fairly;
-use super::inlink::Inlink;
+use super::inlink::{Confirmation, EntryReceipts, Inlink};
 use super::shard_set::ShardSet;
 use super::source_demand::{FairShare, SourceDemand};
 use super::{LeaderOptions, Output};
@@ -13,7 +13,6 @@ use crate::ledger::Ledger;
 use crate::limits::{Limits, OVERDUE_AGE_BLOCKS};
 use crate::message::{Body, Delivery, Feedback, Serial};
 use crate::policy::AdmissionMode;
-use crate::receipt::Receipt;
 
 /// A source that needs window repeats its demand every block, so an older one is void.
 const DEMAND_LIFETIME_BLOCKS: u64 = 2;
@@ -45,15 +44,22 @@ pub struct Receiver {
     remaining_quota: u64,
     /// The sum of the links' `shared_window`.
     shared_window: u64,
+    credit_cursor: ShardId,
     grant_cursor: ShardId,
     backlogged: ShardSet,
     /// Sources that may need a larger window.
     requesting: ShardSet,
-    /// Sources that get feedback after the next entry, and after the entry in flight.
+    /// Sources that get feedback after the next entry.
     due: ShardSet,
-    replying: Vec<ShardId>,
-    /// Sources whose halt is in the entry in flight.
-    halting: Vec<ShardId>,
+}
+
+/// Feedback that leaves once its entry is applied.
+#[derive(Clone, Copy, Debug)]
+pub struct Reply {
+    peer: ShardId,
+    confirmation: Confirmation,
+    /// The entry halts the pair.
+    is_halting: bool,
 }
 
 impl Receiver {
@@ -78,29 +84,40 @@ impl Receiver {
             unsynchronized_count: 0,
             remaining_quota: ledger.limits.quota - ledger.progress.open_block.credited,
             shared_window: 0,
+            credit_cursor: ledger.progress.credit_cursor,
             grant_cursor: 0,
             backlogged: ShardSet::default(),
             requesting: ShardSet::default(),
             due: ShardSet::default(),
-            replying: Vec::new(),
-            halting: Vec::new(),
         };
         for peer in ledger.get_peers() {
             receiver.update_shared_window(peer);
             receiver.backlogged.extend(ledger.backlogs.get(peer).map(|_| peer));
             // Unprompted feedback pulls the receipts that the previous leader did not log.
-            if ledger.has_history() {
-                receiver.links[peer as usize].is_unsynchronized = true;
-                receiver.unsynchronized_count += 1;
-                receiver.due.insert(peer);
-                receiver.requesting.insert(peer);
-            }
+            receiver.links[peer as usize].is_unsynchronized = true;
+            receiver.unsynchronized_count += 1;
+            receiver.due.insert(peer);
+            receiver.requesting.insert(peer);
         }
         receiver
     }
 
+    /// Whether every source has sent a delivery to this leader, and none has halted.
+    pub fn have_peers_confirmed(&self) -> bool {
+        self.unsynchronized_count == 0 && self.links.iter().all(|link| link.halt.is_none())
+    }
+
     pub fn has_work(&self) -> bool {
         !self.due.is_empty() || !self.can_seal()
+    }
+
+    /// Returns about how many receipts wait to be queued or credited in the open block.
+    pub fn get_pending_count(&self) -> usize {
+        self.unlogged_count.max(self.backlog.min(self.remaining_quota)) as usize
+    }
+
+    pub fn has_pending_halt(&self) -> bool {
+        self.due.iter().any(|peer| self.links[peer as usize].halt.is_some())
     }
 
     pub fn has_full_entry(&self) -> bool {
@@ -139,9 +156,8 @@ impl Receiver {
         let (link, pair) = (&mut self.links[peer as usize], &ledger.incoming[peer as usize]);
         // Only a leader's delivery is sure to cover everything that the source has committed.
         let is_complete = delivery.demand.is_some() && link.is_contiguous(delivery);
-        if link.is_unsynchronized && (is_complete || pair.is_halted) {
-            link.is_unsynchronized = false;
-            self.unsynchronized_count -= 1;
+        if is_complete || pair.is_halted {
+            self.unsynchronized_count -= u32::from(std::mem::take(&mut link.is_unsynchronized));
         }
         if link.halt.is_some() {
             return;
@@ -154,6 +170,10 @@ impl Receiver {
         } else if !pair.is_halted && delivery.resume_count == pair.resume_count {
             let arrived_count = link.accept_receipts(delivery, self.next_height);
             let offered_count = link.accept_demand(delivery, ledger.get_height());
+            // A follower's delivery may close the gap that the leader's showed.
+            if link.has_all_sent_receipts() {
+                self.unsynchronized_count -= u32::from(std::mem::take(&mut link.is_unsynchronized));
+            }
             link.offered.add_offers(offered_count);
             self.congestion.offered_count += offered_count;
             self.congestion.arrived_count += arrived_count;
@@ -168,44 +188,44 @@ impl Receiver {
         }
     }
 
-    /// Decides which receipts the entry queues and credits, and returns those that it carries.
-    pub fn take_receipts(&mut self, ledger: &Ledger, header: &mut Header) -> Vec<Receipt> {
-        let mut receipts =
-            Vec::with_capacity(self.unlogged_count.min(self.entry_credits_max) as usize);
+    /// Decides which receipts the entry queues and credits.
+    pub fn take_receipts(&mut self, ledger: &Ledger, header: &mut Header) -> EntryReceipts {
+        let mut receipts = EntryReceipts::default();
         if self.backlog > self.remaining_quota {
             self.enqueue_receipts(header, &mut receipts);
         }
-        let enqueued_count = receipts.len();
+        receipts.carried.reserve(self.unlogged_count.min(self.entry_credits_max) as usize);
         self.choose_credits(ledger, header, &mut receipts);
-        receipts.rotate_left(enqueued_count);
-        self.unlogged_count -= receipts.len() as u64;
+        self.unlogged_count -= receipts.carried.len() as u64;
         receipts
     }
 
-    fn enqueue_receipts(&mut self, header: &mut Header, receipts: &mut Vec<Receipt>) {
+    fn enqueue_receipts(&mut self, header: &mut Header, receipts: &mut EntryReceipts) {
+        let count = (self.unlogged_count as usize).min(ENTRY_ENQUEUES_MAX);
+        receipts.enqueued.reserve(count);
         for peer in self.backlogged.iter() {
             let link = &mut self.links[peer as usize];
-            let count = link.get_unlogged_count().min((ENTRY_ENQUEUES_MAX - receipts.len()) as u64);
-            if count > 0 {
-                link.log_receipts(count, receipts);
-                header.pair_updates.push((peer, PairUpdate::Enqueue { length: count as usize }));
+            let length = (link.get_unlogged_count() as usize).min(count - receipts.enqueued.len());
+            if length > 0 {
+                link.log_receipts(peer, length, receipts);
+                header.pair_updates.push((peer, PairUpdate::Enqueue { length }));
             }
         }
+        self.unlogged_count -= count as u64;
     }
 
     fn choose_credits(
         &mut self,
         ledger: &Ledger,
         header: &mut Header,
-        receipts: &mut Vec<Receipt>,
+        receipts: &mut EntryReceipts,
     ) {
         let count = self.backlog.min(self.remaining_quota).min(self.entry_credits_max);
         let mut capacity = count;
         let height = ledger.get_height();
-        header.credit_cursor = ledger.progress.credit_cursor;
         while capacity > 0 {
             let mut shares = self.get_next_candidates(height, capacity);
-            capacity -= divide_fairly(capacity, &mut shares, &mut header.credit_cursor);
+            capacity -= divide_fairly(capacity, &mut shares, &mut self.credit_cursor);
             for (source, length) in shares.into_iter().filter(|&(_, length)| length > 0) {
                 let link = &mut self.links[source as usize];
                 let (arrival_height, _) = link.get_oldest_run().expect("a candidate has a backlog");
@@ -216,14 +236,14 @@ impl Receiver {
                     first_sequence,
                     length: length as usize,
                 });
-                link.credit_receipts(length, receipts);
+                link.credit_receipts(source, length as usize, receipts);
                 self.backlog -= length;
                 self.update_shared_window(source);
                 self.due.insert(source);
             }
         }
         self.remaining_quota -= count;
-        header.backlog = self.backlog;
+        (header.backlog, header.credit_cursor) = (self.backlog, self.credit_cursor);
         let sources = self.backlogged.take().into_iter();
         self.backlogged.extend(sources.filter(|&peer| self.links[peer as usize].get_backlog() > 0));
     }
@@ -340,40 +360,42 @@ impl Receiver {
     }
 
     /// The last step of building an entry: records the pair updates.
-    pub fn finish_entry(&mut self, ledger: &Ledger, header: &mut Header) {
-        self.replying = self.due.take();
-        for &peer in &self.replying {
+    pub fn finish_entry(&mut self, ledger: &Ledger, header: &mut Header) -> Vec<Reply> {
+        let create_reply = |peer| {
             let link = &mut self.links[peer as usize];
-            link.confirm();
             if let Some(halt) = link.halt {
                 header.pair_updates.push((peer, halt));
-                self.halting.push(peer);
             } else if link.window != ledger.incoming[peer as usize].window {
                 header.pair_updates.push((peer, PairUpdate::Incoming(link.window)));
             }
-        }
+            Reply { peer, confirmation: link.confirm(), is_halting: link.halt.is_some() }
+        };
+        self.due.take().into_iter().map(create_reply).collect()
     }
 
-    pub fn complete_entry(&mut self, ledger: &Ledger, output: &mut Output) {
-        for peer in std::mem::take(&mut self.halting) {
-            self.reload_link(ledger, peer);
-        }
+    pub fn send_replies(&mut self, ledger: &Ledger, replies: &[Reply], output: &mut Output) {
         self.serial.number += 1;
-        for peer in self.replying.drain(..) {
+        for &Reply { peer, confirmation, is_halting } in replies {
+            if is_halting {
+                self.reload_link(ledger, peer);
+            }
             let (link, pair) = (&self.links[peer as usize], &ledger.incoming[peer as usize]);
             // Its window protects a source within its share, so a fee would only price it out.
             let is_charged = !self.has_window || link.offered.exceeds(self.fair_share);
             let feedback = Feedback {
                 serial: self.serial,
-                confirmed: link.confirmed,
-                is_answer: link.is_newly_confirmed,
+                confirmed: confirmation.serial,
+                is_answer: confirmation.is_new,
                 resume_count: pair.resume_count,
                 is_halted: pair.is_halted,
                 next_expected: pair.credited.sequence,
                 checksum: pair.credited.checksum,
-                resend_from: link.resend_from,
+                resend_from: confirmation.resend_from,
                 window: pair.window,
                 account_count: ledger.accounts.get_index_end(),
+                skipped_account_count: ledger.accounts.get_index_end()
+                    - ledger.accounts.get_count(),
+                closure_log_end: ledger.closures.get_log_end(),
                 backlog: ledger.progress.open_block.backlog,
                 base_fee: self.congestion.base_fee.filter(|_| is_charged),
             };

@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use bursa_protocol::{ACCOUNTS_PER_SHARD_MAX, RecoveryPhase, ShardId, Time};
 
 use super::Output;
+use super::closures::Copier;
 use super::comparison::Location;
 use super::pair_reconciler::{PairReconciler, SourceVerdict, can_resume};
 use crate::entry::{AccountUpdate, Header, PairUpdate};
 use crate::ledger::{ENTRY_COPIES_MAX, Ledger, RecoveryStep};
 use crate::message::{Body, Serial, StateReport};
 use crate::planted_bugs::{PlantedBug, is_planted};
-use crate::receipt::mix;
+use crate::receipt::fold_checksum;
 use crate::stream::{PageRequest, Side, StreamPage, StreamRead};
 
 /// After a recovery, account ids continue from this many per millisecond of the recovery clock.
@@ -24,8 +25,6 @@ pub struct Reconciler {
     /// The peers with which either shard has a halted end. Normally there is none.
     pairs: BTreeMap<ShardId, PairReconciler>,
     has_work: bool,
-    /// An operator has asked a rewound shard to recover.
-    is_recovery_requested: bool,
     is_reopening_allowed: bool,
     /// The ends that the entry in flight changes, which the links then have to reload.
     changed_ends: Vec<(Side, ShardId)>,
@@ -37,7 +36,6 @@ impl Reconciler {
             serial: Serial { nonce, number: 0 },
             pairs: BTreeMap::new(),
             has_work: false,
-            is_recovery_requested: false,
             is_reopening_allowed: true,
             changed_ends: Vec::new(),
         };
@@ -61,14 +59,16 @@ impl Reconciler {
         self.has_work
     }
 
+    /// Whether the shard is open, and no pair is halted at either end.
+    pub fn is_idle(&self, ledger: &Ledger) -> bool {
+        !self.has_work
+            && self.pairs.is_empty()
+            && ledger.get_recovery_phase() == RecoveryPhase::Open
+    }
+
     /// Returns the peers that have to learn of a halt, or to answer one.
     pub fn get_peers(&self) -> impl Iterator<Item = ShardId> {
         self.pairs.keys().copied()
-    }
-
-    /// Starts the recovery of a rewound shard. Has no effect in any other phase.
-    pub fn request_recovery(&mut self) {
-        (self.is_recovery_requested, self.has_work) = (true, true);
     }
 
     pub fn set_reopening_allowed(&mut self, is_allowed: bool) {
@@ -127,7 +127,7 @@ impl Reconciler {
     }
 
     /// Adds the next steps to `header`, which must already hold the entry's halts.
-    pub fn plan_entry(&mut self, ledger: &Ledger, now: Time, header: &mut Header) {
+    pub fn plan_entry(&mut self, ledger: &Ledger, copier: &Copier, now: Time, header: &mut Header) {
         self.has_work = false;
         if header.seal.is_some() {
             self.pairs.retain(|_, pair| !pair.is_idle(ledger));
@@ -140,13 +140,12 @@ impl Reconciler {
             }
         }
         self.pairs.values_mut().for_each(|pair| pair.begin_entry(ledger, header.seal.is_some()));
-        let is_recovery_requested = std::mem::take(&mut self.is_recovery_requested);
         let mut steps = match ledger.get_recovery_phase() {
-            RecoveryPhase::Rewound { .. } => {
-                Vec::from_iter(is_recovery_requested.then_some(RecoveryStep::Begin))
-            }
+            RecoveryPhase::Rewound { .. } => Vec::new(),
             RecoveryPhase::Copying => self.plan_copying(ledger, now),
-            RecoveryPhase::Open | RecoveryPhase::Resuming => self.plan_resuming(ledger, header),
+            RecoveryPhase::Open | RecoveryPhase::Resuming => {
+                self.plan_resuming(ledger, copier, header)
+            }
         };
         let may_reopen =
             self.is_reopening_allowed && ledger.get_recovery_phase() == RecoveryPhase::Resuming;
@@ -191,16 +190,18 @@ impl Reconciler {
         let plan_copy = |(&peer, pair): (&ShardId, &mut PairReconciler)| {
             let receipts = pair.take_missing_receipts(side, remaining_count)?;
             remaining_count -= receipts.len();
-            Some(match side {
-                Side::Source => RecoveryStep::RestoreDebits { destination: peer, receipts },
-                Side::Destination => RecoveryStep::ReplayCredits { source: peer, receipts },
-            })
+            Some(RecoveryStep::CopyReceipts { side, peer, receipts })
         };
         self.pairs.iter_mut().filter_map(plan_copy).collect()
     }
 
     /// The only receipts that such a shard may lack are those that were in flight at the halt.
-    fn plan_resuming(&mut self, ledger: &Ledger, header: &mut Header) -> Vec<RecoveryStep> {
+    fn plan_resuming(
+        &mut self,
+        ledger: &Ledger,
+        copier: &Copier,
+        header: &mut Header,
+    ) -> Vec<RecoveryStep> {
         let mut pairs = self.pairs.iter_mut();
         if let Some(witness) =
             pairs.find_map(|(&peer, pair)| pair.shows_rewind(ledger).then_some(peer))
@@ -208,7 +209,9 @@ impl Reconciler {
             return vec![RecoveryStep::Stop { witness }];
         }
         let mut steps = self.plan_copies(Side::Destination);
-        steps.extend(self.pairs.values_mut().filter_map(|pair| pair.plan_source_resume(ledger)));
+        // A source that was rewound must not pay an account whose closure it had confirmed.
+        let pairs = self.pairs.iter_mut().filter(|(peer, _)| !copier.is_behind(**peer));
+        steps.extend(pairs.filter_map(|(_, pair)| pair.plan_source_resume(ledger)));
         self.judge_sources(ledger, header, &mut steps);
         steps
     }
@@ -246,5 +249,5 @@ fn choose_first_account_index(ledger: &Ledger, known_end: u64, now: Time, nonce:
         return clock_index;
     }
     // This clock, or that of an earlier recovery, is wrong.
-    known_end + ACCOUNTS_PER_SHARD_MAX + (mix(nonce, now.unix_ms) >> (u64::BITS - 30))
+    known_end + ACCOUNTS_PER_SHARD_MAX + (fold_checksum(nonce, now.unix_ms) >> (u64::BITS - 30))
 }

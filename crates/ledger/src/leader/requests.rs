@@ -1,18 +1,24 @@
 //! Transfer requests that still have results to report.
 
+mod split_watchers;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use bursa_protocol::{BATCH_LENGTH_MAX, Response, ShardId, TransferResult, TransferUpdates, Wait};
+use bursa_protocol::{
+    BATCH_LENGTH_MAX, HoldAction, Leg, Response, ShardId, TransferDetails, TransferResult,
+    TransferUpdates, Wait,
+};
 
+use self::split_watchers::SplitWatchers;
+use super::RequestId;
 use super::claims::BatchTag;
-use super::{Output, RequestId};
 use crate::pair::{push_with_prefetch, trim_capacity};
 
 /// Beyond this many transfers that await their credit, further ones are left at `Saved`.
 const WATCHER_COUNT_MAX: usize = 1 << 22;
 
-/// Collects results while an entry is built, and releases them once it is applied.
+/// Collects results while an entry is built.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct OpenRequests {
     /// Indexed by `serial - first_serial`. Deadlines ascend.
@@ -24,6 +30,11 @@ pub struct OpenRequests {
     watcher_count: usize,
     /// The open requests that pay rows of a payroll batch, by serial.
     batch_tags: BTreeMap<u64, Arc<BatchTag>>,
+    /// Of the requests with details and with undecided transfers, by serial.
+    details: BTreeMap<u64, Vec<TransferDetails>>,
+    split_watchers: SplitWatchers,
+    /// The open requests whose rows are of holds, by serial.
+    hold_actions: BTreeMap<u64, HoldAction>,
 }
 
 /// One transfer of one open request. One word, so that a watcher is passed in registers.
@@ -37,7 +48,7 @@ impl Slot {
     }
 
     #[inline]
-    fn get_serial(self) -> u64 {
+    pub fn get_serial(self) -> u64 {
         self.0 / BATCH_LENGTH_MAX as u64
     }
 
@@ -86,6 +97,9 @@ impl OpenRequests {
             watchers: vec![Watchers::default(); shard_count as usize],
             watcher_count: 0,
             batch_tags: BTreeMap::new(),
+            hold_actions: BTreeMap::new(),
+            details: BTreeMap::new(),
+            split_watchers: SplitWatchers::default(),
         }
     }
 
@@ -129,6 +143,34 @@ impl OpenRequests {
         undecided.map(|request| request.first_event).min()
     }
 
+    /// Returns a serial below which no request has an undecided transfer.
+    pub fn get_first_undecided_serial(&self) -> u64 {
+        let is_decided = |request: &&Option<Box<OpenRequest>>| {
+            request.as_ref().is_none_or(|request| request.undecided_count == 0)
+        };
+        self.first_serial + self.requests.iter().take_while(is_decided).count() as u64
+    }
+
+    /// `details` is empty, or has one element per transfer.
+    pub fn set_details(&mut self, serial: u64, details: Vec<TransferDetails>) {
+        if !details.is_empty() {
+            self.details.insert(serial, details);
+        }
+    }
+
+    #[inline]
+    pub fn has_details(&self) -> bool {
+        !self.details.is_empty()
+    }
+
+    pub fn get_details(&self, slot: Slot) -> Option<&TransferDetails> {
+        Some(&self.details.get(&slot.get_serial())?[slot.get_index() as usize])
+    }
+
+    pub fn get_legs(&self, slot: Slot) -> &[Leg] {
+        self.get_details(slot).map_or(&[], |details| &details.legs)
+    }
+
     pub fn set_batch_tag(&mut self, serial: u64, tag: Arc<BatchTag>) {
         self.batch_tags.insert(serial, tag);
     }
@@ -141,7 +183,24 @@ impl OpenRequests {
         self.batch_tags.get(&slot.get_serial()).cloned()
     }
 
-    /// Returns the request, and includes it in the next flush.
+    pub fn set_hold_action(&mut self, serial: u64, action: HoldAction) {
+        self.hold_actions.insert(serial, action);
+    }
+
+    /// Returns the action of the first of `slots`, and how many slots in a row have it.
+    pub fn get_action_run(
+        &self,
+        slots: impl ExactSizeIterator<Item = Slot>,
+    ) -> (Option<HoldAction>, usize) {
+        if self.hold_actions.is_empty() {
+            return (None, slots.len());
+        }
+        let mut actions = slots.map(|slot| self.hold_actions.get(&slot.get_serial()).copied());
+        let first = actions.next().flatten();
+        (first, 1 + actions.take_while(|&action| action == first).count())
+    }
+
+    /// Returns the request, and includes it in the next responses.
     #[inline(always)]
     fn get_for_update(&mut self, serial: u64) -> &mut OpenRequest {
         let request = self.requests[(serial - self.first_serial) as usize].as_mut();
@@ -173,6 +232,23 @@ impl OpenRequests {
         }
     }
 
+    /// `receipts` has the destination and the sequence of each leg that is not credited yet.
+    pub fn report_split_result(
+        &mut self,
+        slot: Slot,
+        result: TransferResult,
+        receipts: &[(ShardId, u64)],
+    ) {
+        let can_watch = self.split_watchers.get_length() < WATCHER_COUNT_MAX;
+        let request = self.get_for_update(slot.get_serial());
+        request.updates.results.push((slot.get_index(), result));
+        request.undecided_count -= 1;
+        if !receipts.is_empty() && request.wait == Wait::Credited && can_watch {
+            request.uncredited_count += 1;
+            self.split_watchers.add_split(slot, receipts);
+        }
+    }
+
     /// Reports the credit of every watched transfer to `destination` below `acknowledged`.
     pub fn report_credits(&mut self, destination: ShardId, acknowledged: u64) {
         let Watchers { mut queue, mut replayed } =
@@ -188,6 +264,11 @@ impl OpenRequests {
         }
         trim_capacity(&mut queue);
         self.watchers[destination as usize] = Watchers { queue, replayed };
+        for slot in self.split_watchers.take_credited(destination, acknowledged) {
+            let request = self.get_for_update(slot.get_serial());
+            request.updates.credited.push(slot.get_index());
+            request.uncredited_count -= 1;
+        }
     }
 
     fn report_watchers(&mut self, watchers: &[(u64, Slot)]) {
@@ -214,6 +295,7 @@ impl OpenRequests {
                 self.get_for_update(serial).uncredited_count = 0;
             }
         }
+        self.split_watchers.expire_requests(live_serial);
         self.watcher_count = 0;
         for Watchers { queue, replayed } in &mut self.watchers {
             queue.retain(|(_, slot)| slot.get_serial() >= live_serial);
@@ -222,7 +304,8 @@ impl OpenRequests {
         }
     }
 
-    pub fn flush(&mut self, output: &mut Output) {
+    pub fn take_responses(&mut self) -> Vec<(RequestId, Response)> {
+        let mut responses = Vec::with_capacity(self.updated_serials.len());
         for serial in self.updated_serials.drain(..) {
             let element = &mut self.requests[(serial - self.first_serial) as usize];
             let request = element.as_mut().expect("an updated request is open");
@@ -231,16 +314,21 @@ impl OpenRequests {
             let id = request.id;
             updates.is_last = request.undecided_count == 0 && request.uncredited_count == 0;
             let has_response = std::mem::replace(&mut request.has_response, true);
+            if request.undecided_count == 0 {
+                self.details.remove(&serial);
+            }
             if updates.is_last {
                 *element = None;
                 self.batch_tags.remove(&serial);
+                self.hold_actions.remove(&serial);
             } else if has_response && updates.results.is_empty() && updates.credited.is_empty() {
                 continue;
             }
-            output.responses.push((id, Response::Transfers(updates)));
+            responses.push((id, Response::Transfers(updates)));
         }
         while self.requests.pop_front_if(|request| request.is_none()).is_some() {
             self.first_serial += 1;
         }
+        responses
     }
 }

@@ -1,11 +1,15 @@
 //! The source side of all of a shard's pairs.
 
-use bursa_protocol::{Quote, ShardId};
+mod splits;
 
+use bursa_protocol::{AccountId, Quote, ShardId, split_account};
+
+pub use self::splits::WAITING_SPLITS_MAX;
+use self::splits::WaitingSplit;
 use super::admission::{AdmissionControl, AdmissionRule};
 use super::decisions::{Attempt, Decisions};
 use super::load::RecentFees;
-use super::outlink::Outlink;
+use super::outlink::{Outlink, is_contradiction};
 use super::shard_set::ShardSet;
 use super::{LeaderOptions, Output};
 use crate::entry::{Header, PairUpdate};
@@ -24,7 +28,7 @@ pub struct Sender {
     nonce: u64,
     /// Indexed by destination.
     links: Vec<Outlink>,
-    /// The latest feedback per destination. It is judged when no entry is in flight.
+    /// The latest feedback per destination.
     feedback: Vec<(ShardId, Feedback)>,
     /// Links that need work at the next seal.
     active: ShardSet,
@@ -32,9 +36,8 @@ pub struct Sender {
     changed: ShardSet,
     /// Links that send once the next entry is applied.
     due: ShardSet,
-    /// Links that send once the entry in flight is applied.
-    sending: ShardSet,
     waiting_count: usize,
+    splits: Vec<WaitingSplit>,
     pub recent_fees: RecentFees,
 }
 
@@ -52,21 +55,41 @@ impl Sender {
             active: ShardSet::default(),
             changed: ShardSet::default(),
             due: ShardSet::default(),
-            sending: ShardSet::default(),
             waiting_count: 0,
+            splits: Vec::new(),
             recent_fees: RecentFees::default(),
         };
-        // After genesis, any pair may show that this shard was rewound, even one that looks idle.
-        if ledger.has_history() {
-            for peer in ledger.get_peers() {
-                sender.send_probe(peer);
-            }
+        // Any pair may show that this shard was rewound, even one that looks idle or new.
+        for peer in ledger.get_peers() {
+            sender.send_probe(peer);
         }
         sender
     }
 
+    /// Whether every destination has confirmed a delivery of this term, and has not halted.
+    pub fn have_peers_confirmed(&self, ledger: &Ledger) -> bool {
+        let is_confirmed = |link: &Outlink| link.retransmitter.is_confirmed(1) && !link.is_halted;
+        ledger.get_peers().all(|peer| is_confirmed(&self.links[peer as usize]))
+    }
+
     pub fn has_work(&self) -> bool {
         !self.feedback.is_empty() || !self.due.is_empty()
+    }
+
+    pub fn get_waiting_count(&self) -> usize {
+        self.waiting_count
+    }
+
+    /// Includes the entries in flight.
+    pub fn get_acknowledged(&self, peer: ShardId) -> u64 {
+        self.links[peer as usize].acknowledged
+    }
+
+    /// Whether unprocessed feedback contradicts `ledger`. While entries are in flight, it may only
+    /// be ahead of it, since a follower can deliver their receipts.
+    pub fn has_contradicting_feedback(&self, ledger: &Ledger) -> bool {
+        let mut feedback = self.feedback.iter();
+        feedback.any(|(peer, feedback)| is_contradiction(ledger, *peer, feedback))
     }
 
     pub fn receive_feedback(&mut self, peer: ShardId, feedback: Feedback) {
@@ -96,6 +119,19 @@ impl Sender {
         self.links[peer as usize].retransmitter.is_confirmed(probe_number)
     }
 
+    /// Whether the shard of the ordinary `account` lacked it when it confirmed `probe_number`.
+    pub fn is_account_missing(
+        &self,
+        ledger: &Ledger,
+        account: AccountId,
+        probe_number: u64,
+    ) -> bool {
+        let (index, peer) = split_account(account, ledger.config.shard_count);
+        let account_count = self.links[peer as usize].account_count;
+        self.is_confirmed(peer, probe_number)
+            && (index >= account_count || ledger.is_skipped_account(peer, index))
+    }
+
     /// Follows a change that reconciliation has applied to the pair.
     pub fn reload_link(&mut self, ledger: &Ledger, peer: ShardId) {
         self.links[peer as usize].load_pair(&ledger.outgoing[peer as usize]);
@@ -119,7 +155,7 @@ impl Sender {
         for (peer, feedback) in std::mem::take(&mut self.feedback) {
             let (link, pair) = (&mut self.links[peer as usize], &ledger.outgoing[peer as usize]);
             link.feedback_index = None;
-            if let Some(transition) = link.check_feedback(pair, &feedback) {
+            if let Some(transition) = link.check_feedback(ledger, peer, &feedback) {
                 header.pair_updates.push((peer, transition));
                 self.send_probe(peer);
             } else if feedback.resume_count < pair.resume_count {
@@ -136,23 +172,41 @@ impl Sender {
 
     /// Decides a valid cross-shard attempt, or makes it wait.
     #[inline(always)]
-    pub fn offer(&mut self, decisions: &mut Decisions, peer: ShardId, attempt: &Attempt) {
+    pub fn offer_attempt(&mut self, decisions: &mut Decisions, peer: ShardId, attempt: &Attempt) {
         self.changed.insert(peer);
         let link = &mut self.links[peer as usize];
         if self.rule.mode == AdmissionMode::Windowless || is_planted(PlantedBug::WindowIgnored) {
             link.window.send_limit = UNLIMITED_WINDOW;
         }
         let waiting_count = link.queue.get_length();
-        AdmissionControl::new(link, peer, self.rule, decisions.ledger).offer(decisions, attempt);
+        AdmissionControl::new(link, peer, self.rule, decisions.ledger)
+            .offer_attempt(decisions, attempt);
         if link.queue.get_length() > waiting_count {
             self.waiting_count += 1;
             // A congested destination hears of the demand at the seal.
             if link.get_base_fee(decisions.ledger.get_height()).is_none()
-                || !link.queue.unverified.is_empty()
+                || link.queue.has_unverified()
             {
                 self.due.insert(peer);
             }
         }
+    }
+
+    /// Returns the sequence of a sweep to `peer`, which has `admitted_count` in this entry already.
+    /// Sweeps leave half of the window to the transfers.
+    pub fn admit_sweep(&mut self, peer: ShardId, admitted_count: u64) -> Option<u64> {
+        self.changed.insert(peer);
+        self.due.insert(peer);
+        let link = &mut self.links[peer as usize];
+        // A shard that was rolled back may have swept this balance before. Its destination would
+        // contradict it instead of confirming.
+        let is_confirmed = link.retransmitter.is_confirmed(1) && !link.is_halted;
+        if !is_confirmed || admitted_count >= link.get_remaining_window() {
+            link.demand.refused_sweep_count += 1;
+            return None;
+        }
+        link.next_send += 1;
+        Some(link.next_send - 1)
     }
 
     /// The last step of building an entry: admits waiting attempts and records the pair updates.
@@ -165,6 +219,9 @@ impl Sender {
         let (ledger, is_seal) = (decisions.ledger, header.seal.is_some());
         if is_seal {
             self.changed.extend(self.active.take());
+        }
+        if !self.splits.is_empty() {
+            self.serve_splits(decisions, is_seal, is_disk_full);
         }
         for peer in self.changed.iter() {
             let link = &mut self.links[peer as usize];
@@ -188,7 +245,11 @@ impl Sender {
             }
             self.record_updates(ledger, peer, header);
         }
-        self.sending.extend(self.due.take());
+    }
+
+    /// Returns the links that send once the entry that was just built is applied.
+    pub fn take_due_links(&mut self) -> Vec<ShardId> {
+        self.due.take()
     }
 
     /// Halves the longest queue until the total fits, so that a flood displaces only itself.
@@ -239,8 +300,8 @@ impl Sender {
         }
     }
 
-    pub fn complete_entry(&mut self, ledger: &Ledger, output: &mut Output) {
-        for peer in self.sending.take() {
+    pub fn send_deliveries(&mut self, ledger: &Ledger, peers: &[ShardId], output: &mut Output) {
+        for &peer in peers {
             let link = &mut self.links[peer as usize];
             let receipt_limit = match self.rule.mode {
                 AdmissionMode::Windowless => {

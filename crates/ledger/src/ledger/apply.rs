@@ -3,20 +3,27 @@
 #[cfg(test)]
 mod tests;
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bursa_protocol::*;
+use prefetch_index::prefetch_index;
 
 use super::{Ledger, RETAINED_BLOCK_COUNT};
-use crate::entry::{AccountUpdate, Header, PairUpdate, decode_entry};
+use crate::entry::{AccountUpdate, Header, NO_DIGEST, PairUpdate, decode_entry};
 use crate::pair::{Incoming, Window};
-use crate::planted_bugs::{PlantedBug, is_planted};
-use crate::receipt::{Position, Receipt, mix};
+use crate::payroll::PayrollBatches;
+use crate::receipt::{Position, Receipt, fold_checksum};
 use crate::stream::create_resume_record;
 
 /// This many records and their balances fit in the L1 cache.
 const BATCH_LENGTH: usize = 128;
+
+thread_local! {
+    /// Stays in the CPU cache, unlike the memory that the allocator would return for each entry.
+    static RECORD_BUFFER: Cell<RecordBatch> = Cell::default();
+}
 
 /// The entry is inconsistent with the state. The ledger may be partly updated and must be dropped.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,8 +52,9 @@ impl Ledger {
         let (header, encoded) =
             decode_entry(entry).map_err(|error| InvariantViolation(error.to_string()))?;
         let (digest, expected) = (self.progress.digest, header.previous_digest);
-        ensure!(digest == expected, "state digest {digest:#x}, but the leader's is {expected:#x}");
-        self.progress.digest = mix(digest, crc32fast::hash(entry).into());
+        let is_expected = expected == digest || expected == NO_DIGEST;
+        ensure!(is_expected, "state digest {digest:#x}, but the leader's is {expected:#x}");
+        self.progress.digest = fold_checksum(digest, crc32fast::hash(entry).into());
         let stamp = Stamp { height: self.get_height(), unix_ms: header.unix_ms };
         self.progress.stamp = stamp;
         let mut emit = |records: &RecordBatch| emit(stamp, records);
@@ -54,23 +62,41 @@ impl Ledger {
         if header.audit_epoch > self.audit.epoch {
             self.enter_audit_epoch(header.audit_epoch);
         }
+        self.prefetch_pairs(&header);
         for &(peer, update) in &header.pair_updates {
             self.apply_pair_update(peer, update, &mut emit)?;
         }
-        let mut records = RecordBatch::default();
+        let mut records = RECORD_BUFFER.take();
         for indexes in split_into_batches(encoded.transfers.length) {
             encoded.unpack_transfers(indexes, &mut records);
             self.apply_transfers(&mut records)?;
+            PayrollBatches::track_debits(&mut self.payroll, &records, stamp.unix_ms);
             emit(&records);
         }
         self.apply_receipts(&header, &encoded, &mut records, &mut emit)?;
+        RECORD_BUFFER.set(records);
         for update in &header.account_updates {
-            let mut records = Vec::new();
+            let mut records = RecordBatch::default();
             self.apply_account_update(update, &mut records)?;
-            emit(&RecordBatch::from_iter(records));
+            emit(&records);
         }
         self.advance_block(&header);
         Ok(())
+    }
+
+    /// Overlaps the cache misses on the pairs that `header` names, which dominate a small entry.
+    fn prefetch_pairs(&self, header: &Header) {
+        for run in &header.credit_runs {
+            prefetch_index(&self.incoming, run.source as usize);
+        }
+        for &(peer, update) in &header.pair_updates {
+            match (update, self.outgoing.get(peer as usize)) {
+                (PairUpdate::Outgoing { acknowledged, .. }, Some(pair)) => {
+                    pair.prefetch_acknowledgement(acknowledged);
+                }
+                _ => prefetch_index(&self.incoming, peer as usize),
+            }
+        }
     }
 
     fn apply_pair_update(
@@ -94,11 +120,13 @@ impl Ledger {
             PairUpdate::Incoming(window) => incoming.window.merge(window),
             PairUpdate::PeerAccountCount(count) => outgoing.account_count = count,
             PairUpdate::HaltOutgoing { resume_count, halt } => {
+                self.record_peer_resume_count(peer, resume_count);
+                let outgoing = &mut self.outgoing[peer as usize];
                 (outgoing.resume_count, outgoing.halt) = (resume_count, Some(halt));
             }
             PairUpdate::HaltIncoming { resume_count } => {
                 (incoming.resume_count, incoming.is_halted) = (resume_count, true);
-                self.backlogs.clear(peer);
+                self.drop_backlog(peer);
             }
             PairUpdate::ResumeOutgoing { acknowledged } => {
                 ensure!(outgoing.halt.take().is_some(), "the pair to shard {peer} is not halted");
@@ -133,7 +161,7 @@ impl Ledger {
         let pair = &mut self.incoming[source as usize];
         let surplus = pair.credited.amount.wrapping_sub(credited.amount).cast_signed();
         self.audit.recovery_adjustment += i128::from(surplus);
-        *pair = Incoming { resume_count, is_halted: false, credited, window };
+        *pair = Incoming { resume_count, credited, window, ..Incoming::default() };
     }
 
     fn apply_transfers(&mut self, records: &mut RecordBatch) -> Result {
@@ -141,10 +169,19 @@ impl Ledger {
             self.accounts.preload_balances([from, to].into_iter());
             self.outgoing[split_account(to, self.config.shard_count).1 as usize].prefetch_end();
         }
+        if self.holds.get_count() > 0 {
+            self.holds.prefetch_records(records);
+        }
         for index in 0..records.get_length() {
             let mut record = records.get_record(index);
             self.apply_transfer(&mut record)?;
-            records.sequence[index] = record.sequence;
+            (records.fee[index], records.sequence[index]) = (record.fee, record.sequence);
+        }
+        for (index, details) in records.details.as_slice() {
+            if records.kind[*index] == RecordKind::Debit {
+                let destination = get_shard(records.to[*index], self.config.shard_count);
+                self.outgoing[destination as usize].details.push(records.sequence[*index], details);
+            }
         }
         Ok(())
     }
@@ -153,15 +190,15 @@ impl Ledger {
     fn apply_transfer(&mut self, record: &mut Record) -> Result {
         match record.kind {
             RecordKind::Local => {
-                self.debit_payer(record)?;
-                self.credit_payee(record)?;
+                self.apply_payment(record)?;
                 self.progress.local_count += 1;
             }
             RecordKind::Debit => {
-                self.debit_payer(record)?;
+                self.apply_payment(record)?;
                 self.save_receipt(record)?;
                 self.progress.debit_count += 1;
             }
+            RecordKind::Hold(_) => self.apply_hold(record)?,
             kind => {
                 ensure!(kind.settles_id(), "{record:?} is not a transfer");
                 self.progress.rejected_count += 1;
@@ -171,29 +208,11 @@ impl Ledger {
     }
 
     #[inline(always)]
-    pub(super) fn debit_payer(&mut self, record: &Record) -> Result {
-        ensure!(!self.accounts.is_frozen(record.from), "{record:?} debits a frozen account");
-        let Some(balance) = self.accounts.get_balance_mut(record.from) else {
-            return Err(create_violation(format_args!("{record:?} debits an unknown account")));
-        };
-        let total = record.amount.saturating_add(record.fee);
-        let is_funded = total <= *balance || is_planted(PlantedBug::Overdraft);
-        ensure!(is_funded, "{record:?} overdraws a balance of {balance}");
-        *balance = balance.saturating_sub(total);
-        self.progress.digest = mix(self.progress.digest, *balance);
-        self.accounts.fee_balance += record.fee;
-        Ok(())
-    }
-
-    #[inline(always)]
-    pub(super) fn credit_payee(&mut self, record: &Record) -> Result {
-        let Some(balance) = self.accounts.get_balance_mut(record.to) else {
-            return Err(create_violation(format_args!("{record:?} credits an unknown account")));
-        };
-        ensure!(record.amount <= Amount::MAX - *balance, "{record:?} overflows {balance}");
-        *balance += record.amount;
-        self.progress.digest = mix(self.progress.digest, *balance);
-        Ok(())
+    fn apply_payment(&mut self, record: &Record) -> Result {
+        let may_pay =
+            !self.accounts.is_frozen(record.from) || self.closures.may_sweep_frozen(record.from);
+        ensure!(may_pay, "{record:?} debits a frozen account");
+        self.apply_postings(record)
     }
 
     #[inline]
@@ -212,7 +231,7 @@ impl Ledger {
     fn apply_account_update(
         &mut self,
         update: &AccountUpdate,
-        records: &mut Vec<Record>,
+        records: &mut RecordBatch,
     ) -> Result {
         match *update {
             AccountUpdate::Create { ref external_id } => {
@@ -233,8 +252,9 @@ impl Ledger {
             }
             AccountUpdate::ExpirePayrollClaims => {
                 let unix_ms = self.get_stamp().unix_ms;
-                Arc::make_mut(&mut self.payroll).expire_claims(unix_ms);
+                Arc::make_mut(&mut self.payroll).expire_state(unix_ms);
             }
+            AccountUpdate::Closure(ref step) => self.apply_closure_step(step, records)?,
             AccountUpdate::Recovery(ref step) => self.apply_recovery_step(step, records)?,
         }
         Ok(())
@@ -251,6 +271,7 @@ impl Ledger {
         block.max_delay_blocks = block.max_delay_blocks.max(header.max_delay_blocks);
         let Some(seal) = header.seal else { return };
         block.base_fee = seal.base_fee;
+        self.holds.trim_capacity();
         if self.progress.sealed_blocks.len() == RETAINED_BLOCK_COUNT {
             self.progress.sealed_blocks.pop_front();
         }

@@ -2,10 +2,35 @@
 
 use std::sync::Arc;
 
+use bursa_protocol::wire::{DecodeError, take_value};
 use bursa_protocol::{AuditCapture, OutboxCapture};
 
-use super::Ledger;
+use super::{AuditState, Ledger};
 use crate::entry::decode_entry;
+
+impl AuditState {
+    /// Formats 1 to 3 had no `closed_balances`.
+    pub(super) fn take_format_3(input: &mut &[u8]) -> Result<Self, DecodeError> {
+        let (epoch, previous_epoch) = take_value(input)?;
+        let (balances, fees, supply, recovery_adjustment, next_expected, outboxes) =
+            take_value(input)?;
+        let capture = AuditCapture {
+            balances,
+            fees,
+            supply,
+            recovery_adjustment,
+            next_expected,
+            outboxes,
+            closed_balances: 0,
+        };
+        Ok(Self {
+            epoch,
+            previous_epoch,
+            capture: capture.into(),
+            recovery_adjustment: take_value(input)?,
+        })
+    }
+}
 
 impl Ledger {
     pub fn get_audit_epoch(&self) -> u64 {
@@ -21,8 +46,16 @@ impl Ledger {
     /// `None` while a pair is halted, since its ends may disagree on what is in flight.
     pub fn capture_audit(&self) -> Option<AuditCapture> {
         let outboxes = (0..).zip(&self.outgoing).filter(|(_, pair)| !pair.outbox.is_empty());
+        let held = self.holds.iter().map(|(.., hold)| hold.amount);
         (!self.has_halted_pair()).then(|| AuditCapture {
-            balances: self.accounts.get_balances().iter().copied().map(u128::from).sum(),
+            balances: self
+                .accounts
+                .get_balances()
+                .iter()
+                .copied()
+                .chain(held)
+                .map(u128::from)
+                .sum(),
             fees: self.accounts.fee_balance,
             supply: self.accounts.get_supply(),
             recovery_adjustment: self.audit.recovery_adjustment,
@@ -34,6 +67,7 @@ impl Ledger {
                     amounts: pair.outbox.iter().map(|saved| saved.receipt.amount).collect(),
                 })
                 .collect(),
+            closed_balances: self.sum_closed_balances(),
         })
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use bursa_protocol::{Record, RecordBatch, RecordKind};
+use bursa_protocol::{Record, RecordBatch, RecordKind, ShardId};
 
 use super::Ledger;
 use super::apply::{Result, create_violation, ensure, split_into_batches};
@@ -20,6 +20,14 @@ impl Ledger {
         mut emit: impl FnMut(&RecordBatch),
     ) -> Result {
         let credit_count = self.enqueue_receipts(header, &encoded.receipts)?;
+        for (source, sequence, details) in &encoded.receipt_details {
+            ensure!(self.is_peer(*source), "details of a receipt from shard {source}");
+            let pair = &mut self.incoming[*source as usize];
+            let is_next = *sequence >= pair.credited.sequence
+                && pair.details.get_last_sequence() < Some(*sequence);
+            ensure!(is_next, "details of receipt {sequence} from shard {source} are out of order");
+            pair.details.push(*sequence, details);
+        }
         let mut runs = VecDeque::from(header.credit_runs.clone());
         self.charge_quota(count_credits(&runs))?;
         if !self.backlogs.is_empty() {
@@ -34,6 +42,11 @@ impl Ledger {
             emit(records);
         }
         Ok(())
+    }
+
+    pub(super) fn drop_backlog(&mut self, source: ShardId) {
+        self.backlogs.clear(source);
+        self.incoming[source as usize].details = Default::default();
     }
 
     /// Returns how many of `receipts` precede those that went to the backlogs.
@@ -104,11 +117,15 @@ impl Ledger {
             let length = run.length.min(records.get_length() - start);
             for index in start..start + length {
                 records.sequence[index] = position.sequence;
-                let record = records.get_record(index);
+                let record = Record { kind: RecordKind::Credit, ..records.get_record(index) };
                 position.advance(&Receipt::from_record(&record));
-                self.credit_payee(&record)?;
+                self.apply_postings(&record)?;
             }
-            self.incoming[run.source as usize].credited = position;
+            let pair = &mut self.incoming[run.source as usize];
+            pair.credited = position;
+            pair.details.remove_before(position.sequence, |sequence, details| {
+                records.details.push(start + (sequence - run.first_sequence) as usize, details);
+            });
             (run.first_sequence, run.length) = (position.sequence, run.length - length);
             runs.pop_front_if(|run| run.length == 0);
             start += length;
@@ -121,14 +138,14 @@ impl Ledger {
         let record = records.get_record(0);
         if is_planted(PlantedBug::ReceiptCreditedTwice) {
             *records = std::iter::once(record).chain(records.iter()).collect();
-            return self.credit_payee(&record);
+            return self.apply_postings(&record);
         }
         if is_planted(PlantedBug::SkippedReceipt) {
             *records = records.iter().skip(1).collect();
         } else if !is_planted(PlantedBug::CounterWithoutCredit) {
             return Ok(());
         }
-        self.debit_payer(&Record { from: record.to, ..record })
+        self.apply_postings(&Record { kind: RecordKind::Debit, from: record.to, ..record })
     }
 }
 

@@ -1,9 +1,14 @@
 //! The replicated state of one shard, and reads of it.
 
+mod account_page;
 mod apply;
 mod audit;
+mod closures;
 mod credits;
+mod holds;
+mod postings;
 mod recovery;
+mod results;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,15 +22,18 @@ use self::recovery::RecoveryState;
 pub(crate) use self::recovery::{ENTRY_COPIES_MAX, RecoveryStep};
 use crate::accounts::{Accounts, get_genesis_count};
 use crate::backlog::Backlogs;
+use crate::closures::Closures;
+use crate::holds::Holds;
 use crate::limits::Limits;
 use crate::message::{Body, Delivery, PairMessage};
 use crate::pair::{Incoming, Outgoing, Window};
 use crate::payroll::PayrollBatches;
-use crate::receipt::mix;
+use crate::receipt::fold_checksum;
 use crate::stream::Side;
 
-/// Format 2 adds the account indexes, `backlogs`, `recovery` and `payroll` to format 1.
-const SNAPSHOT_VERSION: u8 = 2;
+/// Format 2 adds the account indexes, `backlogs`, `recovery` and `payroll` to format 1. Format 3
+/// adds to `payroll` and `recovery`. Format 4 adds the state of the wallet operations.
+const SNAPSHOT_VERSION: u8 = 4;
 
 const RETAINED_BLOCK_COUNT: usize = 4096;
 
@@ -40,11 +48,13 @@ pub struct Ledger {
     /// Indexed by source. The shard's own element is unused.
     pub(crate) incoming: Vec<Incoming>,
     pub(crate) backlogs: Backlogs,
+    pub(crate) holds: Holds,
     pub(crate) progress: Progress,
     pub(crate) audit: AuditState,
     recovery: RecoveryState,
     /// Shared, so that a clone for a snapshot copies no batches.
     pub(crate) payroll: Arc<PayrollBatches>,
+    pub(crate) closures: Closures,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -90,13 +100,15 @@ impl Ledger {
             outgoing: (0..config.shard_count).map(create_outgoing).collect(),
             incoming: vec![Incoming { window, ..Incoming::default() }; config.shard_count as usize],
             backlogs: Backlogs::default(),
+            holds: Holds::default(),
             progress: Progress {
-                digest: mix(0, crc32fast::hash(&identity).into()),
+                digest: fold_checksum(0, crc32fast::hash(&identity).into()),
                 ..Progress::default()
             },
             audit: AuditState::default(),
             recovery: RecoveryState::default(),
             payroll: Arc::default(),
+            closures: Closures::default(),
         }
     }
 
@@ -105,6 +117,11 @@ impl Ledger {
         self.accounts.encode(output);
         encode_value(&(&self.outgoing, &self.incoming, &self.progress, &self.audit), output);
         encode_value(&(&self.backlogs, &self.recovery, &self.payroll), output);
+        self.holds.encode(output);
+        for (outgoing, incoming) in self.outgoing.iter().zip(&self.incoming) {
+            encode_value(&(&outgoing.details, &incoming.details), output);
+        }
+        encode_value(&self.closures, output);
     }
 
     pub fn decode_snapshot(
@@ -122,9 +139,27 @@ impl Ledger {
         }
         let mut ledger = Self::new(config, shard);
         ledger.accounts.restore(&mut input, version)?;
-        (ledger.outgoing, ledger.incoming, ledger.progress, ledger.audit) = take_value(&mut input)?;
+        (ledger.outgoing, ledger.incoming, ledger.progress) = take_value(&mut input)?;
+        ledger.audit = match version {
+            ..=3 => AuditState::take_format_3(&mut input)?,
+            _ => take_value(&mut input)?,
+        };
         if version >= 2 {
-            (ledger.backlogs, ledger.recovery, ledger.payroll) = take_value(&mut input)?;
+            ledger.backlogs = take_value(&mut input)?;
+            ledger.recovery = match version {
+                2 => RecoveryState::take_format_2(&mut input)?,
+                _ => take_value(&mut input)?,
+            };
+        }
+        let Progress { local_count, debit_count, stamp, .. } = ledger.progress;
+        let last_debit_unix_ms = (local_count + debit_count > 0).then_some(stamp.unix_ms);
+        ledger.payroll = PayrollBatches::decode(&mut input, version, last_debit_unix_ms)?.into();
+        if version >= 4 {
+            ledger.holds = Holds::decode(&mut input)?;
+            for (outgoing, incoming) in ledger.outgoing.iter_mut().zip(&mut ledger.incoming) {
+                (outgoing.details, incoming.details) = take_value(&mut input)?;
+            }
+            ledger.closures = take_value(&mut input)?;
         }
         if !input.is_empty() {
             return Err(DecodeError(format!("{} trailing bytes", input.len())));
@@ -154,11 +189,9 @@ impl Ledger {
         self.progress.open_block.height
     }
 
-    /// Whether a block was sealed, a receipt saved or the shard recovered since genesis.
-    pub(crate) fn has_history(&self) -> bool {
-        self.get_height() > 0
-            || self.progress.debit_count > 0
-            || self.recovery.summary.recovery_count > 0
+    /// Returns the number of receipts that wait for quota.
+    pub fn get_backlog(&self) -> u64 {
+        self.progress.open_block.backlog
     }
 
     pub fn get_summary(&self) -> ShardSummary {
@@ -229,10 +262,13 @@ impl Ledger {
     }
 
     pub fn get_account(&self, account: AccountId) -> Option<Account> {
+        let held = self.holds.get_total(account).amount;
         Some(Account {
             id: account,
-            balance: self.accounts.get_balance(account)?,
+            balance: self.accounts.get_balance(account)? + held,
+            held,
             frozen: self.accounts.is_frozen(account),
+            status: self.closures.get_status(account),
             external_id: self.accounts.get_external_id(account).map(str::to_owned),
             height: self.get_height(),
         })
@@ -259,6 +295,10 @@ impl Ledger {
                 }
             }
             RecordKind::Rejected(reason) => TransferResult::Rejected { reason, replayed },
+            RecordKind::Hold(state) => match state.get_reject_reason() {
+                Some(reason) => TransferResult::Rejected { reason, replayed },
+                None => TransferResult::Unknown { reason: UnknownReason::HoldOpen },
+            },
             kind => panic!("a {kind:?} record settles no transfer id"),
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bursa_protocol::wire::{DecodeError, take_value};
 use bursa_protocol::*;
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +14,7 @@ use crate::account_set::{AccountSet, Gaps};
 use crate::entry::{AccountUpdate, decode_entry};
 use crate::pair::{Halt, Window};
 use crate::planted_bugs::{PlantedBug, is_planted};
-use crate::receipt::{Position, Receipt, mix};
+use crate::receipt::{CopiedReceipt, Position, Receipt, fold_checksum};
 use crate::stream::{Side, StreamPoint, create_resume_record};
 
 /// The most receipts and accounts that the steps of one entry copy.
@@ -25,8 +26,21 @@ pub struct RecoveryState {
     details: RecoveryDetails,
     /// The account indexes that recoveries of the peers have skipped.
     peer_gaps: BTreeMap<ShardId, Gaps>,
-    /// No operator has requested the latest recovery, and so none has accepted a single copy.
-    is_automatic: bool,
+    /// The latest recovery was lossless, so the operator has not accepted a single copy.
+    is_second_voter_required: bool,
+}
+
+impl RecoveryState {
+    /// Format 2 had no `intact_event_count`.
+    pub fn take_format_2(input: &mut &[u8]) -> std::result::Result<Self, DecodeError> {
+        let mut state = Self::default();
+        let summary = &mut state.summary;
+        (summary.phase, summary.recovery_count, summary.last_intact_entry) = take_value(input)?;
+        (summary.replayed_credit_count, summary.restored_debit_count, summary.shortfall) =
+            take_value(input)?;
+        (state.details, state.peer_gaps, state.is_second_voter_required) = take_value(input)?;
+        Ok(state)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,15 +49,17 @@ pub enum RecoveryStep {
     Stop {
         witness: ShardId,
     },
-    /// Enters `Copying`, and halts every pair.
+    /// Enters `Copying`, and halts every pair. Only in the logs of format 2.
     Begin,
     RecreateAccounts {
         indexes: Range<u64>,
     },
+    /// Only in the logs of formats 1 and 2.
     ReplayCredits {
         source: ShardId,
         receipts: Vec<Receipt>,
     },
+    /// Only in the logs of formats 1 and 2.
     RestoreDebits {
         destination: ShardId,
         receipts: Vec<Receipt>,
@@ -67,6 +83,12 @@ pub enum RecoveryStep {
     },
     /// Enters `Open`.
     Reopen,
+    /// Adds the `receipts` that the shard, as `side` of its pair with `peer`, lacks.
+    CopyReceipts {
+        side: Side,
+        peer: ShardId,
+        receipts: Vec<CopiedReceipt>,
+    },
 }
 
 impl RecoveryStep {
@@ -80,41 +102,69 @@ impl RecoveryStep {
             Self::ReplayCredits { source, .. } | Self::ResumeDestination { source, .. } => {
                 (side, peer) == (Side::Destination, source)
             }
+            Self::CopyReceipts { side: own_side, peer: own_peer, .. } => {
+                (side, peer) == (own_side, own_peer)
+            }
             Self::RecreateAccounts { .. } | Self::FinishCopying { .. } | Self::Reopen => false,
         }
     }
 }
 
 impl Ledger {
-    /// Records that committed entries after this state may be lost. The shard stays closed until it
-    /// has reconciled with every peer. Every replica must start from the result.
-    pub fn mark_recovered(&mut self) {
-        let (previous, stamp) = (self.recovery.summary, self.get_stamp());
-        if !matches!(previous.phase, RecoveryPhase::Copying | RecoveryPhase::Resuming) {
-            self.recovery.details = RecoveryDetails::default();
+    /// Records that committed entries after `intact_end` may be lost, or without it any. The shard
+    /// stays closed until it has reconciled with every peer. Every replica must start from the result.
+    pub fn mark_recovered(&mut self, intact_end: Option<HistoryPoint>) {
+        let previous = self.recovery.summary;
+        let mut summary = previous;
+        if !previous.phase.is_reconciling() {
+            (summary, self.recovery.details) = Default::default();
         }
-        let unfinished = match previous.phase {
-            RecoveryPhase::Open => {
-                RecoverySummary { last_intact_entry: Some(stamp), ..Default::default() }
-            }
-            RecoveryPhase::Rewound { .. } => RecoverySummary::default(),
-            RecoveryPhase::Copying | RecoveryPhase::Resuming => previous,
-        };
+        // An unfinished recovery has the earlier loss, and a rewound shard ran on after its own.
+        if previous.phase == RecoveryPhase::Open || intact_end.is_none() {
+            summary.last_intact_entry = intact_end.map(|end| end.last_entry);
+            summary.intact_event_count = intact_end.map_or(0, |end| end.event_count);
+        }
         self.recovery.summary =
-            RecoverySummary { recovery_count: previous.recovery_count + 1, ..unfinished };
-        self.recovery.is_automatic = false;
+            RecoverySummary { recovery_count: previous.recovery_count + 1, ..summary };
+        self.recovery.is_second_voter_required = false;
         if !is_planted(PlantedBug::RecoveryWithoutReconciliation) {
             self.close(RecoveryPhase::Copying);
         }
     }
 
-    /// Records that no operator has requested the recovery that [`Self::mark_recovered`] began.
-    pub fn mark_recovery_automatic(&mut self) {
-        self.recovery.is_automatic = true;
+    /// Undoes a reopening that may never have been committed. Its report then reached nobody, so the
+    /// next recovery must carry it on.
+    pub fn revert_reopening(&mut self) {
+        if self.get_recovery_phase() == RecoveryPhase::Open {
+            self.recovery.summary.phase = RecoveryPhase::Resuming;
+        }
     }
 
-    pub fn is_recovery_automatic(&self) -> bool {
-        self.recovery.is_automatic
+    /// Makes the next entries at least `step_ms` later than the last one.
+    pub fn advance_time(&mut self, step_ms: u64) {
+        self.progress.stamp.unix_ms = self.progress.stamp.unix_ms.saturating_add(step_ms);
+    }
+
+    /// Takes the resume count that `destination` has reported. One above this shard's own counts a
+    /// resume in a history that was lost. That history may have come from an earlier recovery, and
+    /// then it may have branched from this one at any event.
+    pub(super) fn record_peer_resume_count(&mut self, destination: ShardId, resume_count: u32) {
+        let summary = &mut self.recovery.summary;
+        if summary.phase.is_reconciling()
+            && resume_count > self.outgoing[destination as usize].resume_count
+            && !is_planted(PlantedBug::MissedRecoveryIgnored)
+        {
+            (summary.last_intact_entry, summary.intact_event_count) = (None, 0);
+        }
+    }
+
+    /// Records that the recovery which [`Self::mark_recovered`] began must not open on one replica.
+    pub fn require_second_voter(&mut self) {
+        self.recovery.is_second_voter_required = true;
+    }
+
+    pub fn is_second_voter_required(&self) -> bool {
+        self.recovery.is_second_voter_required
     }
 
     /// Removes the external ids of the accounts after the first `kept_count`, which an entry created
@@ -126,19 +176,33 @@ impl Ledger {
             .extend(self.accounts.remove_external_ids(kept_count));
     }
 
-    /// Advances the time and the event count of `report` past `entry`, without applying it. The
+    /// Advances the time and the event count of `end` past `entry`, without applying it. The
     /// events of a reconciliation are left out.
-    pub fn predict_report(report: RecoveryReport, entry: &[u8]) -> RecoveryReport {
-        let Ok((header, records)) = decode_entry(entry) else { return report };
+    pub fn predict_end(end: HistoryPoint, entry: &[u8]) -> HistoryPoint {
+        let Ok((header, records)) = decode_entry(entry) else { return end };
         let updates = header.account_updates.iter();
-        let update_count =
-            updates.filter(|update| !matches!(update, AccountUpdate::Recovery(_))).count();
+        let has_record = |update: &&AccountUpdate| match update {
+            AccountUpdate::Recovery(_)
+            | AccountUpdate::PayrollBatch(..)
+            | AccountUpdate::ExpirePayrollClaims => false,
+            AccountUpdate::Closure(step) => step.has_record(),
+            _ => true,
+        };
+        let update_count = updates.filter(has_record).count();
         let credit_count: usize = header.credit_runs.iter().map(|run| run.length).sum();
         let added_count = records.transfers.length + credit_count + update_count;
-        RecoveryReport {
-            last_entry: Stamp { unix_ms: header.unix_ms, ..report.last_entry },
-            event_count: report.event_count + added_count as u64,
+        HistoryPoint {
+            last_entry: Stamp { unix_ms: header.unix_ms, ..end.last_entry },
+            event_count: end.event_count + added_count as u64,
         }
+    }
+
+    /// Returns the time of `entry` and its decided transfers, for an entry that cannot be applied.
+    pub fn decode_transfers(entry: &[u8]) -> Option<(u64, bursa_protocol::RecordBatch)> {
+        let (header, encoded) = decode_entry(entry).ok()?;
+        let mut transfers = bursa_protocol::RecordBatch::default();
+        encoded.unpack_transfers(0..encoded.transfers.length, &mut transfers);
+        Some((header.unix_ms, transfers))
     }
 
     pub(crate) fn get_recovery_details(&self) -> &RecoveryDetails {
@@ -149,9 +213,13 @@ impl Ledger {
         self.recovery.summary.phase
     }
 
-    /// Whether an id may have several payments: one that a rewound shard made unaware, and a debit
-    /// that a recovery has restored.
+    /// Whether one payment of an id may be only part of its story. It may be a hold's capture, or a
+    /// rewound shard may have made it, unaware of a debit that a recovery has restored.
     pub fn may_have_reused_ids(&self) -> bool {
+        self.has_recovered() || self.holds.has_history()
+    }
+
+    pub(crate) fn has_recovered(&self) -> bool {
         self.recovery.summary.recovery_count > 0
     }
 
@@ -185,7 +253,7 @@ impl Ledger {
         for peer in self.get_peers().collect::<Vec<_>>() {
             self.outgoing[peer as usize].halt = Some(Halt::default());
             self.incoming[peer as usize].is_halted = true;
-            self.backlogs.clear(peer);
+            self.drop_backlog(peer);
         }
     }
 
@@ -193,13 +261,13 @@ impl Ledger {
     pub(super) fn apply_recovery_step(
         &mut self,
         step: &RecoveryStep,
-        records: &mut Vec<Record>,
+        records: &mut RecordBatch,
     ) -> Result {
         use RecoveryPhase::{Copying, Open, Resuming, Rewound};
         use RecoveryStep::*;
         match (step, self.get_recovery_phase()) {
             (&Stop { witness }, Open | Resuming) => self.close(Rewound { witness }),
-            (Begin, Rewound { .. }) => self.mark_recovered(),
+            (Begin, Rewound { .. }) => self.mark_recovered(None),
             (RecreateAccounts { indexes }, Copying) => {
                 let count = indexes.end.saturating_sub(indexes.start);
                 ensure!(count <= ENTRY_COPIES_MAX as u64, "{step:?} has {count} accounts");
@@ -208,16 +276,17 @@ impl Ledger {
                 }
             }
             (ReplayCredits { source, receipts }, Open | Copying | Resuming) => {
-                self.check_halted(Side::Destination, *source)?;
-                for receipt in receipts {
-                    self.replay_credit(*source, receipt, records)?;
-                }
+                let receipts = receipts.iter().map(|receipt| (receipt, &Details::NONE));
+                self.copy_receipts(Side::Destination, *source, receipts, records)?;
             }
             (RestoreDebits { destination, receipts }, Copying) => {
-                self.check_halted(Side::Source, *destination)?;
-                for receipt in receipts {
-                    self.restore_debit(*destination, receipt, records)?;
-                }
+                let receipts = receipts.iter().map(|receipt| (receipt, &Details::NONE));
+                self.copy_receipts(Side::Source, *destination, receipts, records)?;
+            }
+            (CopyReceipts { side: side @ Side::Destination, peer, receipts }, Open | Resuming)
+            | (CopyReceipts { side, peer, receipts }, Copying) => {
+                let receipts = receipts.iter().map(|copy| (&copy.receipt, copy.get_details()));
+                self.copy_receipts(*side, *peer, receipts, records)?;
             }
             (&FinishCopying { first_account_index }, Copying) => {
                 self.check_account_index(first_account_index)?;
@@ -226,6 +295,7 @@ impl Ledger {
             }
             (&ResumeSource { destination, resume_count, token, ref accounts }, Open | Resuming) => {
                 self.check_halted(Side::Source, destination)?;
+                self.record_peer_resume_count(destination, resume_count.saturating_sub(1));
                 let window = self.get_window_after(self.get_stream_head(Side::Source, destination));
                 let pair = &mut self.outgoing[destination as usize];
                 pair.acknowledge(pair.get_next_send());
@@ -261,6 +331,20 @@ impl Ledger {
         Ok(())
     }
 
+    fn copy_receipts<'a>(
+        &mut self,
+        side: Side,
+        peer: ShardId,
+        mut receipts: impl Iterator<Item = (&'a Receipt, &'a Details)>,
+        records: &mut RecordBatch,
+    ) -> Result {
+        self.check_halted(side, peer)?;
+        receipts.try_for_each(|(receipt, details)| match side {
+            Side::Source => self.restore_debit(peer, receipt, details, records),
+            Side::Destination => self.replay_credit(peer, receipt, details, records),
+        })
+    }
+
     fn check_halted(&self, side: Side, peer: ShardId) -> Result {
         let is_halted = self.is_peer(peer) && self.is_side_halted(side, peer);
         ensure!(is_halted, "shard {} is not a halted {side:?} of shard {peer}", self.shard);
@@ -281,7 +365,7 @@ impl Ledger {
         }
     }
 
-    fn recreate_account(&mut self, index: u64, records: &mut Vec<Record>) -> Result {
+    fn recreate_account(&mut self, index: u64, records: &mut RecordBatch) -> Result {
         self.check_account_index(index)?;
         if let Some(account) = self.accounts.recreate_account(index) {
             self.recovery.details.recreated_accounts.push(account);
@@ -296,7 +380,7 @@ impl Ledger {
         &mut self,
         receipt: &Receipt,
         shards: [ShardId; 2],
-        records: &mut Vec<Record>,
+        records: &mut RecordBatch,
     ) -> Result {
         let owners = [receipt.from, receipt.to].map(|id| get_shard(id, self.config.shard_count));
         ensure!(owners == shards, "{receipt:?} is not between shards {shards:?}");
@@ -312,18 +396,19 @@ impl Ledger {
         &mut self,
         source: ShardId,
         receipt: &Receipt,
-        records: &mut Vec<Record>,
+        details: &Details,
+        records: &mut RecordBatch,
     ) -> Result {
         self.prepare_receipt(receipt, [source, self.shard], records)?;
         let position = &mut self.incoming[source as usize].credited;
         let record = receipt.to_record(RecordKind::Credit, position.sequence);
         position.advance(receipt);
-        self.credit_payee(&record)?;
+        self.apply_postings(&record)?;
         self.progress.credit_count += 1;
         if self.get_recovery_phase() == RecoveryPhase::Copying {
             self.recovery.summary.replayed_credit_count += 1;
         }
-        records.push(record);
+        records.push_with_details(record, details);
         Ok(())
     }
 
@@ -333,13 +418,15 @@ impl Ledger {
         &mut self,
         destination: ShardId,
         receipt: &Receipt,
-        records: &mut Vec<Record>,
+        details: &Details,
+        records: &mut RecordBatch,
     ) -> Result {
         self.prepare_receipt(receipt, [self.shard, destination], records)?;
+        self.restore_capture(receipt, records)?;
         let balance = self.accounts.get_balance_mut(receipt.from).expect("it was prepared");
         let shortfall = receipt.amount.saturating_sub(*balance);
         *balance = balance.saturating_sub(receipt.amount);
-        self.progress.digest = mix(self.progress.digest, *balance);
+        self.progress.digest = fold_checksum(self.progress.digest, *balance);
         if shortfall > 0 {
             let summary = &mut self.recovery.summary;
             summary.shortfall = summary.shortfall.saturating_add(shortfall);
@@ -357,7 +444,8 @@ impl Ledger {
             Arc::make_mut(&mut self.payroll).add_restored_debit(receipt.from, receipt.to, unix_ms);
         }
         let pair = &mut self.outgoing[destination as usize];
-        records.push(debit);
+        records.push_with_details(debit, details);
+        pair.details.push(debit.sequence, details);
         pair.push_receipt(*receipt, self.progress.open_block.height);
         self.progress.debit_count += 1;
         self.recovery.summary.restored_debit_count += 1;

@@ -22,7 +22,11 @@ fn create_accounts(cluster: &mut Cluster, count: usize) -> Response {
 #[test]
 fn creation_is_idempotent() {
     let mut cluster = Cluster::new(2, 100);
-    let [created, replayed] = [false, true].map(|replayed| CreatedAccount { id: 201, replayed });
+    let [created, replayed] = [false, true].map(|replayed| CreatedAccount {
+        id: 201,
+        replayed,
+        status: AccountStatus::Open,
+    });
     assert_eq!(
         create_accounts(&mut cluster, 2),
         Response::AccountsCreated(vec![created, replayed])
@@ -33,7 +37,15 @@ fn creation_is_idempotent() {
     let found =
         cluster.execute(1, LedgerOperation::FindAccounts { external_ids: vec![get_external_id()] });
     let external_id = Some(get_external_id());
-    let account = Account { id: 201, balance: 0, frozen: false, external_id, height: 0 };
+    let account = Account {
+        id: 201,
+        balance: 0,
+        held: 0,
+        frozen: false,
+        status: AccountStatus::Open,
+        external_id,
+        height: 0,
+    };
     assert_eq!(found, Response::Accounts(vec![Some(account)]));
     let page = cluster.execute(1, LedgerOperation::GetBalances { first_index: 99, limit: 5 });
     assert_eq!(page, Response::Balances(vec![BALANCE, 0]));

@@ -1,6 +1,6 @@
-//! Several shards on virtual time. An entry commits one tick after it is built.
+//! Several shards on virtual time. An entry commits `commit_ticks` after it is built.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ pub struct Cluster {
     pub network: Network,
     /// Added to the wall clock only.
     pub clock_offset_ms: u64,
+    pub commit_ticks: u64,
     options: LeaderOptions,
     tick: u64,
     next_nonce: u64,
@@ -31,13 +32,16 @@ pub struct Shard {
     pub ledger: Ledger,
     pub history: History,
     pub leader: Option<Leader>,
-    entry_in_flight: Option<Vec<u8>>,
+    /// With the tick at which each was built.
+    pub entries_in_flight: VecDeque<(u64, Vec<u8>)>,
 }
 
 #[derive(Clone, Default)]
 pub struct History {
     pub records: Vec<Record>,
-    pub settled: HashMap<(AccountId, TransferId), Record>,
+    details: DetailList,
+    /// The payments of each id, or else its first rejection.
+    pub settled: HashMap<(AccountId, TransferId), Vec<DetailedRecord>>,
 }
 
 pub struct Network {
@@ -72,32 +76,71 @@ impl IdIndex for History {
         &mut self,
         transfers: &[Transfer],
         _first_event: u64,
-        found: &mut Vec<(usize, Record)>,
+        found: &mut Vec<(usize, DetailedRecord)>,
     ) {
-        let find = |(index, transfer): (usize, &Transfer)| {
-            Some((index, *self.settled.get(&(transfer.from, transfer.id))?))
+        for (index, transfer) in transfers.iter().enumerate() {
+            let records = self.settled.get(&(transfer.from, transfer.id)).into_iter().flatten();
+            found.extend(records.map(|record| (index, *record)));
+        }
+    }
+}
+
+impl History {
+    pub fn iter_detailed(&self) -> impl Iterator<Item = DetailedRecord> {
+        self.iter_events(0..self.records.len() as u64).map(|event| (&event).into())
+    }
+
+    fn iter_events(&self, indexes: std::ops::Range<u64>) -> impl Iterator<Item = Event> {
+        indexes.map(|index| Event {
+            index,
+            stamp: Stamp::default(),
+            record: self.records[index as usize],
+            details: *self.details.get(index as usize),
+        })
+    }
+
+    fn run_refund_read(&self, read: RefundRead) -> RefundTotals {
+        let find_events = |id| {
+            let is_match = |Event { record, details, .. }: &Event| match read.is_for_refunds() {
+                true => details.refund_of.is_some_and(|original| (record.to, original) == id),
+                false => (record.from, record.id) == id,
+            };
+            Some(self.iter_events(0..self.records.len() as u64).filter(is_match).collect())
         };
-        found.extend(transfers.iter().enumerate().filter_map(find));
+        let found = read.get_ids().into_iter().map(find_events).collect();
+        read.sum_events(found).0
     }
 }
 
 impl Shard {
     fn commit_entry(&mut self) -> bool {
-        let Some(entry) = self.entry_in_flight.take() else { return false };
-        let History { records, settled } = &mut self.history;
+        let Some((_, entry)) = self.entries_in_flight.pop_front() else { return false };
+        let History { records, details, settled } = &mut self.history;
         let first = records.len();
         let is_open = self.ledger.get_recovery_phase() == RecoveryPhase::Open;
-        self.ledger.apply(&entry, &mut |_, applied| records.extend(applied.iter())).unwrap();
-        for record in records[first..].iter().filter(|record| record.kind.settles_id()) {
-            let previous = settled.get(&(record.from, record.id));
+        let mut append = |_, applied: &RecordBatch| {
+            details.append_range(&applied.details, 0..applied.get_length(), records.len());
+            records.extend(applied.iter());
+        };
+        self.ledger.apply(&entry, &mut append).unwrap();
+        for (index, &record) in (first..).zip(&records[first..]).filter(|it| it.1.kind.settles_id())
+        {
+            let (earlier, details) =
+                (settled.entry((record.from, record.id)).or_default(), *details.get(index));
+            let is_other_leg = |it: &&DetailedRecord| {
+                it.details.leg.zip(details.leg).is_some_and(|legs| legs.0.index != legs.1.index)
+            };
+            let previous = earlier
+                .iter()
+                .find(|it| !is_other_leg(it) && !it.record.kind.is_hold())
+                .map(|it| it.record);
             // A shard that did not know of its rewind may have rejected the id of a lost debit.
             let is_restored = !is_open
                 && record.kind == RecordKind::Debit
                 && previous.is_some_and(|first| matches!(first.kind, RecordKind::Rejected(_)));
             assert!(previous.is_none() || is_restored, "{record:?} settles its id a second time");
-            if previous.is_none_or(Record::is_rejection) {
-                settled.insert((record.from, record.id), *record);
-            }
+            earlier.retain(|it| !it.record.is_rejection());
+            earlier.push(DetailedRecord { record, details });
         }
         true
     }
@@ -128,7 +171,7 @@ impl Cluster {
             ledger: Ledger::new(config, shard),
             history: History::default(),
             leader: None,
-            entry_in_flight: None,
+            entries_in_flight: VecDeque::new(),
         };
         let mut cluster = Self {
             config,
@@ -144,6 +187,7 @@ impl Cluster {
             },
             options,
             clock_offset_ms: 0,
+            commit_ticks: 1,
             tick: 0,
             next_nonce: 1,
             responses: Vec::new(),
@@ -169,13 +213,18 @@ impl Cluster {
         ledger.get_account(account).unwrap().balance
     }
 
-    /// The entry in flight is committed without any reply, or else lost.
+    /// The oldest entry in flight is committed without any reply, or else lost like the others.
     pub fn stop_leader(&mut self, shard: ShardId, is_entry_committed: bool) {
         let shard = &mut self.shards[shard as usize];
         if is_entry_committed {
             shard.commit_entry();
         }
-        (shard.leader, shard.entry_in_flight) = (None, None);
+        (shard.leader, shard.entries_in_flight) = Default::default();
+    }
+
+    pub fn recover_shard(&mut self, shard: ShardId) {
+        self.shards[shard as usize].ledger.mark_recovered(None);
+        self.start_leader(shard);
     }
 
     /// The new leader starts from a snapshot, so every failover tests the snapshot format too.
@@ -200,14 +249,16 @@ impl Cluster {
         for index in 0..self.config.shard_count {
             let shard = &mut self.shards[index as usize];
             let mut output = Output::default();
-            let is_committed = shard.commit_entry();
+            let is_due = |(tick, _): &(u64, _)| tick + self.commit_ticks <= self.tick;
+            let is_committed =
+                shard.entries_in_flight.front().is_some_and(is_due) && shard.commit_entry();
             if let Some(leader) = &mut shard.leader {
                 if is_committed {
-                    leader.complete_entry(&shard.ledger, now, &mut output);
+                    leader.complete_entry(&shard.ledger, &mut output);
                 }
-                if leader.has_work(now) {
+                if leader.has_work(now) && leader.can_build_entry(&shard.ledger) {
                     let entry = leader.build_entry(&shard.ledger, &mut shard.history, now);
-                    shard.entry_in_flight = Some(entry);
+                    shard.entries_in_flight.push_back((self.tick, entry));
                 }
             } else if self.tick.is_multiple_of(2 * TICKS_PER_BLOCK) {
                 output.messages = shard.ledger.get_undelivered_messages();
@@ -222,12 +273,12 @@ impl Cluster {
 
     /// Delivers `network.sent[index]` now, whether or not it was delivered before.
     pub fn deliver_message(&mut self, index: usize) {
-        let (now, mut output) = (self.get_time(), Output::default());
+        let mut output = Output::default();
         let (from, to, ref encoding) = self.network.sent[index];
         let Shard { ledger, leader: Some(leader), .. } = &mut self.shards[to as usize] else {
             return;
         };
-        leader.receive(ledger, from, decode_value(encoding).unwrap(), now, &mut output);
+        leader.receive(ledger, from, decode_value(encoding).unwrap(), &mut output);
         self.route_output(to, output);
     }
 
@@ -239,11 +290,16 @@ impl Cluster {
         for (to, message) in output.messages {
             self.network.send(self.tick, shard, to, &message);
         }
+        for read in output.refund_reads {
+            let Shard { ledger, history, leader, .. } = &mut self.shards[shard as usize];
+            let (totals, mut output) = (history.run_refund_read(read), Output::default());
+            leader.as_mut().unwrap().complete_refund_read(ledger, totals, &mut output);
+            self.route_output(shard, output);
+        }
         for read in output.stream_reads {
             let Shard { ledger, history, leader, .. } = &mut self.shards[shard as usize];
             let Ok(page) = read.run(history.records.len() as u64, |indexes| {
-                let records = &history.records[indexes.start as usize..indexes.end as usize];
-                Ok::<_, Infallible>(records.to_vec())
+                Ok::<_, Infallible>(history.iter_events(indexes).collect())
             });
             let mut output = Output::default();
             leader.as_mut().unwrap().complete_stream_read(ledger, &read, Some(page), &mut output);
@@ -253,11 +309,37 @@ impl Cluster {
 
     /// A request to a shard without a leader is never answered.
     pub fn submit(&mut self, shard: ShardId, operation: LedgerOperation) -> RequestId {
-        let (request, now) = (self.responses.len() as RequestId, self.get_time());
+        self.submit_prefetched(shard, operation, PrefetchedIds::default())
+    }
+
+    /// Like [`Self::submit`], but the records of the operation's ids first leave the id index, so
+    /// that only its prefetch has them.
+    pub fn submit_after_eviction(
+        &mut self,
+        shard: ShardId,
+        operation: LedgerOperation,
+    ) -> RequestId {
+        let history = &mut self.shards[shard as usize].history;
+        let mut prefetched =
+            PrefetchedIds { first_event: history.records.len() as u64, found: Vec::new() };
+        for (index, id) in get_transfer_ids(&operation).enumerate() {
+            let records = history.settled.remove(&id).into_iter().flatten();
+            prefetched.found.extend(records.map(|record| (index, PrefetchedId::Settled(record))));
+        }
+        self.submit_prefetched(shard, operation, prefetched)
+    }
+
+    fn submit_prefetched(
+        &mut self,
+        shard: ShardId,
+        operation: LedgerOperation,
+        prefetched: PrefetchedIds,
+    ) -> RequestId {
+        let request = self.responses.len() as RequestId;
         self.responses.push(Vec::new());
         let mut output = Output::default();
         if let Some(leader) = &mut self.shards[shard as usize].leader {
-            leader.submit(request, operation, now, &mut output);
+            leader.submit_prefetched(request, operation, prefetched, &mut output);
         }
         self.route_output(shard, output);
         request

@@ -5,8 +5,12 @@
 mod accounts;
 mod admission;
 mod arrival;
+mod closures;
+mod details;
 mod harness;
+mod holds;
 mod payroll;
+mod pipeline;
 mod random_faults;
 mod random_rewinds;
 mod receipts;

@@ -40,20 +40,66 @@ fn create_payment(
     )
 }
 
-fn get_conflicts(response: Response) -> Vec<(PayrollConflict, String)> {
-    let Response::Payroll(PayrollResponse::Conflicts(conflicts)) = response else {
-        panic!("{response:?}")
+/// Opens a batch without rows, as version 0.2.0 did.
+fn create_open(name: &str, opening: PayrollOpening) -> LedgerOperation {
+    create_operation(name, PayrollAction::Open { opening, chunk_count: 0, compared_revision: 0 })
+}
+
+#[derive(Debug, PartialEq)]
+enum Conflict {
+    SimilarName,
+    SameContent,
+}
+
+fn get_conflicts(response: Response) -> Vec<(Conflict, String)> {
+    let review = match response {
+        Response::Payroll(PayrollResponse::Done) => return Vec::new(),
+        Response::Payroll(PayrollResponse::Review(review)) => review,
+        response => panic!("{response:?}"),
     };
-    conflicts.into_iter().map(|(conflict, batch)| (conflict, batch.name)).collect()
+    let similar = review.similar_batch.map(|batch| (Conflict::SimilarName, batch.name));
+    let identical = review.identical_batch.map(|batch| (Conflict::SameContent, batch.name));
+    let conflicts = Vec::from_iter(similar.into_iter().chain(identical));
+    assert_ne!(conflicts, []);
+    conflicts
 }
 
 impl Cluster {
-    fn open_batch(
+    fn open_batch(&mut self, name: &str, opening: PayrollOpening) -> Vec<(Conflict, String)> {
+        get_conflicts(self.execute(0, create_open(name, opening)))
+    }
+
+    /// Returns the operation that opens the batch with the stored chunks.
+    fn store_rows(
         &mut self,
         name: &str,
-        opening: PayrollOpening,
-    ) -> Vec<(PayrollConflict, String)> {
-        get_conflicts(self.execute(0, create_operation(name, PayrollAction::Open(opening))))
+        chunk_count: u32,
+        compared_revision: u64,
+    ) -> LedgerOperation {
+        let opening = create_opening(name, 1);
+        for index in 0..chunk_count {
+            let (digest, rows) = (opening.content.digest, vec![1; PAYROLL_CHUNK_BYTES_MAX].into());
+            self.execute(
+                0,
+                create_operation(name, PayrollAction::StoreChunk { digest, index, rows }),
+            );
+        }
+        create_operation(name, PayrollAction::Open { opening, chunk_count, compared_revision })
+    }
+
+    /// Returns the batch and the index of each chunk that a new batch is compared with.
+    fn read_chunks(&mut self, compared_revision: u64) -> Vec<(String, u32)> {
+        let (mut keys, mut cursor) = (Vec::new(), Some(ChunkKey::default()));
+        while let Some(first_key) = cursor {
+            let action = PayrollAction::ReadChunks { compared_revision, first_key };
+            let response = self.execute(0, create_operation("new", action));
+            let Response::Payroll(PayrollResponse::Chunks { chunks, next_key }) = response else {
+                panic!("{response:?}")
+            };
+            keys.extend(chunks.into_iter().map(|chunk| (chunk.key.batch_name, chunk.key.index)));
+            cursor = next_key;
+        }
+        keys
     }
 
     fn pay_rows(&mut self, name: &str, rows: &[(u64, AccountId)]) -> Vec<&'static str> {
@@ -102,11 +148,10 @@ fn a_payee_is_claimed_by_a_debit_and_only_within_its_batch() {
 
 #[test]
 fn a_similar_name_conflicts_for_ever_and_the_same_content_for_a_day() {
-    use PayrollConflict::*;
+    use Conflict::*;
     let mut cluster = Cluster::new(2, 100);
-    let requests = ["jan", "JAN"].map(|name| {
-        cluster.submit(0, create_operation(name, PayrollAction::Open(create_opening(name, 1))))
-    });
+    let requests =
+        ["jan", "JAN"].map(|name| cluster.submit(0, create_open(name, create_opening(name, 1))));
     let conflicts = requests.map(|request| get_conflicts(cluster.wait_for_request(request)));
     assert_eq!(conflicts, [vec![], vec![(SimilarName, "jan".into()), (SameContent, "jan".into())]]);
     assert_eq!(cluster.open_batch("jan", create_opening("jan", 2)), []);
@@ -124,6 +169,45 @@ fn a_similar_name_conflicts_for_ever_and_the_same_content_for_a_day() {
     let opening = PayrollOpening { allows_similar_name: true, ..create_opening("Jan", 3) };
     assert_eq!(cluster.open_batch("Jan", opening), []);
     assert_eq!(cluster.list_batches().len(), 4);
+}
+
+#[test]
+fn a_batch_opens_only_at_the_compared_revision_and_its_rows_expire_after_a_day() {
+    let mut cluster = Cluster::new(2, 100);
+    let length = cluster.get_snapshot_length();
+    let openings = [cluster.store_rows("a", 6, 0), cluster.store_rows("b", 1, 0)];
+    assert_eq!(cluster.read_chunks(0), [], "a batch that is not open has no rows");
+    let requests = openings.map(|operation| cluster.submit(0, operation));
+    let review = PayrollReview { needs_comparison: true, revision: 1, ..Default::default() };
+    let mut responses = requests.map(|request| cluster.wait_for_request(request));
+    if let Response::Payroll(PayrollResponse::Review(review)) = &mut responses[1] {
+        // The rows of a batch that the same entry opens are not readable yet.
+        assert_eq!(review.identical_batch.take().unwrap().name, "a");
+    }
+    let expected = [PayrollResponse::Done, PayrollResponse::Review(review.into())];
+    assert_eq!(responses, expected.map(Response::Payroll));
+    assert_eq!(cluster.read_chunks(0), Vec::from_iter((0..6).map(|index| ("a".into(), index))));
+
+    for (compared_revision, is_opened) in [(0, false), (1, true)] {
+        let opening = cluster.store_rows("b", 1, compared_revision);
+        assert_eq!(
+            cluster.execute(0, opening) == Response::Payroll(PayrollResponse::Done),
+            is_opened
+        );
+    }
+    assert_eq!(cluster.read_chunks(1), [("b".into(), 0)]);
+
+    cluster.clock_offset_ms += PAYROLL_REPEAT_INTERVAL_MS / 2;
+    assert_eq!(cluster.pay_rows("b", &[(1, 2)]), ["credited"]);
+    cluster.clock_offset_ms += PAYROLL_REPEAT_INTERVAL_MS / 2;
+    cluster.run_blocks(65);
+    assert_eq!(cluster.read_chunks(0), [("b".into(), 0)], "a payment keeps its batch active");
+    cluster.clock_offset_ms += PAYROLL_REPEAT_INTERVAL_MS / 2;
+    assert_eq!(cluster.read_chunks(0), []);
+    cluster.run_blocks(65);
+    assert!(cluster.get_snapshot_length() < length + PAYROLL_CHUNK_BYTES_MAX);
+    let next_month = cluster.store_rows("c", 1, 2);
+    assert_eq!(cluster.execute(0, next_month), Response::Payroll(PayrollResponse::Done));
 }
 
 #[test]
@@ -200,7 +284,7 @@ fn recover_payment(loses_record: bool) -> Cluster {
     cluster.run_blocks(2);
     let before_opening = cluster.shards[0].clone();
     cluster.open_batch("a", create_opening("a", 1));
-    let mut backup = if loses_record { before_opening } else { cluster.shards[0].clone() };
+    let backup = if loses_record { before_opening } else { cluster.shards[0].clone() };
     let id = TransferId::from_u64_pair(0x8000, 1 << 63);
     let transfers = vec![Transfer { id, ..create_transfer(0, PAYER, 1, 10) }];
     let payment =
@@ -208,9 +292,8 @@ fn recover_payment(loses_record: bool) -> Cluster {
     let request = cluster.submit(0, create_operation("a", payment));
     assert_eq!(get_outcomes(&cluster.wait_for_results(request)), ["credited"]);
     cluster.execute_transfers(&[create_transfer(9, PAYER, 3, 10)], Wait::Credited);
-    backup.ledger.mark_recovered();
     cluster.shards[0] = backup;
-    cluster.start_leader(0);
+    cluster.recover_shard(0);
     cluster.run_blocks(8);
     cluster.assert_reconciled();
     cluster

@@ -8,12 +8,18 @@ use crate::harness::*;
 
 #[test]
 fn every_promise_holds_under_random_faults() {
-    (0..300).for_each(run_seed);
+    (0..300).for_each(|seed| run_seed(seed, 1));
 }
 
-fn run_seed(seed: u64) {
+#[test]
+fn every_promise_holds_with_several_entries_in_flight() {
+    (300..600).for_each(|seed| run_seed(seed, 2 + seed % 2));
+}
+
+fn run_seed(seed: u64, commit_ticks: u64) {
     let mut random = StdRng::seed_from_u64(seed);
     let mut cluster = create_cluster(&mut random);
+    cluster.commit_ticks = commit_ticks;
     let mut requests = Vec::new();
     for _ in 0..30 * TICKS_PER_BLOCK {
         let shard = random.random_range(0..cluster.config.shard_count);
@@ -56,6 +62,7 @@ fn create_cluster(random: &mut StdRng) -> Cluster {
         intake_transfers_max: random.random_range(5..100),
         waiting_transfers_max: random.random_range(1..100),
         entry_credits_max: random.random_range(1..50),
+        pipelined_records_min: 0,
         ..LeaderOptions::default()
     };
     let mut cluster = Cluster::with_options(config, options);
@@ -129,7 +136,7 @@ fn check_results(cluster: &Cluster, request: RequestId, transfers: &[Transfer], 
         };
         let history =
             &cluster.shards[get_shard(transfer.from, cluster.config.shard_count) as usize].history;
-        let record = history.settled[&(transfer.from, transfer.id)];
+        let record = history.settled[&(transfer.from, transfer.id)][0].record;
         let has_moved = matches!(record.kind, RecordKind::Local | RecordKind::Debit)
             && record.to == transfer.to;
         assert_eq!(is_saved, has_moved, "seed {seed}: {transfer:?} got {result:?}, {record:?}");

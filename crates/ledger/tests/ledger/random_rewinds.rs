@@ -30,14 +30,14 @@ fn run_seed(seed: u64) {
             0..10 => backups.push(cluster.shards.clone()),
             10..13 => cluster.start_leader(shard),
             13..15 => {
-                let mut backup = backups.choose(&mut random).unwrap()[shard as usize].clone();
-                if random.random() {
-                    backup.ledger.mark_recovered();
-                }
+                let backup = backups.choose(&mut random).unwrap()[shard as usize].clone();
                 cluster.shards[shard as usize] = backup;
-                cluster.start_leader(shard);
+                match random.random() {
+                    true => cluster.recover_shard(shard),
+                    false => cluster.start_leader(shard),
+                }
             }
-            15..30 => resume_rewound_shards(&mut cluster),
+            15..30 => recover_rewound_shards(&mut cluster),
             _ => drop(
                 cluster
                     .submit_transfers(&[draw_transfer(&mut random, shard, &config)], Wait::Saved),
@@ -49,7 +49,7 @@ fn run_seed(seed: u64) {
     let held = get_receipts(&cluster);
     cluster.network.loss_rate = 0.0;
     for _ in 0..15 {
-        resume_rewound_shards(&mut cluster);
+        recover_rewound_shards(&mut cluster);
         cluster.run_blocks(4);
     }
     cluster.assert_reconciled();
@@ -72,10 +72,10 @@ fn draw_transfer(random: &mut StdRng, shard: ShardId, config: &LedgerConfig) -> 
     )
 }
 
-fn resume_rewound_shards(cluster: &mut Cluster) {
+fn recover_rewound_shards(cluster: &mut Cluster) {
     for shard in 0..cluster.config.shard_count {
-        if let RecoveryPhase::Rewound { witness } = cluster.get_ledger(shard).get_recovery_phase() {
-            cluster.submit(shard, LedgerOperation::ResumePair { peer: witness });
+        if let RecoveryPhase::Rewound { .. } = cluster.get_ledger(shard).get_recovery_phase() {
+            cluster.recover_shard(shard);
         }
     }
 }

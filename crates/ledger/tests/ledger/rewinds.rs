@@ -6,10 +6,10 @@ use crate::harness::*;
 
 /// Pays from account 0 on shard 0 to account 1 on shard 1.
 fn send_transfer(cluster: &mut Cluster, id: u64, amount: Amount) -> &'static str {
-    pay(cluster, create_transfer(id, 0, 1, amount))
+    execute_transfer(cluster, create_transfer(id, 0, 1, amount))
 }
 
-fn pay(cluster: &mut Cluster, transfer: Transfer) -> &'static str {
+fn execute_transfer(cluster: &mut Cluster, transfer: Transfer) -> &'static str {
     get_outcomes(&cluster.execute_transfers(&[transfer], Wait::Credited))
         .first()
         .unwrap_or(&"closed")
@@ -21,9 +21,9 @@ fn rewind_shard(cluster: &mut Cluster, index: ShardId, backup: Shard) {
     cluster.start_leader(index);
 }
 
-fn recover_shard(cluster: &mut Cluster, index: ShardId, mut backup: Shard) {
-    backup.ledger.mark_recovered();
-    rewind_shard(cluster, index, backup);
+fn recover_shard(cluster: &mut Cluster, index: ShardId, backup: Shard) {
+    cluster.shards[index as usize] = backup;
+    cluster.recover_shard(index);
 }
 
 fn create_cluster(shard_count: u32) -> Cluster {
@@ -86,20 +86,23 @@ fn a_recovery_of_either_end_keeps_a_credited_transfer_and_its_id() {
 fn a_recovered_shard_is_closed_until_every_peer_has_answered() {
     let mut cluster = create_cluster(3);
     let backup = cluster.shards[0].clone();
-    pay(&mut cluster, create_transfer(1, 0, 2, 30));
+    execute_transfer(&mut cluster, create_transfer(1, 0, 2, 30));
     cluster.stop_leader(2, false);
     recover_shard(&mut cluster, 0, backup);
     cluster.run_blocks(20);
-    assert_eq!(pay(&mut cluster, create_transfer(1, 0, 3, 30)), "closed");
+    assert_eq!(execute_transfer(&mut cluster, create_transfer(1, 0, 3, 30)), "closed");
     assert_eq!(create_account(&mut cluster, 0, "customer"), None);
     let response = cluster.execute(0, LedgerOperation::GetAccounts { accounts: vec![0] });
     assert!(matches!(response, Response::Failed(RequestError::Unavailable(_))), "{response:?}");
-    assert_eq!(pay(&mut cluster, create_transfer(1, 1, 0, 1)), "destination_unavailable");
-    assert_eq!(pay(&mut cluster, create_transfer(2, 1, 4, 1)), "credited");
+    assert_eq!(
+        execute_transfer(&mut cluster, create_transfer(1, 1, 0, 1)),
+        "destination_unavailable"
+    );
+    assert_eq!(execute_transfer(&mut cluster, create_transfer(2, 1, 4, 1)), "credited");
 
     cluster.start_leader(2);
     assert_reconciled(&mut cluster, 0);
-    assert_eq!(pay(&mut cluster, create_transfer(1, 0, 3, 30)), "id_conflict");
+    assert_eq!(execute_transfer(&mut cluster, create_transfer(1, 0, 3, 30)), "id_conflict");
 }
 
 #[test]
@@ -114,12 +117,20 @@ fn an_unannounced_rewind_stops_only_the_rewound_shard_until_an_operator_acts() {
         assert_eq!(get_recovery(&cluster, shard).phase, RecoveryPhase::Rewound { witness });
         assert_eq!(get_recovery(&cluster, witness).phase, RecoveryPhase::Open);
         let [rewound, intact] = [shard, witness].map(AccountId::from);
-        assert_eq!(pay(&mut cluster, create_transfer(9, rewound, rewound + 2, 1)), "closed");
         assert_eq!(
-            pay(&mut cluster, create_transfer(9, intact, rewound, 1)),
+            execute_transfer(&mut cluster, create_transfer(9, rewound, rewound + 2, 1)),
+            "closed"
+        );
+        assert_eq!(
+            execute_transfer(&mut cluster, create_transfer(9, intact, rewound, 1)),
             "destination_unavailable"
         );
 
+        let response = cluster.execute(shard, LedgerOperation::ResumePair { peer: witness });
+        assert!(matches!(response, Response::Failed(RequestError::Unavailable(_))), "{response:?}");
+        assert_eq!(get_recovery(&cluster, shard).phase, RecoveryPhase::Rewound { witness });
+
+        cluster.recover_shard(shard);
         let response = cluster.execute(shard, LedgerOperation::ResumePair { peer: witness });
         assert!(
             matches!(response, Response::PairResumed(PairStatus { halted: false, .. })),
@@ -144,7 +155,7 @@ fn diverged_streams_are_merged_and_a_resent_transfer_is_paid_once() {
     cluster.start_leader(0);
     cluster.network.blocked.clear();
     cluster.run_blocks(4);
-    cluster.execute(0, LedgerOperation::ResumePair { peer: 1 });
+    cluster.recover_shard(0);
     assert_reconciled(&mut cluster, 0);
     let expected = [BALANCE - 8734, BALANCE + 8734];
     assert_eq!([0, 1].map(|id| cluster.get_balance(id)), expected);
@@ -174,10 +185,10 @@ fn both_ends_keep_whatever_either_still_holds() {
     for first_rewound in [0, 1] {
         let mut cluster = create_cluster(2);
         let older = cluster.shards[first_rewound as usize].clone();
-        pay(&mut cluster, create_transfer(1, 0, 1, 30));
-        pay(&mut cluster, create_transfer(1, 1, 0, 4));
+        execute_transfer(&mut cluster, create_transfer(1, 0, 1, 30));
+        execute_transfer(&mut cluster, create_transfer(1, 1, 0, 4));
         let newer = cluster.shards[1 - first_rewound as usize].clone();
-        pay(&mut cluster, create_transfer(2, 0, 1, 700));
+        execute_transfer(&mut cluster, create_transfer(2, 0, 1, 700));
         recover_shard(&mut cluster, first_rewound, older);
         recover_shard(&mut cluster, 1 - first_rewound, newer);
         cluster.run_blocks(8);
@@ -190,9 +201,9 @@ fn both_ends_keep_whatever_either_still_holds() {
 fn lost_credits_fund_lost_debits_and_the_recovery_account_pays_the_rest() {
     let mut cluster = create_cluster(3);
     let backup = cluster.shards[0].clone();
-    pay(&mut cluster, create_transfer(1, 2, 0, 500));
-    pay(&mut cluster, create_transfer(2, 3, 0, 70));
-    pay(&mut cluster, create_transfer(3, 0, 1, BALANCE + 570));
+    execute_transfer(&mut cluster, create_transfer(1, 2, 0, 500));
+    execute_transfer(&mut cluster, create_transfer(2, 3, 0, 70));
+    execute_transfer(&mut cluster, create_transfer(3, 0, 1, BALANCE + 570));
     recover_shard(&mut cluster, 0, backup);
     assert_reconciled(&mut cluster, 70);
     assert_eq!([0, 3].map(|id| cluster.get_balance(id)), [0, BALANCE]);
@@ -221,8 +232,11 @@ fn a_receipt_for_a_lost_account_reaches_no_other_customer() {
     assert_eq!((account.balance, account.external_id), (9, None));
 
     let third = create_account(&mut cluster, 1, "third").unwrap();
-    assert_eq!(pay(&mut cluster, create_transfer(2, 0, third, 1)), "credited");
-    assert_eq!(pay(&mut cluster, create_transfer(3, 0, unheard_of, 1)), "unknown_account");
+    assert_eq!(execute_transfer(&mut cluster, create_transfer(2, 0, third, 1)), "credited");
+    assert_eq!(
+        execute_transfer(&mut cluster, create_transfer(3, 0, unheard_of, 1)),
+        "unknown_account"
+    );
     let fourth = create_account(&mut cluster, 1, "fourth").unwrap();
     recover_shard(&mut cluster, 1, backup);
     cluster.run_blocks(8);
@@ -238,12 +252,12 @@ fn a_lost_payer_that_no_peer_had_counted_is_recreated() {
     let mut cluster = create_cluster(2);
     let backup = cluster.shards[0].clone();
     let payer = create_account(&mut cluster, 0, "payer").unwrap();
-    pay(&mut cluster, create_transfer(1, 0, payer, 50));
-    pay(&mut cluster, create_transfer(2, payer, 1, 20));
+    execute_transfer(&mut cluster, create_transfer(1, 0, payer, 50));
+    execute_transfer(&mut cluster, create_transfer(2, payer, 1, 20));
     recover_shard(&mut cluster, 0, backup);
     assert_reconciled(&mut cluster, 20);
-    assert_eq!(pay(&mut cluster, create_transfer(2, payer, 1, 20)), "credited");
-    assert_eq!(pay(&mut cluster, create_transfer(3, 1, payer, 5)), "credited");
+    assert_eq!(execute_transfer(&mut cluster, create_transfer(2, payer, 1, 20)), "credited");
+    assert_eq!(execute_transfer(&mut cluster, create_transfer(3, 1, payer, 5)), "credited");
     assert_eq!([payer, 1].map(|id| cluster.get_balance(id)), [5, BALANCE + 15]);
 }
 
@@ -267,4 +281,59 @@ fn a_loss_of_many_pages_and_entries_is_restored_through_leader_changes() {
     (0..2).for_each(|shard| cluster.start_leader(shard));
     assert_reconciled(&mut cluster, 0);
     assert_eq!(cluster.get_balance(0), BALANCE + 50_000);
+}
+
+#[test]
+fn a_shard_that_was_rewound_to_genesis_is_contradicted_before_its_peers_confirm_it() {
+    for (payer, payee) in [(0, 1), (1, 0)] {
+        let mut cluster = Cluster::new(2, 100);
+        let genesis = cluster.shards[0].clone();
+        let is_confirmed = |cluster: &Cluster| {
+            let Shard { ledger, leader, .. } = &cluster.shards[0];
+            leader.as_ref().unwrap().have_peers_confirmed(ledger)
+        };
+        assert_eq!(execute_transfer(&mut cluster, create_transfer(1, payer, payee, 5)), "credited");
+        assert!(is_confirmed(&cluster));
+
+        rewind_shard(&mut cluster, 0, genesis);
+        for _ in 0..4 * TICKS_PER_BLOCK {
+            cluster.run_tick();
+            assert!(!is_confirmed(&cluster));
+        }
+        assert_eq!(get_recovery(&cluster, 0).phase, RecoveryPhase::Rewound { witness: 1 });
+    }
+}
+
+#[test]
+fn entry_times_do_not_follow_a_clock_that_goes_back() {
+    let mut cluster = create_cluster(1);
+    cluster.clock_offset_ms += 60_000;
+    cluster.run_blocks(2);
+    let expected_unix_ms = cluster.get_ledger(0).get_stamp().unix_ms;
+    cluster.clock_offset_ms -= 60_000;
+    cluster.start_leader(0);
+    cluster.run_blocks(2);
+    assert_eq!(cluster.get_ledger(0).get_stamp().unix_ms, expected_unix_ms);
+}
+
+/// Both pairs have resumed once and carried nothing, so only the skipped indexes tell them apart.
+#[test]
+fn a_shard_takes_no_account_count_from_a_recovery_that_it_has_not_resumed_with() {
+    let mut cluster = create_cluster(2);
+    let backups = cluster.shards.clone();
+    cluster.recover_shard(0);
+    cluster.run_blocks(10);
+    let first_fork = cluster.shards[0].clone();
+    rewind_shard(&mut cluster, 0, backups[0].clone());
+    recover_shard(&mut cluster, 1, backups[1].clone());
+    cluster.run_blocks(10);
+
+    rewind_shard(&mut cluster, 0, first_fork);
+    cluster.run_blocks(10);
+    let skipped_account = 2001;
+    assert_eq!(
+        execute_transfer(&mut cluster, create_transfer(1, 0, skipped_account, 5)),
+        "unknown_account"
+    );
+    assert_eq!(execute_transfer(&mut cluster, create_transfer(2, 0, 1, 5)), "credited");
 }

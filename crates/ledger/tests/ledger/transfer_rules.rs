@@ -187,7 +187,7 @@ fn build_first_entry(config: LedgerConfig) -> Vec<u8> {
     let mut leader = Leader::new(&ledger, LeaderOptions::default(), 1, now);
     let transfers = (1..5).map(|id| create_transfer(id, 0, id, 9 * id)).collect();
     let operation = LedgerOperation::Transfer { transfers, wait: Wait::Saved };
-    leader.submit(0, operation, now, &mut Output::default());
+    leader.submit(0, operation, &mut Output::default());
     leader.build_entry(&ledger, &mut History::default(), now)
 }
 

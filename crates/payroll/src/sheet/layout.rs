@@ -2,10 +2,11 @@
 //! absorbed into another row's cell.
 
 use super::text::{DELIMITERS, has_unclosed_quote, split_line};
-use super::{Origin, SheetRow};
+use super::{Defect, Origin, SheetRow};
 use crate::Problem;
 use crate::amount::{has_cents, resembles_amount};
-use crate::spreadsheet::{is_total_label, trim_cell};
+use crate::normalize::normalize_appearance;
+use crate::spreadsheet::{is_caption, is_total_label, trim_cell};
 
 const MONTH_NAMES: [&str; 12] = [
     "january",
@@ -22,11 +23,15 @@ const MONTH_NAMES: [&str; 12] = [
     "december",
 ];
 
-/// A required column, which may have any of several names.
+/// A column to read. A header must have at least one of each kind that is given.
 #[derive(Clone, Copy)]
-pub struct Column {
-    pub names: &'static [&'static str],
+pub struct Column<'a> {
+    pub name: &'static str,
     pub kind: ColumnKind,
+    /// The header that the user has given it instead of `name`. The file must then have it.
+    pub header: Option<&'a str>,
+    /// Words of the headers to suggest for it, best first. Empty if no header can be given.
+    pub hints: &'static [&'static str],
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,26 +46,56 @@ pub struct Layout {
     pub names: Vec<String>,
     pub header_line: u64,
     required_columns: Vec<(usize, ColumnKind)>,
+    /// The name and the index of each [`Column`] that the header has.
+    pub column_indexes: Vec<(&'static str, usize)>,
+}
+
+impl Column<'_> {
+    pub const fn new(name: &'static str, kind: ColumnKind) -> Self {
+        Self { name, kind, header: None, hints: &[] }
+    }
+
+    pub const fn with_hints(self, hints: &'static [&'static str]) -> Self {
+        Self { hints, ..self }
+    }
+
+    pub fn get_normalized_header(&self) -> String {
+        normalize_name(self.header.unwrap_or(self.name))
+    }
 }
 
 impl Layout {
-    /// Returns `None` unless `row` names each of `columns`.
+    /// Returns `None` unless `row` has the headers of `columns`.
     pub fn from_header(row: &SheetRow, columns: &[Column]) -> Option<Self> {
         let mut names: Vec<String> = row.cells.iter().map(normalize_name).collect();
         while names.pop_if(|name| name.is_empty()).is_some() {}
-        let mut required_columns = Vec::new();
+        let (mut required_columns, mut column_indexes) = (Vec::new(), Vec::new());
         for column in columns {
-            let mut indexes = (0..names.len()).filter(|&i| column.names.contains(&&names[i][..]));
-            required_columns.push((indexes.next()?, column.kind));
-            required_columns.extend(indexes.map(|index| (index, column.kind)));
+            let header = column.get_normalized_header();
+            // After `--column external_id=account`, that header no longer means an account id.
+            let is_reassigned = |other: &Column| {
+                column.header.is_none()
+                    && other.header.is_some()
+                    && other.kind == column.kind
+                    && other.get_normalized_header() == header
+            };
+            match names.iter().position(|name| *name == header) {
+                Some(index) if !columns.iter().any(is_reassigned) => {
+                    required_columns.push((index, column.kind));
+                    column_indexes.push((column.name, index));
+                }
+                None if column.header.is_some() => return None,
+                _ => {}
+            }
         }
-        Some(Self { names, header_line: row.line, required_columns })
+        let layout = Self { names, header_line: row.line, required_columns, column_indexes };
+        columns.iter().all(|column| layout.has_column(column.kind)).then_some(layout)
     }
 
-    pub fn check_unique_names(&self, columns: &[Column]) -> Result<(), Problem> {
+    pub fn check_unique_names(&self) -> Result<(), Problem> {
         let is_repeated =
-            |name: &&&str| self.names.iter().filter(|other| other == name).count() > 1;
-        match columns.iter().flat_map(|column| column.names).find(is_repeated) {
+            |name: &&String| self.names.iter().filter(|other| other == name).count() > 1;
+        match self.required_columns.iter().map(|&(index, _)| &self.names[index]).find(is_repeated) {
             Some(name) => Err(Problem::for_line(
                 self.header_line,
                 format!("the header has two {name} columns"),
@@ -102,14 +137,11 @@ impl Layout {
         if row.line <= self.header_line {
             return Ok(false);
         }
-        if let Origin::Workbook { problem: Some(problem), .. } = row.origin {
-            return Err(problem.into());
-        }
         if row.get_cell(0).starts_with("```") {
             return Err("the row is a Markdown fence; delete it".into());
         }
         let is_blank = |cell| trim_cell(cell).is_empty();
-        if !row.cells.iter().skip(self.names.len()).all(is_blank) {
+        if !row.cells.iter().skip(self.names.len()).all(is_blank) && !self.could_be_footer(row) {
             let advice = match row.origin {
                 Origin::Text { delimiter, .. } => {
                     format!("quote any value that contains {:?}", char::from(delimiter))
@@ -126,12 +158,20 @@ impl Layout {
         }
         let is_name = |&(index, _): &(usize, _)| {
             let (cell, name) = (row.get_cell(index), &self.names[index]);
-            cell.len() == name.len() && normalize_name(cell) == *name
+            cell.len() >= name.len() && normalize_name(cell) == *name
         };
         if self.required_columns.iter().all(is_name) {
             return Err("the row repeats the header; if files were joined, delete it".into());
         }
-        Ok(!row.cells.iter().all(is_blank))
+        Ok(!row.cells.iter().all(is_blank) || row.find_defect(Defect::is_value_unknown).is_some())
+    }
+
+    /// A signature line may be wider than the table. It has no amount, so it is never paid.
+    fn could_be_footer(&self, row: &SheetRow) -> bool {
+        let amount_column =
+            self.required_columns.iter().find(|column| column.1 == ColumnKind::Amount);
+        amount_column.is_some_and(|&(index, _)| !resembles_amount(row.get_cell(index)))
+            && row.get_values().next().is_some_and(|(_, value)| is_caption(value))
     }
 
     /// Detects a header that has lost the line break before or after it.
@@ -315,7 +355,7 @@ impl Layout {
             && (self.matches_columns(&cells) || amounts.iter().any(matches_without_split))
     }
 
-    fn has_column(&self, kind: ColumnKind) -> bool {
+    pub fn has_column(&self, kind: ColumnKind) -> bool {
         self.required_columns.iter().any(|column| column.1 == kind)
     }
 
@@ -338,6 +378,7 @@ fn is_year(text: &str) -> bool {
     text.len() == 4 && text.parse().is_ok_and(|year: u16| (2020..2100).contains(&year))
 }
 
-fn normalize_name(cell: &str) -> String {
-    trim_cell(cell).to_lowercase().replace(|c: char| c == '-' || c.is_whitespace(), "_")
+pub fn normalize_name(cell: &str) -> String {
+    let name = normalize_appearance(trim_cell(cell)).to_lowercase();
+    name.replace(['-', ' '], "_")
 }

@@ -3,27 +3,54 @@
 //! Only blank rows and titles are skipped. Anything else that could be a data row is either
 //! visited or reported.
 
-mod hidden_rows;
+mod header;
 mod layout;
 mod text;
 mod workbook;
 
+use std::ops::ControlFlow;
+
 use csv::StringRecord;
 
-use self::layout::Layout;
+use self::header::HeaderSearch;
 pub use self::layout::{Column, ColumnKind};
+use self::layout::{Layout, normalize_name};
 use self::text::TextSheet;
 pub use self::text::{DELIMITERS, split_line};
-use self::workbook::Worksheet;
+pub use self::workbook::Defect;
+#[cfg(test)]
+pub use self::workbook::format_stored_number;
+use self::workbook::{ColumnRole, ResolvedCell, UsedColumn, Workbook, format_cell_name};
 use crate::Problem;
 use crate::spreadsheet::trim_cell;
 
-/// The header must be among this many rows at the start of the file.
-const HEADER_SEARCH_ROW_COUNT: usize = 50;
+/// Reading stops after this many problems, which bounds the memory for a file of bad rows.
+pub const PROBLEM_COUNT_MAX: usize = 100_000;
 
 /// Parts of the names of columns that hold free text.
 const TEXT_COLUMN_WORDS: [&str; 7] =
     ["note", "name", "comment", "memo", "description", "remark", "purpose"];
+
+/// Parts of the names of columns that say whose row it is.
+const PAYEE_NAME_COLUMN_WORDS: [&str; 7] =
+    ["name", "employee", "payee", "beneficiary", "recipient", "staff", "mitarbeiter"];
+
+/// Bounds the work per row.
+const PAYEE_NAME_COLUMN_COUNT_MAX: usize = 8;
+
+const CURRENCY_COLUMN_WORDS: [&str; 11] = [
+    "currency",
+    "currencycode",
+    "ccy",
+    "cur",
+    "curr",
+    "währung",
+    "waehrung",
+    "devise",
+    "moneda",
+    "moeda",
+    "valuta",
+];
 
 pub struct Sheet<'a> {
     source: Source<'a>,
@@ -32,7 +59,7 @@ pub struct Sheet<'a> {
 
 enum Source<'a> {
     Text(TextSheet<'a>),
-    Workbook(Worksheet),
+    Workbook(Box<Workbook>),
 }
 
 pub struct SheetRow<'a> {
@@ -45,7 +72,7 @@ pub struct SheetRow<'a> {
 #[derive(Clone, Copy)]
 enum Origin<'a> {
     Text { source: &'a str, delimiter: u8 },
-    Workbook { numeric_columns: &'a [usize], problem: Option<&'static str> },
+    Workbook { resolved_cells: &'a [ResolvedCell] },
 }
 
 impl<'a> Sheet<'a> {
@@ -55,16 +82,17 @@ impl<'a> Sheet<'a> {
         sheet_name: Option<&str>,
         columns: &[Column],
     ) -> Result<Self, Problem> {
+        let search = HeaderSearch::new(columns);
         let (source, layout) = if workbook::is_workbook(bytes) {
-            let (worksheet, layout) = Worksheet::open(bytes, sheet_name, columns)?;
-            (Source::Workbook(worksheet), layout)
+            let (workbook, layout) = Workbook::open(bytes, sheet_name, search)?;
+            (Source::Workbook(workbook.into()), layout)
         } else if sheet_name.is_some() {
             return Err(Problem::for_file("--sheet needs an .xlsx file, but this is text".into()));
         } else {
-            let (text, layout) = TextSheet::open(bytes, columns)?;
+            let (text, layout) = TextSheet::open(bytes, search)?;
             (Source::Text(text), layout)
         };
-        layout.check_unique_names(columns)?;
+        layout.check_unique_names()?;
         Ok(Self { source, layout })
     }
 
@@ -73,16 +101,38 @@ impl<'a> Sheet<'a> {
         &self.layout.names
     }
 
+    /// Returns the index of the [`Column`] called `name`.
     pub fn find_column(&self, name: &str) -> Option<usize> {
-        self.layout.names.iter().position(|other| other == name)
+        self.layout.column_indexes.iter().find(|column| column.0 == name).map(|column| column.1)
     }
 
     pub fn is_comma_separated(&self) -> bool {
         matches!(&self.source, Source::Text(text) if text.delimiter == b',')
     }
 
+    /// Returns 0 for a workbook, which has about a million rows at most.
+    pub fn estimate_row_count(&self) -> usize {
+        match &self.source {
+            Source::Text(text) => text.count_lines(),
+            Source::Workbook(_) => 0,
+        }
+    }
+
     pub fn is_workbook(&self) -> bool {
         matches!(self.source, Source::Workbook(_))
+    }
+
+    /// Whether `row` could be data, also if it has another delimiter or is quoted as a whole.
+    pub fn could_hold_data(&self, row: &SheetRow) -> bool {
+        self.layout.could_hold_data(row)
+    }
+
+    /// Whether `row` has several of the headers of the used columns, in any order.
+    pub fn repeats_header_names(&self, row: &SheetRow) -> bool {
+        let Layout { names, column_indexes, .. } = &self.layout;
+        let is_used =
+            |name: &String| column_indexes.iter().any(|&(_, index)| names[index] == *name);
+        row.get_values().map(|(_, value)| normalize_name(value)).filter(is_used).count() > 1
     }
 
     /// Calls `visit_row` for each data row. It appends to the list of problems that is returned.
@@ -91,23 +141,112 @@ impl<'a> Sheet<'a> {
         mut visit_row: impl FnMut(&SheetRow, &mut Vec<Problem>),
     ) -> Vec<Problem> {
         let mut problems = Vec::new();
-        let visit = |row: SheetRow| match self.layout.check_row(&row) {
-            Ok(true) => visit_row(&row, &mut problems),
-            Ok(false) => {}
-            Err(message) => problems.push(Problem::for_line(row.line, message)),
+        let visit = |row: SheetRow| {
+            // One message stands for the whole column.
+            let disables_column = |defect| {
+                matches!(
+                    defect,
+                    Defect::HiddenRow
+                        | Defect::HiddenColumn
+                        | Defect::StruckThrough
+                        | Defect::Merged
+                )
+            };
+            if row.line == self.layout.header_line
+                && let Some(problem) = row.find_defect(disables_column)
+            {
+                problems.push(problem);
+                return ControlFlow::Break(());
+            }
+            match self.layout.check_row(&row) {
+                Ok(true) => visit_row(&row, &mut problems),
+                Ok(false) => {}
+                Err(message) => problems.push(Problem::for_line(row.line, message)),
+            }
+            if problems.len() < PROBLEM_COUNT_MAX {
+                return ControlFlow::Continue(());
+            }
+            problems.push(Problem::for_line(
+                row.line,
+                "too many problems; the rest was not read".into(),
+            ));
+            ControlFlow::Break(())
         };
-        match &self.source {
+        _ = match &self.source {
             Source::Text(text) => text.visit_rows(visit),
-            Source::Workbook(worksheet) => worksheet.get_rows().for_each(visit),
-        }
+            Source::Workbook(workbook) => workbook.visit_rows(&self.get_used_columns(), visit),
+        };
         problems
+    }
+
+    fn get_used_columns(&self) -> Vec<UsedColumn> {
+        let Layout { names, column_indexes, .. } = &self.layout;
+        let has_amount = self.layout.has_column(ColumnKind::Amount);
+        let currency_column = names.iter().position(|name| has_amount && is_currency_column(name));
+        let name_columns = (0..names.len()).filter(|&index| is_payee_name_column(&names[index]));
+        (column_indexes.iter().map(|&(_, index)| (index, ColumnRole::Payment)))
+            .chain(currency_column.map(|index| (index, ColumnRole::Currency)))
+            .chain(
+                name_columns
+                    .take(PAYEE_NAME_COLUMN_COUNT_MAX)
+                    .map(|index| (index, ColumnRole::PayeeName)),
+            )
+            .map(|(index, role)| UsedColumn { index, role })
+            .collect()
     }
 }
 
 impl SheetRow<'_> {
-    /// Returns the cell without surrounding white space. A missing cell is empty.
+    /// Returns the stored value without surrounding white space. A missing cell is empty.
     pub fn get_cell(&self, column: usize) -> &str {
         trim_cell(self.cells.get(column).unwrap_or_default())
+    }
+
+    /// As [`Self::get_cell`], but with the number format of a used cell applied.
+    pub fn get_shown_cell(&self, column: usize) -> &str {
+        let cell = self.find_resolved_cell(column);
+        cell.and_then(|cell| cell.shown_text.as_deref()).unwrap_or_else(|| self.get_cell(column))
+    }
+
+    /// Returns the locale id that the number format of a used cell gives its currency symbol.
+    pub fn get_currency_locale(&self, column: usize) -> Option<u32> {
+        self.find_resolved_cell(column)?.currency_locale
+    }
+
+    /// Returns the shown text, which may add to the stored digits but must not round them.
+    pub fn get_identifier(&self, column: usize) -> Result<&str, Problem> {
+        let (stored, shown) = (self.get_cell(column), self.get_shown_cell(column));
+        let get_digits = |text: &str| text.replace(|c: char| !c.is_ascii_digit(), "");
+        if shown != stored && !get_digits(shown).contains(&get_digits(stored)) {
+            return Err(self.create_format_problem(column, "enter the id as text"));
+        }
+        Ok(shown)
+    }
+
+    /// Returns the cells that are not blank, with their columns.
+    pub fn get_values(&self) -> impl Iterator<Item = (usize, &str)> {
+        self.cells.iter().map(trim_cell).enumerate().filter(|(_, value)| !value.is_empty())
+    }
+
+    /// Reports the first used cell that has one of the selected defects.
+    pub fn find_defect(&self, is_selected: impl Fn(Defect) -> bool) -> Option<Problem> {
+        self.get_resolved_cells().iter().find_map(|cell| {
+            let defect = cell.defect.filter(|&defect| is_selected(defect))?;
+            let name = format_cell_name(cell.column_index, self.line);
+            Some(Problem::for_line(self.line, format!("cell {name} {defect}")))
+        })
+    }
+
+    /// Reports a cell whose shown text cannot stand for its stored value.
+    pub fn create_format_problem(&self, column: usize, advice: &str) -> Problem {
+        let subject = format!("cell {} shows", format_cell_name(column, self.line));
+        let cause = format!("but stores {:.60?}; {advice}", self.get_cell(column));
+        Problem::for_cell(self.line, &subject, self.get_shown_cell(column), cause)
+    }
+
+    /// Whether the row is a line of text that ends before `column`, as in a truncated file.
+    pub fn ends_before(&self, column: usize) -> bool {
+        matches!(self.origin, Origin::Text { .. }) && self.cells.len() <= column
     }
 
     pub fn get_cell_count(&self) -> usize {
@@ -116,7 +255,7 @@ impl SheetRow<'_> {
 
     /// Whether a workbook stores the cell as a number, whose text then has a decimal point.
     pub fn is_numeric(&self, column: usize) -> bool {
-        matches!(self.origin, Origin::Workbook { numeric_columns, .. } if numeric_columns.contains(&column))
+        self.find_resolved_cell(column).is_some_and(|cell| cell.is_number)
     }
 
     /// Whether the file has no quote between the text of the cell and that of the next one.
@@ -125,17 +264,27 @@ impl SheetRow<'_> {
         let [cell, next] = [column, column + 1].map(|index| self.cells.get(index).unwrap_or(""));
         source.contains(&format!("{cell}{}{next}", char::from(delimiter)))
     }
+
+    fn find_resolved_cell(&self, column: usize) -> Option<&ResolvedCell> {
+        self.get_resolved_cells().iter().find(|cell| cell.column_index == column)
+    }
+
+    fn get_resolved_cells(&self) -> &[ResolvedCell] {
+        match self.origin {
+            Origin::Text { .. } => &[],
+            Origin::Workbook { resolved_cells } => resolved_cells,
+        }
+    }
 }
 
 pub fn is_text_column(name: &str) -> bool {
     TEXT_COLUMN_WORDS.iter().any(|word| name.contains(word))
 }
 
-fn create_missing_header_problem(columns: &[Column]) -> Problem {
-    let names: Vec<_> = columns.iter().map(|column| column.names.join(" or ")).collect();
-    Problem::for_file(format!(
-        "no header row with the columns {} in the first {HEADER_SEARCH_ROW_COUNT} rows; \
-         the file must be CSV text or an .xlsx workbook",
-        names.join(", ")
-    ))
+fn is_payee_name_column(name: &str) -> bool {
+    PAYEE_NAME_COLUMN_WORDS.iter().any(|word| name.contains(word))
+}
+
+pub fn is_currency_column(name: &str) -> bool {
+    name.split(|c: char| !c.is_alphabetic()).any(|word| CURRENCY_COLUMN_WORDS.contains(&word))
 }

@@ -1,11 +1,13 @@
 //! CSV text, as people and spreadsheets save it.
 
 use std::borrow::Cow;
+use std::ops::ControlFlow;
 
 use csv::StringRecord;
 
-use super::layout::{Column, Layout};
-use super::{HEADER_SEARCH_ROW_COUNT, Origin, SheetRow, create_missing_header_problem};
+use super::header::HeaderSearch;
+use super::layout::Layout;
+use super::{Origin, SheetRow};
 use crate::Problem;
 
 pub const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -17,29 +19,37 @@ pub struct TextSheet<'a> {
 
 impl<'a> TextSheet<'a> {
     /// Decodes `bytes`, and takes the delimiter that gives the earliest header.
-    pub fn open(bytes: &'a [u8], columns: &[Column]) -> Result<(Self, Layout), Problem> {
+    pub fn open(bytes: &'a [u8], mut search: HeaderSearch) -> Result<(Self, Layout), Problem> {
         // Undecodable bytes become U+FFFD, which is an error only in the cells that are used.
         let (text, ..) = encoding_rs::UTF_8.decode(bytes);
         let find_layout = |delimiter| {
             let mut reader = RowReader::new(&text, delimiter);
-            for _ in 0..HEADER_SEARCH_ROW_COUNT {
-                if let Some(layout) = Layout::from_header(&reader.read_row()?, columns) {
-                    return Some((delimiter, layout));
+            search.restart();
+            loop {
+                if let ControlFlow::Break(layout) = search.visit_row(&reader.read_row()?) {
+                    return Some((delimiter, layout?));
                 }
             }
-            None
         };
         let (delimiter, layout) = (DELIMITERS.into_iter().filter_map(find_layout))
             .min_by_key(|(_, layout)| layout.header_line)
-            .ok_or_else(|| create_missing_header_problem(columns))?;
+            .ok_or_else(|| search.create_problem())?;
         Ok((Self { text, delimiter }, layout))
     }
 
-    pub fn visit_rows(&self, mut visit_row: impl FnMut(SheetRow)) {
+    pub fn count_lines(&self) -> usize {
+        count_line_ends(self.text.as_bytes()) as usize + 1
+    }
+
+    pub fn visit_rows(
+        &self,
+        mut visit_row: impl FnMut(SheetRow) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
         let mut reader = RowReader::new(&self.text, self.delimiter);
         while let Some(row) = reader.read_row() {
-            visit_row(row);
+            visit_row(row)?;
         }
+        ControlFlow::Continue(())
     }
 }
 

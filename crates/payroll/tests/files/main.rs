@@ -1,21 +1,19 @@
 //! Payroll files that people and spreadsheets have formatted or damaged.
 
 mod damage;
+mod limits;
+mod ordinary;
 mod text;
 mod workbook;
+mod workbook_damage;
+mod writers;
+mod xlsx;
 
 use bursa_client::Currency;
 use bursa_payroll::{FileOptions, Payee, Problem, read_rows};
 use bursa_protocol::Amount;
 
-const OPTIONS: FileOptions = FileOptions {
-    currency: Currency { decimals: 2 },
-    sheet_name: None,
-    trusts_columns: false,
-    decimal_separator: None,
-    expected_row_count: None,
-    expected_total: None,
-};
+const OPTIONS: FileOptions = FileOptions::new(Currency { decimals: 2 });
 
 /// Returns each row's payee and amount, or the problems as text.
 fn read_payments(
@@ -24,9 +22,9 @@ fn read_payments(
 ) -> Result<Vec<(String, Amount)>, String> {
     let format_problems =
         |problems: Vec<Problem>| Vec::from_iter(problems.iter().map(Problem::to_string)).join("\n");
-    let rows = read_rows(bytes.as_ref(), options).map_err(format_problems)?;
+    let rows = read_rows(bytes.as_ref(), options).map_err(format_problems)?.rows;
     let payments = rows.into_iter().map(|row| match row.payee {
-        Payee::ExternalId(external_id) => (external_id, row.amount),
+        Payee::ExternalId(external_id) => (external_id.into(), row.amount),
         Payee::Account(account) | Payee::Both(account, _) => (account.to_string(), row.amount),
     });
     Ok(payments.collect())

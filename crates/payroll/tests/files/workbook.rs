@@ -1,9 +1,10 @@
-use std::io::{self, Cursor, Write};
+use bursa_payroll::{DecimalSeparator, FileOptions, read_account_rows};
+use rust_xlsxwriter::{
+    Color, ConditionalFormatCell, ConditionalFormatCellRule, ConditionalFormatDataBar,
+    ConditionalFormatFormula, Format, Formula, Shape, Worksheet, XlsxError,
+};
 
-use bursa_payroll::{DecimalSeparator, FileOptions};
-use rust_xlsxwriter::{Format, Formula, Workbook, Worksheet, XlsxError};
-use zip::write::SimpleFileOptions;
-
+use crate::xlsx::{STALE_FLAG, create_format, replace_xml, save_workbook};
 use crate::{OPTIONS, assert_refused, read_amounts, read_payments};
 
 /// Has a title, the header in row 3, and payments in rows 4 and 5.
@@ -16,20 +17,16 @@ fn create_worksheet() -> Result<Worksheet, XlsxError> {
     Ok(sheet)
 }
 
-fn save_workbook(sheets: impl IntoIterator<Item = Worksheet>) -> Vec<u8> {
-    let mut workbook = Workbook::new();
-    sheets.into_iter().for_each(|sheet| workbook.push_worksheet(sheet));
-    workbook.save_to_buffer().unwrap()
-}
-
 fn edit_workbook(edit: impl Fn(&mut Worksheet) -> Result<&mut Worksheet, XlsxError>) -> Vec<u8> {
     let mut sheet = create_worksheet().unwrap();
     edit(&mut sheet).unwrap();
     save_workbook([sheet])
 }
 
-fn create_format(code: &str) -> Format {
-    Format::new().set_num_format(code)
+#[track_caller]
+fn assert_unchanged(bytes: &[u8]) {
+    let expected = vec![("00123".into(), 30), ("77".into(), 150_000)];
+    assert_eq!(read_payments(bytes, &OPTIONS), Ok(expected));
 }
 
 #[test]
@@ -39,6 +36,7 @@ fn numbers_are_read_by_value_in_any_locale() {
         sheet.write_row(6, 1, ["E-3", "e3"])?;
         sheet.write_with_format(6, 3, formula.clone(), &create_format("#,##0.00 [$€-407]"))
     });
+    let bytes = replace_xml(&bytes, STALE_FLAG, "");
     for decimal_separator in [None, Some(DecimalSeparator::Comma)] {
         assert_eq!(
             read_payments(&bytes, &FileOptions { decimal_separator, ..OPTIONS }),
@@ -51,8 +49,35 @@ fn numbers_are_read_by_value_in_any_locale() {
 fn a_cell_that_does_not_show_its_value_is_refused_with_its_row() {
     let cases = [
         (3, 1000.0 / 3.0, "0.00", "decimal places"),
-        (3, 0.05, "0%", "not a plain decimal"),
-        (3, 46_000.0, "yyyy-mm-dd", "amount \"2025-12-09\""),
+        (3, 12.505, "0.00", "decimal places"),
+        (3, 0.05, "0%", r#"cell D5 shows "5%" but stores "0.05""#),
+        (3, 1234.56, "#,##0", r#"cell D5 shows "1,235" but stores "1234.56""#),
+        (3, 0.3, "#", "cell D5"),
+        (3, 25_000.0, "#,##0,", r#"shows "25""#),
+        (3, 25_000.0, r#"0.0,"k""#, r#"shows "25.0k""#),
+        (3, 25.0, r#"0"k""#, r#"shows "25k""#),
+        (3, 25.0, r#"0"00""#, r#"shows "2500""#),
+        (3, 2500.0, r"0\.00", r#"shows "25.00""#),
+        (3, 25.0, "-0.00", r#"shows "-25.00""#),
+        (3, 25.0, "(0.00)", r#"shows "(25.00)""#),
+        (3, -25.0, "0.00;0.00", "negative"),
+        (3, 2.5, "# ?/?", "cell D5 has an unsupported number format"),
+        (3, 2512.0, "0.0E+00", "cell D5 shows"),
+        (3, 25.0, r#""on hold""#, r#"shows "on hold""#),
+        (3, 2500.0, r#"[>1000]"review";0.00"#, r#"shows "review""#),
+        (3, 0.0, r#"0;0;"500""#, r#"shows "500""#),
+        (3, 25.0, ";;;", "cell D5 is hidden by"),
+        (3, 25.0, ";;", "cell D5 is hidden by"),
+        (3, 25.0, r#""""#, "cell D5 is hidden by"),
+        (3, 25.0, "[<100];General", "cell D5 is hidden by"),
+        (3, 25.0, "[White]0.00", "cell D5 is hidden by"),
+        (3, 25.0, "[Color2]0.00", "cell D5 is hidden by"),
+        (2, 77.0, ";;;", "cell C5 is hidden by"),
+        (2, 77.0, r#""EMP"@"#, "cell C5 has an unsupported number format"),
+        (2, 77.4, "0", r#"cell C5 shows "77" but stores "77.4""#),
+        (2, 77.0, "yyyy", "cell C5 looks like a date"),
+        (1, 777.0, r#""EMP"000"#, r#"cell B5 shows "EMP777" but stores "777""#),
+        (3, 46_000.0, "yyyy-mm-dd", "cell D5 looks like a date"),
         (1, 46_000.0, "d-mmm", "looks like a date"),
         (2, 1_234_567_890_123_456.0, "0", "scientific notation"),
         (9, 1.0, "0", "give every column a name"),
@@ -62,28 +87,332 @@ fn a_cell_that_does_not_show_its_value_is_refused_with_its_row() {
         let bytes = edit_workbook(|sheet| sheet.write_with_format(4, column, number, &format));
         assert_refused(bytes, "line 5", cause);
     }
-    let two_currencies = edit_workbook(|sheet| {
-        sheet.write_with_format(3, 3, 5, &create_format("\"$\"0.00"))?;
-        sheet.write_with_format(4, 3, 5, &create_format("[$¥-411]0"))
-    });
-    assert_refused(two_currencies, "line 5", "is in ¥");
+    let hidden_text =
+        edit_workbook(|sheet| sheet.write_with_format(4, 2, "e2", &create_format(";;;")));
+    assert_refused(hidden_text, "line 5", "cell C5 is hidden by");
+}
+
+#[test]
+fn a_format_that_shows_the_exact_amount_is_accepted() {
+    let codes = [
+        "@",
+        "0",
+        "0.000",
+        "#,##0.00",
+        "#,##0.00_);[Red](#,##0.00)",
+        "#,##0.00;-#,##0.00;",
+        "0.00;;;@",
+        "[Blue]General",
+        r#"General" €""#,
+        r#"_("$"* #,##0.00_);_("$"* \(#,##0.00\);_("$"* "-"??_);_(@_)"#,
+        r#"_-* #,##0.00\ "€"_-;\-* #,##0.00\ "€"_-;_-* "-"??\ "€"_-;_-@_-"#,
+        r#"_ [$CHF-807]\ * #,##0.00_ ;_ [$CHF-807]\ * \-#,##0.00_ ;_ [$CHF-807]\ * "-"??_ ;_ @_ "#,
+        r"[$$-409]#,##0.00;[RED]\-[$$-409]#,##0.00",
+        r"[$€-2]\ #,##0.00",
+        r"[$€-x-euro2]\ #,##0.00",
+        r"[$£-en-GB]#,##0.00",
+        r"#,##0.00\ [$kr.-406]",
+        r"#,##0.00\ [$zł-415]",
+        r"#,##0.00\ [$дин.-C1A]",
+        r"[$₡-140A]#,##0.00",
+        r"[$R-1C09]\ #,##0.00",
+        "\"R\"#,##0.00",
+        r#""Rs."\ #,##0.00"#,
+        r"[$-409]#,##0.00",
+        r"#,##0.00\ _€",
+        r"#,##0.00 €",
+        r"\$#,##0.00",
+        r"#\ ##0.00",
+        r"#'##0.00",
+        r"+0.00;-0.00",
+        r"[>=10000000]##\,##\,##\,##0;[>=100000]##\,##\,##0;##,##0",
+    ];
+    let is_refused = |code: &&str| {
+        let bytes =
+            edit_workbook(|sheet| sheet.write_with_format(4, 3, 1500, &create_format(code)));
+        let result = read_amounts(bytes, &OPTIONS);
+        (result != Ok(vec![30, 150_000])).then(|| format!("{code}: {result:?}"))
+    };
+    assert_eq!(Vec::from_iter(codes.iter().filter_map(is_refused)), [""; 0]);
+}
+
+#[test]
+fn a_payee_is_the_text_that_its_format_shows() {
+    let cases = [
+        (777, r#""EMP"000"#, "EMP777"),
+        (7, r"\E\-000", "E-007"),
+        (12_345, r#"00"/"000"#, "12/345"),
+        (123, "00000", "00123"),
+        (123_456_789, "000-00-0000", "123-45-6789"),
+        (7, r#"[<10]"A"0;"B"0"#, "A7"),
+        (777, r#""EMP"General"#, "EMP777"),
+        (1234, "#,##0.00", "1234"),
+    ];
+    for (number, code, expected) in cases {
+        let format = create_format(code);
+        let bytes = edit_workbook(|sheet| sheet.write_with_format(4, 2, number, &format));
+        assert_eq!(read_payments(&bytes, &OPTIONS).unwrap()[1].0, expected, "{code}");
+        assert_eq!(read_account_rows(&bytes, None).unwrap()[1].external_id, expected, "{code}");
+    }
+    let bytes =
+        edit_workbook(|sheet| sheet.write_with_format(4, 2, "7", &create_format(r#""EMP"@"#)));
+    assert_eq!(read_payments(bytes, &OPTIONS).unwrap()[1].0, "EMP7");
+    assert_unchanged(&edit_workbook(|sheet| {
+        sheet.write_with_format(4, 1, 2, &create_format("000"))
+    }));
+}
+
+#[test]
+fn formats_of_two_currencies_are_refused() {
+    let pairs = [
+        (r#""$"0.00"#, "[$¥-411]0", "is in ¥, but line 4 is in $"),
+        ("[$USD] 0.00", "[$JPY] 0", "is in JPY"),
+        (r#"0.00 "kr""#, "0.00 [$zł-415]", "is in zł"),
+        ("$0.00", "[$R$-416] 0.00", "is in R$"),
+        ("$0.00", r#""HK$"0.00"#, "is in HK$"),
+        ("[$CHF] 0.00", r#"[>100]0.00 "EUR";0.00 "CHF""#, "is in EUR"),
+        ("[$$-409]0.00", "[$$-1009]0.00", "the $ of another country than line 4"),
+        ("0.00 [$kr-414]", "0.00 [$kr-41D]", "the kr of another country"),
+        ("$0.00", r#"0.00 "points""#, "cell D5 shows"),
+    ];
+    for (first, second, cause) in pairs {
+        let bytes = edit_workbook(|sheet| {
+            sheet.write_with_format(3, 3, 5, &create_format(first))?;
+            sheet.write_with_format(4, 3, 500, &create_format(second))
+        });
+        assert_refused(bytes, "line 5", cause);
+    }
+    for (first, second) in [("0.00 [$€-407]", "[$€-413] 0.00"), ("$0.00", "[$$-409]0.00")] {
+        assert_unchanged(&edit_workbook(|sheet| {
+            sheet.set_cell_format(3, 3, &create_format(first))?.set_cell_format(
+                4,
+                3,
+                &create_format(second),
+            )
+        }));
+    }
+}
+
+#[test]
+fn a_formula_is_paid_only_if_its_result_is_current() {
+    let formula = || Formula::new("=Z1").set_result("77");
+    for (column, name) in [(1, "B5"), (2, "C5"), (3, "D5")] {
+        let bytes = edit_workbook(|sheet| sheet.write(4, column, formula()));
+        let stale = format!("cell {name} is a formula whose saved result may be out of date");
+        assert_refused(&bytes, "line 5", &stale);
+        for flag in [r#" calcMode="manual""#, r#" calcCompleted="0""#, r#" fullCalcOnLoad="true""#]
+        {
+            assert_refused(replace_xml(&bytes, STALE_FLAG, flag), "line 5", &stale);
+        }
+        let current = replace_xml(&bytes, STALE_FLAG, "");
+        assert_eq!(read_amounts(&current, &OPTIONS).map(|amounts| amounts.len()), Ok(2));
+        let flag = r#"</sheetData><sheetCalcPr fullCalcOnLoad="1"/>"#;
+        assert_refused(replace_xml(&current, "</sheetData>", flag), "line 5", &stale);
+        for value in ["</f>", "</f><v/>"] {
+            let missing = format!("cell {name} is a formula without a saved result");
+            assert_refused(replace_xml(&current, "</f><v>77</v>", value), "line 5", &missing);
+        }
+    }
+    assert_unchanged(&edit_workbook(|sheet| sheet.write(4, 4, formula())));
+    let array = edit_workbook(|sheet| sheet.write_array_formula(5, 0, 5, 3, "=Z1:Z4"));
+    assert_refused(array, "line 6", "cell B6 is a formula");
+    let zeros = edit_workbook(|sheet| sheet.write_row(5, 1, [0; 3].map(|_| Formula::new("=Z1"))));
+    assert_refused(&zeros, "line 6", "out of date");
+    assert_refused(
+        replace_xml(&zeros, "</f><v>0</v>", "</f><v/>"),
+        "line 6",
+        "without a saved result",
+    );
 }
 
 #[test]
 fn no_row_is_skipped_or_paid_unseen() {
-    assert_refused(edit_workbook(|sheet| sheet.set_row_hidden(3)), "line 4", "hidden");
     assert_refused(edit_workbook(|sheet| sheet.write_row(1, 1, [3, 9, 50])), "line 2", "above");
-    let mut uncalculated = zip::ZipWriter::new(Cursor::new(Vec::new()));
-    let bytes = edit_workbook(|sheet| sheet.write_row(5, 1, [0; 3].map(|_| Formula::new("=Z1"))));
-    let mut archive = zip::ZipArchive::new(Cursor::new(bytes)).unwrap();
-    for index in 0..archive.len() {
-        let part = archive.by_index(index).unwrap();
-        uncalculated.start_file(part.name().unwrap(), SimpleFileOptions::default()).unwrap();
-        let xml = io::read_to_string(part).unwrap().replace("</f><v>0</v>", "</f><v/>");
-        uncalculated.write_all(xml.as_bytes()).unwrap();
+    for bytes in [
+        edit_workbook(|sheet| sheet.set_row_hidden(3)),
+        edit_workbook(|sheet| sheet.set_row_height(3, 0.75)),
+        edit_workbook(|sheet| sheet.group_rows_collapsed(3, 3)),
+    ] {
+        assert_refused(&bytes, "line 4", "is in a row that is hidden");
+        assert!(read_account_rows(&bytes, None).is_err());
     }
-    let uncalculated = uncalculated.finish().unwrap().into_inner();
-    assert_refused(uncalculated, "line 6", "without a saved result");
+    assert_unchanged(&edit_workbook(|sheet| sheet.group_rows(3, 4)?.autofilter(2, 1, 4, 4)));
+    assert_unchanged(&edit_workbook(|sheet| sheet.write_row(5, 1, [3, 9, 0])?.set_row_hidden(5)));
+}
+
+#[test]
+fn a_used_column_must_be_visible() {
+    let narrow = edit_workbook(|sheet| sheet.set_column_width_pixels(3, 70));
+    for bytes in [
+        edit_workbook(|sheet| sheet.set_column_hidden(3)),
+        edit_workbook(|sheet| sheet.set_column_width(3, 1)),
+        edit_workbook(|sheet| sheet.group_columns_collapsed(3, 4)),
+        replace_xml(&narrow, r#"width="10""#, r#"width="0""#),
+    ] {
+        assert_refused(bytes, "line 3", "cell D3 is in a hidden column");
+    }
+    let no_default =
+        replace_xml(&narrow, "<sheetFormatPr", r#"<sheetFormatPr defaultColWidth="0""#);
+    assert_refused(no_default, "line 3", "cell B3 is in a hidden column");
+    assert_refused(edit_workbook(|sheet| sheet.set_row_hidden(2)), "line 3", "row that is hidden");
+    let add_currency = |cell: &str| {
+        let bytes = edit_workbook(|sheet| {
+            sheet.write_column(2, 4, ["Currency", "EUR", "EUR"])?.set_column_hidden(4)
+        });
+        replace_xml(&bytes, r#"<c r="E5" t="s">"#, cell)
+    };
+    assert_unchanged(&add_currency(r#"<c r="E5" t="s">"#));
+    assert_refused(add_currency(r#"<c r="E5" t="s"><f>Z1</f>"#), "line 5", "cell E5 is a formula");
+    assert_unchanged(&edit_workbook(|sheet| sheet.set_column_hidden(4)?.group_columns(1, 3)));
+}
+
+#[test]
+fn a_cell_under_a_merge_is_refused() {
+    let merge_cells = |area: &str| {
+        let xml = format!(r#"</sheetData><mergeCells><mergeCell ref="{area}"/></mergeCells>"#);
+        replace_xml(&edit_workbook(|sheet| Ok(sheet)), "</sheetData>", &xml)
+    };
+    for (area, name) in [("D4:D5", "D5"), ("C5:D5", "D5"), ("A5:E9", "B5")] {
+        assert_refused(merge_cells(area), "line 5", &format!("cell {name} is covered"));
+    }
+    for area in ["A1:E2", "D5:E5", "E4:E5"] {
+        assert_unchanged(&merge_cells(area));
+    }
+    let shared_amount =
+        edit_workbook(|sheet| sheet.merge_range(3, 3, 4, 3, "", &Format::new())?.write(3, 3, 100));
+    assert_refused(shared_amount, "line 5", "is empty");
+}
+
+#[test]
+fn struck_or_invisible_text_is_refused() {
+    let struck = Format::new().set_font_strikethrough();
+    let create_colored = |text, fill| Format::new().set_font_color(text).set_background_color(fill);
+    let cases = [
+        (struck.clone(), "is struck through"),
+        (Format::new().set_font_color(Color::White), "is hidden by"),
+        (Format::new().set_font_color(Color::Theme(0, 0)), "is hidden by"),
+        (Format::new().set_background_color(Color::Black), "is hidden by"),
+        (Format::new().set_font_size(1), "is hidden by"),
+        (create_colored(Color::Yellow, Color::Yellow), "is hidden by"),
+    ];
+    for (format, cause) in cases {
+        let bytes = edit_workbook(|sheet| sheet.set_cell_format(4, 3, &format));
+        assert_refused(bytes, "line 5: cell D5", cause);
+        assert_unchanged(&edit_workbook(|sheet| sheet.set_cell_format(4, 4, &format)));
+    }
+    let inverted = create_colored(Color::White, Color::Navy);
+    assert_unchanged(&edit_workbook(|sheet| sheet.set_range_format(2, 1, 4, 3, &inverted)));
+    let inverted = edit_workbook(|sheet| sheet.set_cell_format(4, 3, &inverted));
+    assert_refused(replace_xml(&inverted, r#" patternType="solid""#, ""), "line 5", "is hidden by");
+    let styled = edit_workbook(|sheet| sheet.set_cell_format(0, 0, &struck));
+    let row = replace_xml(&styled, r#"<row r="5""#, r#"<row r="5" s="1" customFormat="1""#);
+    assert_refused(row, "line 5", "cell B5 is struck through");
+    let write_runs = |format: &Format| {
+        edit_workbook(|sheet| {
+            sheet.write_rich_string(3, 2, &[(format, "00"), (&Format::new(), "123")])
+        })
+    };
+    assert_refused(write_runs(&struck), "line 4", "cell C4 is struck through");
+    assert_unchanged(&write_runs(&Format::new().set_bold()));
+}
+
+#[test]
+fn a_row_whose_name_is_struck_through_is_refused() {
+    let struck = Format::new().set_font_strikethrough();
+    let add_column = |header, format: &Format| {
+        edit_workbook(|sheet| sheet.write(2, 5, header)?.write_with_format(4, 5, "Ann", format))
+    };
+    for header in ["Name", "Surname", "Employee"] {
+        assert_refused(add_column(header, &struck), "line 5", "cell F5 is struck through");
+    }
+    assert_unchanged(&add_column("Note", &struck));
+    let rule = ConditionalFormatFormula::new().set_rule("=$E5=40").set_format(&struck);
+    let conditional = edit_workbook(|sheet| {
+        sheet.write_column(2, 5, ["Name", "Al", "Ann"])?.add_conditional_format(4, 5, 4, 5, &rule)
+    });
+    assert_refused(conditional, "line 5", "cell F5 has a conditional format");
+    assert_unchanged(&add_column("Name", &Format::new().set_font_color(Color::White)));
+}
+
+#[test]
+fn a_cell_under_a_drawing_is_refused() {
+    // Rows are 20 pixels high, apart from the first, and columns are 64 pixels wide.
+    let add_shape = |row, column, top, width, height| {
+        let shape = Shape::textbox().set_text("900").set_width(width).set_height(height);
+        edit_workbook(|sheet| {
+            sheet
+                .set_row_height_pixels(0, 100)?
+                .insert_shape_with_offset(row, column, &shape, 0, top)
+        })
+    };
+    let amount = add_shape(4, 3, 0, 64, 20);
+    assert_refused(&amount, "line 5", "cell D5 is covered by a shape");
+    assert_unchanged(&replace_xml(&amount, "<xdr:cNvPr ", r#"<xdr:cNvPr hidden="1" "#));
+    assert_refused(add_shape(3, 0, 10, 320, 1), "line 4", "cell B4 is covered by a shape");
+    for (row, column, width, height) in [(0, 0, 320, 142), (3, 4, 200, 200), (5, 0, 320, 1)] {
+        assert_unchanged(&add_shape(row, column, 0, width, height));
+    }
+
+    // Other writers give a picture a size instead of an end.
+    let add_anchor = |name: &str, start: &str, height: u32| {
+        let size = format!(r#"<ext cx="{}" cy="{}"/>"#, 100 * 9525, height * 9525);
+        let xml = format!("<{name}>{start}{size}</{name}></xdr:wsDr>");
+        replace_xml(&add_shape(9, 9, 0, 9, 9), "</xdr:wsDr>", &xml)
+    };
+    let marker = "<from><col>3</col><colOff>0</colOff><row>0</row><rowOff>0</rowOff></from>";
+    for (name, start) in
+        [("oneCellAnchor", marker), ("absoluteAnchor", r#"<pos x="1828800" y="0"/>"#)]
+    {
+        assert_unchanged(&add_anchor(name, start, 140));
+        assert_refused(add_anchor(name, start, 155), "line 4", "cell D4 is covered by a shape");
+    }
+}
+
+#[test]
+fn a_conditional_format_that_could_change_a_payment_is_refused() {
+    let add_rule = |column, format: Format| {
+        let rule = ConditionalFormatFormula::new().set_rule("=$E4=40").set_format(format);
+        edit_workbook(|sheet| sheet.add_conditional_format(4, column, 99, column, &rule))
+    };
+    let white = Format::new().set_font_color(Color::White);
+    for format in
+        [Format::new().set_font_strikethrough(), white.clone(), create_format("[$¥-411]0")]
+    {
+        assert_refused(add_rule(3, format.clone()), "line 5", "cell D5 has a conditional format");
+        assert_unchanged(&add_rule(4, format));
+    }
+    assert_unchanged(&add_rule(3, white.clone().set_background_color(Color::Red)));
+    let highlight = add_rule(3, Format::new().set_background_color(Color::Yellow));
+    let recent_colors =
+        r#"<colors><mruColors><color rgb="FFFFFF00"/></mruColors></colors></styleSheet>"#;
+    assert_unchanged(&replace_xml(&highlight, "</styleSheet>", recent_colors));
+    let hide_zeros = ConditionalFormatCell::new()
+        .set_rule(ConditionalFormatCellRule::EqualTo(0))
+        .set_format(white);
+    assert_unchanged(&edit_workbook(|sheet| sheet.add_conditional_format(3, 3, 9, 3, &hide_zeros)));
+    let add_bar = |is_bar_only| {
+        let bar = ConditionalFormatDataBar::new().set_bar_only(is_bar_only);
+        edit_workbook(|sheet| sheet.add_conditional_format(3, 3, 9, 3, &bar))
+    };
+    assert_refused(add_bar(true), "line 4", "conditional format");
+    assert_unchanged(&add_bar(false));
+}
+
+#[test]
+fn a_hidden_sheet_is_not_paid() {
+    for is_very_hidden in [false, true] {
+        let (mut cover, mut sheet) = (Worksheet::new(), create_worksheet().unwrap());
+        cover.write(0, 0, "Payroll").unwrap();
+        match is_very_hidden {
+            true => sheet.set_very_hidden(true),
+            false => sheet.set_hidden(true),
+        };
+        let bytes = save_workbook([cover, sheet]);
+        for sheet_name in [None, Some("Sheet2")] {
+            let message = read_amounts(&bytes, &FileOptions { sheet_name, ..OPTIONS }).unwrap_err();
+            assert!(message.contains(r#"hidden sheet "Sheet2""#), "{message}");
+        }
+    }
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Counts the cases that a run must contain, so that an idle or fault-free run cannot pass.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::record::{
-    Call, CaseGroup, ISSUER, Outcome, Record, Refusal, Rejection, RowStatus, compute_shard,
+    AccountStatus, Call, CaseGroup, HoldAction, HoldState, ISSUER, Operation, Outcome, Record,
+    Refusal, Rejection, RowStatus, compute_shard,
 };
 
 type Predicate = fn(&Call) -> bool;
@@ -70,12 +71,78 @@ const PAYROLL_CASES: &[(&str, Predicate)] = {
     ]
 };
 
+#[rustfmt::skip]
+const WALLET_CASES: &[(&str, Predicate)] = {
+    use {Call::*, HoldAction::*, Outcome::*, Rejection::*};
+    &[
+        case!("hold: created", CreateHold { outcome: Held { replayed: false, .. }, .. }),
+        case!("hold: resent after its end", CreateHold { outcome: Held { state, .. }, .. } if *state != HoldState::Held),
+        case!("hold: captured in full", EndHold { action: Capture { amount: None, .. }, outcome: Saved(_) | Credited(_), .. }),
+        case!("hold: captured in part", EndHold { action: Capture { amount: Some(_), .. }, outcome: Saved(_) | Credited(_), .. }),
+        case!("hold: voided", EndHold { outcome: Voided { replayed: false }, .. }),
+        case!("hold: capture after a void", EndHold { action: Capture { .. }, outcome: Rejected { reason: HoldVoided }, .. }),
+        case!("hold: capture after the expiry", EndHold { action: Capture { .. }, outcome: Rejected { reason: HoldExpired }, .. }),
+        case!("hold: void after a capture", EndHold { action: Void, outcome: Rejected { reason: HoldCaptured }, .. }),
+        case!("hold: read", ReadHold { state: Some(_), .. }),
+        case!("reference: paid", SendPayment { payment, outcome: Saved(_) | Credited(_) } if payment.reference.is_some()),
+        case!("split: paid", SendPayment { payment, outcome: Saved(_) | Credited(_) } if payment.legs.len() > 1),
+        case!("split: rejected", SendPayment { payment, outcome: Rejected { .. } } if payment.legs.len() > 1),
+        case!("refund: paid", SendPayment { payment, outcome: Saved(_) | Credited(_) } if payment.refund_of.is_some()),
+        case!("refund: above the original", SendPayment { outcome: Rejected { reason: RefundExceedsOriginal }, .. }),
+        case!("refund: unknown_original", SendPayment { outcome: Rejected { reason: UnknownOriginal }, .. }),
+        case!("feed: events", ReadFeed { events, .. } if !events.is_empty()),
+        case!("past time: period", ReadPeriod(statement) if !statement.entries.is_empty()),
+        case!("past time: balance", ReadPastBalance { .. }),
+    ]
+};
+
+#[rustfmt::skip]
+const CLOSURE_CASES: &[(&str, Predicate)] = {
+    use {Call::*, Outcome::Rejected, Rejection::AccountClosed};
+    &[
+        case!("closure: completed with a sweep", ReadClosure { closure, .. } | CloseAccount { closure: Some(closure), .. } if closure.status == AccountStatus::Closed && closure.swept > 0),
+        case!("closure: payment rejected", SendPayment { outcome: Rejected { reason: AccountClosed }, .. }),
+    ]
+};
+
+/// Under load the feed is seldom empty, so its reader catches up afterwards.
+const FEED_END_CASE: (&str, Predicate) =
+    case!("feed: caught up", Call::ReadFeed { events, .. } if events.is_empty());
+
+const EXPORT_CASES: &[(&str, Predicate)] = &[case!("export: completed", Call::Export(_))];
+
+#[rustfmt::skip]
+const BURST_CASES: &[(&str, Predicate)] = {
+    use {Call::*, Outcome::*};
+    &[
+        case!("send: overloaded", Send { outcome: Overloaded, .. }),
+        case!("send: unknown", Send { outcome: Unknown, .. }),
+        case!("send: replayed", Send { outcome: Saved(a) | Credited(a), .. } if a.replayed),
+        case!("send: insufficient_funds", Send { outcome: Rejected { reason: Rejection::InsufficientFunds }, .. }),
+        case!("send: id_conflict", Send { outcome: Rejected { reason: Rejection::IdConflict }, .. }),
+        case!("send: cancelled", Send { outcome: Rejected { reason: Rejection::Cancelled }, .. }),
+    ]
+};
+
 /// Cases that only some faults produce. They are reported if they occur.
 #[rustfmt::skip]
 const OPTIONAL_CASES: &[(&str, Predicate)] = {
-    use {Call::*, Outcome::RetryLater, Refusal::*};
+    use {Call::*, Outcome::{Rejected, RetryLater, Unknown}, Refusal::*};
     &[
+        case!("hold: capture under congestion", EndHold { outcome: RetryLater { reason: FeeTooLow | Congested }, .. }),
+        case!("hold: capture of a frozen payer", EndHold { outcome: RetryLater { reason: AccountFrozen }, .. }),
+        case!("hold: capture to a closing payee", EndHold { outcome: Rejected { reason: Rejection::AccountClosed }, .. }),
+        case!("hold: unknown ending", EndHold { outcome: Unknown, .. }),
+        case!("refund: unknown", SendPayment { payment, outcome: Unknown } if payment.refund_of.is_some()),
+        case!("split: refused", SendPayment { payment, outcome: RetryLater { .. } } if payment.legs.len() > 1),
+        case!("split: unknown", SendPayment { payment, outcome: Unknown } if payment.legs.len() > 1),
+        case!("closure: unknown", CloseAccount { closure: None, .. }),
+        case!("feed: cursor refused", RefuseFeedCursor),
         case!("read: cursor refused", RefuseCursor { .. }),
+        case!("recovery: of an intact shard, requested", RecoverIntactShard { .. }),
+        case!("recovery: report's cursor read", ReadIntactCursor { .. }),
+        case!("recovery: retained histories list missing transfers", ListRetained { missing, .. } if !missing.is_empty()),
+        case!("restore: resend", Resend { .. }),
         case!("probe: /readyz", ProbeReadiness { .. }),
         case!("send: disk_full", Send { outcome: RetryLater { reason: DiskFull }, .. }),
         case!("send: destination_unavailable", Send { outcome: RetryLater { reason: DestinationUnavailable }, .. }),
@@ -88,15 +155,58 @@ pub fn count_cases(record: &Record) -> BTreeMap<&'static str, usize> {
     };
     let mut counts: BTreeMap<_, _> =
         OPTIONAL_CASES.iter().map(count_case).filter(|&(_, count)| count > 0).collect();
-    for group in &record.case_groups {
+    for &group in &record.case_groups {
+        counts.extend(get_load_cases(group).iter().map(count_case));
         match group {
-            CaseGroup::Transfers => counts.extend(TRANSFER_CASES.iter().map(count_case)),
-            CaseGroup::Tokens => counts.extend(TOKEN_CASES.iter().map(count_case)),
-            CaseGroup::Payroll => counts.extend(PAYROLL_CASES.iter().map(count_case)),
+            CaseGroup::Wallet => counts.extend([count_case(&FEED_END_CASE)]),
+            CaseGroup::Bursts => {
+                counts.insert("id: every attempt overloaded", count_shed_ids(record));
+            }
             CaseGroup::Rewind => counts.extend(count_rewind_cases(record)),
+            _ => {}
         }
     }
     counts
+}
+
+/// The required cases of `group` that single calls of the clients produce.
+fn get_load_cases(group: CaseGroup) -> &'static [(&'static str, Predicate)] {
+    match group {
+        CaseGroup::Transfers => TRANSFER_CASES,
+        CaseGroup::Tokens => TOKEN_CASES,
+        CaseGroup::Payroll => PAYROLL_CASES,
+        CaseGroup::Wallet => WALLET_CASES,
+        CaseGroup::Closures => CLOSURE_CASES,
+        CaseGroup::Exports => EXPORT_CASES,
+        CaseGroup::Bursts => BURST_CASES,
+        CaseGroup::Rewind => &[],
+    }
+}
+
+/// The required cases that no client has produced yet.
+#[derive(Default)]
+pub(crate) struct MissingCases(Vec<(&'static str, Predicate)>);
+
+impl MissingCases {
+    pub fn new(groups: &BTreeSet<CaseGroup>) -> Self {
+        Self(groups.iter().flat_map(|&group| get_load_cases(group)).copied().collect())
+    }
+
+    pub fn remove_cases(&mut self, operations: &[Operation]) {
+        self.0.retain(|(_, predicate)| !operations.iter().any(|op| predicate(&op.call)));
+    }
+
+    pub fn list_names(&self) -> Vec<&'static str> {
+        self.0.iter().map(|&(name, _)| name).collect()
+    }
+}
+
+fn count_shed_ids(record: &Record) -> usize {
+    let mut is_shed = HashMap::new();
+    for (key, outcome) in record.operations.iter().filter_map(|op| op.call.get_outcome()) {
+        *is_shed.entry(key).or_insert(true) &= outcome == Outcome::Overloaded;
+    }
+    is_shed.into_values().filter(|&is_shed| is_shed).count()
 }
 
 /// The replies that came from entries which a rewind may have lost.

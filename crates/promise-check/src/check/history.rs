@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use crate::record::{
-    AccountId, Amount, Call, Event, EventKind, Micros, Operation, Record, ShardIndex, TransferKey,
-    compute_shard,
+    AccountId, AccountStatus, Amount, Call, Event, EventKind, HoldAction, Micros, Operation,
+    Record, ShardIndex, StatementEntry, TransferKey, compute_shard,
 };
 
 pub struct History<'a> {
@@ -13,10 +13,12 @@ pub struct History<'a> {
     pub states: BTreeMap<AccountId, Vec<AccountState>>,
     /// The accounts whose creation a rewind can have lost.
     pub uncertain_accounts: HashSet<AccountId>,
-    /// The sends and cancels of each key.
+    /// The sends, cancels and hold operations of each key.
     writes: HashMap<TransferKey, Vec<&'a Operation>>,
-    /// The first event of each kind and key.
-    events: HashMap<(EventKind, TransferKey), LocatedEvent<'a>>,
+    /// For each account, the start of the first request to close it, and its `sweep_to`.
+    close_requests: HashMap<AccountId, (Micros, AccountId)>,
+    /// The first event of each kind, key and leg index.
+    events: HashMap<(EventKind, TransferKey, u8), LocatedEvent<'a>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -31,7 +33,9 @@ pub struct AccountState {
     /// The length of the shortest prefix of the shard's log that produces this state.
     pub position: usize,
     pub balance: Amount,
+    pub held: Amount,
     pub frozen: bool,
+    pub status: AccountStatus,
     /// The number of balance changes so far.
     pub entry_count: usize,
 }
@@ -39,11 +43,19 @@ pub struct AccountState {
 impl<'a> History<'a> {
     pub fn new(record: &'a Record) -> Self {
         let mut writes: HashMap<_, Vec<_>> = HashMap::new();
-        let mut uncertain_accounts = HashSet::new();
+        let (mut uncertain_accounts, mut close_requests) = (HashSet::new(), HashMap::new());
         for operation in &record.operations {
             let key = match operation.call {
                 Call::Send { transfer, .. } => transfer.key(),
-                Call::Cancel { key, .. } => key,
+                Call::SendPayment { ref payment, .. } => payment.key,
+                Call::CreateHold { hold, .. } => hold.key(),
+                Call::Cancel { key, .. } | Call::EndHold { key, .. } => key,
+                Call::CloseAccount { account, sweep_to, .. } => {
+                    let request = (operation.start, sweep_to);
+                    let first = close_requests.entry(account).or_insert(request);
+                    *first = request.min(*first);
+                    continue;
+                }
                 Call::CreateAccount { account, .. } => {
                     let shard = compute_shard(account, record.events.len());
                     if record.rewind.as_ref().is_some_and(|r| r.may_lose(operation, shard)) {
@@ -60,12 +72,13 @@ impl<'a> History<'a> {
         let mut states: BTreeMap<_, _> =
             record.accounts.iter().map(|&id| (id, vec![AccountState::default()])).collect();
         for located in list_run_events(record) {
-            events.entry((located.event.kind, located.event.key())).or_insert(located);
-            if let Some(states) = states.get_mut(&located.event.account()) {
+            let event = located.event;
+            events.entry((event.kind, event.key(), event.leg_index)).or_insert(located);
+            if let Some(states) = states.get_mut(&event.account()) {
                 states.push(states[states.len() - 1].apply_event(located));
             }
         }
-        Self { record, states, uncertain_accounts, writes, events }
+        Self { record, states, uncertain_accounts, writes, close_requests, events }
     }
 
     pub fn get_shard(&self, account: AccountId) -> ShardIndex {
@@ -76,8 +89,94 @@ impl<'a> History<'a> {
         self.writes.get(&key).map_or(&[], Vec::as_slice)
     }
 
+    /// Of a split, returns the first leg.
     pub fn find_event(&self, kind: EventKind, key: TransferKey) -> Option<LocatedEvent<'a>> {
-        self.events.get(&(kind, key)).copied()
+        self.events.get(&(kind, key, 0)).copied()
+    }
+
+    /// The event of `kind` with the key and the leg index of `event`.
+    pub fn find_counterpart(&self, kind: EventKind, event: &Event) -> Option<LocatedEvent<'a>> {
+        self.events.get(&(kind, event.key(), event.leg_index)).copied()
+    }
+
+    /// Whether no earlier event has the same kind, key and leg index.
+    pub fn is_first_event(&self, located: LocatedEvent) -> bool {
+        let first = self.find_counterpart(located.event.kind, located.event);
+        first.is_some_and(|first| (first.shard, first.index) == (located.shard, located.index))
+    }
+
+    /// The debits or the credits of `key`, of which only a split has several.
+    pub fn list_legs(
+        &self,
+        kind: EventKind,
+        key: TransferKey,
+    ) -> impl Iterator<Item = LocatedEvent<'a>> {
+        (0..=u8::MAX).map_while(move |index| self.events.get(&(kind, key, index)).copied())
+    }
+
+    /// The debit of `key` that is last in the log. A resend pays the legs that a recovery has lost.
+    pub fn find_last_debit(&self, key: TransferKey) -> Option<LocatedEvent<'a>> {
+        self.list_legs(EventKind::Debit, key).max_by_key(|debit| debit.index)
+    }
+
+    pub fn compute_total_fee(&self, key: TransferKey) -> Amount {
+        self.list_legs(EventKind::Debit, key).map(|debit| debit.event.fee).sum()
+    }
+
+    /// The first event that ends the hold `key`.
+    pub fn find_hold_ending(&self, key: TransferKey) -> Option<LocatedEvent<'a>> {
+        let kinds = [EventKind::HoldCaptured, EventKind::HoldVoided, EventKind::HoldExpired];
+        kinds.into_iter().filter_map(|kind| self.find_event(kind, key)).min_by_key(|e| e.index)
+    }
+
+    /// The payment of a capture that a recovery has restored without the creation of its hold.
+    pub fn find_restored_capture(&self, key: TransferKey) -> Option<LocatedEvent<'a>> {
+        let is_lost = self.find_event(EventKind::HoldCreated, key).is_none();
+        self.find_event(EventKind::Debit, key).filter(|d| is_lost && self.may_be_restored(d.event))
+    }
+
+    /// The state of `account` after the first `position` events of its shard.
+    pub fn get_state(&self, account: AccountId, position: usize) -> AccountState {
+        let Some(states) = self.states.get(&account) else { return AccountState::default() };
+        states[states.partition_point(|state| state.position <= position) - 1]
+    }
+
+    /// The state that `located` found its account in.
+    pub fn get_state_before(&self, located: LocatedEvent) -> AccountState {
+        self.get_state(located.event.account(), located.index)
+    }
+
+    /// The lines of `account` that follow the first `position` events of its shard.
+    pub fn list_statement_entries(
+        &self,
+        account: AccountId,
+        position: usize,
+    ) -> impl Iterator<Item = StatementEntry> {
+        let (log, states) = (&self.record.events[self.get_shard(account)], &self.states[&account]);
+        let states = &states[states.partition_point(|state| state.position <= position) - 1..];
+        states.windows(2).filter(|w| w[0].balance != w[1].balance).filter_map(|window| {
+            let (Event { id, reference, .. }, balance) =
+                (log.get(window[1].position - 1)?, window[1].balance);
+            Some(StatementEntry { id: *id, reference: reference.clone(), balance })
+        })
+    }
+
+    /// Whether the closure of `account` began at any time.
+    pub fn is_closing(&self, account: AccountId) -> bool {
+        self.get_state(account, usize::MAX).status != AccountStatus::Open
+    }
+
+    /// Whether no client sent the payment `event`, and it goes to its payer's `sweep_to`.
+    pub fn is_sweep(&self, event: &Event) -> bool {
+        self.close_requests.get(&event.from).is_some_and(|&(_, sweep_to)| sweep_to == event.to)
+            && self.get_writes(event.key()).is_empty()
+    }
+
+    /// The debits that swept `account`.
+    pub fn list_sweeps(&self, account: AccountId) -> impl Iterator<Item = &'a Event> {
+        let log = &self.record.events[self.get_shard(account)];
+        let events = self.states[&account][1..].iter().filter_map(|s| log.get(s.position - 1));
+        events.filter(|event| event.kind == EventKind::Debit && self.is_sweep(event))
     }
 
     /// The debit or the stored rejection of `key`.
@@ -93,14 +192,49 @@ impl<'a> History<'a> {
         })
     }
 
+    /// Whether the payment `event` is for its whole hold, whose creation a recovery can have lost.
+    fn may_have_held(&self, event: &Event) -> bool {
+        let mut writes = self.get_writes(event.key()).iter();
+        match self.find_event(EventKind::HoldCreated, event.key()) {
+            Some(created) => created.event.amount == event.amount,
+            None => writes.any(|write| {
+                matches!(write.call, Call::CreateHold { hold, .. } if hold.amount == event.amount)
+            }),
+        }
+    }
+
     /// The start of the earliest attempt that can have produced `event`.
     pub fn find_cause_time(&self, event: &Event) -> Option<Micros> {
+        use EventKind::*;
+        if self.is_sweep(event) {
+            return self.close_requests.get(&event.from).map(|&(start, _)| start);
+        }
         let is_cause = |call: &Call| match (call, event.kind) {
-            (Call::Send { transfer, outcome }, EventKind::Debit | EventKind::Credit) => {
+            (Call::Send { transfer, outcome }, Debit | Credit) => {
                 outcome.may_move_money()
                     && (transfer.to, transfer.amount) == (event.to, event.amount)
             }
-            (_, kind) => kind == EventKind::Rejected,
+            (Call::SendPayment { payment, outcome }, Debit | Credit) => {
+                outcome.may_move_money() && payment.has_leg(event)
+            }
+            (Call::CreateHold { hold, outcome }, HoldCreated) => {
+                outcome.may_move_money() && hold.get_leg() == event.get_leg()
+            }
+            (&Call::EndHold { action, outcome, .. }, kind) if kind != Rejected => {
+                match (action, kind) {
+                    (HoldAction::Capture { amount, .. }, Debit | Credit) => {
+                        outcome.may_move_money()
+                            && amount
+                                .map_or_else(|| self.may_have_held(event), |a| a == event.amount)
+                    }
+                    (HoldAction::Capture { .. }, HoldCaptured) | (HoldAction::Void, HoldVoided) => {
+                        outcome.may_move_money()
+                    }
+                    (HoldAction::Cancel, HoldVoided) => outcome.may_add_event(),
+                    _ => false,
+                }
+            }
+            (_, kind) => kind == Rejected,
         };
         let writes = self.get_writes(event.key()).iter();
         writes.filter(|write| is_cause(&write.call)).map(|write| write.start).min()
@@ -112,6 +246,16 @@ impl AccountState {
         Self {
             position: index + 1,
             balance: self.balance + event.balance_change(),
+            held: match event.kind {
+                EventKind::HoldCreated => self.held + event.amount,
+                kind if kind.get_hold_ending().is_some() => self.held - event.amount,
+                _ => self.held,
+            },
+            status: match event.kind {
+                EventKind::AccountClosing => AccountStatus::Closing,
+                EventKind::AccountClosed => AccountStatus::Closed,
+                _ => self.status,
+            },
             frozen: match event.kind {
                 EventKind::Frozen => true,
                 EventKind::Unfrozen => false,

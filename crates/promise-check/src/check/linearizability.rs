@@ -6,10 +6,11 @@
 //! ended before it began. That choice constrains later replies least, so if it fails, all others do.
 
 use super::history::{AccountState, History, list_run_events};
+use super::holds::get_reported_state;
 use super::{Promise, Report, require};
 use crate::record::{
-    Account, AccountId, Amount, Call, EventKind, Micros, Operation, Outcome, ShardIndex,
-    ShardStatus, StatementEntry, TransferKey,
+    Account, AccountId, AccountStatus, Call, EventKind, HoldState, Micros, Operation, Outcome,
+    ShardIndex, ShardStatus, TransferKey,
 };
 
 /// What one reply says about one shard.
@@ -25,11 +26,13 @@ enum Condition {
     AtMost(usize),
     Between(usize, usize),
     Account(AccountId, AccountCondition),
+    Never,
 }
 
 #[derive(Clone, Copy, Debug)]
 enum AccountCondition {
-    Equals { balance: Amount, frozen: bool },
+    Equals(Account),
+    Status(AccountStatus),
     Frozen(bool),
     EntryCount(usize),
 }
@@ -81,6 +84,7 @@ fn find_position(history: &History, condition: Condition, lowest: usize) -> Opti
         Condition::AtLeast(position) => Some(position.max(lowest)),
         Condition::AtMost(position) => (lowest <= position).then_some(lowest),
         Condition::Between(first, last) => (lowest <= last).then_some(first.max(lowest)),
+        Condition::Never => None,
         Condition::Account(account, condition) => {
             let states = &history.states[&account];
             let current = states.partition_point(|state| state.position <= lowest) - 1;
@@ -93,7 +97,11 @@ fn find_position(history: &History, condition: Condition, lowest: usize) -> Opti
 impl AccountCondition {
     fn matches_state(self, state: &AccountState) -> bool {
         match self {
-            Self::Equals { balance, frozen } => (state.balance, state.frozen) == (balance, frozen),
+            Self::Equals(Account { balance, held, available, frozen, status, .. }) => {
+                (state.balance, state.held, state.balance - state.held, state.frozen, state.status)
+                    == (balance, held, available, frozen, status)
+            }
+            Self::Status(status) => state.status == status,
             Self::Frozen(frozen) => state.frozen == frozen,
             Self::EntryCount(count) => state.entry_count == count,
         }
@@ -127,25 +135,13 @@ fn check_page_contents(history: &History, operation: &Operation, report: &mut Re
             require!(report, Reads, difference.is_none(), "{evidence}, not in shard {shard}'s log");
         }
         Call::ReadStatement { account, entries } => {
-            let mut expected = list_statement_entries(history, *account);
-            let difference = entries.iter().find(|&&entry| expected.next() != Some(entry));
+            let mut expected = history.list_statement_entries(*account, 0);
+            let difference = entries.iter().find(|&entry| expected.next().as_ref() != Some(entry));
             let evidence = format_args!("node {node_index} at {end} served {difference:?}");
             require!(report, Reads, difference.is_none(), "{evidence} for account {account}");
         }
         _ => {}
     }
-}
-
-fn list_statement_entries(
-    history: &History,
-    account: AccountId,
-) -> impl Iterator<Item = StatementEntry> {
-    let log = &history.record.events[history.get_shard(account)];
-    let changes = history.states[&account].windows(2).filter(|w| w[0].balance != w[1].balance);
-    changes.filter_map(|window| {
-        let event = log.get(window[1].position - 1)?;
-        Some(StatementEntry { id: event.id, balance: window[1].balance })
-    })
 }
 
 /// A shard's height never decreases, even while no event is added.
@@ -205,19 +201,23 @@ impl<'a> Collector<'a> {
     fn add_operation(&mut self, operation: &'a Operation) {
         if let Some((key, outcome)) = operation.call.get_outcome() {
             self.add_outcome(operation, key, outcome);
+            if operation.call.is_first_acceptance() {
+                self.add_absence(operation, key, Promise::Idempotence);
+            }
+        }
+        if let Some((key, state)) = get_reported_state(&operation.call) {
+            self.add_hold_state(operation, key, state);
+        }
+        if let Some((account, closure)) = operation.call.get_closure() {
+            self.add_closure(operation, account, closure.status);
         }
         match operation.call {
-            Call::Send { transfer, outcome }
-                if outcome.acceptance().is_some_and(|a| !a.replayed) =>
-            {
-                self.add_absence(operation, transfer.key(), Promise::Idempotence);
-            }
             Call::Lookup { key, outcome: None } => self.add_absence(operation, key, Promise::Reads),
             Call::SetFrozen { account, frozen, confirmed: true } => {
                 self.add_account_read(operation, account, AccountCondition::Frozen(frozen));
             }
-            Call::ReadAccount(Account { id, balance, frozen, .. }) => {
-                self.add_account_read(operation, id, AccountCondition::Equals { balance, frozen });
+            Call::ReadAccount(account) => {
+                self.add_account_read(operation, account.id, AccountCondition::Equals(account));
             }
             Call::ReadStatement { account, ref entries } => {
                 self.add_account_read(
@@ -227,11 +227,11 @@ impl<'a> Collector<'a> {
                 );
             }
             Call::ReadEvents { shard, offset, ref events } => {
-                let condition = match events.len() {
-                    0 => Condition::Between(offset, offset),
-                    event_count => Condition::AtLeast(offset + event_count),
-                };
-                self.add_read(operation, shard, condition);
+                self.add_read(operation, shard, build_page_condition(offset, events.len()));
+            }
+            Call::ReadFeed { shard, offset, ref events, .. } => {
+                let condition = build_page_condition(offset, events.len());
+                self.add_observation(operation, shard, condition, Promise::Feed);
             }
             Call::ReadShard { shard, ref status } => self.add_counters(operation, shard, status),
             _ => {}
@@ -239,31 +239,80 @@ impl<'a> Collector<'a> {
     }
 
     fn add_outcome(&mut self, operation: &'a Operation, key: TransferKey, outcome: Outcome) {
-        let decision = self.history.find_decision(key);
-        let visible_events = match outcome {
-            Outcome::Credited(_) => {
-                // A credit that a recovery has replayed is later in the log than it was then.
-                let rewind = self.history.record.rewind.as_ref();
-                let credit = (self.history.find_event(EventKind::Credit, key))
-                    .filter(|credit| !rewind.is_some_and(|r| r.overlaps(operation, credit.shard)));
-                [decision, credit]
+        let history = self.history;
+        let (last_debit, debits) =
+            (history.find_last_debit(key), history.list_legs(EventKind::Debit, key));
+        let (decision, credit_limit) = match outcome {
+            Outcome::Credited(_) => (last_debit, usize::MAX),
+            Outcome::Saved(_) => (last_debit, 0),
+            // A conflict needs only the id's first use: not a hold's capture, or a split's resend.
+            Outcome::Rejected { .. } => {
+                let first_use = (history.find_event(EventKind::HoldCreated, key))
+                    .or(debits.min_by_key(|debit| debit.index));
+                (first_use.or(history.find_event(EventKind::Rejected, key)), 0)
             }
-            Outcome::Saved(_) | Outcome::Rejected { .. } => [decision, None],
             Outcome::RetryLater { .. } => {
                 return self.add_absence(operation, key, Promise::Refusal);
             }
-            Outcome::Unknown => return,
+            _ => return,
         };
-        for event in visible_events.into_iter().flatten() {
+        // A credit that a recovery has replayed is later in the log than it was then.
+        let rewind = history.record.rewind.as_ref();
+        let credits = (history.list_legs(EventKind::Credit, key).take(credit_limit))
+            .filter(|credit| !rewind.is_some_and(|r| r.overlaps(operation, credit.shard)));
+        for event in decision.into_iter().chain(credits) {
             self.add_read(operation, event.shard, Condition::AtLeast(event.index + 1));
+        }
+    }
+
+    fn add_hold_state(
+        &mut self,
+        operation: &'a Operation,
+        key: TransferKey,
+        state: Option<HoldState>,
+    ) {
+        let created = self.history.find_event(EventKind::HoldCreated, key).map(|e| e.index);
+        let ending = self.history.find_hold_ending(key);
+        let condition = match (state, created, ending) {
+            (None, ..) => Condition::AtMost(created.unwrap_or(usize::MAX)),
+            (Some(HoldState::Held), Some(created), _) => {
+                Condition::Between(created + 1, ending.map_or(usize::MAX, |ending| ending.index))
+            }
+            (_, _, Some(ending)) if ending.event.kind.get_hold_ending() == state => {
+                Condition::AtLeast(ending.index + 1)
+            }
+            (Some(HoldState::Captured), None, None) => (self.history.find_restored_capture(key))
+                .map_or(Condition::Never, |debit| Condition::AtLeast(debit.index + 1)),
+            _ => Condition::Never,
+        };
+        let shard = self.history.get_shard(key.account);
+        self.add_observation(operation, shard, condition, Promise::Holds);
+    }
+
+    /// `closed` also says that every sweep has been credited.
+    fn add_closure(&mut self, operation: &'a Operation, account: AccountId, status: AccountStatus) {
+        let history = self.history;
+        let condition = Condition::Account(account, AccountCondition::Status(status));
+        self.add_observation(operation, history.get_shard(account), condition, Promise::Closure);
+        let sweeps = history.list_sweeps(account).filter(|_| status == AccountStatus::Closed);
+        for credit in sweeps.filter_map(|sweep| history.find_counterpart(EventKind::Credit, sweep))
+        {
+            let condition = Condition::AtLeast(credit.index + 1);
+            self.add_observation(operation, credit.shard, condition, Promise::Closure);
         }
     }
 
     /// The reply says that the key had no outcome when the call began.
     fn add_absence(&mut self, operation: &'a Operation, key: TransferKey, promise: Promise) {
-        if let Some(decision) = self.history.find_decision(key) {
-            let condition = Condition::AtMost(decision.index);
-            self.observations[decision.shard].push(Observation { operation, condition, promise });
+        let history = self.history;
+        let completion = history.find_last_debit(key).filter(|d| history.may_be_restored(d.event));
+        if let Some(decision) = completion.or(history.find_decision(key)) {
+            self.add_observation(
+                operation,
+                decision.shard,
+                Condition::AtMost(decision.index),
+                promise,
+            );
         }
     }
 
@@ -285,10 +334,24 @@ impl<'a> Collector<'a> {
     }
 
     fn add_read(&mut self, operation: &'a Operation, shard: ShardIndex, condition: Condition) {
-        self.observations[shard].push(Observation {
-            operation,
-            condition,
-            promise: Promise::Reads,
-        });
+        self.add_observation(operation, shard, condition, Promise::Reads);
+    }
+
+    fn add_observation(
+        &mut self,
+        operation: &'a Operation,
+        shard: ShardIndex,
+        condition: Condition,
+        promise: Promise,
+    ) {
+        self.observations[shard].push(Observation { operation, condition, promise });
+    }
+}
+
+/// An empty page says that the log ended at `offset`.
+fn build_page_condition(offset: usize, event_count: usize) -> Condition {
+    match event_count {
+        0 => Condition::Between(offset, offset),
+        _ => Condition::AtLeast(offset + event_count),
     }
 }

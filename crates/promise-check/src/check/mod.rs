@@ -1,13 +1,19 @@
 //! Checks a record against each promise. Nothing here performs I/O.
 
 mod accounts;
+mod closures;
 mod coverage;
 mod delay;
 mod history;
+mod holds;
 mod linearizability;
+mod month_end;
 mod outcomes;
+mod payments;
 mod payroll;
 mod receipts;
+mod recovery;
+mod resend;
 mod rewind;
 mod save_delay;
 mod supply;
@@ -19,6 +25,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use crate::record::{Call, Record};
+pub(crate) use coverage::MissingCases;
 use history::History;
 
 /// Bounds the report, since one lost log entry can contradict millions of later replies.
@@ -29,6 +36,8 @@ pub fn check_record(record: &Record) -> Report {
     let masked_record = rewind::mask_lost_replies(record);
     let history = History::new(&masked_record);
     rewind::check_rewind(record, &history, &mut report);
+    recovery::check_recovery(record, &history, &mut report);
+    resend::check_resend(&history, &mut report);
     accounts::check_accounts(&history, &mut report);
     tokens::check_tokens(record, &mut report);
     payroll::check_payroll(record, &mut report);
@@ -36,6 +45,10 @@ pub fn check_record(record: &Record) -> Report {
     delay::check_credit_delay(&history, &mut report);
     save_delay::check_save_delay(&history, &mut report);
     outcomes::check_outcomes(&history, &mut report);
+    holds::check_holds(&history, &mut report);
+    payments::check_payments(&history, &mut report);
+    closures::check_closures(&history, &mut report);
+    month_end::check_month_end(&history, &mut report);
     supply::check_supply(&history, &mut report);
     linearizability::check_linearizability(&history, &mut report);
     for reply in &record.malformed_replies {
@@ -66,14 +79,24 @@ pub enum Promise {
     Idempotence,
     Finality,
     Cancel,
+    Holds,
+    Refunds,
+    Splits,
+    References,
+    Closure,
     Refusal,
     Reads,
+    Feed,
+    PastTimes,
+    Export,
     Audit,
     Isolation,
     Revocation,
     Scopes,
     Payroll,
     Recovery,
+    Retention,
+    Resend,
     Health,
     Api,
 }

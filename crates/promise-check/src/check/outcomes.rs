@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 
-use super::history::{History, LocatedEvent, list_run_events};
+use super::history::{AccountState, History, LocatedEvent, list_run_events};
 use super::{Promise, Report, require};
 use crate::record::{
-    Call, EventKind, Operation, Outcome, Refusal, Rejection, Transfer, TransferKey, UNKNOWN_ACCOUNT,
+    AccountStatus, Call, Event, EventKind, Leg, Operation, Outcome, Refusal, Rejection, Transfer,
+    TransferKey, UNKNOWN_ACCOUNT, compute_total,
 };
 
 pub fn check_outcomes(history: &History, report: &mut Report) {
@@ -35,8 +36,11 @@ fn check_decision(
     match outcome {
         Outcome::Saved(acceptance) | Outcome::Credited(acceptance) => {
             require!(report, P1, debit.is_some(), "accepted, but has no debit: {operation:?}");
+            // A split reports the fee of all legs, and the sequence of the first that has one.
+            let fee = history.compute_total_fee(key);
+            let sequence = history.list_legs(EventKind::Debit, key).find_map(|d| d.event.sequence);
             let is_same =
-                debit.is_none_or(|d| (d.fee, d.sequence) == (acceptance.fee, acceptance.sequence));
+                debit.is_none() || (fee, sequence) == (acceptance.fee, acceptance.sequence);
             require!(report, Idempotence, is_same, "{operation:?} differs from {debit:?}");
         }
         Outcome::Rejected { reason: Rejection::Cancelled } if debit.is_some() => {
@@ -66,7 +70,8 @@ fn check_send(
             let is_conflict = debit.is_some() && !has_moved;
             require!(report, Idempotence, !is_conflict, "{operation:?} conflicts with {debit:?}");
             if !acceptance.replayed {
-                let original_count = writes.iter().filter(|write| is_original(write)).count();
+                let original_count =
+                    writes.iter().filter(|write| write.call.is_first_acceptance()).count();
                 require!(report, Idempotence, original_count == 1, "not `replayed`: {writes:?}");
                 let is_fee_allowed = acceptance.fee <= transfer.max_fee;
                 require!(report, P5, is_fee_allowed, "fee above max_fee: {operation:?}");
@@ -84,13 +89,11 @@ fn check_send(
             let is_allowed = !is_local || reason == Refusal::DiskFull;
             require!(report, Isolation, is_allowed, "local transfer refused: {operation:?}");
         }
-        Outcome::Rejected { .. } | Outcome::Unknown => {}
+        Outcome::Held { .. } | Outcome::Voided { .. } => {
+            report.add_violation(Promise::Api, format_args!("a hold's status: {operation:?}"));
+        }
+        Outcome::Rejected { .. } | Outcome::Overloaded | Outcome::Unknown => {}
     }
-}
-
-fn is_original(write: &Operation) -> bool {
-    matches!(write.call, Call::Send { outcome, .. }
-        if outcome.acceptance().is_some_and(|acceptance| !acceptance.replayed))
 }
 
 /// A stored rejection is the key's only decision, and its reason held at that point of the log.
@@ -101,23 +104,51 @@ fn check_rejection_event(history: &History, located: LocatedEvent, report: &mut 
     let is_only = decision.is_some_and(|decision| decision.index == located.index);
     require!(report, Finality, is_only, "{located:?} and {decision:?}");
 
-    let states = &history.states[&event.from];
-    let state = states[states.partition_point(|state| state.position <= located.index) - 1];
-    let writes = history.get_writes(event.key());
-    let has_cause = writes.iter().any(|write| match write.call {
-        Call::Send { transfer, .. } => match reason {
-            Rejection::InsufficientFunds => state.balance < transfer.amount + transfer.max_fee,
-            Rejection::AccountFrozen => state.frozen,
-            Rejection::SameAccount => transfer.from == transfer.to,
-            Rejection::InvalidAmount => transfer.amount == 0,
-            Rejection::UnknownAccount => {
-                transfer.to == UNKNOWN_ACCOUNT || history.uncertain_accounts.contains(&transfer.to)
+    let (state, writes) = (history.get_state_before(located), history.get_writes(event.key()));
+    let has_cause = writes.iter().any(|write| {
+        let (legs, outcome) = match write.call {
+            Call::Send { transfer: Transfer { to, amount, .. }, outcome } => {
+                (&[Leg { to, amount }][..], outcome)
             }
-            Rejection::IdConflict | Rejection::Cancelled => false,
-        },
-        _ => reason == Rejection::Cancelled,
+            Call::CreateHold { hold, outcome } => (&[hold.get_leg()][..], outcome),
+            Call::SendPayment { ref payment, outcome } => (&payment.legs[..], outcome),
+            _ => return reason == Rejection::Cancelled,
+        };
+        // The rejection of a split names its first payee and its total.
+        outcome.may_add_event()
+            && (legs[0].to, compute_total(legs)) == (event.to, event.amount)
+            && is_reason_true(history, reason, event, state, legs)
     });
     require!(report, Api, has_cause, "{located:?} has no cause in {state:?} and {writes:?}");
+}
+
+fn is_reason_true(
+    history: &History,
+    reason: Rejection,
+    event: &Event,
+    state: AccountState,
+    legs: &[Leg],
+) -> bool {
+    let (payer, mut payees) = (event.from, legs.iter().map(|leg| leg.to));
+    match reason {
+        // A payer who lacks only the fee gets `fee_too_low`, and a frozen one `account_frozen`.
+        Rejection::InsufficientFunds => {
+            state.balance - state.held < compute_total(legs) && !state.frozen
+        }
+        Rejection::AccountFrozen => state.frozen,
+        Rejection::SameAccount => payees.any(|payee| payee == payer),
+        Rejection::InvalidAmount => legs.iter().any(|leg| leg.amount == 0),
+        Rejection::UnknownAccount => {
+            let is_uncertain = |account| history.uncertain_accounts.contains(&account);
+            is_uncertain(payer) || payees.any(|to| to == UNKNOWN_ACCOUNT || is_uncertain(to))
+        }
+        Rejection::AccountClosed => {
+            state.status != AccountStatus::Open || payees.any(|payee| history.is_closing(payee))
+        }
+        // The check of refunds compares these with the original.
+        Rejection::UnknownOriginal | Rejection::RefundExceedsOriginal => event.refund_of.is_some(),
+        _ => false,
+    }
 }
 
 /// No call that begins after a reply of `credited` gets `saved` for the same key.

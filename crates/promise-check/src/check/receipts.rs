@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::history::{History, LocatedEvent, list_run_events};
 use super::{Report, require};
-use crate::record::{Call, EventKind};
+use crate::record::EventKind;
 
 pub fn check_receipts(history: &History, report: &mut Report) {
     for located in list_run_events(history.record) {
@@ -20,12 +20,14 @@ pub fn check_receipts(history: &History, report: &mut Report) {
 fn check_movement(history: &History, located: LocatedEvent, report: &mut Report) {
     let (event, key) = (located.event, located.event.key());
     let writes = history.get_writes(key);
-    let is_first = history.find_event(event.kind, key).is_some_and(|e| e.index == located.index);
+    let is_first = history.is_first_event(located);
     if event.kind == EventKind::Credit {
         require!(report, P1, is_first, "credited twice: {located:?}");
-        let has_debit = history.find_event(EventKind::Debit, key).is_some_and(|debit| {
+        let has_debit = history.find_counterpart(EventKind::Debit, event).is_some_and(|debit| {
             let debit = debit.event;
-            (debit.to, debit.amount, debit.sequence) == (event.to, event.amount, event.sequence)
+            // A recovery keeps the uncommitted end of a log, and numbers restored debits after it.
+            let has_sequence = debit.sequence == event.sequence || history.may_be_restored(debit);
+            (debit.to, debit.amount) == (event.to, event.amount) && has_sequence
         });
         require!(report, P1, has_debit, "credit without an equal debit: {located:?}");
         return;
@@ -35,12 +37,11 @@ fn check_movement(history: &History, located: LocatedEvent, report: &mut Report)
     let has_cause = history.find_cause_time(event).is_some();
     require!(report, Refusal, has_cause, "no attempt can have caused {located:?}: {writes:?}");
     if event.kind == EventKind::Debit {
-        let has_credit = history.find_event(EventKind::Credit, key).is_some();
+        let has_credit = history.find_counterpart(EventKind::Credit, event).is_some();
         require!(report, P1, has_credit, "never credited: {located:?}");
-        let is_fee_allowed = writes.iter().any(|write| {
-            matches!(write.call, Call::Send { transfer, outcome }
-                if outcome.may_move_money() && (0..=transfer.max_fee).contains(&event.fee))
-        });
+        let max_fee = writes.iter().filter_map(|write| write.call.get_max_fee()).max();
+        let is_fee_allowed =
+            event.fee >= 0 && history.compute_total_fee(key) <= max_fee.unwrap_or(0);
         require!(report, P5, is_fee_allowed, "fee above max_fee: {located:?}; {writes:?}");
         let is_local = history.get_shard(event.to) == located.shard;
         require!(report, Isolation, !is_local || event.fee == 0, "local fee: {located:?}");

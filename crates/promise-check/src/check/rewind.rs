@@ -20,9 +20,11 @@ pub fn mask_lost_replies(record: &Record) -> Cow<'_, Record> {
             return true;
         }
         match &mut operation.call {
-            Call::Send { outcome, .. } | Call::Cancel { outcome, .. } => {
-                *outcome = Outcome::Unknown
-            }
+            Call::Send { outcome, .. }
+            | Call::Cancel { outcome, .. }
+            | Call::SendPayment { outcome, .. }
+            | Call::CreateHold { outcome, .. }
+            | Call::EndHold { outcome, .. } => *outcome = Outcome::Unknown,
             _ => return false,
         }
         true
@@ -30,13 +32,23 @@ pub fn mask_lost_replies(record: &Record) -> Cow<'_, Record> {
     Cow::Owned(masked)
 }
 
-fn find_answering_shard(call: &Call, shard_count: usize) -> Option<ShardIndex> {
+pub fn find_answering_shard(call: &Call, shard_count: usize) -> Option<ShardIndex> {
     let account = match *call {
         Call::Send { transfer, .. } => transfer.from,
-        Call::Cancel { key, .. } | Call::Lookup { key, .. } => key.account,
-        Call::SetFrozen { account, .. } | Call::ReadStatement { account, .. } => account,
+        Call::SendPayment { ref payment, .. } => payment.key.account,
+        Call::CreateHold { hold, .. } => hold.from,
+        Call::Cancel { key, .. }
+        | Call::Lookup { key, .. }
+        | Call::EndHold { key, .. }
+        | Call::ReadHold { key, .. } => key.account,
+        Call::SetFrozen { account, .. }
+        | Call::ReadStatement { account, .. }
+        | Call::ReadPastBalance { account, .. } => account,
+        Call::ReadPeriod(ref statement) => statement.account,
         Call::ReadAccount(account) => account.id,
-        Call::ReadEvents { shard, .. } | Call::ReadShard { shard, .. } => return Some(shard),
+        Call::ReadEvents { shard, .. }
+        | Call::ReadFeed { shard, .. }
+        | Call::ReadShard { shard, .. } => return Some(shard),
         _ => return None,
     };
     Some(compute_shard(account, shard_count))
@@ -74,11 +86,15 @@ fn check_credited_transfer(history: &History, operation: &Operation, report: &mu
 /// A cursor that follows a lost event is refused, since its reader would skip the new ones.
 fn check_cursors(record: &Record, report: &mut Report) {
     let Some(rewind) = &record.rewind else { return };
-    // Each shard has one event reader, so its pages are in order.
-    let mut first_lost_indexes = vec![None; record.events.len()];
+    // Each shard has one reader of its own events and one of the feed, so their pages are in order.
+    let mut first_lost_indexes = vec![[None; 2]; record.events.len()];
     for operation in &record.operations {
-        let Call::ReadEvents { shard, offset, ref events } = operation.call else { continue };
-        let first_lost = &mut first_lost_indexes[shard];
+        let (reader_index, shard, offset, events) = match operation.call {
+            Call::ReadEvents { shard, offset, ref events } => (0, shard, offset, events),
+            Call::ReadFeed { shard, offset, ref events, .. } => (1, shard, offset, events),
+            _ => continue,
+        };
+        let first_lost = &mut first_lost_indexes[shard][reader_index];
         *first_lost = first_lost.filter(|&index| index < offset);
         let (node_index, start) = (operation.node_index, operation.start);
         require!(

@@ -1,7 +1,7 @@
 //! Node processes on this machine.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::Child;
 
@@ -14,13 +14,14 @@ use crate::cli::{Cli, run_to_success};
 /// Short blocks and a small quota let a few clients congest a shard.
 const INIT_ARGUMENTS: [&str; 7] =
     ["init", "--shards", "6", "--block-interval-ms", "100", "--receipt-quota", "128"];
-const PORTS_PER_NODE: usize = 10;
+const PORTS_PER_NODE: usize = 2;
 
 pub struct LocalCluster {
     pub cli: Cli,
     /// Holds the cluster's data directory, the logs, and any copies, archive and backups.
     pub directory: PathBuf,
     base_port: u16,
+    _port_reservations: Vec<UdpSocket>,
     /// `None` while a node is down on purpose.
     processes: Vec<Option<Child>>,
 }
@@ -28,10 +29,12 @@ pub struct LocalCluster {
 impl LocalCluster {
     pub fn start(bursa: &Path, directory: &Path, node_count: usize) -> Result<Self> {
         let config_file = directory.join("cluster/client.toml");
+        let (base_port, _port_reservations) = reserve_ports(node_count * PORTS_PER_NODE)?;
         let mut cluster = Self {
             cli: Cli { executable: bursa.into(), config_file },
             directory: directory.into(),
-            base_port: find_free_ports(node_count * PORTS_PER_NODE)?,
+            base_port,
+            _port_reservations,
             processes: Vec::new(),
         };
         cluster.write_directories(&INIT_ARGUMENTS, node_count)?;
@@ -72,12 +75,20 @@ impl LocalCluster {
         }
     }
 
+    pub fn read_log(&self, node: usize) -> Result<String> {
+        Ok(std::fs::read_to_string(self.get_log_path(node))?)
+    }
+
+    fn get_log_path(&self, node: usize) -> PathBuf {
+        self.directory.join(format!("node-{node}.log"))
+    }
+
     /// Starts those of `nodes` that are down.
     pub fn start_nodes(&mut self, nodes: &[usize]) -> Result<()> {
         for &node in nodes {
             if self.processes[node].is_none() {
-                let log_path = self.directory.join(format!("node-{node}.log"));
-                let log = File::options().create(true).append(true).open(log_path)?;
+                let log =
+                    File::options().create(true).append(true).open(self.get_log_path(node))?;
                 let mut command = self.cli.build_command(&["node", "--data-dir"]);
                 command.arg(self.get_node_directory(node));
                 self.processes[node] = Some(command.stdout(log.try_clone()?).stderr(log).spawn()?);
@@ -136,10 +147,16 @@ impl Drop for LocalCluster {
     }
 }
 
-/// Returns the first of `count` free ports. They lie below the ephemeral range, so that no outgoing
-/// connection takes the port of a node that is down.
-fn find_free_ports(count: usize) -> Result<u16> {
-    let is_free = |port: u16| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    let mut candidates = (0..100).map(|_| rand::random_range(10_000..30_000));
-    candidates.find(|&base| (base..).take(count).all(is_free)).context("no free range of ports")
+/// Returns the first of `count` free ports, and a UDP socket on each. As in `bursa demo`, those keep
+/// other temporary clusters from taking the TCP ports of a node that is down. The ports lie below
+/// the ephemeral range, so that no outgoing connection takes them either.
+fn reserve_ports(count: usize) -> Result<(u16, Vec<UdpSocket>)> {
+    let reserve_port = |port: u16| {
+        let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok().then_some(reservation)
+    };
+    let reserve_range =
+        |base: u16| Some((base, (base..).take(count).map(reserve_port).collect::<Option<_>>()?));
+    let mut candidates = (0..100).map(|_| 2 * rand::random_range(5_000..15_000));
+    candidates.find_map(reserve_range).context("no free range of ports")
 }

@@ -14,9 +14,6 @@ use crate::workload::{HISTORY_SHARD, generate_ordered_id, generate_random_id};
 
 /// Less than one segment, so that nodes keep no archived history.
 pub const LOCAL_HISTORY_MIB: &str = "1";
-/// An archived segment's version 7 ids reach up to 10 s past its events, and a new id within that
-/// range needs the archive. After `FAULT_DURATION` of an outage, this skew is past every range.
-const NEW_ID_SKEW_MS: i64 = 9000;
 const FLIPS_PER_FILE: usize = 3;
 /// The id index is derived from the segments, so every replica may lose the same page of it.
 const ID_INDEX_PREFIX: &str = "ids-";
@@ -103,7 +100,7 @@ impl Injector<'_, '_> {
             self.cluster.start_nodes(&nodes)?;
             thread::sleep(FAULT_DURATION);
             self.session.node_index = nodes[1];
-            for generate_id in [generate_random_id, || generate_ordered_id(NEW_ID_SKEW_MS)] {
+            for generate_id in [generate_random_id, || generate_ordered_id(0)] {
                 wait_for_progress(self.session, self.workload, generate_id)?;
             }
             thread::sleep(FAULT_DURATION);

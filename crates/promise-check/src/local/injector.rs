@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 
 use super::cluster::LocalCluster;
 use crate::record::ShardIndex;
-use crate::run::{wait_for_delivery, wait_for_progress};
+use crate::run::{StopLoad, wait_for_delivery, wait_for_progress};
 use crate::session::{RECOVERY_TIMEOUT, Session};
 use crate::workload::{Workload, generate_id};
 
@@ -23,6 +23,7 @@ pub struct Injector<'a, 's> {
     pub cluster: &'a mut LocalCluster,
     pub session: &'a mut Session<'s>,
     pub workload: &'a Workload,
+    pub stop_load: StopLoad<'a, 's>,
     pub rng: &'a mut StdRng,
 }
 

@@ -1,11 +1,15 @@
 //! Runs the check against node processes on this machine, with fixed schedules of faults.
 
+mod bursts;
 mod cluster;
 mod history_faults;
 mod injector;
 mod node_faults;
+mod recovery_reports;
+mod resend;
 mod rewinds;
 mod state;
+mod wal;
 
 use std::path::{Path, PathBuf};
 
@@ -20,6 +24,7 @@ use crate::run::{Load, LoadOptions, record_run};
 use crate::workload::SEGMENT_LENGTH;
 use cluster::LocalCluster;
 use injector::Injector;
+use rewinds::{AfterRestore, DataLossScenario};
 pub use state::CopyTool;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -28,7 +33,11 @@ pub struct LocalOptions {
     #[arg(long, default_value = "bursa")]
     pub bursa: PathBuf,
     /// Each runs on a new cluster.
-    #[arg(long, value_delimiter = ',', default_value = "nodes,history,rewinds,archived-rewinds")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "nodes,bursts,history,rewinds,wallet-rewinds,archived-rewinds,resend,archived-resend"
+    )]
     pub scenarios: Vec<Scenario>,
     /// The ways in which `state/` is restored from a copy.
     #[arg(
@@ -51,20 +60,43 @@ pub struct LocalOptions {
 pub enum Scenario {
     /// Kills, pauses, and the loss of one node's state at a time.
     Nodes,
+    /// Large concurrent batches to one shard, with leader kills and overload.
+    Bursts,
     /// Bit flips in the history of all replicas, and outages of the archive.
     History,
-    /// The loss or restore of a majority, and the restore of a backup.
+    /// The loss, restore or move of a majority, and the restore of a backup.
     Rewinds,
-    /// The same with an archive, where each rewind loses an archived segment.
+    /// The same losses and restores, with holds, refunds and splits in the load.
+    WalletRewinds,
+    /// The losses and restores with an archive, where each rewind loses an archived segment.
     ArchivedRewinds,
+    /// The restore of a backup, after which `bursa resend` must pay all that was lost.
+    Resend,
+    /// The same with an archive, and with the export of its events after the cut.
+    ArchivedResend,
 }
 
 impl Scenario {
     fn get_history_transfers(self) -> usize {
         match self {
-            Self::Nodes | Self::Rewinds => 0,
+            Self::Nodes | Self::Bursts | Self::Rewinds | Self::WalletRewinds | Self::Resend => 0,
             Self::History => 2 * SEGMENT_LENGTH,
-            Self::ArchivedRewinds => SEGMENT_LENGTH,
+            Self::ArchivedRewinds | Self::ArchivedResend => SEGMENT_LENGTH,
+        }
+    }
+
+    fn has_wallet(self) -> bool {
+        matches!(self, Self::Nodes | Self::History | Self::WalletRewinds)
+    }
+
+    fn list_data_losses(self) -> Vec<DataLossScenario> {
+        match self {
+            Self::Nodes | Self::Bursts | Self::History => Vec::new(),
+            Self::Rewinds => [&rewinds::SCHEDULE[..], &[DataLossScenario::MoveMajority]].concat(),
+            Self::WalletRewinds | Self::ArchivedRewinds => rewinds::SCHEDULE.into(),
+            Self::Resend | Self::ArchivedResend => {
+                vec![DataLossScenario::RestoreBackup(AfterRestore::Resend)]
+            }
         }
     }
 }
@@ -94,6 +126,10 @@ fn run_scenario(scenario: Scenario, options: &LocalOptions, directory: &Path) ->
                 .try_for_each(|_| injector.inject_node_faults(&options.copy_tools))?;
             Ok(None)
         })?,
+        Scenario::Bursts => runner.check_run(|injector| {
+            (0..options.rounds).try_for_each(|_| injector.inject_bursts())?;
+            Ok(None)
+        })?,
         Scenario::History => runner.check_run(|injector| {
             (0..options.rounds).try_for_each(|_| injector.damage_history())?;
             injector.enable_archive()?;
@@ -101,9 +137,14 @@ fn run_scenario(scenario: Scenario, options: &LocalOptions, directory: &Path) ->
             Ok(None)
         })?,
         // A record holds one rewind. The cluster stays, so later ones recover recovered shards.
-        Scenario::Rewinds | Scenario::ArchivedRewinds => {
-            for disaster in rewinds::SCHEDULE.repeat(options.rounds) {
-                runner.check_run(|injector| injector.rewind_shards(disaster, options).map(Some))?;
+        Scenario::Rewinds
+        | Scenario::WalletRewinds
+        | Scenario::ArchivedRewinds
+        | Scenario::Resend
+        | Scenario::ArchivedResend => {
+            for data_loss in scenario.list_data_losses().repeat(options.rounds) {
+                runner
+                    .check_run(|injector| injector.rewind_shards(data_loss, options).map(Some))?;
                 if !runner.report.violations.is_empty() {
                     break;
                 }
@@ -133,11 +174,13 @@ impl Runner<'_> {
             options: &options.load,
             cli: Some(cluster.cli.clone()),
             history_transfers: scenario.get_history_transfers(),
-            expects_rewind: matches!(scenario, Scenario::Rewinds | Scenario::ArchivedRewinds),
+            expects_rewind: !scenario.list_data_losses().is_empty(),
+            has_wallet: scenario.has_wallet(),
             has_partitions: false,
+            has_bursts: *scenario == Scenario::Bursts,
         };
-        let record = record_run(&http, &load, |session, workload| {
-            let mut injector = Injector { cluster, session, workload, rng };
+        let record = record_run(&http, &load, |session, workload, stop_load| {
+            let mut injector = Injector { cluster, session, workload, stop_load, rng };
             injector.wait_until_recovered()?;
             inject_faults(&mut injector)
         })?;

@@ -3,11 +3,13 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::CopyTool;
 use super::injector::{FAULT_DURATION, Injector};
+use super::wal::damage_entries;
+use crate::record::{Call, ShardIndex};
 use crate::workload::CONGESTED_SHARD;
 
 /// Longer than most request timeouts, so that abandoned requests run on resumption.
@@ -28,6 +30,10 @@ enum Fault {
     EraseInTurn,
     /// `chmod` on a stopped node is no restore, so it votes while another node is down.
     ChangePermissions,
+    /// One node is killed, and an operator tries to recover a shard that still has its majority.
+    RecoverIntactShard(ShardIndex),
+    /// Each replica of the shard loses another of its latest entries.
+    DamageWalOfAllReplicas(ShardIndex),
     LoseState(StateLoss),
     /// One node lags, a second is down, and a third, their only link, loses its state.
     LoseStateOfOnlyWitness(StateLoss),
@@ -37,6 +43,8 @@ enum Fault {
 enum StateLoss {
     Wipe,
     Restore(CopyTool),
+    /// Only the peers' watermarks can reveal it.
+    RollBackImage,
     DamageFiles,
 }
 
@@ -48,9 +56,12 @@ impl Injector<'_, '_> {
         for loss in [Wipe, DamageFiles] {
             schedule.extend([LoseState(loss), LoseStateOfOnlyWitness(loss)]);
         }
+        schedule.push(LoseStateOfOnlyWitness(RollBackImage));
         schedule.extend(copy_tools.choose(self.rng).map(|&tool| LoseState(Restore(tool))));
         schedule.extend(copy_tools.iter().map(|&tool| LoseStateOfOnlyWitness(Restore(tool))));
         schedule.shuffle(self.rng);
+        schedule.push(RecoverIntactShard(self.draw_shard()));
+        schedule.push(DamageWalOfAllReplicas(self.draw_shard()));
         for fault in schedule {
             self.inject_node_fault(fault)?;
             self.cluster.start_nodes(&self.cluster.list_nodes())?;
@@ -63,6 +74,9 @@ impl Injector<'_, '_> {
         let nodes = match fault {
             Fault::LoseStateOfOnlyWitness(_) | Fault::ChangePermissions => {
                 let shard = self.draw_shard();
+                self.draw_replicas(shard)?
+            }
+            Fault::RecoverIntactShard(shard) | Fault::DamageWalOfAllReplicas(shard) => {
                 self.draw_replicas(shard)?
             }
             _ => self.draw_nodes(),
@@ -106,6 +120,19 @@ impl Injector<'_, '_> {
                 self.cluster.start_nodes(&nodes[..1])?;
                 self.require_progress(nodes[2], Duration::ZERO)?;
             }
+            Fault::RecoverIntactShard(shard) => {
+                self.cluster.kill_nodes(&nodes[..1])?;
+                // Without `--node`, the command must also refuse during the election.
+                self.request_recovery(shard, &[])?;
+                self.require_progress(nodes[1], Duration::ZERO)?;
+                self.request_recovery(shard, &["--node", &nodes[1].to_string()])?;
+            }
+            Fault::DamageWalOfAllReplicas(shard) => {
+                self.cluster.kill_nodes(&nodes)?;
+                let states: Vec<_> = nodes.iter().map(|&n| self.cluster.get_state(n)).collect();
+                let damage = damage_entries(&states, shard, self.rng)?;
+                self.session.log_message(&format!("flipped bits at {damage:?}"));
+            }
             Fault::LoseState(loss) => {
                 self.prepare_state_loss(loss, nodes[0])?;
                 self.cluster.kill_nodes(&nodes[..1])?;
@@ -118,11 +145,35 @@ impl Injector<'_, '_> {
                 self.require_progress(witness, FAULT_DURATION)?;
                 self.cluster.kill_nodes(&[witness, other])?;
                 self.apply_state_loss(loss, witness)?;
+                let log_length = self.cluster.read_log(witness)?.len();
                 // If these two elect a leader, the commits of the previous step are lost.
                 self.cluster.start_nodes(&[witness, lagging])?;
                 thread::sleep(2 * FAULT_DURATION);
+                if let StateLoss::RollBackImage = loss {
+                    self.require_detection_by_peer(witness, log_length)?;
+                }
             }
         }
+        Ok(())
+    }
+
+    fn request_recovery(&mut self, shard: ShardIndex, options: &[&str]) -> Result<()> {
+        let (start, index) = (self.session.get_time(), shard.to_string());
+        let arguments = [&["cluster", "recover-shard", &index, "--accept-data-loss"], options];
+        let exit_code = self.cluster.cli.run_command(&arguments.concat())?.status.code();
+        self.session.record_calls(start, [Call::RecoverIntactShard { shard, exit_code }]);
+        Ok(())
+    }
+
+    /// The fault would no longer test the watermarks if the node noticed it by itself.
+    fn require_detection_by_peer(&mut self, node: usize, log_offset: usize) -> Result<()> {
+        let cluster = &self.cluster;
+        let log =
+            self.session.retry_until(&format!("node {node} learns of its rollback"), |_| {
+                let log = cluster.read_log(node).ok()?.split_off(log_offset);
+                log.contains("DiskRollback").then_some(log)
+            })?;
+        ensure!(!log.contains("does not vote"), "node {node} noticed the image by itself:\n{log}");
         Ok(())
     }
 
@@ -150,6 +201,13 @@ impl Injector<'_, '_> {
     fn prepare_state_loss(&mut self, loss: StateLoss, node: usize) -> Result<()> {
         match loss {
             StateLoss::Restore(_) => self.save_copies(&[node]),
+            StateLoss::RollBackImage => {
+                self.cluster.kill_nodes(&[node])?;
+                self.cluster.get_state(node).save_image()?;
+                // The peers persist the node's new boot epoch as it starts.
+                self.cluster.start_nodes(&[node])?;
+                self.wait_until_recovered()
+            }
             StateLoss::Wipe | StateLoss::DamageFiles => Ok(()),
         }
     }
@@ -159,6 +217,7 @@ impl Injector<'_, '_> {
         match loss {
             StateLoss::Wipe => state.wipe(),
             StateLoss::Restore(tool) => state.restore_copy(tool, self.rng),
+            StateLoss::RollBackImage => state.restore_image(),
             StateLoss::DamageFiles => {
                 let damage = state.damage_files(self.rng)?;
                 self.session.log_message(&format!("flipped bits at {damage:?}"));

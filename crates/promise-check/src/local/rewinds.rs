@@ -1,37 +1,46 @@
-//! Disasters that lose committed entries, and the documented steps of the operator.
+//! Scenarios that lose committed entries, and the documented steps of the operator.
 
 use std::collections::BTreeMap;
 use std::process::Stdio;
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use jiff::Timestamp;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use serde::Deserialize;
 
 use super::history_faults::LOCAL_HISTORY_MIB;
 use super::injector::{FAULT_DURATION, Injector};
 use super::{CopyTool, LocalOptions};
-use crate::record::{Micros, Rewind, ShardIndex};
+use crate::record::{Micros, Rewind};
 use crate::run::fill_history;
 use crate::workload::{HISTORY_SHARD, SEGMENT_LENGTH};
 
 const RECOVER_ARGUMENTS: [&str; 4] = ["cluster", "recover-shard", "--all", "--accept-data-loss"];
-/// How long the operator waits for restored nodes to recover by themselves.
-const AUTOMATIC_RECOVERY_TIMEOUT: &str = "10s";
+const RESUME_ARGUMENTS: [&str; 5] = ["cluster", "resume-shard", "--all", "--timeout", "120s"];
+/// Long enough for restored nodes to start, and to serve if they were going to.
+const OPERATOR_DELAY: &str = "5s";
 /// About as long as a recovery takes.
 const MAX_INTERRUPT_DELAY_MS: u64 = 400;
 
 #[derive(Clone, Copy, Debug)]
-pub enum Disaster {
+pub enum DataLossScenario {
     /// Two replicas lose their disks while the third lags.
     LoseMajority(MajorityLoss),
     /// All three replicas of a shard are restored from copies.
     RestoreMajority,
+    /// All three are replaced by current copies. The shard waits as above, but may lose nothing.
+    MoveMajority,
     /// Every node is destroyed, and another number of nodes is restored from a backup.
-    RestoreBackup,
+    RestoreBackup(AfterRestore),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum AfterRestore {
+    /// The clients reach the new cluster at once, and nobody resends what was lost.
+    ContinueLoad,
+    /// The clients stay out, and the operator runs `bursa resend`.
+    Resend,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,26 +51,25 @@ pub enum MajorityLoss {
     OldDisksReturn,
 }
 
-pub const SCHEDULE: [Disaster; 4] = [
-    Disaster::LoseMajority(MajorityLoss::Interrupted),
-    Disaster::RestoreMajority,
-    Disaster::RestoreBackup,
-    Disaster::LoseMajority(MajorityLoss::OldDisksReturn),
+pub const SCHEDULE: [DataLossScenario; 4] = [
+    DataLossScenario::LoseMajority(MajorityLoss::Interrupted),
+    DataLossScenario::RestoreMajority,
+    DataLossScenario::RestoreBackup(AfterRestore::ContinueLoad),
+    DataLossScenario::LoseMajority(MajorityLoss::OldDisksReturn),
 ];
 
-#[derive(Deserialize)]
-struct RecoveryReports {
-    recovered: Vec<RecoveryReport>,
-}
-
-#[derive(Deserialize)]
-struct RecoveryReport {
-    shard: ShardIndex,
-    intact_until: Timestamp,
+/// The `lost_at` and `commanded_at` of a [`Rewind`].
+struct LossTimes {
+    lost_at: Micros,
+    commanded_at: Micros,
 }
 
 impl Injector<'_, '_> {
-    pub fn rewind_shards(&mut self, disaster: Disaster, options: &LocalOptions) -> Result<Rewind> {
+    pub fn rewind_shards(
+        &mut self,
+        data_loss: DataLossScenario,
+        options: &LocalOptions,
+    ) -> Result<Rewind> {
         let mut shard = self.draw_shard();
         if self.has_history() {
             shard = HISTORY_SHARD;
@@ -74,20 +82,25 @@ impl Injector<'_, '_> {
 
         let placement = self.read_placement()?;
         let mut nodes = self.draw_replicas(shard)?;
-        self.record_fault(disaster, &nodes);
-        let lost_at = match disaster {
-            Disaster::LoseMajority(variant) => {
+        self.record_fault(data_loss, &nodes);
+        let LossTimes { lost_at, commanded_at } = match data_loss {
+            DataLossScenario::LoseMajority(variant) => {
                 let survivor = nodes.remove(0);
                 self.lose_majority(survivor, &nodes, variant)?
             }
-            Disaster::RestoreMajority => {
+            DataLossScenario::RestoreMajority => {
                 let tool = options.copy_tools.choose(self.rng).context("no --copy-tools")?;
                 self.restore_majority(&nodes, *tool)?
             }
-            Disaster::RestoreBackup => {
+            DataLossScenario::MoveMajority => {
+                let times = self.move_majority(&nodes)?;
+                replicated_at = times.lost_at;
+                times
+            }
+            DataLossScenario::RestoreBackup(variant) => {
                 (nodes, replicated_at) = (self.cluster.list_nodes(), self.session.get_time());
                 let node_count = options.nodes - usize::from(nodes.len() == options.nodes);
-                self.restore_backup(node_count.max(3))?
+                self.restore_backup(node_count.max(3), variant)?
             }
         };
         self.wait_until_healthy()?;
@@ -102,41 +115,25 @@ impl Injector<'_, '_> {
             .map(|shard| (shard, replicated_at))
             .collect();
         self.apply_recovery_reports(&mut intact_until, replicated_at)?;
-        Ok(Rewind { intact_until, lost_at, recovered_at })
-    }
-
-    /// Holds each shard to the time that its report states, where that is later than the known one.
-    fn apply_recovery_reports(
-        &self,
-        intact_until: &mut BTreeMap<ShardIndex, Micros>,
-        replicated_at: Micros,
-    ) -> Result<()> {
-        let output = self.cluster.cli.require_success(&["cluster", "recovery-report", "--json"])?;
-        let RecoveryReports { recovered } = serde_json::from_slice(&output)?;
-        for RecoveryReport { shard, intact_until: reported } in recovered {
-            let time = self.session.convert_time(reported.into());
-            if time > replicated_at {
-                let previous = intact_until.insert(shard, time);
-                ensure!(previous.is_some(), "shard {shard} was recovered, but had its majority");
-            }
+        if let DataLossScenario::LoseMajority(MajorityLoss::OldDisksReturn) = data_loss {
+            self.list_retained_transfers()?;
         }
-        self.session.log_message(&format!("rewound shards, intact until: {intact_until:?}"));
-        Ok(())
+        Ok(Rewind { intact_until, lost_at, commanded_at, recovered_at })
     }
 
-    /// Returns the time of the loss, as the other disasters do.
     fn lose_majority(
         &mut self,
         survivor: usize,
         lost_nodes: &[usize],
         variant: MajorityLoss,
-    ) -> Result<Micros> {
+    ) -> Result<LossTimes> {
         self.cluster.kill_nodes(&[survivor])?;
         self.commit_entries_to_lose(lost_nodes[0])?;
         self.cluster.kill_nodes(lost_nodes)?;
         let lost_at = self.session.get_time();
         self.cluster.start_nodes(&[survivor])?;
         thread::sleep(2 * FAULT_DURATION);
+        let commanded_at = self.session.get_time();
         if let MajorityLoss::Interrupted = variant {
             let mut command = self.cluster.cli.build_command(&RECOVER_ARGUMENTS);
             let mut process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
@@ -159,10 +156,10 @@ impl Injector<'_, '_> {
             // Two nodes of the old epoch could commit together until they hear of the new one.
             self.session.retry_until("a ready node", |s| s.http.is_ready(node).then_some(()))?;
         }
-        Ok(lost_at)
+        Ok(LossTimes { lost_at, commanded_at })
     }
 
-    fn restore_majority(&mut self, nodes: &[usize], tool: CopyTool) -> Result<Micros> {
+    fn restore_majority(&mut self, nodes: &[usize], tool: CopyTool) -> Result<LossTimes> {
         // A mixture of files from two moments on all replicas leaves no state to recover from.
         let tool = if let CopyTool::RewriteSome = tool { CopyTool::Rewrite } else { tool };
         self.session.log_message(&format!("the copies are restored with {tool:?}"));
@@ -173,31 +170,68 @@ impl Injector<'_, '_> {
         for &node in nodes {
             self.cluster.get_state(node).restore_copy(tool, self.rng)?;
         }
-        self.cluster.start_nodes(nodes)?;
-        let arguments = ["status", "--wait", AUTOMATIC_RECOVERY_TIMEOUT];
-        if !self.cluster.cli.run_command(&arguments)?.status.success() {
-            self.recover_shards()?;
-        }
-        Ok(lost_at)
+        self.start_copied_nodes(nodes)?;
+        let commanded_at = self.session.get_time();
+        self.recover_shards()?;
+        Ok(LossTimes { lost_at, commanded_at })
     }
 
-    fn restore_backup(&mut self, node_count: usize) -> Result<Micros> {
+    fn move_majority(&mut self, nodes: &[usize]) -> Result<LossTimes> {
+        self.cluster.kill_nodes(nodes)?;
+        let lost_at = self.session.get_time();
+        for &node in nodes {
+            let state = self.cluster.get_state(node);
+            state.save_copy()?;
+            state.restore_copy(CopyTool::Cp, self.rng)?;
+        }
+        self.start_copied_nodes(nodes)?;
+        let commanded_at = self.session.get_time();
+        self.cluster.cli.require_success(&RESUME_ARGUMENTS)?;
+        Ok(LossTimes { lost_at, commanded_at })
+    }
+
+    fn start_copied_nodes(&mut self, nodes: &[usize]) -> Result<()> {
+        self.cluster.start_nodes(nodes)?;
+        let status = self.cluster.cli.run_command(&["status", "--wait", OPERATOR_DELAY])?.status;
+        ensure!(
+            !status.success(),
+            "nodes {nodes:?} were restored, and went on without an operator"
+        );
+        Ok(())
+    }
+
+    fn restore_backup(&mut self, node_count: usize, variant: AfterRestore) -> Result<LossTimes> {
         let url = self.cluster.create_store("backups")?;
         // The second backup is incremental.
         for action in ["create", "create", "verify"] {
             self.cluster.cli.require_success(&["backup", action, &url])?;
         }
         self.commit_entries_to_lose(0)?;
+        if let AfterRestore::Resend = variant {
+            self.complete_client_records()?;
+        }
         self.cluster.kill_nodes(&self.cluster.list_nodes())?;
         let lost_at = self.session.get_time();
         let (mut arguments, archive_url) = (vec![&*url], self.cluster.create_store("archive")?);
+        let export_path = self.cluster.directory.join("archived.csv").display().to_string();
+        let mut exports = Vec::new();
         if self.has_history() {
             arguments.extend(["--archive", &archive_url, "--local-history-mib", LOCAL_HISTORY_MIB]);
+            if let AfterRestore::Resend = variant {
+                arguments.extend(["--export", &export_path]);
+                exports.push(&*export_path);
+            }
         }
         self.cluster.restore_backup(&arguments, node_count)?;
+        // The restored cluster is another one, and `restore` refuses a store with backups of two.
+        fs::remove_dir_all(self.cluster.directory.join("backups"))?;
         self.session.http.reload_config_file(&self.cluster.cli.config_file)?;
         self.cluster.start_nodes(&self.cluster.list_nodes())?;
-        Ok(lost_at)
+        if let AfterRestore::Resend = variant {
+            self.wait_until_healthy()?;
+            self.resend_transfers(&exports)?;
+        }
+        Ok(LossTimes { lost_at, commanded_at: lost_at })
     }
 
     /// Lets the load commit the entries that will be lost, and with history a whole segment.

@@ -27,7 +27,7 @@ pub enum CopyTool {
     Rsync,
     /// `rsync -a --delete --inplace`.
     RsyncInPlace,
-    /// Rewrites only the files whose bytes differ, as after the restore of a disk image.
+    /// Rewrites only the files whose bytes differ.
     Rewrite,
     /// Rewrites a random half of the files.
     RewriteSome,
@@ -45,6 +45,22 @@ impl StateDirectory {
 
     pub fn save_copy(&self) -> Result<()> {
         run_to_success(Command::new("cp").arg("-aT").args([&self.path, &self.copy_path])).map(drop)
+    }
+
+    /// Hard links keep the inodes of the files that record their own, as the image of a block device
+    /// would. Nothing on the disk then reveals [`Self::restore_image`].
+    pub fn save_image(&self) -> Result<()> {
+        self.save_copy()?;
+        for name in [self.list_files("node")?, self.list_files("marker-")?].concat() {
+            fs::remove_file(self.copy_path.join(&name))?;
+            fs::hard_link(self.path.join(&name), self.copy_path.join(&name))?;
+        }
+        Ok(())
+    }
+
+    pub fn restore_image(&self) -> Result<()> {
+        self.wipe()?;
+        Ok(fs::rename(&self.copy_path, &self.path)?)
     }
 
     pub fn restore_copy(&self, tool: CopyTool, rng: &mut StdRng) -> Result<()> {

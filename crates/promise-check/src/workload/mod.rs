@@ -1,8 +1,11 @@
 //! The clients that run during the faults.
 
+mod bursts;
 mod history;
+mod month_end;
 mod payroll;
 mod tokens;
+mod wallet;
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,11 +18,15 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use uuid::Uuid;
 
+use crate::check::MissingCases;
+use crate::cli::Cli;
 use crate::record::{AccountId, Amount, ISSUER, Outcome, ShardIndex, Transfer, UNKNOWN_ACCOUNT};
-use crate::session::{DEFAULT_REQUEST_TIMEOUT, EventCursor, Session};
+use crate::session::{DEFAULT_REQUEST_TIMEOUT, EventCursor, FeedCursor, Session};
+pub use bursts::{BURST_SHARD, Burst};
 pub use history::{HISTORY_SHARD, SEGMENT_LENGTH};
 pub use payroll::Payroll;
 use tokens::Token;
+use wallet::Wallet;
 
 /// Each shard's accounts, by role: one hot, four ordinary, one that is often frozen, one near zero.
 pub type ShardAccounts = [AccountId; ACCOUNTS_PER_SHARD];
@@ -39,6 +46,7 @@ const MAX_OLD_TRANSFERS: usize = 4096;
 const MAX_UNRESOLVED_TRANSFERS: usize = 256;
 const MAX_BATCH_SIZE: usize = 8;
 const FLOOD_BATCH_SIZE: usize = 250;
+const MAX_FLOOD_BATCH_SIZE: usize = 2048;
 /// Twice the documented 10 s within which a version 7 id enters the ordered index.
 const MAX_ID_SKEW_MS: i64 = 20_000;
 
@@ -48,6 +56,12 @@ pub struct Workload {
     /// Transfers that were settled before the load.
     pub history: Vec<Transfer>,
     pub payroll: Option<Payroll>,
+    /// Runs exports, if present.
+    pub cli: Option<Cli>,
+    /// Of the one reader of the feed, which catches up after the load.
+    pub feed_cursor: Mutex<FeedCursor>,
+    pub missing_cases: Mutex<MissingCases>,
+    wallet: Wallet,
     /// The latest tokens, valid or revoked, oldest first.
     tokens: Mutex<Vec<Arc<Token>>>,
     receipt_quota: usize,
@@ -72,14 +86,24 @@ pub enum Role {
     PayrollRunner,
     BulkPayer,
     LateResender,
+    CheckoutClient,
+    PaymentClient,
+    AccountCloser,
+    FeedReader,
+    PastTimeReader,
+    Exporter,
 }
 
 impl Workload {
     pub fn new(accounts: Vec<ShardAccounts>, receipt_quota: usize) -> Self {
         Self {
+            feed_cursor: FeedCursor::new(accounts.len()).into(),
             accounts,
             history: Vec::new(),
             payroll: None,
+            cli: None,
+            missing_cases: Mutex::default(),
+            wallet: Wallet::default(),
             tokens: Mutex::default(),
             receipt_quota,
             recent_transfers: Mutex::default(),
@@ -93,15 +117,7 @@ impl Workload {
 
     pub fn run_client<'a>(&self, session: Session<'a>, role: Role, seed: u64) -> Session<'a> {
         let home_node_index = session.node_index;
-        let mut client = Client {
-            workload: self,
-            session,
-            rng: StdRng::seed_from_u64(seed),
-            unresolved_transfers: Vec::new(),
-            old_transfers: Vec::new(),
-            payroll_batch_count: 0,
-            cursors: self.accounts.iter().map(|_| EventCursor::default()).collect(),
-        };
+        let mut client = self.create_client(session, seed);
         let (step, mean_interval_ms): (fn(&mut _), u64) = match role {
             Role::Payer => (Client::run_payer_step, 10),
             Role::Reader => (Client::run_reader_step, 5),
@@ -115,6 +131,12 @@ impl Workload {
             Role::PayrollRunner => (Client::run_payroll, 500),
             Role::BulkPayer => (Client::extend_history, 200),
             Role::LateResender => (Client::resend_history, 30),
+            Role::CheckoutClient => (Client::run_checkout_step, 25),
+            Role::PaymentClient => (Client::run_payment_step, 40),
+            Role::AccountCloser => (Client::close_new_account, 100),
+            Role::FeedReader => (Client::follow_feed, 20),
+            Role::PastTimeReader => (Client::read_past_times, 50),
+            Role::Exporter => (Client::export_ledger, 1500),
         };
         while !self.is_stopped.load(Ordering::Relaxed) {
             match role {
@@ -126,10 +148,25 @@ impl Workload {
             let is_short = client.rng.random_bool(0.7);
             client.session.request_timeout =
                 if is_short { SHORT_REQUEST_TIMEOUT } else { DEFAULT_REQUEST_TIMEOUT };
+            let operation_count = client.session.operations.len();
             step(&mut client);
+            let new_operations = &client.session.operations[operation_count..];
+            self.missing_cases.lock().expect("no client panics").remove_cases(new_operations);
             thread::sleep(Duration::from_millis(client.rng.random_range(0..=2 * mean_interval_ms)));
         }
         client.session
+    }
+
+    fn create_client<'a>(&self, session: Session<'a>, seed: u64) -> Client<'a, '_> {
+        Client {
+            workload: self,
+            session,
+            rng: StdRng::seed_from_u64(seed),
+            unresolved_transfers: Vec::new(),
+            old_transfers: Vec::new(),
+            payroll_batch_count: 0,
+            cursors: self.accounts.iter().map(|_| EventCursor::default()).collect(),
+        }
     }
 }
 
@@ -268,9 +305,12 @@ impl Client<'_, '_> {
     /// Offers one shard many blocks' worth of receipts at once, from all shards.
     fn flood_destination(&mut self) {
         let to = self.workload.accounts[CONGESTED_SHARD][HOT_INDEX];
-        for _ in 0..(self.workload.receipt_quota * 16).div_ceil(FLOOD_BATCH_SIZE) {
+        let transfer_count = self.workload.receipt_quota * 16;
+        // On a slow machine, the shard credits small batches as fast as they are answered.
+        let batch_size = if self.rng.random() { FLOOD_BATCH_SIZE } else { MAX_FLOOD_BATCH_SIZE };
+        for _ in 0..transfer_count.div_ceil(batch_size) {
             let batch: Vec<_> =
-                (0..FLOOD_BATCH_SIZE).map(|_| Transfer { to, ..self.draw_transfer() }).collect();
+                (0..batch_size).map(|_| Transfer { to, ..self.draw_transfer() }).collect();
             if self.session.send_transfers(&batch, "saved").contains(&Outcome::Unknown) {
                 return;
             }
@@ -335,7 +375,7 @@ impl Client<'_, '_> {
 
     fn draw_transfer(&mut self) -> Transfer {
         let (from, mut to) = (self.draw_account(), self.draw_account());
-        let is_low_balance = self.workload.accounts.iter().any(|a| a[LOW_BALANCE_INDEX] == from);
+        let is_low_balance = self.has_low_balance(from);
         // Such an account tries to spend more than it receives, so it keeps running out.
         let mut amount = self.rng.random_range(1..if is_low_balance { 3000 } else { 1000 });
         match self.rng.random_range(0..500) {
@@ -343,10 +383,17 @@ impl Client<'_, '_> {
             1 => to = UNKNOWN_ACCOUNT,
             _ => {}
         }
+        Transfer { id: generate_id(), from, to, amount, max_fee: self.draw_max_fee(from) }
+    }
+
+    fn draw_max_fee(&mut self, payer: AccountId) -> Amount {
         let max_fee = *[0, 5, 100, HIGH_MAX_FEE].choose(&mut self.rng).expect("not empty");
-        // The fee counts towards an overdraft, so a high limit would excuse any rejection.
-        let max_fee = if is_low_balance { max_fee.min(5) } else { max_fee };
-        Transfer { id: generate_id(), from, to, amount, max_fee }
+        // High fees would drain such an account before it could pay anything.
+        if self.has_low_balance(payer) { max_fee.min(5) } else { max_fee }
+    }
+
+    fn has_low_balance(&self, account: AccountId) -> bool {
+        self.workload.accounts.iter().any(|accounts| accounts[LOW_BALANCE_INDEX] == account)
     }
 
     /// Prefers the newest, which are most likely still in flight.

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use tempfile::TempDir;
 
 use super::{HIGH_MAX_FEE, LARGE_BALANCE, generate_id};
-use crate::cli::Cli;
+use crate::cli::{Cli, format_amount};
 use crate::record::{
     AccountId, Amount, Call, ISSUER, Micros, PayrollRow, PayrollRun, RowStatus, Transfer,
 };
@@ -92,15 +92,10 @@ impl Payroll {
     }
 
     fn write_file(&self, batch: usize, reference_prefix: &str) -> Result<String> {
-        let (unit, width) =
-            (Amount::pow(10, self.currency_decimals), self.currency_decimals as usize);
         let mut text = String::from("reference,account,amount\n");
         for (index, (payee, amount)) in self.list_payments(batch).enumerate() {
-            write!(text, "{reference_prefix}{index},{payee},{}", amount / unit)?;
-            if width > 0 {
-                write!(text, ".{:0width$}", amount % unit)?;
-            }
-            text.push('\n');
+            let amount = format_amount(amount, self.currency_decimals);
+            writeln!(text, "{reference_prefix}{index},{payee},{amount}")?;
         }
         let path = self.directory.path().join(format!("{reference_prefix}.csv"));
         fs::write(&path, text)?;

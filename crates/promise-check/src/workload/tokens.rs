@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use ureq::http::Method;
 use uuid::Uuid;
 
@@ -74,7 +74,9 @@ impl Client<'_, '_> {
         let is_in_scope = account == token.account && (token.may_transfer || !is_write);
         let may_land = is_in_scope && !token.is_revoked.load(Ordering::SeqCst);
         let start = self.session.get_time();
-        let reply = if is_write {
+        let reply = if account != token.account && self.rng.random() {
+            self.call_wallet_route(&token, account, is_write)
+        } else if is_write {
             self.send_with_token(&token, account, may_land)
         } else {
             self.read_with_token(&token, account)
@@ -100,9 +102,10 @@ impl Client<'_, '_> {
         let (start, body) =
             (self.session.get_time(), json!({ "transfers": [transfer] }).to_string());
         let request = ApiRequest::new("/v1/transfers", Some(&body));
-        let reply =
-            (self.session.send_request(ApiRequest { token: Some(&token.secret), ..request }))
-                .map(|TransferResults { results }| results.first().map(|result| result.outcome));
+        let reply = (self
+            .session
+            .send_request(ApiRequest { token: Some(&token.secret), ..request }))
+        .map(|TransferResults { results }| results.first().map(|result| result.get_outcome()));
         let outcome = reply.as_ref().ok().copied().flatten().unwrap_or(Outcome::Unknown);
         if may_land && !matches!(reply, Err(RequestError::Denied)) {
             self.session.record_calls(start, [Call::Send { transfer, outcome }]);
@@ -115,6 +118,46 @@ impl Client<'_, '_> {
         let path = format!("/v1/accounts/{account}");
         let request = ApiRequest { token: Some(&token.secret), ..ApiRequest::new(&path, None) };
         self.session.send_request::<Account>(request).map(drop)
+    }
+
+    /// Calls a wallet route for `account`, which is outside the token's scope.
+    fn call_wallet_route(
+        &mut self,
+        token: &Token,
+        account: AccountId,
+        is_write: bool,
+    ) -> Result<(), RequestError> {
+        let (id, to, prefix) = (generate_id(), token.account, format!("/v1/accounts/{account}"));
+        let hold = json!({ "id": id, "from": account, "to": to, "amount": 1, "expires_in_ms": 1 });
+        let refund = json!({ "id": id, "from": account, "to": to, "amount": 1, "refund_of": id });
+        let split = json!({ "id": id, "from": account, "legs": [{ "to": to, "amount": 1 }] });
+        let writes = [
+            ("/v1/holds".into(), json!({ "holds": [hold] })),
+            ("/v1/transfers".into(), json!({ "transfers": [refund] })),
+            ("/v1/transfers".into(), json!({ "transfers": [split] })),
+            (format!("{prefix}/holds/{id}/capture"), json!({})),
+            (format!("{prefix}/holds/{id}/void"), json!({})),
+            (format!("{prefix}/close"), json!({ "sweep_to": to })),
+        ];
+        let reads = [
+            "/v1/events".into(),
+            format!("{prefix}?as_of=2020-01-01T00:00:00Z"),
+            format!("{prefix}/statement?order=desc&from=2020-01-01T00:00:00Z"),
+            format!("{prefix}/holds/{id}"),
+            format!("{prefix}/closure"),
+        ];
+        let (path, body) = if is_write {
+            let (path, body) = writes.choose(&mut self.rng).expect("not empty");
+            (path, Some(body.to_string()))
+        } else {
+            (reads.choose(&mut self.rng).expect("not empty"), None)
+        };
+        let request = ApiRequest::new(path, body.as_deref());
+        let reply: Value =
+            self.session.send_request(ApiRequest { token: Some(&token.secret), ..request })?;
+        // The node got no answer from the shard, which is what checks the token.
+        let result = reply.pointer("/results/0").unwrap_or(&reply);
+        if result["status"] == "unknown" { Err(RequestError::Unavailable) } else { Ok(()) }
     }
 
     fn list_tokens(&self) -> Vec<Arc<Token>> {

@@ -142,6 +142,7 @@ impl Row<11> for Event {
             index: distance.wrapping_add(position as u64),
             stamp: Stamp { height, unix_ms },
             record: Record { kind, id, from, to, amount, fee, sequence },
+            details: Details::NONE,
         })
     }
 }

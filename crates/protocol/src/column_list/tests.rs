@@ -51,7 +51,9 @@ proptest! {
             let kind = RecordKind::from_code(draw() % 18).unwrap();
             let record = Record { kind, id, from, to, amount, fee, sequence };
             let stamp = Stamp { height: draw(), unix_ms: draw() };
-            events.push(Event { index: draw(), stamp, record });
+            let reference = "x".repeat(draw() as usize % 128).parse().ok();
+            let details = Details { reference, ..Details::NONE };
+            events.push(Event { index: draw(), stamp, record, details });
             if position < 2 * CHUNK_LENGTH {
                 let results = create_results(fee, sequence, draw() % 2 == 0);
                 updates.results.push((draw() as u32, results[position % results.len()]));

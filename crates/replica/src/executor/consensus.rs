@@ -4,8 +4,11 @@ use super::ShardExecutor;
 use crate::context::NodeContext;
 use crate::message::{LeaderHint, ShardMessage};
 use crate::output::Action;
-use crate::raft_group::OutgoingMessage;
-use crate::raft_types::{EntryKind, LogEntry, RaftMessage, RaftMessageKind, ReplicaId, get_node};
+use crate::raft_types::{
+    EntryKind, LogEntry, LogPosition, RaftMessage, RaftMessageKind, ReplicaId, get_node,
+};
+use crate::recovery::StateLossEvidence;
+use crate::shard_pipeline::RECORD_BYTES;
 use crate::wal_writer::RecordSequence;
 
 /// Bounds the time of one poll, and so the delay of heartbeats, while a replica catches up.
@@ -21,28 +24,32 @@ const UNWRITTEN_SEGMENTS_MAX: u64 = 32;
 const UNAPPLIED_ENTRIES_MAX: u64 = 4096;
 
 impl ShardExecutor {
-    pub(super) fn receive_raft_message(&mut self, message: RaftMessage, context: &NodeContext) {
+    pub(super) fn receive_raft_message(&mut self, mut message: RaftMessage, context: &NodeContext) {
+        self.replace_if_readmitted(&message, context);
         if !self.admit_message(message.to, message.term, context)
             || !self.check_raft_message(&message, context)
         {
             return;
         }
         if let RaftMessageKind::Append | RaftMessageKind::Heartbeat = message.kind {
+            self.consensus.record_leader_commit(&message);
             // A heartbeat keeps the check alive, and commits only what this leader has appended.
             let is_confirmed = self.confirm_leader(message.from, message.term, context.get_time());
             if !is_confirmed && message.kind == RaftMessageKind::Append {
                 return self.hold_message(ShardMessage::Raft(message));
             }
         }
+        // Raft commits by index alone, and without `commit.term` the entry there is unverified.
+        if message.kind == RaftMessageKind::Heartbeat && message.commit.term == 0 {
+            message.commit.index = 0;
+        }
         let is_congested = context.wal.is_congested() || self.is_apply_lagging(context);
         if is_congested && !message.entries.is_empty() {
             return;
         }
         let sender = message.from;
-        if let Some(leadership) = &mut self.leadership {
-            leadership.last_heard.insert(sender, context.get_time());
-        }
-        self.raft.step(message);
+        self.consensus.record_contact(sender, context.get_time());
+        self.consensus.raft.step(message);
         self.finish_step(sender, context);
     }
 
@@ -51,42 +58,50 @@ impl ShardExecutor {
         match message.kind {
             // A leader announces only commits that this replica has acknowledged.
             RaftMessageKind::Heartbeat
-                if message.term >= self.raft.get_term()
-                    && message.commit.index > self.raft.get_last_position().index =>
+                if message.term >= self.consensus.raft.get_term()
+                    && self.is_missing_commit(message.commit) =>
             {
-                self.mark_state_lost("the leader counts on entries that the log lacks", context);
+                self.record_evidence(StateLossEvidence::MissingEntries, context);
                 false
             }
-            RaftMessageKind::TimeoutNow => self.state.is_complete(),
-            _ => !message.is_vote_request() || self.state.can_vote_for(message.log),
+            RaftMessageKind::TimeoutNow => self.consensus.state.is_complete(),
+            _ => !message.is_vote_request() || self.consensus.state.can_vote_for(message.log),
         }
+    }
+
+    /// Whether the log ends before `commit`, or holds an uncommitted entry of another term at its
+    /// index, as a restored log can.
+    fn is_missing_commit(&self, commit: LogPosition) -> bool {
+        let raft = &self.consensus.raft;
+        commit.index > raft.get_last_position().index
+            || commit.index > raft.get_commit_index()
+                && commit.term > 0
+                && !raft.contains_entry(commit)
     }
 
     /// Must follow each message from `sender` that Raft has seen.
     pub(super) fn finish_step(&mut self, sender: ReplicaId, context: &NodeContext) {
-        if self.raft.get_leader() == Some(sender) {
-            self.last_leader_contact = context.get_time();
-            let hint = LeaderHint { node: get_node(sender), term: self.raft.get_term() };
+        if self.consensus.raft.get_leader() == Some(sender) {
+            self.consensus.last_leader_contact = context.get_time();
+            let hint = LeaderHint { node: get_node(sender), term: self.consensus.raft.get_term() };
             self.output.push(Action::LearnLeader(hint));
         }
         self.update_leadership(context);
     }
 
     pub(super) fn process_ready(&mut self, context: &NodeContext) {
-        let get_trust = |last_entry| self.state.record_log(last_entry);
-        for message in self.raft.process_ready(&mut self.output.wal, &context.wal, get_trust) {
-            match message {
-                OutgoingMessage::Raft(message) => {
-                    self.output.send(get_node(message.to), ShardMessage::Raft(message))
-                }
-                OutgoingMessage::Snapshot { to, term } => self.offer_snapshot(to, term, context),
+        let sender = &mut self.snapshot_sender;
+        let id = self.consensus.raft.get_id();
+        self.consensus.process_ready(context, &mut self.output, |to, term, output| {
+            let now = context.get_time();
+            if let Some(offer) = sender.as_mut().and_then(|it| it.create_offer(id, to, term, now)) {
+                output.send(get_node(to), ShardMessage::SnapshotOffer(offer));
             }
-        }
+        });
     }
 
     pub(super) fn write_state(&mut self) -> RecordSequence {
-        let trust = self.state.record_log(self.raft.get_log().get_last());
-        self.output.wal.push_state(self.raft.get_durable_state(trust))
+        self.consensus.write_state(&mut self.output.wal)
     }
 
     fn is_history_congested(&self, context: &NodeContext) -> bool {
@@ -95,13 +110,13 @@ impl ShardExecutor {
     }
 
     fn is_apply_lagging(&self, context: &NodeContext) -> bool {
-        let entry_count = self.raft.get_applicable_count();
+        let entry_count = self.consensus.raft.get_applicable_count();
         entry_count > UNAPPLIED_ENTRIES_MAX || entry_count > 0 && self.is_history_congested(context)
     }
 
     pub(super) fn can_apply(&self, context: &NodeContext) -> bool {
-        self.state.can_apply()
-            && self.raft.get_applicable_count() > 0
+        self.consensus.state.can_apply()
+            && self.consensus.raft.get_applicable_count() > 0
             && !self.is_history_congested(context)
             && !self.should_acknowledge_first(context)
     }
@@ -110,11 +125,11 @@ impl ShardExecutor {
     /// delay the acknowledgement that the leader waits for.
     fn should_acknowledge_first(&self, context: &NodeContext) -> bool {
         let is_large = |entry: &LogEntry| context.is_large_step(entry.data.len());
-        self.raft.is_persisting()
-            && self.raft.get_applicable_count() == 1
-            && self.raft.get_unapplied_entries().next().is_some_and(is_large)
-            && self.state.is_active()
-            && !self.raft.is_leader()
+        self.consensus.raft.is_persisting()
+            && self.consensus.raft.get_applicable_count() == 1
+            && self.consensus.raft.get_unapplied_entries().next().is_some_and(is_large)
+            && self.consensus.state.is_active()
+            && !self.consensus.raft.is_leader()
             && !context.wal.is_congested()
             && !context.wal.is_stalled(context.get_time())
     }
@@ -124,21 +139,23 @@ impl ShardExecutor {
         if !self.can_apply(context) {
             return 0;
         }
-        let entry_count = self.raft.get_applicable_count().min(ESTIMATED_ENTRIES_MAX);
-        let entries = self.raft.get_unapplied_entries().take(entry_count as usize);
-        entries.map(|entry| entry.data.len()).sum()
+        let entry_count = self.consensus.raft.get_applicable_count().min(ESTIMATED_ENTRIES_MAX);
+        let entries = self.consensus.raft.get_unapplied_entries().take(entry_count as usize);
+        // An entry credits the backlog by reference, so its size does not show that work.
+        let backlog = self.machine.as_ref().map_or(0, |machine| machine.ledger.get_backlog());
+        entries.map(|entry| entry.data.len()).sum::<usize>() + backlog as usize * RECORD_BYTES
     }
 
     pub(super) fn apply_committed_entries(&mut self, context: &NodeContext) {
         let mut applied_bytes = 0;
         while applied_bytes < APPLY_BYTES_PER_POLL && self.can_apply(context) {
-            let entry = self.raft.get_unapplied_entries().next().cloned();
+            let entry = self.consensus.raft.get_unapplied_entries().next().cloned();
             let entry = entry.expect("the log holds every applicable entry");
             applied_bytes += entry.data.len();
             if let Err(violation) = self.apply_entry(&entry) {
                 return self.stop(&violation, context);
             }
-            self.raft.advance_applied();
+            self.consensus.raft.advance_applied();
             self.update_leadership(context);
             self.complete_entry(context);
         }
@@ -146,22 +163,26 @@ impl ShardExecutor {
 
     pub(super) fn apply_entry(&mut self, entry: &LogEntry) -> Result<(), String> {
         self.machine.as_mut().ok_or("an entry arrived before any snapshot")?.apply(entry)?;
-        self.raft.record_applied(entry);
+        self.consensus.raft.record_applied(entry);
         match entry.kind {
             EntryKind::Ledger | EntryKind::Manifest => {}
             EntryKind::ClusterMap => self.publish_map(),
             EntryKind::Membership => {
-                let was_voter = self.raft.get_membership().is_committed_voter(self.raft.get_id());
-                self.raft.apply_membership_change(&entry.data)?;
+                let was_voter = self
+                    .consensus
+                    .raft
+                    .get_membership()
+                    .is_committed_voter(self.consensus.raft.get_id());
+                self.consensus.raft.apply_membership_change(&entry.data)?;
                 // A restart should not take the replica back to the previous membership.
                 let sequence = self.write_state();
-                self.raft.record_membership_write(sequence);
+                self.consensus.raft.record_membership_write(sequence);
                 if !was_voter {
-                    self.readiness.promotion_sequence = sequence;
+                    self.consensus.record_promotion(sequence);
                 }
                 // The library leaves it to the application to depose a removed leader.
-                if self.raft.is_leader() && !self.raft.is_voter() {
-                    self.raft.step_down();
+                if self.consensus.raft.is_leader() && !self.consensus.raft.is_voter() {
+                    self.consensus.raft.step_down();
                 }
             }
         }
@@ -169,13 +190,16 @@ impl ShardExecutor {
     }
 
     pub fn get_log_bytes(&self) -> usize {
-        self.raft.get_log().get_size_bytes()
+        self.consensus.raft.get_log().get_size_bytes()
     }
 
     /// Trims the log toward `size_bytes`. What a live follower still needs stays up to a hard
     /// limit, or a follower would need another snapshot as soon as it had installed one.
     pub(super) fn trim_log(&mut self, size_bytes: usize, context: &NodeContext) {
-        self.raft.trim_log(self.get_oldest_needed_index(), size_bytes);
-        self.raft.trim_log(u64::MAX, 2 * context.options.log_cache_bytes);
+        let offered_index =
+            self.snapshot_sender.as_ref().map_or(u64::MAX, |it| it.last_entry.index);
+        let needed_index = self.consensus.get_oldest_needed_index().min(offered_index);
+        self.consensus.raft.trim_log(needed_index, size_bytes);
+        self.consensus.raft.trim_log(u64::MAX, 2 * context.options.log_cache_bytes);
     }
 }

@@ -2,23 +2,24 @@
 //!
 //! A disk that is rolled back beneath the file system can elect a leader without the commits that
 //! only an absent replica still holds. Raft would then overwrite or silently extend that replica's
-//! log. So a follower takes nothing from a new or long-silent leader until the leader has confirmed
-//! its last commit. If the leader cannot, every replica stops, and an operator chooses one.
+//! log. So a follower takes nothing from a new, restarted or long-silent leader until the leader
+//! has confirmed its last commit, and every later entry that Raft would keep. If the leader cannot,
+//! every replica stops, and an operator chooses one.
 
 use std::time::Duration;
 
-use bursa_protocol::Event;
+use bursa_protocol::NodeId;
 use bursa_storage::StorageError;
 use rand::Rng;
 
-use super::read_through::read_view;
 use super::{ShardExecutor, ShardOutcome};
 use crate::JobClass;
 use crate::context::NodeContext;
+use crate::event_tail::EventTail;
+use crate::history_maintainer::read_view;
 use crate::message::{CommitProbe, CommitVerdict, ShardMessage};
-use crate::raft_types::{ReplicaId, get_node};
-use crate::replica_state::ReplicaState;
-use crate::wal_record::Trust;
+use crate::raft_types::{LogPosition, ReplicaId, get_node};
+use crate::recovery::StateLossEvidence;
 
 /// After this much silence, a leader with the same id and term may be one that was rolled back and
 /// elected again.
@@ -44,12 +45,12 @@ struct PendingCheck {
     held_messages: Vec<ShardMessage>,
 }
 
-/// The event before index `probe.event_count`, as the leader or the follower has read it.
+/// The events before index `probe.event_count`, as the leader or the follower has read them.
 pub struct EventRead {
     probe: CommitProbe,
-    /// Present if the follower has read it.
-    leader_event: Option<Event>,
-    result: Result<Vec<Event>, StorageError>,
+    /// Present if the follower has read them.
+    leader_tail: Option<EventTail>,
+    result: Result<EventTail, StorageError>,
 }
 
 impl ShardExecutor {
@@ -57,7 +58,7 @@ impl ShardExecutor {
     /// commits. If not, the caller may pass the message to [`Self::hold_message`].
     pub(super) fn confirm_leader(&mut self, leader: ReplicaId, term: u64, now: Duration) -> bool {
         // Raft ignores an older term, and a replica without state has no commits.
-        if term < self.raft.get_term() || self.machine.is_none() {
+        if term < self.consensus.raft.get_term() || self.machine.is_none() {
             return true;
         }
         if self.leader_check.as_ref().is_some_and(|check| check.term > term) {
@@ -79,6 +80,12 @@ impl ShardExecutor {
         check.pending.is_none()
     }
 
+    /// Discards the check of a leader on `peer`. After a rollback, that leader can win the same
+    /// term again in less than [`CONFIRMATION_TIMEOUT`].
+    pub(super) fn invalidate_leader_check(&mut self, peer: NodeId) {
+        self.leader_check.take_if(|check| get_node(check.leader) == peer);
+    }
+
     pub(super) fn hold_message(&mut self, message: ShardMessage) {
         if let Some(pending) = self.leader_check.as_mut().and_then(|check| check.pending.as_mut())
             && pending.held_messages.len() < HELD_MESSAGES_MAX
@@ -89,7 +96,7 @@ impl ShardExecutor {
 
     /// Sends the probe once the replica has applied all that it knows to be committed.
     pub(super) fn poll_leader_check(&mut self, context: &NodeContext) {
-        let (now, term) = (context.get_time(), self.raft.get_term());
+        let (now, term) = (context.get_time(), self.consensus.raft.get_term());
         self.leader_check.take_if(|check| {
             check.term < term
                 || check.pending.is_some() && now > check.last_heard + CONFIRMATION_TIMEOUT
@@ -100,27 +107,33 @@ impl ShardExecutor {
             && let Some(machine) = self.machine.as_ref().filter(|_| now >= pending.next_probe)
         {
             pending.next_probe = now + PROBE_INTERVAL;
-            let position = self.raft.get_applied_position();
+            let position = self.consensus.raft.get_applied_position();
+            let log = self.consensus.raft.get_log();
+            let later_entries = log.get_entries_after(position.index).map(|entry| entry.position);
+            let later_entries = later_entries
+                .filter_map(|position| Some((position, log.compute_checksum(position.index)?)));
             let probe = CommitProbe {
                 nonce: pending.nonce,
-                follower: self.raft.get_id(),
+                follower: self.consensus.raft.get_id(),
                 leader: *leader,
                 term: *term,
                 position,
-                entry_checksum: self.raft.get_log().compute_checksum(position.index),
+                entry_checksum: log.compute_checksum(position.index),
                 event_count: machine.history.get_event_count(),
+                later_entries: later_entries.collect(),
             };
             self.output.send(get_node(*leader), ShardMessage::CommitProbe(probe));
         }
     }
 
     pub(super) fn answer_probe(&mut self, probe: CommitProbe) {
-        let is_addressee = (probe.leader, probe.term) == (self.raft.get_id(), self.raft.get_term());
+        let is_addressee = (probe.leader, probe.term)
+            == (self.consensus.raft.get_id(), self.consensus.raft.get_term());
         let Some(machine) = self.machine.as_ref().filter(|_| is_addressee && self.is_leading())
         else {
             return;
         };
-        let (log, position) = (self.raft.get_log(), probe.position);
+        let (log, position) = (self.consensus.raft.get_log(), probe.position);
         let base = log.get_base();
         let is_held = if position.index > base.index {
             log.get(position.index).is_some_and(|stored| stored.entry.position == position)
@@ -129,13 +142,27 @@ impl ShardExecutor {
         } else {
             position.term <= base.term && probe.event_count <= machine.history.get_event_count()
         };
-        match is_held {
-            // The entry has left the log, so its last event stands for it.
-            true if position.index <= base.index && probe.event_count > 0 => {
-                self.read_last_event(probe, None)
+        // Raft takes entries of equal term and index as equal, so it would keep the follower's. It
+        // replaces the others, which cannot be of this leader's own term.
+        let is_conflict = |&(position, checksum): &(LogPosition, u32)| {
+            let is_present =
+                log.get(position.index).is_some_and(|it| it.entry.position == position);
+            match is_present {
+                true => log.compute_checksum(position.index) != Some(checksum),
+                false => position.term == probe.term && position.index > base.index,
             }
-            true => self.send_verdict(probe, CommitVerdict::Held),
-            false => self.send_verdict(probe, CommitVerdict::Missing),
+        };
+        if !is_held || probe.later_entries.iter().any(is_conflict) {
+            return self.send_verdict(probe, CommitVerdict::Missing);
+        }
+        let mut later_positions = probe.later_entries.iter().map(|&(position, _)| position);
+        match later_positions.rfind(|it| it.term == base.term && it.index <= base.index) {
+            Some(trimmed) => self.send_verdict(probe, CommitVerdict::Committed(trimmed)),
+            // The entry has left the log, so its last events stand for it.
+            None if position.index <= base.index && probe.event_count > 0 => {
+                self.read_tail(probe, None)
+            }
+            None => self.send_verdict(probe, CommitVerdict::Held),
         }
     }
 
@@ -143,22 +170,22 @@ impl ShardExecutor {
         self.output.send(get_node(probe.follower), ShardMessage::CommitVerdict { probe, verdict });
     }
 
-    fn read_last_event(&mut self, probe: CommitProbe, leader_event: Option<Event>) {
+    fn read_tail(&mut self, probe: CommitProbe, leader_tail: Option<EventTail>) {
         let view = self.machine.as_ref().expect("a probe is between states").history.get_view();
-        let read = read_view(view, move |view| view.get_events(probe.event_count - 1, 1));
-        self.run_history_job(JobClass::Read, None, read, move |result| {
-            ShardOutcome::EventRead(EventRead { probe, leader_event, result })
+        let event_count = probe.event_count;
+        let read = read_view(view, move |view| EventTail::read(view, event_count));
+        self.output.run_history_job(JobClass::Read, None, read, move |result| {
+            ShardOutcome::EventRead(EventRead { probe, leader_tail, result })
         });
     }
 
     pub(super) fn complete_event_read(&mut self, read: EventRead, context: &NodeContext) {
-        let EventRead { probe, leader_event, result } = read;
+        let EventRead { probe, leader_tail, result } = read;
         // An unreadable event proves nothing, and must not keep a replica from catching up.
-        let event = result.ok().and_then(|mut events| events.pop());
-        match (leader_event, event) {
+        match (leader_tail, result.ok()) {
             (None, None) => self.send_verdict(probe, CommitVerdict::Held),
-            (None, Some(event)) => self.send_verdict(probe, CommitVerdict::LastEvent(event)),
-            (Some(expected), Some(event)) if event != expected => {
+            (None, Some(tail)) => self.send_verdict(probe, CommitVerdict::Tail(tail)),
+            (Some(expected), Some(tail)) if tail != expected => {
                 self.receive_verdict(probe, CommitVerdict::Missing, context)
             }
             (Some(_), _) => self.receive_verdict(probe, CommitVerdict::Held, context),
@@ -171,7 +198,8 @@ impl ShardExecutor {
         verdict: CommitVerdict,
         context: &NodeContext,
     ) {
-        let is_current = self.state.is_active() && probe.term >= self.raft.get_term();
+        let is_current =
+            self.consensus.state.is_active() && probe.term >= self.consensus.raft.get_term();
         let is_awaited = |check: &&mut LeaderCheck| {
             is_current && check.pending.as_ref().is_some_and(|pending| pending.nonce == probe.nonce)
         };
@@ -185,37 +213,28 @@ impl ShardExecutor {
                     self.receive(get_node(probe.leader), message, context);
                 }
             }
-            CommitVerdict::LastEvent(event) => self.read_last_event(probe, Some(event)),
-            CommitVerdict::Missing if self.raft.is_voter() => self.mark_diverged(context),
+            CommitVerdict::Committed(position) => self.consensus.raft.commit_entry(position),
+            CommitVerdict::Tail(tail) => self.read_tail(probe, Some(tail)),
+            CommitVerdict::Missing if self.consensus.raft.is_voter() => {
+                self.record_evidence(StateLossEvidence::ConflictingCommits, context)
+            }
             // A learner may have a commit from a later term than that of a deposed leader.
-            CommitVerdict::Missing => self.mark_state_lost("the leader lacks its commits", context),
+            CommitVerdict::Missing => {
+                self.record_evidence(StateLossEvidence::LeaderBehindLearner, context)
+            }
         }
     }
 
     pub(super) fn receive_divergence(&mut self, term: u64, context: &NodeContext) {
-        if self.machine.is_some()
-            && self.check_epoch(term, context)
-            && self.state.get_trust() < Trust::Lost
-            && !self.state.is_stopped()
-        {
-            self.mark_diverged(context);
+        if self.machine.is_some() && self.check_recovery_epoch(term, context) {
+            self.record_evidence(StateLossEvidence::ConflictingCommits, context);
         }
     }
 
-    fn mark_diverged(&mut self, context: &NodeContext) {
-        tracing::error!(
-            shard = self.shard,
-            "the replicas hold conflicting commits, as after a restored disk image, so the shard has \
-             stopped: choose one with `bursa cluster recover-shard`"
-        );
-        self.deactivate(ReplicaState::Diverged, context);
-        self.announce_divergence(context);
-    }
-
     pub(super) fn announce_divergence(&mut self, context: &NodeContext) {
-        if self.state.is_diverged() {
-            let term = self.raft.get_last_position().term;
-            for peer in self.get_distinct_peer_nodes(context) {
+        if self.consensus.state.is_diverged() {
+            let term = self.consensus.raft.get_last_position().term;
+            for peer in self.consensus.get_distinct_peer_nodes(context) {
                 self.output.send(peer, ShardMessage::Divergence { term });
             }
         }

@@ -1,51 +1,40 @@
 //! A replica's background writes: segments, snapshots, repairs and deletion.
 
-use bursa_protocol::ShardId;
+use bursa_protocol::{RetainedId, ShardId};
 use bursa_storage::{
-    Disk, RepairReport, Segment, SegmentInfo, StorageError, parse_id_index_name,
-    parse_segment_name, remove_file_if_present,
+    Disk, StorageError, parse_id_index_name, parse_segment_name, remove_file_if_present,
 };
 use bytes::Bytes;
 
-use super::{RecoveryCause, ShardExecutor, ShardOutcome};
+use super::catch_up::DownloadOutcome;
+use super::recovery::PendingRecovery;
+use super::{ShardExecutor, ShardOutcome};
 use crate::JobClass;
 use crate::context::NodeContext;
+use crate::history_maintainer::{HistoryFileJob, HistoryFileOutcome};
 use crate::raft_types::{LogPosition, Membership};
 use crate::snapshot::{SnapshotHeader, get_snapshot_name, write_snapshot};
 use crate::state_machine::StateMachine;
-use crate::wal_record::Trust;
 
 pub struct Files {
     /// The last entry in the snapshot file.
     pub snapshot_position: LogPosition,
     /// The replica needs no WAL record below this position.
-    wal_position: u64,
+    pub wal_position: u64,
     is_checkpoint_requested: bool,
     pub is_snapshot_damaged: bool,
-    pub recovery_request: Option<RecoveryCause>,
+    pub recovery_request: Option<PendingRecovery>,
     is_deleted: bool,
 }
 
 pub enum FileOutcome {
-    Segment(Result<SegmentInfo, StorageError>),
+    History(HistoryFileOutcome),
     Checkpoint(Result<SnapshotHeader, StorageError>),
-    Repair {
-        segment: Segment,
-        result: Result<RepairReport, StorageError>,
-    },
-    /// A segment of an offered snapshot.
-    Download {
-        segment: Segment,
-        epoch: u64,
-        result: Result<RepairReport, StorageError>,
-    },
-    Eviction(Result<(), StorageError>),
-    Export {
-        last_entry: LogPosition,
-        state: Bytes,
-    },
+    Download(DownloadOutcome),
+    Export { last_entry: LogPosition, state: Bytes },
     Install(Result<(SnapshotHeader, Box<StateMachine>), StorageError>),
     Recovery(Result<SnapshotHeader, StorageError>),
+    Retention(Result<RetainedId, StorageError>),
     Deletion(Result<(), StorageError>),
 }
 
@@ -69,7 +58,12 @@ impl Files {
 
 impl ShardExecutor {
     pub fn get_needed_wal_position(&self) -> u64 {
-        self.files.wal_position
+        self.files.wal_position.min(self.consensus.get_fragments_wal_position())
+    }
+
+    /// Whether a restart would depend on a damaged part of the WAL.
+    pub(super) fn needs_damaged_wal(&self, context: &NodeContext) -> bool {
+        self.get_needed_wal_position() < context.wal.damage_end
     }
 
     pub fn is_checkpoint_requested(&self) -> bool {
@@ -80,18 +74,15 @@ impl ShardExecutor {
         self.files.is_deleted
     }
 
-    /// Asks the replica to stop needing the oldest part of the WAL.
+    /// Asks the replica to stop needing the oldest part of the WAL. A stopped one cannot write a
+    /// snapshot, so it keeps its entries there.
     pub(super) fn request_checkpoint(&mut self, context: &NodeContext) {
-        if self.machine.is_some()
-            && self.state.get_trust() != Trust::Lost
-            && !self.state.is_stopped()
-        {
-            self.files.is_checkpoint_requested = true;
-        } else {
+        if self.machine.is_none() || self.consensus.state.is_removed() {
             // Only the state record matters, so a fresh copy of it is enough.
             self.files.wal_position = context.wal.position;
-            self.state.mark_log_discarded();
             self.write_state();
+        } else if !self.consensus.state.is_stopped() {
+            self.files.is_checkpoint_requested = true;
         }
     }
 
@@ -99,16 +90,18 @@ impl ShardExecutor {
         if !self.file_scheduler.can_start_job(context.get_time()) {
             return;
         }
-        if self.state.is_removed() {
-            if self.id_index_scheduler.is_job_running {
+        if self.consensus.state.is_removed() {
+            if self.maintainer.is_id_index_job_running() {
                 return;
             }
             let (disk, shard) = (context.store.disk.clone(), self.shard);
             self.run_file_job(move || FileOutcome::Deletion(delete_shard_files(&*disk, shard)));
-        } else if self.files.recovery_request.is_some() {
-            self.start_recovery(context);
-        } else if self.start_evicted_deletion(context)
-            || self.start_repair(context)
+        } else if let Some(pending) = self.files.recovery_request {
+            if !self.start_retention(context) {
+                self.start_recovery(pending, context);
+            }
+        } else if self.start_retention(context)
+            || self.start_urgent_history_job(context)
             || self.start_download_job(context)
             || self.start_export(context)
         {
@@ -118,32 +111,36 @@ impl ShardExecutor {
         } else if let Some(writer) =
             self.machine.as_mut().and_then(|machine| machine.history.take_segment_writer())
         {
-            self.run_file_job(move || FileOutcome::Segment(writer.write()));
+            self.run_history_file_job(HistoryFileJob::Seal(writer), context);
         }
     }
 
+    /// Returns whether a job was started.
+    fn start_urgent_history_job(&mut self, context: &NodeContext) -> bool {
+        let history = self.machine.as_ref().map(|machine| &machine.history);
+        let Some(job) = self.maintainer.take_urgent_file_job(history) else { return false };
+        self.run_history_file_job(job, context);
+        true
+    }
+
+    fn run_history_file_job(&mut self, job: HistoryFileJob, context: &NodeContext) {
+        let disk = context.store.disk.clone();
+        self.run_file_job(move || FileOutcome::History(job.run(&*disk)));
+    }
+
     pub(super) fn run_file_job(&mut self, work: impl FnOnce() -> FileOutcome + Send + 'static) {
-        self.file_scheduler.record_start(self.raft.get_id());
+        self.file_scheduler.record_start(self.consensus.raft.get_id());
         self.output.run_job(JobClass::Background, move || ShardOutcome::File(work()));
     }
 
     pub(super) fn complete_file_job(&mut self, outcome: FileOutcome, context: &NodeContext) {
-        if !self.file_scheduler.record_completion(self.raft.get_id()) {
+        if !self.file_scheduler.record_completion(self.consensus.raft.get_id()) {
             return;
         }
         let result = match outcome {
-            FileOutcome::Segment(result) => {
-                let (segment, result) = match result {
-                    Ok(segment) => (Some(segment), Ok(())),
-                    Err(error) => (None, Err(error)),
-                };
-                self.machine
-                    .as_mut()
-                    .expect("a history wrote it")
-                    .history
-                    .complete_segment(segment);
-                result
-            }
+            FileOutcome::History(outcome) => self.run_maintainer(context, |maintainer, replica| {
+                maintainer.complete_file_job(outcome, replica)
+            }),
             FileOutcome::Checkpoint(result) => result.map(|header| {
                 let repaired_count = self.files.is_snapshot_damaged.into();
                 self.output.add_count(|counters| &mut counters.files_repaired, repaired_count);
@@ -151,16 +148,7 @@ impl ShardExecutor {
                 self.files.is_checkpoint_requested = false;
                 self.output.count(|counters| counters.snapshots_written += 1);
             }),
-            FileOutcome::Repair { segment, result } => {
-                self.complete_repair(&segment, result.as_ref().ok().copied());
-                result.map(drop)
-            }
-            FileOutcome::Download { segment, epoch, result } => {
-                result.map(|report| self.complete_download(segment, epoch, report, context))
-            }
-            FileOutcome::Eviction(result) => {
-                result.inspect_err(|_| self.archiver.has_no_orphans = false)
-            }
+            FileOutcome::Download(outcome) => self.complete_download(outcome, context),
             FileOutcome::Export { last_entry, state } => {
                 return self.complete_export(last_entry, state);
             }
@@ -168,6 +156,7 @@ impl ShardExecutor {
             FileOutcome::Recovery(result) => {
                 result.map(|header| self.complete_recovery(header, context))
             }
+            FileOutcome::Retention(result) => result.map(|id| self.complete_retention(id)),
             FileOutcome::Deletion(result) => result.map(|()| self.files.is_deleted = true),
         };
         if let Err(error) = result {
@@ -183,25 +172,34 @@ impl ShardExecutor {
         membership: Membership,
         context: &NodeContext,
     ) -> SnapshotHeader {
-        let next_entry = self.raft.get_log().get(last_entry.index + 1);
+        let next_entry = self.consensus.raft.get_log().get(last_entry.index + 1);
         let wal_position = next_entry.map_or(context.wal.position, |stored| stored.wal_position);
         self.write_state();
-        SnapshotHeader { replica: self.raft.get_id(), last_entry, membership, wal_position }
+        SnapshotHeader {
+            replica: self.consensus.raft.get_id(),
+            last_entry,
+            membership,
+            wal_position,
+        }
     }
 
     fn start_checkpoint(&mut self, context: &NodeContext) {
         // The file is ahead if Raft declined a snapshot that the log turned out to contain.
-        if self.raft.get_applied_index() < self.files.snapshot_position.index
-            || self.state.is_stopped()
+        if self.consensus.raft.get_applied_index() < self.files.snapshot_position.index
+            || self.consensus.state.is_stopped()
         {
             self.files.is_checkpoint_requested = false;
             return;
         }
-        let age_bytes = context.get_wal_bytes_max() / 2;
-        self.raft.rewrite_unapplied_entries(age_bytes, &mut self.output.wal, &context.wal);
+        let oldest_allowed = context.wal.get_oldest_allowed(context.get_wal_bytes_max() / 2);
+        self.consensus.raft.rewrite_unapplied_entries(
+            oldest_allowed,
+            &mut self.output.wal,
+            &context.wal,
+        );
         let header = self.prepare_snapshot(
-            self.raft.get_applied_position(),
-            self.raft.get_membership().clone(),
+            self.consensus.raft.get_applied_position(),
+            self.consensus.raft.get_membership().clone(),
             context,
         );
         self.write_own_snapshot(header, FileOutcome::Checkpoint, context);

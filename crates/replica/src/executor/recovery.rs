@@ -1,87 +1,146 @@
-//! Restarts a shard that has lost committed entries from this replica alone, in a new epoch.
+//! On the operator's request, restarts a shard from this replica alone, in a new recovery epoch.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bursa_ledger::{Ledger, RequestId};
+use bursa_ledger::{Ledger, PlantedBug, RequestId, is_planted};
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, ClusterMap, LogEnd, RecoveryPhase, RecoveryReport, Response,
+    CLUSTER_MAP_SHARD, ClusterMap, HistoryPoint, LogCondition, LogEnd, RecoveryPhase, RecoveryPlan,
+    Response, Time,
 };
+use rand::Rng;
 
 use super::{FileOutcome, ShardExecutor, StoredReplica};
+use crate::consensus_replica::LogRepair;
 use crate::context::NodeContext;
-use crate::raft_types::{EntryKind, LogPosition, Membership, draw_epoch_start};
+use crate::raft_types::{
+    EntryKind, LogPosition, Membership, draw_recovery_epoch_start, get_recovery_epoch,
+};
 use crate::snapshot::SnapshotHeader;
-use crate::state_machine::StateMachine;
-use crate::wal_record::{DurableState, Trust};
+use crate::wal_record::{DurableState, ReplicaValidity};
 
+/// A recovery advances the shard's time by a random step in this range. While timestamps stand still,
+/// its events could otherwise equal lost ones, and a replica would discard their entries.
+const TIME_STEP_MS: RangeInclusive<u64> = 1..=64;
+
+/// A recovery whose snapshot is not durable yet. A crash before that leaves no trace of it.
 #[derive(Clone, Copy)]
-pub enum RecoveryCause {
-    Operator(RequestId),
-    /// The files of a majority were restored, and this replica has the best log.
-    Restore,
+pub struct PendingRecovery {
+    request: Option<RequestId>,
+    /// The first term of the new recovery epoch.
+    term: u64,
+    /// The end of the history that it continues.
+    end: HistoryPoint,
 }
 
 impl ShardExecutor {
     /// Makes this replica the shard's only voter, with its whole log taken as committed.
     pub(super) fn request_recovery(
         &mut self,
-        cause: RecoveryCause,
+        request: Option<RequestId>,
+        plan: &RecoveryPlan,
         context: &NodeContext,
     ) -> Result<(), String> {
-        if self.machine.is_none() || self.state.is_removed() || self.state.is_stopped() {
-            return Err(format!(
-                "node {} has no usable state of shard {}",
-                context.node, self.shard
-            ));
-        }
-        if let Some(leader) = self.get_leader_node().filter(|_| !self.is_rewound()) {
-            return Err(format!("shard {} needs no recovery: node {leader} leads it", self.shard));
-        }
-        self.state.stop();
+        self.check_recovery_plan(plan, context)?;
+        let highest_term = plan.highest_term.max(self.consensus.raft.get_term());
+        // A later recovery epoch may have branched from this log at any index, even a committed one.
+        let has_missed_recovery = get_recovery_epoch(highest_term)
+            > self.consensus.get_recovery_epoch()
+            && !is_planted(PlantedBug::MissedRecoveryIgnored);
+        let is_forked = plan.is_forked || has_missed_recovery || self.consensus.state.is_diverged();
+        self.consensus.state.stop_for_recovery();
         self.update_leadership(context);
         self.snapshot_receiver = None;
-        let entries: Vec<_> = self.raft.get_unapplied_entries().cloned().collect();
-        // A leader builds a ledger entry only once the one before it is committed.
-        let uncertain_index = (entries.iter().skip(self.raft.get_applicable_count() as usize))
-            .rfind(|entry| entry.kind == EntryKind::Ledger && !entry.data.is_empty())
-            .map(|entry| entry.position.index);
-        let mut committed_account_count = None;
-        for entry in &entries {
-            if let Some(machine) =
-                self.machine.as_ref().filter(|_| Some(entry.position.index) == uncertain_index)
-            {
-                committed_account_count = Some(machine.ledger.get_summary().account_count);
-            }
-            self.apply_entry(entry)?;
-        }
+
+        let commit_index = self.find_commit_index(&plan.commits);
+        self.apply_log_through(commit_index)?;
+        let machine = self.machine.as_ref().expect("the plan was checked");
+        let (mut intact_end, intact_account_count) =
+            (machine.get_end(), machine.ledger.get_summary().account_count);
+        let was_reconciling = machine.ledger.get_recovery_phase().is_reconciling();
+        self.apply_log_through(u64::MAX)?;
+
         let map = self.get_map(context).clone();
-        if let Some(machine) = self.machine.as_mut().filter(|_| self.shard == CLUSTER_MAP_SHARD) {
+        let machine = self.machine.as_mut().expect("the plan was checked");
+        let (end, plan_time) = (machine.get_end(), Time { unix_ms: plan.unix_ms, ..context.now });
+        if is_planted(PlantedBug::ReportAtLogEnd) {
+            intact_end = end;
+        }
+        if was_reconciling {
+            machine.ledger.revert_reopening();
+        }
+        machine.ledger.advance_time(self.rng.random_range(TIME_STEP_MS));
+        machine.ledger.mark_recovered(Some(intact_end).filter(|_| !is_forked));
+        match plan.is_lossless {
+            true => machine.ledger.require_second_voter(),
+            false => machine.ledger.remove_uncertain_external_ids(intact_account_count),
+        }
+        if self.shard == CLUSTER_MAP_SHARD {
             // An unreachable node may hold a map that this replica never saw. The jump keeps
             // that map from sharing a version with, or replacing, the maps that follow.
-            let version = draw_epoch_start(map.version, context.now, &mut self.rng);
+            let version = draw_recovery_epoch_start(map.version, plan_time, &mut self.rng);
             machine.map = Some(Arc::new(ClusterMap { version, ..ClusterMap::clone(&map) }));
         }
-        if let Some(machine) = &mut self.machine {
-            machine.ledger.mark_recovered();
-            if let RecoveryCause::Restore = cause {
-                machine.ledger.mark_recovery_automatic();
-            }
-            if let Some(count) = committed_account_count {
-                machine.ledger.remove_uncertain_external_ids(count);
-            }
-        }
-        self.files.recovery_request = Some(cause);
+        let term = draw_recovery_epoch_start(highest_term, plan_time, &mut self.rng);
+        self.files.recovery_request = Some(PendingRecovery { request, term, end });
         Ok(())
     }
 
-    /// Keeps an automatically recovered shard closed while a transfer would be saved on one disk only.
-    pub(super) fn update_reopening(&mut self, context: &NodeContext) {
-        let is_alone = self.raft.get_membership().voters.len() == 1
-            && context.map.get_replica_nodes(self.shard).len() > 1
-            && self.machine.as_ref().is_some_and(|machine| machine.ledger.is_recovery_automatic());
-        if let Some(leader) = self.get_leader_mut() {
-            leader.set_reopening_allowed(!is_alone);
+    /// The request may have been delayed for any time since its plan was made.
+    fn check_recovery_plan(
+        &self,
+        plan: &RecoveryPlan,
+        context: &NodeContext,
+    ) -> Result<(), String> {
+        let (node, shard) = (context.node, self.shard);
+        if self.machine.is_none() || !self.consensus.state.can_apply() {
+            Err(format!("node {node} has no usable state of shard {shard}"))
+        } else if get_recovery_epoch(context.router.get_highest_term(shard))
+            > get_recovery_epoch(plan.highest_term)
+        {
+            Err(format!("shard {shard} has been recovered since node {node} was chosen"))
+        } else if self.is_rewound() {
+            Ok(())
+        } else if let Some(leader) = self.consensus.get_leader_node() {
+            Err(format!("shard {shard} needs no recovery: node {leader} leads it"))
+        } else if self.consensus.raft.get_log().get_last() != plan.last_entry {
+            Err(format!("the log of shard {shard} on node {node} has changed since it was chosen"))
+        } else {
+            Ok(())
         }
+    }
+
+    /// Returns the last index that this replica, or one of `commits` in its log, shows committed.
+    fn find_commit_index(&self, commits: &[LogPosition]) -> u64 {
+        let log = self.consensus.raft.get_log();
+        let is_held = |commit: &&LogPosition| {
+            log.get(commit.index).is_some_and(|stored| stored.entry.position == **commit)
+        };
+        let indexes = commits.iter().filter(is_held).map(|commit| commit.index);
+        indexes.fold(self.get_last_commit().index, u64::max)
+    }
+
+    fn get_last_commit(&self) -> LogPosition {
+        let entries = self.consensus.raft.get_unapplied_entries();
+        let last_entry = entries.take(self.consensus.raft.get_applicable_count() as usize).last();
+        last_entry.map_or(self.consensus.raft.get_applied_position(), |entry| entry.position)
+    }
+
+    fn apply_log_through(&mut self, last_index: u64) -> Result<(), String> {
+        let entries = self.consensus.raft.get_unapplied_entries();
+        let entries = entries.take_while(|entry| entry.position.index <= last_index);
+        Vec::from_iter(entries.cloned()).iter().try_for_each(|entry| self.apply_entry(entry))
+    }
+
+    /// Keeps a shard that resumed without loss closed while it would save on one disk only.
+    pub(super) fn can_reopen(&self, context: &NodeContext) -> bool {
+        let is_alone = self.consensus.raft.get_membership().voters.len() == 1
+            && context.map.get_replica_nodes(self.shard).len() > 1
+            && self
+                .machine
+                .as_ref()
+                .is_some_and(|machine| machine.ledger.is_second_voter_required());
+        !is_alone
     }
 
     /// Whether a peer shard has shown this one to be rewound.
@@ -91,31 +150,38 @@ impl ShardExecutor {
     }
 
     /// Returns what a recovery from this replica would start from, if the shard may need one.
-    pub(super) fn get_log_end(&self) -> Option<LogEnd> {
-        let is_usable = !self.state.is_removed() && !self.state.is_stopped();
-        let is_needed = self.get_leader_node().is_none() || self.is_rewound();
-        let machine = self.machine.as_ref().filter(|_| is_usable && is_needed)?;
-        let entries =
-            self.raft.get_unapplied_entries().filter(|entry| entry.kind == EntryKind::Ledger);
-        let state = entries.fold(describe_state(machine), |state, entry| {
-            Ledger::predict_report(state, &entry.data)
-        });
-        let LogPosition { term, index } = self.raft.get_log().get_last();
-        Some(LogEnd { term, index, state })
+    pub(super) fn get_log_end(&self, context: &NodeContext) -> Option<LogEnd> {
+        let is_needed = self.consensus.get_leader_node().is_none() || self.is_rewound();
+        let machine =
+            self.machine.as_ref().filter(|_| self.consensus.state.can_apply() && is_needed)?;
+        let entries = self
+            .consensus
+            .raft
+            .get_unapplied_entries()
+            .filter(|entry| entry.kind == EntryKind::Ledger);
+        Some(LogEnd {
+            replica_id: self.consensus.raft.get_id(),
+            last_entry: self.consensus.raft.get_log().get_last(),
+            last_commit: self.get_last_commit(),
+            state: entries
+                .fold(machine.get_end(), |end, entry| Ledger::predict_end(end, &entry.data)),
+            condition: match self.consensus.state.get_validity() {
+                _ if self.consensus.raft.has_gap() => LogCondition::Incomplete,
+                ReplicaValidity::Valid => LogCondition::Intact,
+                ReplicaValidity::Suspect => LogCondition::Copied,
+                ReplicaValidity::Lost | ReplicaValidity::Diverged => LogCondition::Incomplete,
+            },
+            observed_unix_ms: context.now.unix_ms,
+        })
     }
 
-    pub(super) fn start_recovery(&mut self, context: &NodeContext) {
+    pub(super) fn start_recovery(&mut self, pending: PendingRecovery, context: &NodeContext) {
         let last_index =
-            self.raft.get_log().get_last().index.max(self.files.snapshot_position.index);
-        let own_term = self.raft.get_term().max(self.election.fencing_term);
-        let known_term = own_term.max(context.router.get_highest_term(self.shard));
-        let last_entry = LogPosition {
-            term: draw_epoch_start(known_term, context.now, &mut self.rng),
-            index: last_index + 1,
-        };
+            self.consensus.raft.get_log().get_last().index.max(self.files.snapshot_position.index);
+        let last_entry = LogPosition { term: pending.term, index: last_index + 1 };
         let header = self.prepare_snapshot(
             last_entry,
-            Membership::from_voters(vec![self.raft.get_id()]),
+            Membership::from_voters(vec![self.consensus.raft.get_id()]),
             context,
         );
         self.write_own_snapshot(header, FileOutcome::Recovery, context);
@@ -123,26 +189,32 @@ impl ShardExecutor {
 
     pub(super) fn complete_recovery(&mut self, snapshot: SnapshotHeader, context: &NodeContext) {
         let machine = self.machine.take().expect("recovery started from a state");
-        let report = describe_state(&machine);
-        tracing::warn!(shard = self.shard, ?report, "recovered the shard from this replica alone");
-        if let Some(RecoveryCause::Operator(request)) = self.files.recovery_request {
-            self.output.respond(request, Response::ShardRecovered(report));
+        let PendingRecovery { request, end, .. } =
+            self.files.recovery_request.expect("a request started the recovery");
+        tracing::warn!(shard = self.shard, ?end, "recovered the shard from this replica alone");
+        if let Some(request) = request {
+            self.output.respond(request, Response::ShardRecovered(end));
         }
         let LogPosition { term, index } = snapshot.last_entry;
         let state = DurableState {
             replica: snapshot.replica,
-            trust: Trust::Trusted,
+            validity: ReplicaValidity::Valid,
             term,
             vote: 0,
             commit_index: index,
+            last_entry: snapshot.last_entry,
         };
-        let stored = StoredReplica { state, snapshot, machine: Some(machine), entries: Vec::new() };
+        let stored = StoredReplica {
+            state,
+            snapshot,
+            machine: Some(machine),
+            entries: Vec::new(),
+            promise: None,
+            log_repair: LogRepair::default(),
+        };
         self.replace_replica(stored, context);
+        // A later recovery may have completed while this one waited for the disk.
+        self.check_recovery_epoch(context.router.get_highest_term(self.shard), context);
         self.start(context);
     }
-}
-
-fn describe_state(machine: &StateMachine) -> RecoveryReport {
-    let event_count = machine.history.get_event_count();
-    RecoveryReport { last_entry: machine.ledger.get_stamp(), event_count }
 }

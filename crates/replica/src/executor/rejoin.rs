@@ -1,68 +1,85 @@
-//! Takes a replica out of consensus when its state is in doubt, and brings it back. The rules are
-//! those of [`ReplicaState`].
+//! Feeds the [`crate::recovery::RecoveryStateMachine`], and takes a replica out of consensus and back
+//! in as it decides.
 
 use std::time::Duration;
 
-use bursa_protocol::NodeId;
+use bursa_ledger::{PlantedBug, is_planted};
+use bursa_protocol::{NodeId, RecoveryPlan};
 
 use super::{ShardExecutor, StoredReplica};
 use crate::context::NodeContext;
 use crate::message::{MembershipQuery, MembershipReply, ShardMessage};
-use crate::raft_types::{EntryKind, ReplicaId, draw_replica_id, get_node, get_recovery_epoch};
-use crate::replica_state::ReplicaState;
-use crate::wal_record::Trust;
+use crate::output::Action;
+use crate::raft_types::{RaftMessage, ReplicaId, get_node, get_recovery_epoch};
+use crate::recovery::{ComparisonResult, OwnLog, StateLossEvidence};
+use crate::wal_record::ReplicaValidity;
 
 /// A voter that has no leader for this long asks whether it is still a member.
 const LEADERLESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl ShardExecutor {
-    /// Returns whether a message with this addressee and term is for the active replica. The
-    /// first message to its new id replaces an untrusted replica with an empty one.
+    /// A leader's messages to the new id of an invalid replica dispose of its state, and then replace
+    /// it with an empty one.
+    pub(super) fn replace_if_readmitted(&mut self, message: &RaftMessage, context: &NodeContext) {
+        let &RaftMessage { from, to, term, .. } = message;
+        if self.consensus.state.get_new_id() == Some(to)
+            && self.advance_disposal(get_node(from), term, context)
+        {
+            self.replace_replica(StoredReplica::create_empty(to, context), context);
+        }
+    }
+
+    /// Returns whether a message with this addressee and term is for the active replica.
     pub(super) fn admit_message(
         &mut self,
         to: ReplicaId,
         term: u64,
         context: &NodeContext,
     ) -> bool {
-        if self.state.get_new_id() == Some(to) {
-            self.replace_replica(StoredReplica::create_empty(to, context), context);
-        }
-        self.check_epoch(term, context) && to == self.raft.get_id() && self.state.is_active()
+        self.check_recovery_epoch(term, context)
+            && to == self.consensus.raft.get_id()
+            && self.consensus.state.is_active()
     }
 
-    pub(super) fn get_recovery_epoch(&self) -> u64 {
-        get_recovery_epoch(self.raft.get_log().get_last().term)
+    /// Whether the replica has never had state. One whose snapshot is damaged still has a log.
+    pub(super) fn is_empty(&self) -> bool {
+        self.machine.is_none() && !self.consensus.has_damaged_log()
     }
 
     /// Returns whether `term` is of the epoch of this replica's log.
-    pub(super) fn check_epoch(&mut self, term: u64, context: &NodeContext) -> bool {
-        let epoch = self.get_recovery_epoch();
-        if self.machine.is_none() {
+    pub(super) fn check_recovery_epoch(&mut self, term: u64, context: &NodeContext) -> bool {
+        let recovery_epoch = self.consensus.get_recovery_epoch();
+        if self.is_empty() {
             return true;
         }
-        if get_recovery_epoch(term) > epoch {
-            self.election.fencing_term = self.election.fencing_term.max(term);
-            self.mark_state_lost("the shard was recovered from another replica", context);
+        if get_recovery_epoch(term) > recovery_epoch {
+            self.output.push(Action::RecordTerm(term));
+            self.record_evidence(StateLossEvidence::LaterEpoch { term }, context);
         }
-        get_recovery_epoch(term) == epoch
+        get_recovery_epoch(term) == recovery_epoch
     }
 
-    pub(super) fn handle_rollback(&mut self, context: &NodeContext) {
-        if self.is_loaded {
-            self.mark_state_lost("a peer has seen this node's disk further ahead", context);
+    pub(super) fn record_evidence(&mut self, evidence: StateLossEvidence, context: &NodeContext) {
+        if self.consensus.state.record_evidence(evidence) {
+            self.leave_consensus(evidence, context);
         }
     }
 
-    pub(super) fn mark_state_lost(&mut self, reason: &str, context: &NodeContext) {
-        if self.state.get_trust() != Trust::Lost && !self.state.is_stopped() {
-            tracing::warn!(
-                shard = self.shard,
-                reason,
-                "the replica will be rebuilt from its peers"
-            );
-            let join_as = draw_replica_id(context.node, &mut self.rng);
-            self.deactivate(ReplicaState::Lost { join_as }, context);
+    pub(super) fn leave_consensus(&mut self, evidence: StateLossEvidence, context: &NodeContext) {
+        let shard = self.shard;
+        match evidence {
+            StateLossEvidence::ConflictingCommits => tracing::error!(
+                shard,
+                "the replicas hold conflicting commits, as after a restored disk image, so the shard \
+                 has stopped: choose one with `bursa cluster recover-shard`"
+            ),
+            StateLossEvidence::Replaced => tracing::info!(shard, "the replica was replaced"),
+            _ => tracing::warn!(shard, ?evidence, "the replica will be rebuilt from its peers"),
         }
+        self.snapshot_receiver = None;
+        self.update_leadership(context);
+        self.write_state();
+        self.announce_divergence(context);
     }
 
     pub(super) fn stop(&mut self, violation: &str, context: &NodeContext) {
@@ -71,41 +88,45 @@ impl ShardExecutor {
             violation,
             "the replica has stopped on a broken invariant"
         );
-        self.state.stop();
+        self.consensus.state.stop_on_violation();
         self.update_leadership(context);
     }
 
-    pub(super) fn deactivate(&mut self, state: ReplicaState, context: &NodeContext) {
-        self.state = state;
+    fn mark_removed(&mut self) {
+        self.consensus.state.mark_removed();
         self.snapshot_receiver = None;
-        self.update_leadership(context);
         self.write_state();
     }
 
     pub(super) fn send_membership_queries(&mut self, context: &NodeContext) {
         let (id, now, is_assigned) =
-            (self.raft.get_id(), context.get_time(), context.is_assigned(self.shard));
-        if !is_assigned && self.machine.is_none() && !self.state.is_removed() {
-            return self.deactivate(ReplicaState::Removed, context);
+            (self.consensus.raft.get_id(), context.get_time(), context.is_assigned(self.shard));
+        if !is_assigned && self.is_empty() && !self.consensus.state.is_removed() {
+            return self.mark_removed();
         }
-        let join_as = match self.state {
-            ReplicaState::Removed | ReplicaState::Stopped { .. } => return,
-            ReplicaState::Suspect { join_as, join_after, .. } => {
-                (now >= join_after).then_some(join_as)
+        let join_as = match self.consensus.state.is_active() {
+            false
+                if self.consensus.state.get_new_id().is_none()
+                    && !self.consensus.state.is_diverged() =>
+            {
+                return;
             }
-            ReplicaState::Lost { join_as } => Some(join_as),
-            ReplicaState::Diverged => None,
+            false => self.consensus.state.get_requested_id(now),
             // Its own membership may be stale. A leader ignores the request of a voter.
-            _ if !self.raft.get_membership().is_voter(id) || self.is_catching_up() => Some(id),
-            _ if now >= self.last_leader_contact + LEADERLESS_TIMEOUT => Some(id),
-            _ => return,
+            true if !self.consensus.raft.get_membership().is_voter(id) || self.is_catching_up() => {
+                Some(id)
+            }
+            true if now >= self.consensus.last_leader_contact + LEADERLESS_TIMEOUT => Some(id),
+            // Disks that were rolled back together can elect a leader in an outdated membership.
+            true if self.consensus.is_placed_elsewhere(context) => None,
+            true => return,
         };
         let query = MembershipQuery {
             replica: id,
-            nonce: self.query_nonce,
+            nonce: self.consensus.query_nonce,
             join_as: join_as.filter(|_| is_assigned),
         };
-        let mut peers = self.get_distinct_peer_nodes(context);
+        let mut peers = self.consensus.get_distinct_peer_nodes(context);
         let leader = context.router.get_leader(self.shard).node;
         if !peers.contains(&leader) {
             peers.push(leader);
@@ -121,38 +142,30 @@ impl ShardExecutor {
         query: MembershipQuery,
         context: &NodeContext,
     ) {
-        if let (Some(leadership), Some(id)) = (&mut self.leadership, query.join_as)
-            && get_node(id) == peer
-            // Such a request would outlive the voter's replacement, and admit the old id again.
-            && !self.raft.get_membership().is_voter(id)
-        {
-            leadership.join_requests.insert(id, context.get_time());
+        if let Some(id) = query.join_as {
+            self.consensus.record_join_request(peer, id, context.get_time());
         }
+        self.consensus.send_promise_if_unlisted(peer, context, &mut self.output);
         if self.machine.is_none() {
             return;
         }
         let is_former_member = self.is_leading()
-            && !self.raft.get_membership().contains(query.replica)
+            && !self.consensus.raft.get_membership().contains(query.replica)
             && !context.map.get_replica_nodes(self.shard).contains(&peer);
         let reply = MembershipReply {
-            needs_copy: is_former_member && self.repairer.add_former_member(peer),
+            needs_copy: is_former_member && self.maintainer.add_former_member(peer),
             nonce: query.nonce,
-            replica: self.raft.get_id(),
-            term: self.raft.get_term(),
-            last_entry: self.raft.get_last_position(),
-            applied_index: self.raft.get_applied_index(),
-            membership: self.raft.get_membership().clone(),
-            is_comparable: self.state.get_trust() < Trust::Lost && self.is_membership_stable(),
-            is_restored: self.state.get_trust() == Trust::Suspect,
-            is_membership_final: self.is_membership_final(),
+            replica: self.consensus.raft.get_id(),
+            term: self.consensus.raft.get_term(),
+            last_entry: self.consensus.raft.get_promised_position(),
+            applied_index: self.consensus.raft.get_applied_index(),
+            membership: self.consensus.raft.get_membership().clone(),
+            is_comparable: self.consensus.state.get_validity() < ReplicaValidity::Lost
+                && self.consensus.is_membership_stable(),
+            is_restored: self.consensus.state.get_validity() == ReplicaValidity::Suspect,
+            is_membership_final: self.consensus.is_membership_final(),
         };
         self.output.send(peer, ShardMessage::MembershipReply(reply));
-    }
-
-    pub(super) fn is_membership_stable(&self) -> bool {
-        let mut unapplied = self.raft.get_unapplied_entries();
-        !self.raft.get_membership().is_joint()
-            && unapplied.all(|entry| entry.kind != EntryKind::Membership)
     }
 
     pub(super) fn receive_membership_reply(
@@ -160,32 +173,61 @@ impl ShardExecutor {
         reply: MembershipReply,
         context: &NodeContext,
     ) {
-        if reply.nonce != self.query_nonce || self.machine.is_none() || self.state.is_stopped() {
+        if reply.nonce != self.consensus.query_nonce
+            || self.is_empty()
+            || self.consensus.state.is_stopped()
+        {
             return;
         }
-        let is_same_epoch = self.check_epoch(reply.last_entry.term, context);
+        let is_same_epoch = self.check_recovery_epoch(reply.last_entry.term, context);
         let is_newer = match is_same_epoch {
-            true => reply.applied_index >= self.raft.get_applied_index(),
-            false => reply.last_entry > self.raft.get_log().get_last(),
+            true => reply.applied_index >= self.consensus.get_known_commit_index(),
+            false => reply.last_entry > self.consensus.raft.get_log().get_last(),
         };
-        if is_newer && reply.is_membership_final && !reply.membership.contains(self.raft.get_id()) {
-            // Its files may be the last copy of commits that a rolled-back disk has lost.
-            if is_same_epoch
-                && self.state.is_active()
-                && !self.confirm_leader(reply.replica, reply.term, context.get_time())
-            {
-                self.hold_message(ShardMessage::MembershipReply(reply));
-            } else if context.is_assigned(self.shard) {
-                self.mark_state_lost("it is no longer a member", context);
-            } else if !self.state.is_removed() && !reply.needs_copy {
-                self.deactivate(ReplicaState::Removed, context);
-            }
-        } else if let ReplicaState::Suspect { replies, .. } = &mut self.state
-            && is_same_epoch
-            && reply.is_comparable
+        if is_newer
+            && reply.is_membership_final
+            && !reply.membership.contains(self.consensus.raft.get_id())
         {
-            replies.insert(reply.replica, reply);
+            let is_disposable = self.advance_disposal(get_node(reply.replica), reply.term, context);
+            if is_disposable && !context.is_assigned(self.shard) && !reply.needs_copy {
+                self.mark_removed();
+            }
+        } else if is_same_epoch {
+            self.consensus.state.record_reply(reply);
             self.compare_logs(context);
+        }
+    }
+
+    pub(super) fn compare_logs(&mut self, context: &NodeContext) {
+        if self.consensus.state.is_active() || !self.consensus.is_membership_stable() {
+            return;
+        }
+        let own = OwnLog {
+            replica: self.consensus.raft.get_id(),
+            term: self.consensus.raft.get_term(),
+            last_entry: self.consensus.raft.get_promised_position(),
+            voters: &self.consensus.raft.get_membership().voters,
+            announced_term: context.router.get_highest_term(self.shard),
+        };
+        match self.consensus.state.compare_logs(own, context.get_time()) {
+            ComparisonResult::Resumed { term } => {
+                self.consensus.raft.enter_term_without_vote(term);
+                self.update_leadership(context);
+                self.write_state();
+                self.start(context);
+            }
+            ComparisonResult::AwaitsOperator { best_replica }
+                if is_planted(PlantedBug::RecoveryWithoutOperator)
+                    && best_replica == own.replica =>
+            {
+                let plan = RecoveryPlan {
+                    last_entry: own.last_entry,
+                    unix_ms: context.now.unix_ms,
+                    ..RecoveryPlan::default()
+                };
+                let _ = self.request_recovery(None, &plan, context);
+            }
+            ComparisonResult::AwaitsOperator { .. } | ComparisonResult::Pending => {}
         }
     }
 }

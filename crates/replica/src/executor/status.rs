@@ -1,36 +1,43 @@
 //! How a replica describes itself.
 
-use bursa_protocol::{ReplicaStatus, Role, ShardStatus};
+use bursa_ledger::{PlantedBug, is_planted};
+use bursa_protocol::{IdIndexState, ReplicaStatus, Role};
 
 use super::ShardExecutor;
 use crate::context::NodeContext;
-use crate::message::ShardReport;
+use crate::message::{LeaderHint, ShardReport};
 use crate::raft_group::RaftRole;
 
 /// A replica that is within this many entries of the commit index has caught up.
 const READY_LAG_ENTRIES: u64 = 64;
 
 impl ShardExecutor {
-    pub fn get_status(&self) -> ReplicaStatus {
-        let (machine, membership) = (self.machine.as_ref(), self.raft.get_membership());
+    pub fn get_status(&self, context: &NodeContext) -> ReplicaStatus {
+        let (machine, membership) = (self.machine.as_ref(), self.consensus.raft.get_membership());
         let pairs = machine.filter(|_| self.is_leading()).map(|machine| machine.ledger.get_pairs());
         let in_flight =
             pairs.into_iter().flatten().map(|pair| (pair.peer, pair.next_send - pair.acknowledged));
         ReplicaStatus {
             shard: self.shard,
             role: self.get_role(),
-            leader: self.get_leader_node(),
-            term: self.raft.get_term(),
-            applied_index: self.raft.get_applied_index(),
+            leader: self
+                .consensus
+                .get_leader_node()
+                .filter(|_| self.is_leading() || !is_planted(PlantedBug::FollowerHidesLeader)),
+            term: self.consensus.raft.get_term(),
+            applied_index: self.consensus.raft.get_applied_index(),
             state_digest: machine.map_or(0, |machine| machine.ledger.get_digest()),
             event_count: machine.map_or(0, |machine| machine.history.get_event_count()),
             summary: machine.map(|machine| machine.ledger.get_summary()),
-            log_end: self.get_log_end(),
+            log_end: self.get_log_end(context),
             voter_ids: if membership.is_joint() { Vec::new() } else { membership.voters.clone() },
-            members: self.get_member_statuses(),
+            members: self.consensus.get_member_statuses(),
             in_flight: in_flight.filter(|&(_, count)| count > 0).collect(),
-            damaged_file_count: self.get_damaged_file_count() as u64,
-            damaged_objects: self.archiver.damaged_objects.iter().cloned().collect(),
+            damaged_file_count: self.maintainer.get_damaged_segment_count() as u64
+                + u64::from(self.files.is_snapshot_damaged)
+                + u64::from(self.needs_damaged_wal(context)),
+            damaged_objects: self.maintainer.get_damaged_objects().cloned().collect(),
+            id_index: self.get_id_index_state(),
             load: self
                 .get_leader()
                 .zip(machine)
@@ -38,36 +45,45 @@ impl ShardExecutor {
         }
     }
 
+    /// Returns the leader that the replica follows, which may be itself.
+    pub fn get_followed_leader(&self) -> Option<LeaderHint> {
+        let node = self.consensus.get_leader_node()?;
+        Some(LeaderHint { node, term: self.consensus.raft.get_term() })
+    }
+
     fn get_role(&self) -> Role {
-        match self.raft.get_role() {
+        match self.consensus.raft.get_role() {
             _ if self.files.recovery_request.is_some() => Role::Recovering,
-            _ if self.state.is_stopped() => Role::Stopped,
-            _ if self.state.is_diverged() => Role::Diverged,
-            _ if !self.state.is_active() || self.machine.is_none() => Role::Recovering,
-            _ if !self.raft.is_voter() => Role::Learner,
+            _ if self.consensus.state.is_stopped() => Role::Stopped,
+            _ if self.consensus.state.is_diverged() => Role::Diverged,
+            _ if !self.consensus.state.is_active()
+                || self.machine.is_none()
+                || self.consensus.raft.has_gap() =>
+            {
+                Role::Recovering
+            }
+            _ if !self.consensus.raft.is_voter() => Role::Learner,
             RaftRole::Leader => Role::Leader,
             RaftRole::Follower => Role::Follower,
             RaftRole::PreCandidate | RaftRole::Candidate => Role::Candidate,
         }
     }
 
+    pub(super) fn get_id_index_state(&self) -> IdIndexState {
+        let history = self.machine.as_ref().map(|machine| &machine.history);
+        history.map_or(IdIndexState::Missing, |history| history.get_id_index_state())
+    }
+
+    /// Whether the replica is a committed, caught-up voter, which is what `/readyz` reports.
+    pub fn is_ready(&self) -> bool {
+        self.consensus.is_ready_voter(&self.output.wal) && !self.is_catching_up()
+    }
+
     /// Whether the replica is busy fetching or applying what it missed.
     pub fn is_catching_up(&self) -> bool {
         self.snapshot_receiver.is_some()
-            || self.state.is_active() && self.raft.get_applicable_count() > READY_LAG_ENTRIES
-    }
-
-    pub(super) fn get_shard_status(&self, context: &NodeContext) -> ShardStatus {
-        let machine = self.machine.as_ref().expect("a leader has state");
-        ShardStatus {
-            shard: self.shard,
-            leader: context.node,
-            term: self.raft.get_term(),
-            event_count: machine.history.get_event_count(),
-            summary: machine.ledger.get_summary(),
-            members: self.get_member_statuses(),
-            pairs: machine.ledger.get_pairs(),
-        }
+            || self.consensus.state.is_active()
+                && self.consensus.raft.get_applicable_count() > READY_LAG_ENTRIES
     }
 
     /// Returns the leader's report to the placement controller.
@@ -76,7 +92,7 @@ impl ShardExecutor {
         Some(ShardReport {
             shard: self.shard,
             event_count: machine.history.get_event_count(),
-            is_converged: self.is_converged(context),
+            is_converged: self.consensus.is_converged(context),
         })
     }
 }

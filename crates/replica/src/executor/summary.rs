@@ -15,11 +15,11 @@ pub struct ExecutorSummary {
     pub peer_nodes: Vec<NodeId>,
     pub is_ready: bool,
     pub is_catching_up: bool,
-    /// As a leader, it would search segment by segment for ids that are not time-ordered.
-    pub is_id_index_behind: bool,
     pub can_hand_over: bool,
     pub log_bytes: usize,
     pub needed_wal_position: u64,
+    /// What the snapshot needs, which a checkpoint advances.
+    pub snapshot_wal_position: u64,
     pub is_checkpoint_requested: bool,
     pub history: HistorySummary,
     pub eviction_priority: Option<(bool, usize)>,
@@ -43,22 +43,22 @@ impl ShardExecutor {
             archived_segment_count: machine.history.get_manifest().get_archived_count(),
         });
         ExecutorSummary {
-            status: self.get_status(),
+            status: self.get_status(context),
             report: self.get_report(context),
             peer_nodes: self.get_peer_nodes(context).collect(),
             is_ready: self.is_ready(),
             is_catching_up: self.is_catching_up(),
-            is_id_index_behind: self
-                .machine
-                .as_ref()
-                .is_some_and(|machine| machine.history.is_id_index_behind()),
             can_hand_over: self.can_hand_over(),
             log_bytes: self.get_log_bytes(),
             needed_wal_position: self.get_needed_wal_position(),
+            snapshot_wal_position: self.files.wal_position,
             is_checkpoint_requested: self.is_checkpoint_requested(),
             history: history.unwrap_or_default(),
-            eviction_priority: self.get_eviction_priority(context),
-            archive_error: self.get_archive_error(context).cloned(),
+            eviction_priority: (self.machine.as_ref().filter(|_| self.consensus.state.is_active()))
+                .and_then(|machine| {
+                    self.maintainer.get_eviction_priority(&machine.history, context.get_time())
+                }),
+            archive_error: self.maintainer.get_archive_error(context).cloned(),
         }
     }
 }

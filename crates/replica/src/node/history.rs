@@ -10,7 +10,10 @@ use bursa_protocol::{ArchiveConfig, HistoryStatus, RequestError, Response, Shard
 use bursa_storage::{Archive, StorageError};
 
 use super::Node;
-use crate::executor::{ExecutorSummary, ScrubTarget, ShardInput};
+use super::archive_probe::ArchiveProbe;
+use super::retained::RetainedIds;
+use crate::executor::{ExecutorSummary, ShardInput};
+use crate::history_maintainer::ScrubTarget;
 use crate::io::Outcome;
 use crate::scrub_pacer::ScrubPacer;
 use crate::{JobClass, OpenStore};
@@ -25,9 +28,11 @@ const EVICTION_RESERVE_FACTOR: u64 = 4;
 
 #[derive(Default)]
 pub struct HistoryState {
+    pub retained: RetainedIds,
     /// What `NodeContext::archive` was opened from, and why that failed.
     archive_config: Option<ArchiveConfig>,
     open_error: Option<String>,
+    pub probe: ArchiveProbe,
     /// Indexed by [`ScrubTarget`].
     scrub_pacers: [ScrubPacer; 2],
     growth: GrowthMeter,
@@ -78,8 +83,10 @@ impl Node {
     }
 
     pub(super) fn tick_history(&mut self, summaries: &[ExecutorSummary]) {
+        self.start_retained_listing();
         self.start_scrub(ScrubTarget::Disk);
         if self.host.context.archive.is_some() {
+            self.history.probe.start_if_due(&mut self.host);
             self.start_scrub(ScrubTarget::Archive);
             self.start_eviction(summaries);
         }
@@ -148,7 +155,13 @@ impl Node {
     pub(super) fn get_history_status(&self, summaries: &[ExecutorSummary]) -> HistoryStatus {
         let context = &self.host.context;
         let task_error = summaries.iter().find_map(|summary| summary.archive_error.as_ref());
-        let archive_error = self.history.open_error.as_ref().or(task_error).cloned();
+        let archive_error = self
+            .history
+            .open_error
+            .as_ref()
+            .or(self.history.probe.get_error())
+            .or(task_error)
+            .cloned();
         let is_bounded = context.archive.is_some() && archive_error.is_none();
         let usable_bytes = (context.disk_free_bytes.filter(|_| !is_bounded))
             .map(|free_bytes| free_bytes.saturating_sub(context.options.disk_reserve_bytes));
@@ -157,6 +170,7 @@ impl Node {
             disk_seconds_left: usable_bytes
                 .and_then(|bytes| self.history.growth.estimate_seconds_left(bytes)),
             archive_error,
+            retained_histories: self.history.retained.ids.iter().copied().collect(),
             ..HistoryStatus::default()
         };
         for ExecutorSummary { history, .. } in summaries {
@@ -177,10 +191,14 @@ impl Node {
         let context = &self.host.context;
         let permit = context.limits.archive_reads.try_acquire().ok_or(RequestError::Overloaded)?;
         let open_store = context.options.open_store.clone();
+        let cluster_id = context.map.cluster_id.as_u128();
         let probe = move || -> Result<(), StorageError> {
             let (_permit, archive) = (permit, open_archive(&open_store, &config)?);
             if !creates_marker {
                 archive.check_marker()?;
+            } else if Archive::new(open_store.0(&config.url)?, cluster_id).check_marker().is_ok() {
+                let message = "it holds the cluster's backups, which would then be no second copy";
+                return Err(StorageError::StoreUnavailable(io::Error::other(message)));
             }
             archive.write_marker()
         };

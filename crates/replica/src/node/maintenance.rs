@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use bursa_protocol::wire::encode_value;
-use bursa_protocol::{CLUSTER_MAP_SHARD, NodeId, ReplicaStatus};
-use bursa_storage::{adjust_ballast, write_file};
+use bursa_protocol::{
+    CLUSTER_MAP_SHARD, IdIndexState, MapRevision, NodeId, NodeState, ReplicaStatus,
+};
+use bursa_storage::{adjust_reserved_space, write_file};
 use rand::seq::IteratorRandom;
 
 use super::Node;
 use super::open::MAP_FILE;
 use crate::JobClass;
 use crate::executor::{ExecutorSummary, ShardInput, TICK_INTERVAL};
+use crate::host::Host;
 use crate::io::Outcome;
 use crate::message::{Health, Message, Report, RoutedMessage};
 
@@ -21,14 +24,11 @@ const TICKS_PER_DISK_CHECK: u64 = 2;
 /// often.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 
-/// Snapshots are written a few at a time, since each holds a copy of a ledger.
-const CHECKPOINTS_MAX: usize = 2;
-
 const SNAPSHOT_BASE_BYTES: u64 = 128 << 10;
 const SNAPSHOT_BYTES_PER_ACCOUNT: u64 = 16;
 const SNAPSHOT_BYTES_PER_EVENT: u64 = 64;
-const BALLAST_STEP_BYTES: u64 = 1 << 20;
-const BALLAST_BYTES_MAX: u64 = 512 << 20;
+const RESERVED_SPACE_STEP_BYTES: u64 = 1 << 20;
+const RESERVED_SPACE_BYTES_MAX: u64 = 512 << 20;
 
 impl Node {
     pub(super) fn tick(&mut self) {
@@ -37,13 +37,14 @@ impl Node {
         self.tick_count += 1;
         self.update_replica_set();
         let summaries = &self.get_summaries();
-        self.raft_peers = summaries.iter().flat_map(|summary| summary.peer_nodes.clone()).collect();
-        self.update_archive();
+        self.update_raft_peers(summaries);
         self.pacer.set_peer_count(self.host.context.router.get_peer_count(&self.host.context.map));
         let event_count = summaries.iter().map(|summary| summary.status.event_count).sum();
         self.pacer.record_event_count(event_count, self.host.get_time());
+        self.adjust_bulk_rate();
         self.send_health(summaries);
         self.store_map();
+        self.boot.record_recovery_terms(&self.host);
         if self.tick_count % TICKS_PER_DISK_CHECK == 1 {
             self.measure_free_space(summaries);
         }
@@ -52,7 +53,7 @@ impl Node {
         }
         self.broadcast(|| ShardInput::Tick);
         self.trim_logs(summaries);
-        self.request_checkpoints(summaries);
+        self.tick_wal(summaries);
         self.tick_history(summaries);
         if self.tick_count.is_multiple_of(TICKS_PER_REPORT) {
             self.send_report(summaries);
@@ -67,6 +68,10 @@ impl Node {
         }
     }
 
+    pub(super) fn update_raft_peers(&mut self, summaries: &[ExecutorSummary]) {
+        self.raft_peers = summaries.iter().flat_map(|summary| summary.peer_nodes.clone()).collect();
+    }
+
     /// Creates the replicas that the map has newly placed here.
     pub(super) fn update_replica_set(&mut self) {
         for shard in self.host.context.map.clone().get_assigned_shards(self.host.context.node) {
@@ -76,17 +81,34 @@ impl Node {
         }
     }
 
+    /// Bulk work loads the peers that serve it too, so it also yields to their commits.
+    fn adjust_bulk_rate(&mut self) {
+        let Host { context, congestion, bulk_pacer, .. } = &mut self.host;
+        let now = context.get_time();
+        congestion.tick(now);
+        let mut peers = self.raft_peers.iter().map(|&peer| context.peers.get(peer));
+        let is_peer_congested = peers.any(|peer| peer.is_congested && peer.is_reachable(now));
+        bulk_pacer.adjust_rate(congestion.is_congested() || is_peer_congested);
+    }
+
     fn send_health(&mut self, summaries: &[ExecutorSummary]) {
         let host = &mut self.host;
+        let id_indexes = (summaries.iter())
+            .map(|summary| (summary.status.shard, summary.status.id_index))
+            .filter(|&(_, state)| state != IdIndexState::Complete);
         let health = Health {
             watermark: None,
-            map_version: if host.is_map_unverified { 0 } else { host.context.map.version },
+            map_revision: if host.is_map_unverified {
+                MapRevision::default()
+            } else {
+                host.context.map.get_revision()
+            },
             disk_full: host.context.is_disk_full(),
             can_lead: self.boot.is_running()
                 && host.context.can_lead()
-                && !summaries
-                    .iter()
-                    .any(|summary| summary.is_catching_up || summary.is_id_index_behind),
+                && !summaries.iter().any(|summary| summary.is_catching_up),
+            is_congested: host.congestion.is_congested(),
+            id_indexes: id_indexes.collect(),
         };
         for &peer in &self.raft_peers {
             self.boot.send_query(peer, host);
@@ -94,7 +116,7 @@ impl Node {
                 peer,
                 Message::Health(Health {
                     watermark: self.boot.get_watermark_for(peer, host),
-                    ..health
+                    ..health.clone()
                 }),
             );
         }
@@ -117,16 +139,31 @@ impl Node {
             others
                 .extend(neighbors.choose(&mut host.rng).or_else(|| members.choose(&mut host.rng)));
         }
-        for node in others.into_iter().filter(|node| !self.raft_peers.contains(node)) {
-            host.send(node, Message::Health(health));
+        others.retain(|node| !self.raft_peers.contains(node));
+        for &node in &others {
+            host.send(node, Message::Health(health.clone()));
+        }
+        if is_report_tick {
+            others.extend(&self.raft_peers);
+            // A drained node has no peers, and would start a restored first state unless it is told.
+            if self.replicas.contains_key(&CLUSTER_MAP_SHARD) {
+                let members = self.host.context.map.get_members();
+                let drained = members.filter(|(_, info)| info.state == NodeState::Draining);
+                others.extend(drained.map(|(node, _)| node));
+            }
+            others.into_iter().for_each(|node| self.send_map_if_silent(node));
         }
     }
 
     fn send_report(&mut self, summaries: &[ExecutorSummary]) {
         let host = &mut self.host;
         let shards = summaries.iter().filter_map(|summary| summary.report).collect();
-        let report =
-            Report { node: host.context.node, map_version: host.context.map.version, shards };
+        let report = Report {
+            node: host.context.node,
+            map_version: host.context.map.version,
+            is_congested: host.congestion.is_congested(),
+            shards,
+        };
         host.send_to_leader(CLUSTER_MAP_SHARD, true, RoutedMessage::Report(report));
         self.dispatch(CLUSTER_MAP_SHARD, ShardInput::PlanPlacement);
     }
@@ -144,27 +181,15 @@ impl Node {
         }
     }
 
-    fn request_checkpoints(&mut self, summaries: &[ExecutorSummary]) {
-        let context = &self.host.context;
-        let oldest_allowed = context.wal.position.saturating_sub(context.get_wal_bytes_max());
-        let (requested, mut overdue): (Vec<_>, Vec<_>) = (summaries.iter())
-            .filter(|summary| summary.needed_wal_position < oldest_allowed)
-            .partition(|summary| summary.is_checkpoint_requested);
-        overdue.sort_by_key(|summary| summary.needed_wal_position);
-        for summary in overdue.into_iter().take(CHECKPOINTS_MAX.saturating_sub(requested.len())) {
-            self.dispatch(summary.status.shard, ShardInput::Checkpoint);
-        }
-    }
-
     fn store_map(&mut self) {
-        if self.stored_map_version < self.host.context.map.version && !self.is_writing_map {
+        if self.stored_map_revision < self.host.context.map.get_revision() && !self.is_writing_map {
             self.is_writing_map = true;
             let (disk, map) = (self.host.context.store.disk.clone(), self.host.context.map.clone());
             self.host.run_job(JobClass::Background, move || {
                 let mut payload = Vec::new();
                 encode_value(&map, &mut payload);
                 Outcome::MapFileWritten {
-                    version: map.version,
+                    revision: map.get_revision(),
                     result: write_file(&*disk, MAP_FILE, &payload),
                 }
             });
@@ -174,11 +199,11 @@ impl Node {
     fn measure_free_space(&mut self, summaries: &[ExecutorSummary]) {
         if !self.is_measuring_disk {
             self.is_measuring_disk = true;
-            let (disk, ballast_bytes) =
-                (self.host.context.store.disk.clone(), get_ballast_bytes(summaries));
+            let (disk, reserved_bytes) =
+                (self.host.context.store.disk.clone(), get_reserved_space_bytes(summaries));
             self.host.run_job(JobClass::Read, move || {
-                if let Err(error) = adjust_ballast(&*disk, ballast_bytes) {
-                    tracing::warn!(%error, ballast_bytes, "adjusting the ballast failed");
+                if let Err(error) = adjust_reserved_space(&*disk, reserved_bytes) {
+                    tracing::warn!(%error, reserved_bytes, "adjusting the reserved space failed");
                 }
                 Outcome::FreeSpaceMeasured(disk.get_free_bytes())
             });
@@ -187,7 +212,7 @@ impl Node {
 }
 
 /// Returns the space for a new snapshot of every replica, generously estimated.
-fn get_ballast_bytes(summaries: &[ExecutorSummary]) -> u64 {
+fn get_reserved_space_bytes(summaries: &[ExecutorSummary]) -> u64 {
     let snapshot_bytes = summaries.iter().filter_map(|summary| {
         Some(
             SNAPSHOT_BASE_BYTES
@@ -195,6 +220,6 @@ fn get_ballast_bytes(summaries: &[ExecutorSummary]) -> u64 {
                 + SNAPSHOT_BYTES_PER_EVENT * summary.history.unwritten_event_count,
         )
     });
-    let size_bytes = BALLAST_STEP_BYTES + snapshot_bytes.sum::<u64>();
-    size_bytes.next_multiple_of(BALLAST_STEP_BYTES).min(BALLAST_BYTES_MAX)
+    let size_bytes = RESERVED_SPACE_STEP_BYTES + snapshot_bytes.sum::<u64>();
+    size_bytes.next_multiple_of(RESERVED_SPACE_STEP_BYTES).min(RESERVED_SPACE_BYTES_MAX)
 }

@@ -2,21 +2,25 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{CLUSTER_MAP_SHARD, DIRECT_NODE_COUNT_MAX, NodeId, ShardId};
+use bursa_protocol::{CLUSTER_MAP_SHARD, DIRECT_NODE_COUNT_MAX, MapRevision, NodeId, ShardId};
 
 use super::Node;
-use crate::Packet;
 use crate::context::NodeContext;
 use crate::executor::ShardInput;
-use crate::message::{Health, Message, PairEnvelope, Report, RoutedMessage};
+use crate::message::{Health, LeaderHint, Message, PairEnvelope, Report, RoutedMessage};
 use crate::slot::ExecutorSlot;
+use crate::{Lane, Packet};
 
 const MAP_SEND_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Node {
     pub(super) fn receive_packet(&mut self, peer: NodeId, packet: Packet) {
         let now = self.host.get_time();
-        self.host.context.peers.get_mut(peer).record_packet(now);
+        let sender = self.host.context.peers.get_mut(peer);
+        sender.record_packet(now);
+        if packet.messages.first().is_some_and(|message| message.get_lane() == Lane::Bulk) {
+            sender.last_part_received = now;
+        }
         for message in packet.messages {
             self.receive_message(peer, message);
         }
@@ -46,17 +50,18 @@ impl Node {
                 let message = Message::Routed { target, is_relayed: true, message };
                 host.enqueue_message(hop, message, false);
             }
-            Message::Health(health) => self.receive_health(peer, &health),
+            Message::Health(health) => self.receive_health(peer, health),
             Message::WatermarkQuery { nonce, disk_incarnation } => {
-                self.boot.answer_query(peer, nonce, disk_incarnation, host)
+                self.boot.answer_query(peer, nonce, disk_incarnation, host);
+                self.broadcast(|| ShardInput::PeerRestart(peer));
             }
             Message::WatermarkReply { nonce, watermark } => {
                 if self.boot.receive_reply(peer, nonce, watermark) {
                     self.begin_rollback();
                 }
             }
-            Message::WatermarkPersisted { disk_incarnation, epoch } => {
-                self.boot.receive_persisted(peer, disk_incarnation, epoch)
+            Message::WatermarkPersisted { disk_incarnation, boot_epoch } => {
+                self.boot.receive_persisted(peer, disk_incarnation, boot_epoch)
             }
             Message::ClusterMap(map) => {
                 host.adopt_map(&map);
@@ -65,19 +70,28 @@ impl Node {
         }
     }
 
-    fn receive_health(&mut self, peer: NodeId, health: &Health) {
+    fn receive_health(&mut self, peer: NodeId, health: Health) {
         let now = self.host.get_time();
-        self.host.context.peers.get_mut(peer).record_health(health, now);
         if let Some(watermark) = health.watermark {
             self.boot.record_peer_watermark(peer, watermark, &self.host);
         }
-        self.send_map_if_newer(peer, health.map_version);
+        self.send_map_if_newer(peer, health.map_revision);
+        self.host.context.peers.record_health(peer, health, now);
+    }
+
+    /// A node that was added before this one may run on a map that does not list this node, as after
+    /// the loss of its disk. It then receives this node's packets, but has no address to answer to.
+    pub(super) fn send_map_if_silent(&mut self, peer: NodeId) {
+        let context = &self.host.context;
+        if peer < context.node && !context.peers.get(peer).is_reachable(context.get_time()) {
+            self.send_map_if_newer(peer, MapRevision::default());
+        }
     }
 
     /// Passes a new map on at once, so that a token works everywhere as soon as it is created.
     pub(super) fn push_map(&mut self) {
-        if self.pushed_map_version < self.host.context.map.version {
-            self.pushed_map_version = self.host.context.map.version;
+        if self.pushed_map_revision < self.host.context.map.get_revision() {
+            self.pushed_map_revision = self.host.context.map.get_revision();
             let map = self.host.context.map.clone();
             // A large cluster has its grid to reach the nodes that share no shard with this one.
             let is_broadcast = self.replicas.contains_key(&CLUSTER_MAP_SHARD)
@@ -90,10 +104,10 @@ impl Node {
         }
     }
 
-    fn send_map_if_newer(&mut self, peer: NodeId, peer_version: u64) {
+    fn send_map_if_newer(&mut self, peer: NodeId, peer_revision: MapRevision) {
         let (now, host) = (self.host.get_time(), &mut self.host);
         if !host.is_map_unverified
-            && peer_version < host.context.map.version
+            && peer_revision < host.context.map.get_revision()
             && host.context.map.is_member(peer)
             && now >= host.context.peers.get(peer).next_map_send
         {
@@ -125,7 +139,7 @@ impl Node {
                 self.host.learn_leader(shard, hint)
             }
             RoutedMessage::FindLeader { shard, origin } if is_valid(shard) => {
-                let hint = self.host.context.router.get_leader(shard);
+                let hint = self.get_leader_hint(shard);
                 if hint.term > 0 {
                     self.host.send_routed(origin, RoutedMessage::Leader { shard, hint });
                 }
@@ -156,12 +170,19 @@ impl Node {
             let input = ShardInput::PairMessage { source, message: envelope.message };
             return self.dispatch(destination, input);
         }
-        let hint = host.context.router.get_leader(destination);
+        let (hint, host) = (self.get_leader_hint(destination), &mut self.host);
         if hint.node != host.context.node && !envelope.is_forwarded {
             envelope.is_forwarded = true;
             host.send_routed(hint.node, RoutedMessage::Pair(envelope));
             host.send_routed(origin.node, RoutedMessage::Leader { shard: destination, hint });
         }
+    }
+
+    /// Returns the hint for other nodes. The router keeps the highest term that it has heard of,
+    /// whose history may be lost, and that hint would outrank the current one on every asking node.
+    fn get_leader_hint(&self, shard: ShardId) -> LeaderHint {
+        let followed = self.replicas.get(&shard).and_then(ExecutorSlot::get_followed_leader);
+        followed.unwrap_or_else(|| self.host.context.router.get_leader(shard))
     }
 
     fn receive_report(&mut self, report: Report) {

@@ -1,34 +1,39 @@
-//! Creates a node's state, and loads it with the trust that the evidence on disk allows.
+//! Creates a node's state, and loads it with the validity that the evidence on disk allows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_ledger::{PlantedBug, is_planted};
 use bursa_protocol::{ClusterMap, LatencyHistogram, NodeCounters, NodeId, ShardId, Time};
 use bursa_storage::{
-    Disk, HistoryCache, OpenMode, StorageError, Wal, WalOptions, WalRecovery, parse_segment_name,
-    read_file, remove_temporary_files,
+    Disk, HistoryCache, OpenMode, StorageError, Wal, WalOptions, WalRecovery, read_file,
+    remove_temporary_files, upgrade_reserved_space,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::Node;
+use super::load::load_replicas;
 use crate::boot::{Boot, DiskOrigin};
+use crate::bulk::BulkPacer;
 use crate::context::{NodeContext, SharedLimits};
-use crate::executor::StoredReplica;
 use crate::host::Host;
 use crate::node_file::NodeFile;
 use crate::outbox::Outbox;
 use crate::pacer::Pacer;
 use crate::peers::Peers;
-use crate::raft_types::{FIRST_INCARNATION, GENESIS, Membership, create_replica_id, get_node};
+use crate::raft_types::{FIRST_INCARNATION, GENESIS, Membership, create_replica_id};
+use crate::recovery::StateLossEvidence;
 use crate::router::Router;
-use crate::snapshot::{SnapshotHeader, parse_snapshot_name, read_snapshot, write_snapshot};
+use crate::snapshot::{SnapshotHeader, parse_snapshot_name, write_snapshot};
 use crate::state_machine::StateStore;
 use crate::stored_map::decode_map;
 use crate::wal_queue::WalQueue;
-use crate::wal_record::{DurableState, Replay, Trust, encode_state};
+use crate::wal_record::{
+    DurableState, ReplicaValidity, append_records, encode_genesis, encode_state,
+};
 use crate::{Effect, NodeConfig};
 
 pub const MAP_FILE: &str = "cluster-map";
@@ -49,19 +54,11 @@ pub fn create_state(
     for shard in map.get_assigned_shards(node) {
         if !restored_shards.contains(&shard) {
             write_first_snapshot(&*disk, node, map, shard, &[])?;
+            records.push(encode_genesis(shard, get_first_membership(map, shard)));
         }
-        let state = DurableState {
-            replica,
-            trust: Trust::Trusted,
-            term: GENESIS.term,
-            vote: 0,
-            commit_index: GENESIS.index,
-        };
-        records.push(encode_state(shard, state));
+        records.push(encode_state(shard, DurableState::for_genesis(replica)));
     }
-    if !records.is_empty() {
-        wal.append(&records)?;
-    }
+    append_records(&mut wal, &records)?;
     NodeFile::default().write(&*disk, wal.get_position())
 }
 
@@ -73,37 +70,35 @@ pub fn write_first_snapshot(
     shard: ShardId,
     state: &[u8],
 ) -> Result<(), StorageError> {
-    let get_first_id = |&node: &NodeId| create_replica_id(node, FIRST_INCARNATION);
-    let voters = map.get_replica_nodes(shard).iter().map(get_first_id).collect();
     let header = SnapshotHeader {
-        replica: get_first_id(&node),
+        replica: create_replica_id(node, FIRST_INCARNATION),
         last_entry: GENESIS,
-        membership: Membership::from_voters(voters),
+        membership: get_first_membership(map, shard),
         wal_position: 0,
     };
     write_snapshot(disk, shard, &header, |output| output.extend_from_slice(state))
 }
 
-/// What the WAL holds of one shard.
-#[derive(Default)]
-struct WalEvidence {
-    replay: Replay,
-    last_damage_position: Option<u64>,
+fn get_first_membership(map: &ClusterMap, shard: ShardId) -> Membership {
+    let get_first_id = |&node: &NodeId| create_replica_id(node, FIRST_INCARNATION);
+    Membership::from_voters(map.get_replica_nodes(shard).iter().map(get_first_id).collect())
 }
 
 impl Node {
     /// Loads the node from `disk`. An empty or damaged disk is not an error: the affected
-    /// replicas rejoin their groups under new ids.
+    /// replicas are repaired, or rejoin their groups under new ids.
     pub fn open(config: NodeConfig, disk: Arc<dyn Disk>, now: Time) -> Result<Self, StorageError> {
         let NodeConfig { node, initial_map, recover, seed, options } = config;
         remove_temporary_files(&*disk)?;
         let map = read_map(&*disk, initial_map)?;
         let (wal, recovery) = open_wal(&disk, options.wal)?;
-        let origin = read_origin(&*disk, wal.get_position(), recovery.as_ref())?;
-        let is_new_wal = recovery.is_none();
+        let origin = read_origin(&*disk, wal.get_position(), recovery.is_restored)?;
+        upgrade_reserved_space(&*disk)?;
+        let is_new_wal = recovery.is_end_unknown;
         let cache = Arc::new(HistoryCache::new(options.history_cache_bytes));
+        let bulk_pacer = BulkPacer::new(options.bulk_bytes_per_second_min);
         let pacer = Pacer::new(options.entry_interval, map.ledger.get_block_interval());
-        let wal = WalQueue::new(wal);
+        let wal = WalQueue::new(wal, recovery.damage_end);
         let context = NodeContext {
             node,
             now,
@@ -132,27 +127,31 @@ impl Node {
             leader_changes: Vec::new(),
             counters: NodeCounters::default(),
             save_latency: LatencyHistogram::default(),
+            congestion: Default::default(),
+            bulk_pacer,
             credit_latency: LatencyHistogram::default(),
             rng: SmallRng::seed_from_u64(seed),
             is_map_unverified: false,
         };
 
-        let trust = match (recover, origin.is_restored) {
-            (true, _) => Trust::Lost,
-            (false, true) => Trust::Suspect,
-            (false, false) => Trust::Trusted,
+        let validity = match (recover, origin.is_restored) {
+            (true, _) => StateLossEvidence::OperatorRequest.get_validity(),
+            (false, true) => StateLossEvidence::CopiedFiles.get_validity(),
+            (false, false) => ReplicaValidity::Valid,
         };
-        let stored_map_version = host.context.map.version;
-        let replicas = load_replicas(recovery, trust, &host)?;
+        host.counters.damaged_files_found += u64::from(recovery.damage_end > 0);
+        let stored_map_revision = host.context.map.get_revision();
+        let replicas = load_replicas(recovery, validity, &mut host)?;
         host.is_map_unverified = is_new_wal && replicas.is_empty();
         let mut node = Self {
             boot: Boot::new(origin, is_new_wal, &mut host),
-            stored_map_version,
-            pushed_map_version: 0,
+            stored_map_revision,
+            pushed_map_revision: Default::default(),
             host,
             replicas: BTreeMap::new(),
             pacer,
             history: Default::default(),
+            wal_maintenance: Default::default(),
             round_cursor: None,
             raft_peers: BTreeSet::new(),
             next_tick: Duration::ZERO,
@@ -165,8 +164,10 @@ impl Node {
         for (shard, stored) in replicas {
             node.add_replica(shard, stored);
         }
-        node.pushed_map_version = node.get_map().version;
+        node.pushed_map_revision = node.get_map().get_revision();
         node.update_replica_set();
+        // `Boot::poll` runs before the first tick, and waits for no watermark if `raft_peers` is empty.
+        node.update_raft_peers(&node.get_summaries());
         Ok(node)
     }
 }
@@ -174,10 +175,10 @@ impl Node {
 fn read_origin(
     disk: &dyn Disk,
     wal_end: u64,
-    recovery: Option<&WalRecovery>,
+    is_wal_restored: bool,
 ) -> Result<DiskOrigin, StorageError> {
     let file = NodeFile::read(disk)?;
-    let is_restored = recovery.is_some_and(|recovery| recovery.is_restored)
+    let is_restored = is_wal_restored
         || file.as_ref().map_or(Ok(true), |file| file.detect_restore(disk, wal_end))?;
     if is_restored {
         // Copy tools do not sync, and the replicas are about to depend on these files.
@@ -209,108 +210,24 @@ fn read_map(
     }
 }
 
-/// Returns no recovery if the WAL was unusable and had to start over.
-fn open_wal(
-    disk: &Arc<dyn Disk>,
-    options: WalOptions,
-) -> Result<(Wal, Option<WalRecovery>), StorageError> {
+/// Starts a new WAL if nothing is left of an earlier one.
+fn open_wal(disk: &Arc<dyn Disk>, options: WalOptions) -> Result<(Wal, WalRecovery), StorageError> {
     match Wal::open(disk.clone(), options) {
-        Ok((wal, recovery)) => Ok((wal, Some(recovery))),
+        Ok((_, recovery))
+            if recovery.damage_end > 0 && is_planted(PlantedBug::DeleteDamagedWal) => {}
+        Ok((wal, recovery)) => {
+            if recovery.damage_end > 0 {
+                let (lost_range_count, is_end_unknown) =
+                    (recovery.damage.len(), recovery.is_end_unknown);
+                tracing::warn!(lost_range_count, is_end_unknown, "the WAL is damaged");
+            }
+            return Ok((wal, recovery));
+        }
         Err(error) if error.is_damage() => {
-            tracing::warn!(%error, "the WAL is missing or damaged, so every replica will be rebuilt from its peers");
-            Ok((Wal::create(disk.clone(), options)?, None))
-        }
-        Err(error) => Err(error),
-    }
-}
-
-fn load_replicas(
-    recovery: Option<WalRecovery>,
-    trust: Trust,
-    host: &Host,
-) -> Result<BTreeMap<ShardId, Option<StoredReplica>>, StorageError> {
-    let (records, damaged) =
-        recovery.map(|recovery| (recovery.records, recovery.damaged)).unwrap_or_default();
-    let mut evidence = BTreeMap::<ShardId, WalEvidence>::new();
-    for (position, shard) in damaged {
-        let last_position = &mut evidence.entry(shard).or_default().last_damage_position;
-        *last_position = Some(position).max(*last_position);
-    }
-    for (position, record) in records {
-        let evidence = evidence.entry(record.group).or_default();
-        if evidence.replay.push(position, record).is_err() {
-            evidence.last_damage_position = Some(position).max(evidence.last_damage_position);
-        }
-    }
-
-    // A shard with segments alone gets an empty replica, which replaces or deletes them.
-    let files = host.context.store.disk.list_files()?;
-    let shards = files
-        .iter()
-        .filter_map(|file| parse_snapshot_name(file).or_else(|| parse_segment_name(file)));
-    let shards: BTreeSet<_> =
-        shards.filter(|&shard| shard < host.context.map.ledger.shard_count).collect();
-    let load = |shard| {
-        let evidence = evidence.remove(&shard).unwrap_or_default();
-        Ok((shard, load_replica(shard, evidence, trust, host)?))
-    };
-    shards.into_iter().map(load).collect()
-}
-
-/// Returns `None` if the shard has no usable snapshot.
-fn load_replica(
-    shard: ShardId,
-    evidence: WalEvidence,
-    trust: Trust,
-    host: &Host,
-) -> Result<Option<StoredReplica>, StorageError> {
-    let (mut snapshot, machine) = match read_snapshot(&host.context.store, shard) {
-        Ok(loaded) => loaded,
-        Err(error) if error.is_not_found() || error.is_damage() => {
-            tracing::warn!(shard, %error, "the replica will be rebuilt from its peers");
-            return Ok(None);
+            tracing::warn!(%error, "there is no WAL, so every replica will be rebuilt from its peers");
         }
         Err(error) => return Err(error),
-    };
-    if get_node(snapshot.replica) != host.context.node {
-        let owner = get_node(snapshot.replica);
-        return Err(io::Error::other(format!(
-            "the state directory belongs to node {owner}, not {}",
-            host.context.node
-        ))
-        .into());
     }
-
-    let own_state = evidence.replay.state.filter(|(_, state)| state.replica == snapshot.replica);
-    let entries = own_state.and_then(|_| evidence.replay.into_entries_after(snapshot.last_entry));
-    let (state_position, mut state) = own_state.unwrap_or((
-        host.context.wal.position,
-        DurableState {
-            replica: snapshot.replica,
-            trust: Trust::Lost,
-            term: 0,
-            vote: 0,
-            commit_index: 0,
-        },
-    ));
-    // The snapshot counts on copies of these records, which a crash may have kept from the WAL.
-    let entry_positions = entries.iter().flatten().map(|stored| stored.wal_position);
-    snapshot.wal_position =
-        entry_positions.fold(snapshot.wal_position.min(state_position), u64::min);
-    let is_damaged =
-        evidence.last_damage_position.is_some_and(|position| position >= snapshot.wal_position);
-    // An older snapshot is harmless only if the WAL still holds all that followed it.
-    let is_complete = entries.as_ref().is_some_and(|entries| {
-        state.commit_index <= snapshot.last_entry.index + entries.len() as u64
-    });
-    state.trust = if is_damaged || !is_complete { Trust::Lost } else { state.trust.max(trust) };
-    if state.trust != Trust::Trusted {
-        tracing::warn!(shard, trust = ?state.trust, is_damaged, "the replica does not vote until its peers have confirmed or replaced it");
-    }
-    Ok(Some(StoredReplica {
-        state,
-        snapshot,
-        machine: Some(machine),
-        entries: entries.unwrap_or_default(),
-    }))
+    let recovery = WalRecovery { is_end_unknown: true, ..WalRecovery::default() };
+    Ok((Wal::create(disk.clone(), options)?, recovery))
 }

@@ -86,7 +86,7 @@ impl Node {
     }
 
     pub(super) fn poll_replicas(&mut self, now: Duration) {
-        let (host, mut shared) = (&mut self.host, None);
+        let (host, mut shared, mut applied_shards) = (&mut self.host, None, Vec::new());
         for (&shard, slot) in &mut self.replicas {
             let Some(executor) = slot.get_executor_mut() else { continue };
             executor.poll_consensus(&host.context);
@@ -94,8 +94,11 @@ impl Node {
                 host.take_output(shard, &mut executor.output);
                 start_job(shard, slot, ShardExecutor::poll_state, &mut shared, host);
             } else {
+                let applied_index = executor.get_applied_index();
                 executor.poll_state(&host.context);
                 host.take_output(shard, &mut executor.output);
+                applied_shards
+                    .extend((executor.get_applied_index() > applied_index).then_some(shard));
             }
         }
         while !self.host.loopback.is_empty() {
@@ -106,11 +109,19 @@ impl Node {
         for shard in mem::take(&mut self.host.leader_changes) {
             self.broadcast(|| ShardInput::LeaderChange(shard));
         }
-        self.propose_entries(now, &mut shared);
+        self.propose_entries(now, &applied_shards, &mut shared);
     }
 
     /// Lets each leader propose an entry. A large round takes several polls.
-    fn propose_entries(&mut self, now: Duration, shared: &mut SharedContext) {
+    ///
+    /// A job waits for the next poll if this one has applied an entry of its shard. So the driver
+    /// can inspect each state from which a replica has answered.
+    fn propose_entries(
+        &mut self,
+        now: Duration,
+        applied_shards: &[ShardId],
+        shared: &mut SharedContext,
+    ) {
         let (host, pacer, mut proposed_bytes) = (&mut self.host, &mut self.pacer, 0);
         let mut has_proposed = self.round_cursor.is_some();
         for (&shard, slot) in self.replicas.range_mut(self.round_cursor.take().unwrap_or(0)..) {
@@ -121,9 +132,13 @@ impl Node {
                 self.round_cursor = Some(shard);
                 return;
             }
+            let is_large = has_large_entry(slot, &host.context);
+            if is_large && applied_shards.contains(&shard) {
+                continue;
+            }
             (slot.last_proposal, has_proposed) = (now, true);
             let executor = slot.get_executor_mut().expect("only an idle executor is due");
-            if host.context.is_large_step(executor.get_last_entry_bytes()) {
+            if is_large {
                 start_job(shard, slot, ShardExecutor::propose_entry, shared, host);
             } else {
                 executor.propose_entry(&host.context);
@@ -147,17 +162,20 @@ impl Node {
     }
 }
 
-/// A leader whose large entry outlasted the round does not wait for the next one as well.
+/// A leader that has missed a round with a large entry does not wait for the next one as well.
 fn get_next_entry_time(
     slot: &ExecutorSlot,
     pacer: &Pacer,
     context: &NodeContext,
 ) -> Option<Duration> {
     let executor = slot.get_executor().filter(|executor| executor.is_leading())?;
-    let is_late = slot.last_proposal < pacer.last_round
-        && context.is_large_step(executor.get_last_entry_bytes());
+    let is_late = slot.last_proposal < pacer.last_round && has_large_entry(slot, context);
     let round = if is_late { pacer.last_round } else { pacer.next_round };
     executor.get_next_entry_time(round, context)
+}
+
+fn has_large_entry(slot: &ExecutorSlot, context: &NodeContext) -> bool {
+    slot.get_executor().is_some_and(|it| context.is_large_step(it.estimate_next_entry_bytes()))
 }
 
 fn start_job(

@@ -10,6 +10,7 @@ use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
 use super::convert::create_raft_snapshot;
+use crate::log_fragments::LinkedEntry;
 use crate::raft_types::{LogEntry, LogPosition, Membership, ReplicaId};
 
 pub struct Log {
@@ -64,6 +65,12 @@ impl Log {
 
     pub fn get(&self, index: u64) -> Option<&StoredEntry> {
         self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
+    }
+
+    pub fn find_linked_entry(&self, position: LogPosition) -> Option<LinkedEntry> {
+        let stored = self.get(position.index).filter(|stored| stored.entry.position == position)?;
+        let previous_term = raft::Storage::term(self, position.index - 1).ok()?;
+        Some(LinkedEntry { previous_term, entry: stored.entry.clone() })
     }
 
     /// Tells apart two entries of one position, which only a rolled-back disk can produce.

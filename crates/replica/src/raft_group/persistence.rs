@@ -2,10 +2,10 @@
 
 use raft::eraftpb::{self, MessageType};
 
-use super::{RaftGroup, StoredEntry};
+use super::{LogPromise, RaftGroup, StoredEntry};
 use crate::raft_types::{LogEntry, LogPosition, RaftMessage, ReplicaId};
 use crate::wal_queue::WalStatus;
-use crate::wal_record::{DurableState, Trust};
+use crate::wal_record::{DurableState, ReplicaValidity};
 use crate::wal_writer::{RecordSequence, WalWriter};
 
 /// A `Ready` whose messages may leave only once `sequence` is durable.
@@ -35,13 +35,13 @@ impl RaftGroup {
         !self.pending_readies.is_empty()
     }
 
-    /// Writes what is new to `wal`, and returns the messages that may leave. `get_trust` takes the
+    /// Writes what is new to `wal`, and returns the messages that may leave. `get_validity` takes the
     /// last entry that was written.
     pub fn process_ready(
         &mut self,
         wal: &mut WalWriter,
         status: &WalStatus,
-        get_trust: impl FnOnce(LogPosition) -> Trust,
+        get_validity: impl FnOnce(LogPosition) -> ReplicaValidity,
     ) -> Vec<OutgoingMessage> {
         let durable_sequence = wal.get_durable_sequence(status);
         self.release_durable_readies(durable_sequence);
@@ -65,7 +65,8 @@ impl RaftGroup {
             for entry in ready.take_entries() {
                 self.append_entry(entry.into(), wal, status);
             }
-            wal.push_state(self.get_durable_state(get_trust(self.get_log().get_last())))
+            self.promise = self.get_unmet_promise();
+            wal.push_state(self.get_durable_state(get_validity(self.get_log().get_last())))
         } else {
             self.pending_readies.back().map_or(0, |pending| pending.sequence)
         };
@@ -121,6 +122,12 @@ impl RaftGroup {
                 MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
                     message.commit = message.commit.min(commit_max);
                 }
+                // Lets the follower verify the entry that it commits. Zero if it has left the log.
+                MessageType::MsgHeartbeat => {
+                    message.commit_term = self.node.raft.raft_log.term(message.commit).unwrap_or(0);
+                    // Raft lowers `commit` to what the follower has, which hides how far it lags.
+                    message.index = self.node.raft.raft_log.committed;
+                }
                 _ => {}
             }
             RaftMessage::from_raft(message).map(OutgoingMessage::Raft)
@@ -133,16 +140,16 @@ impl RaftGroup {
         wal.push_entry(&entry, previous_term);
     }
 
-    /// Copies the unapplied entries to the end of the WAL if they start more than `age_bytes`
-    /// before it. Those of a group without a majority would otherwise keep old WAL files alive.
+    /// Copies the unapplied entries to the end of the WAL if they start below `oldest_allowed`.
+    /// Those of a group without a majority would otherwise keep old WAL files alive.
     pub fn rewrite_unapplied_entries(
         &mut self,
-        age_bytes: u64,
+        oldest_allowed: u64,
         wal: &mut WalWriter,
         status: &WalStatus,
     ) {
         let first = self.get_log().get(self.applied_index + 1);
-        if first.is_some_and(|stored| stored.wal_position + age_bytes < status.position) {
+        if first.is_some_and(|stored| stored.wal_position < oldest_allowed) {
             let entries: Vec<_> = self.get_unapplied_entries().cloned().collect();
             for entry in entries {
                 self.append_entry(entry, wal, status);
@@ -150,7 +157,7 @@ impl RaftGroup {
         }
     }
 
-    pub fn get_durable_state(&self, trust: Trust) -> DurableState {
+    pub fn get_durable_state(&self, validity: ReplicaValidity) -> DurableState {
         let raft = &self.node.raft;
         // Raft may know of commits among entries that have not replaced the stored ones yet.
         let committed = raft.raft_log.committed;
@@ -160,6 +167,9 @@ impl RaftGroup {
             true => committed,
             false => self.apply_limit,
         };
-        DurableState { replica: raft.id, trust, term: raft.term, vote: raft.vote, commit_index }
+        let current = LogPromise { last_entry: self.get_log().get_last(), commit_index };
+        let LogPromise { last_entry, commit_index } = self.get_unmet_promise().unwrap_or(current);
+        let (replica, term, vote) = (raft.id, raft.term, raft.vote);
+        DurableState { replica, validity, term, vote, commit_index, last_entry }
     }
 }

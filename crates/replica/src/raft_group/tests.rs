@@ -1,9 +1,8 @@
 //! Pins the effect of each write to the library's internals.
 
 use super::*;
-use crate::raft_types::RaftMessageKind;
 use crate::wal_queue::WalStatus;
-use crate::wal_record::Trust;
+use crate::wal_record::ReplicaValidity;
 use crate::wal_writer::WalWriter;
 
 const BASE: LogPosition = LogPosition { term: 1, index: 1 };
@@ -17,9 +16,7 @@ struct Follower {
 
 impl Follower {
     fn new() -> Self {
-        let state =
-            DurableState { replica: 1, trust: Trust::Trusted, term: 1, vote: 0, commit_index: 1 };
-        let group = RaftGroup::new(state, BASE, Membership::from_voters(vec![1, 2, 3]), Vec::new());
+        let group = create_group(Membership::from_voters(vec![1, 2, 3]));
         let mut follower = Self { group, wal: WalWriter::new(0), status: WalStatus::default() };
         follower.group.step(create_message(RaftMessageKind::Heartbeat, 2, 2));
         follower.sync();
@@ -28,7 +25,8 @@ impl Follower {
 
     /// Returns the messages that may leave before the next sync.
     fn take_messages(&mut self) -> Vec<RaftMessage> {
-        let messages = self.group.process_ready(&mut self.wal, &self.status, |_| Trust::Trusted);
+        let messages =
+            self.group.process_ready(&mut self.wal, &self.status, |_| ReplicaValidity::Valid);
         let get_raft_message = |message| match message {
             OutgoingMessage::Raft(message) => Some(message),
             OutgoingMessage::Snapshot { .. } => None,
@@ -52,6 +50,18 @@ impl Follower {
         };
         self.sync().iter().any(is_grant)
     }
+}
+
+fn create_group(membership: Membership) -> RaftGroup {
+    let state = DurableState {
+        replica: 1,
+        validity: ReplicaValidity::Valid,
+        term: 1,
+        vote: 0,
+        commit_index: 1,
+        last_entry: BASE,
+    };
+    RaftGroup::new(state, BASE, membership, Vec::new())
 }
 
 fn create_message(kind: RaftMessageKind, from: ReplicaId, term: u64) -> RaftMessage {
@@ -138,10 +148,8 @@ fn a_replica_can_campaign_right_after_a_snapshot() {
 
 #[test]
 fn a_sole_voter_sends_nothing_before_its_term_is_durable() {
-    let state =
-        DurableState { replica: 1, trust: Trust::Trusted, term: 1, vote: 0, commit_index: 1 };
     let membership = Membership { learners: vec![2], ..Membership::from_voters(vec![1]) };
-    let group = RaftGroup::new(state, BASE, membership, Vec::new());
+    let group = create_group(membership);
     let mut replica = Follower { group, wal: WalWriter::new(0), status: WalStatus::default() };
     replica.group.campaign();
     assert!(replica.group.is_leader());
@@ -149,4 +157,22 @@ fn a_sole_voter_sends_nothing_before_its_term_is_durable() {
     replica.group.tick_leader();
     assert_eq!(replica.take_messages(), []);
     assert!(replica.sync().iter().any(|message| message.kind == RaftMessageKind::Append));
+}
+
+#[test]
+fn an_acknowledgement_beyond_the_log_commits_nothing() {
+    let mut leader = Follower::new();
+    leader.group.campaign();
+    for kind in [RaftMessageKind::PreVoteResponse, RaftMessageKind::VoteResponse] {
+        leader.group.step(create_message(kind, 2, 3));
+        leader.sync();
+    }
+    let last_entry = leader.group.get_last_position();
+    for (index, commit_index) in
+        [(last_entry.index + 1, BASE.index), (last_entry.index, last_entry.index)]
+    {
+        let message = create_message(RaftMessageKind::AppendResponse, 2, 3);
+        leader.group.step(RaftMessage { log: LogPosition { term: 0, index }, ..message });
+        assert_eq!(leader.group.get_commit_index(), commit_index);
+    }
 }

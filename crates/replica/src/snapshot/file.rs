@@ -2,7 +2,7 @@
 
 use bursa_protocol::ShardId;
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
-use bursa_storage::{Disk, StorageError, read_file, write_file};
+use bursa_storage::{Disk, StorageError, read_file_with_correction, write_file_with_digest};
 use serde::{Deserialize, Serialize};
 
 use crate::raft_types::{LogPosition, Membership, ReplicaId};
@@ -36,17 +36,25 @@ pub fn write_snapshot(
     let mut payload = Vec::new();
     encode_value(header, &mut payload);
     encode_state(&mut payload);
-    write_file(disk, &get_snapshot_name(shard), &payload)
+    write_file_with_digest(disk, &get_snapshot_name(shard), &payload)
 }
 
 pub fn read_snapshot(
     store: &StateStore,
     shard: ShardId,
 ) -> Result<(SnapshotHeader, StateMachine), StorageError> {
-    let payload = read_file(&*store.disk, &get_snapshot_name(shard))?;
+    let payload = read_file_with_correction(&*store.disk, &get_snapshot_name(shard))?;
     let mut input = &payload[..];
     let header = take_value(&mut input).map_err(|error| create_damage_error(shard, &error))?;
     Ok((header, StateMachine::open(store, shard, input)?))
+}
+
+pub fn read_snapshot_header(
+    disk: &dyn Disk,
+    shard: ShardId,
+) -> Result<SnapshotHeader, StorageError> {
+    let payload = read_file_with_correction(disk, &get_snapshot_name(shard))?;
+    take_value(&mut &payload[..]).map_err(|error| create_damage_error(shard, &error))
 }
 
 pub fn create_damage_error(shard: ShardId, error: &DecodeError) -> StorageError {

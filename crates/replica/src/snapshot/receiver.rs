@@ -1,217 +1,177 @@
-//! The snapshot that a follower is fetching.
+//! The snapshot that a follower is fetching: first the segments, and then the state.
+//!
+//! Only the leader can send the entries after a snapshot. So a follower that has taken long keeps
+//! fetching the shard's new segments, and asks for a newer offer when it has nearly all.
 
-use std::mem;
 use std::time::Duration;
 
+use bursa_protocol::NodeId;
+use bursa_protocol::wire::decode_value;
+use bursa_storage::Segment;
 use bytes::Bytes;
 
+use super::segment_download::{SegmentDownload, Sources, WINDOW_LENGTH};
+use super::state_download::StateDownload;
 use crate::context::SharedLimits;
 use crate::message::{Part, SnapshotOffer};
-use crate::permits::Permit;
-use crate::raft_types::get_recovery_epoch;
+use crate::peers::Peers;
+use crate::raft_types::{get_node, get_recovery_epoch};
 
-const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
-const FETCH_ATTEMPTS_MAX: u32 = 3;
+/// An offer is stale once it is this old, and the shard has grown by more than these segments.
+const STALE_AGE: Duration = Duration::from_secs(2);
+const STALE_SEGMENT_COUNT: u64 = 2;
+
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// After asking this often, the follower takes the offer that it has.
+const RENEWAL_COUNT_MAX: u32 = 6;
 
 pub struct SnapshotReceiver {
     pub offer: SnapshotOffer,
-    /// The segments below it need no fetch. It outlasts the offer, so each new one is quicker.
-    next_segment: u64,
-    state: Vec<u8>,
-    phase: Phase,
+    offered_at: Duration,
+    /// It outlasts the offer, so each new one is quicker.
+    segments: SegmentDownload,
+    state: StateDownload,
+    renewal_count: u32,
+    next_renewal: Duration,
+    is_installing: bool,
 }
 
-/// The permits are of `SharedLimits::fetches`.
-enum Phase {
-    Idle,
-    Fetching { part: Part, deadline: Duration, attempt_count: u32, permit: Permit },
-    Fetched { data: Bytes, permit: Permit },
-    Installing,
-}
-
-/// What the caller of [`SnapshotReceiver::advance`] must do.
-pub enum ReceiverStep {
-    Wait,
-    Fetch(Part),
-    /// Write the segment while holding `permit`.
+/// A file job that the receiver needs.
+pub enum ReceiverJob {
+    /// A damaged `copy` is written only if it `is_from_leader`. Otherwise the leader is asked.
     WriteSegment {
-        data: Bytes,
-        permit: Permit,
+        segment: Segment,
+        copy: Bytes,
+        is_from_leader: bool,
     },
     Install {
-        state: Vec<u8>,
+        chunks: Vec<Bytes>,
     },
 }
 
 impl SnapshotReceiver {
-    pub fn new(offer: SnapshotOffer, next_segment: u64) -> Self {
+    /// The replica has `segment_count` segments of its own.
+    pub fn new(offer: SnapshotOffer, segment_count: u64, now: Duration) -> Self {
         Self {
-            next_segment: next_segment.max(offer.segments.start),
+            segments: SegmentDownload::new(segment_count.max(offer.segments.start)),
+            state: StateDownload::new(offer.state_length),
             offer,
-            state: Vec::new(),
-            phase: Phase::Idle,
+            offered_at: now,
+            renewal_count: 0,
+            next_renewal: now,
+            is_installing: false,
         }
     }
 
     pub fn is_installing(&self) -> bool {
-        matches!(self.phase, Phase::Installing)
+        self.is_installing
     }
 
-    /// Returns the first segment to fetch, unless `offer` is of a history that may have diverged.
-    pub fn get_next_segment_for(&self, offer: &SnapshotOffer) -> Option<u64> {
-        (get_recovery_epoch(self.offer.term) == get_recovery_epoch(offer.term))
-            .then_some(self.next_segment)
-    }
-
-    /// Returns the part to request again, if its request has timed out.
-    pub fn poll_timeout(&mut self, current_term: u64, now: Duration) -> Option<Part> {
-        let Phase::Fetching { part, deadline, attempt_count, .. } = &mut self.phase else {
-            return None;
-        };
-        if now < *deadline {
-            None
-        } else if self.offer.term < current_term || *attempt_count >= FETCH_ATTEMPTS_MAX {
-            // Frees the permit for other replicas.
-            self.phase = Phase::Idle;
-            None
-        } else {
-            // A slow link must not fill up with copies of one part.
-            *attempt_count += 1;
-            *deadline = now + FETCH_TIMEOUT * *attempt_count;
-            Some(part.clone())
+    /// Continues with another offer. Returns `false` if its history may have diverged.
+    pub fn replace_offer(&mut self, offer: &SnapshotOffer, now: Duration) -> bool {
+        let is_same_history = get_recovery_epoch(offer.term) == self.get_recovery_epoch();
+        if is_same_history {
+            self.segments.skip_to(offer.segments.start);
+            self.state = StateDownload::new(offer.state_length);
+            (self.offer, self.offered_at) = (offer.clone(), now);
         }
+        is_same_history
     }
 
-    /// Must be called only while no file job of the shard is running. `has_leader` says that the
-    /// offer is from the current leader. Without `can_install`, it stops before the last step.
-    pub fn advance(
+    /// Returns a part to request now, and from whom. Call it until there is none.
+    pub fn poll_request(
         &mut self,
-        has_leader: bool,
-        can_install: bool,
+        sources: &Sources,
         limits: &SharedLimits,
         now: Duration,
-    ) -> ReceiverStep {
-        match mem::replace(&mut self.phase, Phase::Idle) {
-            Phase::Fetched { data, permit } => match limits.download_writes.try_acquire() {
-                Some(permit) => return ReceiverStep::WriteSegment { data, permit },
-                None => self.phase = Phase::Fetched { data, permit },
-            },
-            fetching @ Phase::Fetching { .. } => self.phase = fetching,
-            Phase::Idle | Phase::Installing
-                if has_leader && (can_install || self.get_missing_part().is_some()) =>
+    ) -> Option<(NodeId, Part)> {
+        let (leader, index, recovery_epoch) =
+            (self.offer.from, self.offer.last_entry.index, self.get_recovery_epoch());
+        let (chased_end, next_segment) =
+            (self.get_chased_end(now), self.segments.get_next_segment());
+        if self.is_installing {
+            return None;
+        }
+        if chased_end.is_none() && next_segment >= self.offer.segments.end {
+            let offset = self.state.poll_request(sources, limits, now)?;
+            return Some((sources.leader, Part::State { leader, index, offset }));
+        }
+        if let Some(first) = self.segments.poll_list_request(now) {
+            return Some((sources.leader, Part::SegmentList { first, recovery_epoch }));
+        }
+        if chased_end.is_some_and(|end| next_segment + WINDOW_LENGTH as u64 >= end)
+            && now >= self.next_renewal
+        {
+            self.next_renewal = now + RENEWAL_INTERVAL;
+            self.renewal_count += 1;
+            return Some((sources.leader, Part::NewerOffer { leader, index }));
+        }
+        let end = chased_end.unwrap_or(self.offer.segments.end);
+        let (source, number) = self.segments.poll_request(end, sources, limits, now)?;
+        Some((source, Part::Segment { number, recovery_epoch }))
+    }
+
+    pub fn expire_requests(&mut self, peers: &Peers, now: Duration) {
+        self.segments.expire_requests(get_node(self.offer.from), peers, now);
+        self.state.expire_requests(peers, now);
+    }
+
+    pub fn receive_part(&mut self, peer: NodeId, part: Part, data: Bytes) {
+        let (offer, own_recovery_epoch) = (&self.offer, self.get_recovery_epoch());
+        match part {
+            Part::SegmentList { recovery_epoch, .. }
+                if recovery_epoch == own_recovery_epoch && peer == get_node(offer.from) =>
             {
-                return self.start_next(limits, now);
+                match decode_value(&data) {
+                    Ok(list) => self.segments.receive_list(list),
+                    Err(error) => tracing::warn!(peer, %error, "dropped an invalid segment list"),
+                }
             }
-            Phase::Idle | Phase::Installing => {}
+            Part::Segment { number, recovery_epoch } if recovery_epoch == own_recovery_epoch => {
+                self.segments.receive_copy(number, peer, data);
+            }
+            Part::State { leader, index, offset }
+                if (leader, index) == (offer.from, offer.last_entry.index) =>
+            {
+                self.state.receive_chunk(offset, data);
+            }
+            _ => {}
         }
-        ReceiverStep::Wait
     }
 
-    fn start_next(&mut self, limits: &SharedLimits, now: Duration) -> ReceiverStep {
-        let Some(part) = self.get_missing_part() else {
-            self.phase = Phase::Installing;
-            return ReceiverStep::Install { state: mem::take(&mut self.state) };
-        };
-        let Some(permit) = limits.fetches.try_acquire() else { return ReceiverStep::Wait };
-        let deadline = now + FETCH_TIMEOUT;
-        self.phase = Phase::Fetching { part: part.clone(), deadline, attempt_count: 1, permit };
-        ReceiverStep::Fetch(part)
+    /// Must be called only while no file job of the shard is running.
+    pub fn take_job(&mut self, can_write: bool, can_install: bool) -> Option<ReceiverJob> {
+        if can_write && let Some((segment, copy, source)) = self.segments.take_copy() {
+            let is_from_leader = source == get_node(self.offer.from);
+            return Some(ReceiverJob::WriteSegment { segment, copy, is_from_leader });
+        }
+        if !can_install || self.segments.get_next_segment() < self.offer.segments.end {
+            return None;
+        }
+        let chunks = self.state.take_chunks()?;
+        self.is_installing = true;
+        Some(ReceiverJob::Install { chunks })
     }
 
-    fn get_missing_part(&self) -> Option<Part> {
-        let SnapshotOffer { from, term, last_entry, state_length, segments, .. } = &self.offer;
-        let offset = self.state.len() as u64;
-        if self.next_segment < segments.end {
-            return Some(Part::Segment {
-                number: self.next_segment,
-                epoch: get_recovery_epoch(*term),
-            });
-        }
-        (offset < *state_length).then_some(Part::State {
-            leader: *from,
-            index: last_entry.index,
-            offset,
+    pub fn complete_write(&mut self, segment: &Segment, is_written: bool) {
+        self.segments.complete_write(segment, is_written);
+    }
+
+    /// Returns the end of the leader's segments, if the offer is too stale to install.
+    fn get_chased_end(&self, now: Duration) -> Option<u64> {
+        self.segments.get_leader_end().filter(|&end| {
+            end > self.offer.segments.end + STALE_SEGMENT_COUNT
+                && now >= self.offered_at + STALE_AGE
+                && !self.state.has_started()
+                && self.renewal_count < RENEWAL_COUNT_MAX
         })
     }
 
-    pub fn receive_part(&mut self, part: Part, data: Bytes) {
-        self.phase = match mem::replace(&mut self.phase, Phase::Idle) {
-            Phase::Fetching { part: expected, permit, .. } if expected == part => match part {
-                Part::Segment { .. } | Part::Copy { .. } => Phase::Fetched { data, permit },
-                Part::State { .. } => {
-                    self.state.extend_from_slice(&data);
-                    Phase::Idle
-                }
-            },
-            phase => phase,
-        };
-    }
-
-    pub fn record_written_segment(&mut self, number: u64, epoch: u64) {
-        if (number, epoch) == (self.next_segment, get_recovery_epoch(self.offer.term)) {
-            self.next_segment += 1;
-        }
+    fn get_recovery_epoch(&self) -> u64 {
+        get_recovery_epoch(self.offer.term)
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::raft_types::{LogPosition, Membership};
-
-    const NOW: Duration = Duration::ZERO;
-
-    /// Has segment 0, and lacks segment 1 and a state of 4 bytes.
-    fn create_receiver() -> SnapshotReceiver {
-        let offer = SnapshotOffer {
-            from: 1,
-            to: 2,
-            term: 3,
-            last_entry: LogPosition { term: 3, index: 9 },
-            membership: Membership::default(),
-            state_length: 4,
-            segments: 0..2,
-        };
-        SnapshotReceiver::new(offer, 1)
-    }
-
-    fn start_fetch(receiver: &mut SnapshotReceiver, limits: &SharedLimits) -> Part {
-        let ReceiverStep::Fetch(part) = receiver.advance(true, true, limits, NOW) else {
-            panic!("expected a fetch");
-        };
-        part
-    }
-
-    #[test]
-    fn missing_segments_come_before_the_state_and_duplicates_are_ignored() {
-        let (mut receiver, limits) = (create_receiver(), SharedLimits::default());
-        let part = start_fetch(&mut receiver, &limits);
-        assert_eq!(part, Part::Segment { number: 1, epoch: 0 });
-        receiver.receive_part(part, Bytes::new());
-        assert!(matches!(
-            receiver.advance(true, true, &limits, NOW),
-            ReceiverStep::WriteSegment { .. }
-        ));
-        receiver.record_written_segment(1, 0);
-        for chunk in ["ab", "cd"] {
-            let part = start_fetch(&mut receiver, &limits);
-            receiver.receive_part(part.clone(), chunk.into());
-            receiver.receive_part(part, chunk.into());
-        }
-        assert!(matches!(receiver.advance(true, false, &limits, NOW), ReceiverStep::Wait));
-        let step = receiver.advance(true, true, &limits, NOW);
-        assert!(matches!(step, ReceiverStep::Install { state } if state == b"abcd"));
-    }
-
-    #[test]
-    fn an_unanswered_fetch_is_repeated_and_then_returns_its_permit() {
-        let mut receiver = create_receiver();
-        let limits =
-            SharedLimits { fetches: crate::permits::Permits::new(1), ..Default::default() };
-        start_fetch(&mut receiver, &limits);
-        assert!(limits.fetches.try_acquire().is_none());
-        let is_repeated = |seconds| receiver.poll_timeout(3, FETCH_TIMEOUT * seconds).is_some();
-        assert_eq!([0, 1, 2, 3, 6].map(is_repeated), [false, true, false, true, false]);
-        assert!(limits.fetches.try_acquire().is_some());
-    }
-}
+mod tests;

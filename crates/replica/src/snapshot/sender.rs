@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::message::SnapshotOffer;
 use crate::raft_types::{LogPosition, Membership, ReplicaId};
 
-const STATE_CHUNK_BYTES: usize = 2 << 20;
+pub const STATE_CHUNK_BYTES: usize = 2 << 20;
 
 /// A snapshot that no follower was offered for this long is dropped.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -35,6 +35,11 @@ impl SnapshotSender {
 
     pub fn set_state(&mut self, state: Bytes) {
         self.state = Some(state);
+    }
+
+    /// Whether the state that was offered at log index `index` is this one.
+    pub fn has_state(&self, index: u64) -> bool {
+        self.state.is_some() && index == self.last_entry.index
     }
 
     pub fn is_expired(&self, now: Duration) -> bool {
@@ -71,7 +76,7 @@ impl SnapshotSender {
 
     /// Returns the chunk at `offset` of the state that was offered at log index `index`.
     pub fn get_chunk(&self, index: u64, offset: u64) -> Option<Bytes> {
-        let state = self.state.as_ref().filter(|_| index == self.last_entry.index)?;
+        let state = self.state.as_ref().filter(|_| self.has_state(index))?;
         let rest = state.get(offset as usize..)?;
         Some(state.slice_ref(&rest[..rest.len().min(STATE_CHUNK_BYTES)]))
     }

@@ -49,7 +49,7 @@ impl Connector for GatewayConnector {
         }
         let (network, info) = (Arc::clone(&self.network), info.clone());
         Box::pin(async move {
-            let stream = network.dial_peer(node, &info, Purpose::Gateway).await?;
+            let stream = network.dialer.dial_peer(node, &info, Purpose::Gateway).await?;
             Ok(Connection::with_pacing(stream, WRITE_INTERVAL))
         })
     }

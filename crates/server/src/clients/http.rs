@@ -19,10 +19,12 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
+use super::handshake_queue::HandshakeQueue;
 use super::socket::ClientSocket;
 use super::{Principal, Sessions};
 use crate::connection_table::{Connection, ConnectionTable};
@@ -34,7 +36,11 @@ const TLS_READ_BUFFER_BYTES: usize = 17 << 10;
 const TLS_WRITE_BUFFER_BYTES: usize = 64 << 10;
 const HTTP_BUFFER_BYTES: usize = 32 << 10;
 
+/// With more shards, a cursor of the event feed may need a head of twice that size.
+const SHORT_CURSOR_SHARD_COUNT_MAX: u32 = 2048;
+
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const TLS_HANDSHAKES_PER_THREAD: usize = 4;
 
 /// Covers the idle time before a request too.
 const REQUEST_HEAD_TIMEOUT: Duration = Duration::from_secs(60);
@@ -103,6 +109,8 @@ async fn accept_connections(
     limits: ClientLimits,
     shutdown: watch::Receiver<()>,
 ) {
+    let turn_count = TLS_HANDSHAKES_PER_THREAD * Handle::current().metrics().num_workers();
+    let tls = tls.map(|acceptor| (acceptor, HandshakeQueue::start(turn_count)));
     loop {
         let (stream, address) = accept_connection(&listener).await;
         if let Err(error) = configure_client_stream(&stream, SILENCE_TIMEOUT) {
@@ -127,13 +135,16 @@ async fn accept_connections(
 async fn serve_socket(
     socket: ClientSocket,
     connection: &Arc<Connection>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<(TlsAcceptor, HandshakeQueue)>,
     api: Api,
     shutdown: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
-    let Some(tls) = tls else { return serve_http(socket, connection, api, shutdown).await };
+    let Some((acceptor, queue)) = tls else {
+        return serve_http(socket, connection, api, shutdown).await;
+    };
     let socket = BufReader::with_capacity(TLS_READ_BUFFER_BYTES, socket);
-    let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
+    let handshake = queue.run_handshake(acceptor.accept(socket));
+    let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??;
     stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES));
     serve_http(stream, connection, api, shutdown).await
 }
@@ -144,6 +155,7 @@ async fn serve_http(
     api: Api,
     mut shutdown: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
+    let has_long_cursors = api.get_shard_count() > SHORT_CURSOR_SHARD_COUNT_MAX;
     let service = service_fn(move |request: Request<_>| {
         let mut request = request.map(Body::new);
         if request.uri().path() == UPGRADE_PATH {
@@ -154,7 +166,7 @@ async fn serve_http(
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_HEAD_TIMEOUT)
-        .max_buf_size(HTTP_BUFFER_BYTES)
+        .max_buf_size(HTTP_BUFFER_BYTES << u32::from(has_long_cursors))
         // Otherwise hyper may copy a body, and release its reservation before it is sent.
         .writev(true)
         .serve_connection(TokioIo::new(stream), service)

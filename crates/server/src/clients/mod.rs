@@ -1,6 +1,8 @@
 //! Serves clients: HTTP, the binary protocol, and the gateway that forwards HTTP requests.
 
+mod frame_header;
 mod gateway;
+mod handshake_queue;
 mod http;
 mod reply_writer;
 mod request_reader;

@@ -8,18 +8,20 @@ use std::time::Duration;
 use bursa_api::TokenLease;
 use bursa_budget::{ConnectionMemory, Encoders, MemoryBudget, MemoryClass, Reservation};
 use bursa_client::{Client, ClientError, Connection};
-use bursa_protocol::wire::{REQUEST_FRAME_BYTES_MAX, RequestFrame, ResponseFrame, take_value};
+use bursa_protocol::wire::{REQUEST_FRAME_BYTES_MAX, RequestFrame, ResponseFrame};
 use bursa_protocol::{
-    BATCH_LENGTH_MAX, Caller, ClusterMap, NodeId, ProcessUsage, Query, Request, RequestError,
-    Response, Scope, ShardId,
+    BATCH_LENGTH_MAX, BackupStep, Caller, ClusterMap, NodeId, ProcessUsage, Query, Request,
+    RequestError, Response, Scope, ShardId,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Semaphore, mpsc, watch};
 
+use super::frame_header::ShardHeader;
 use super::reply_writer::write_replies;
 use super::request_reader::RequestReader;
 use crate::driver::{
     Flow, Inbox, QueuedRequest, REQUEST_BYTES, Reply, RequestCost, RequestPermit, Responder,
+    SHED_TRANSFER_BYTES, ShardQueues, TransferPermit,
 };
 use crate::frames::decode_payload;
 use crate::peer::is_removed;
@@ -52,6 +54,7 @@ pub enum Principal {
 /// What all sessions of a node share.
 pub struct Sessions {
     inbox: Arc<Inbox>,
+    shard_queues: ShardQueues,
     map: watch::Receiver<Arc<ClusterMap>>,
     token_lease: Arc<TokenLease>,
     usage: Arc<UsageMonitor>,
@@ -81,8 +84,10 @@ impl Sessions {
         budget: Arc<MemoryBudget>,
         encoders: Encoders,
     ) -> Self {
+        let shard_queues = ShardQueues::new(map.borrow().ledger.shard_count);
         Self {
             inbox,
+            shard_queues,
             map,
             token_lease,
             usage,
@@ -186,11 +191,20 @@ impl Sessions {
         {
             Arc::make_mut(map).tokens.clear();
         }
+        if let Principal::Token(digest) = principal
+            && frame.response.needs_filter()
+        {
+            match self.map.borrow().find_token(&digest) {
+                Some(token) => token.filter_response(&mut frame.response),
+                None => frame.response = Response::Failed(RequestError::Unauthorized),
+            }
+        }
         // The status of a delegated query already has the usage of its own node.
         if let Response::NodeStatus(status) = &mut frame.response
             && status.process == ProcessUsage::default()
         {
             status.process = self.usage.get_usage();
+            self.shard_queues.complete_status(status);
         }
     }
 }
@@ -221,10 +235,12 @@ impl Session {
     ) -> io::Result<()> {
         let payload = reader.read_payload().await?;
         let header = ShardHeader::peek(&payload.bytes);
-        if let Some(ShardHeader { tag, shard, caller, is_transfer: true }) = header
-            && !self.sessions.inbox.has_transfer_capacity(self.get_flow(shard, caller.as_ref()))
+        if let Some(ShardHeader { tag, timeout, shard, caller, transfer_count: Some(count) }) =
+            header
+            && let flow = self.get_flow(shard, caller.as_ref())
+            && let Err(error) = self.sessions.shard_queues.check_header(flow, count, timeout)
         {
-            self.refuse_request(tag, RequestError::Overloaded).await;
+            self.refuse_request(tag, error).await;
             return Ok(());
         }
         match (decode_payload(&payload.bytes), header) {
@@ -243,8 +259,8 @@ impl Session {
         Ok(())
     }
 
-    async fn submit_request(&self, RequestFrame { tag, request }: RequestFrame) {
-        let request = match self.authorize_request(request) {
+    async fn submit_request(&self, RequestFrame { tag, timeout_ms, request }: RequestFrame) {
+        let mut request = match self.authorize_request(request) {
             Ok(request) => request,
             Err(error) => return self.refuse_request(tag, error).await,
         };
@@ -257,17 +273,34 @@ impl Session {
             }
             _ => self.get_flow(0, None),
         };
+        let timeout = Duration::from_millis(timeout_ms.into());
+        let (transfer_permit, shed) =
+            match self.sessions.shard_queues.admit_request(flow, &mut request, timeout) {
+                Ok(admitted) => admitted,
+                Err(error) => {
+                    drop(request);
+                    return self.refuse_request(tag, error).await;
+                }
+            };
         let cost = RequestCost::estimate(&request);
+        let shed_bytes = shed.as_ref().map_or(0, |shed| shed.results.len() * SHED_TRANSFER_BYTES);
         let is_large = cost.page_bytes > SMALL_PAGE_BYTES_MAX;
-        let request_bytes = cost.request_bytes + if is_large { 0 } else { cost.page_bytes };
+        let request_bytes =
+            cost.request_bytes + shed_bytes + if is_large { 0 } else { cost.page_bytes };
         // Decoded columns are larger than their frame, so they never wait without a reservation.
-        let Some(reservation) =
-            memory.try_reserve(MemoryClass::Request, REQUEST_BYTES + request_bytes)
-        else {
-            drop(request);
-            return self.refuse_request(tag, RequestError::Overloaded).await;
+        let class =
+            if transfer_permit.is_some() { MemoryClass::Transfer } else { MemoryClass::Request };
+        let Some(reservation) = memory.try_reserve(class, REQUEST_BYTES + request_bytes) else {
+            drop((request, shed));
+            let error =
+                transfer_permit.map_or(RequestError::Overloaded, TransferPermit::shed_request);
+            return self.refuse_request(tag, error).await;
         };
         let responder = self.create_responder(tag, flow, reservation).await;
+        let mut responder = Responder { transfer_permit, ..responder };
+        if let Some(updates) = shed {
+            responder.send_shed_updates(updates);
+        }
         let mut request = QueuedRequest { request, cost, responder };
         if !is_large {
             return self.sessions.dispatch_request(request);
@@ -318,19 +351,13 @@ impl Session {
         }
         let token = map.find_token(&token_digest).ok_or(RequestError::Unauthorized)?;
         token.authorize_request(&request)?;
+        if let Some(action) = describe_admin_request(&request) {
+            tracing::info!(token = token.name, action, "admin action");
+        }
         match request {
             Request::Shard { shard, operation } => {
                 let caller = Caller { token_digest, map_version: map.version, connection_id: 0 };
                 Ok(Request::Forwarded { shard, caller, operation })
-            }
-            Request::RecoverShard { shard, .. } => {
-                tracing::info!(
-                    token = token.name,
-                    shard,
-                    action = "recover the shard",
-                    "admin action"
-                );
-                Ok(request)
             }
             // A client needs the addresses to reach any other node.
             Request::GetClusterMap => Ok(request),
@@ -358,55 +385,14 @@ impl Session {
     }
 }
 
-/// The start of a `RequestFrame` for a shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct ShardHeader {
-    tag: u64,
-    shard: ShardId,
-    caller: Option<Caller>,
-    is_transfer: bool,
-}
-
-impl ShardHeader {
-    fn peek(mut payload: &[u8]) -> Option<Self> {
-        // `Request::Shard` is variant 0 and `Request::Forwarded` is variant 1.
-        let (tag, variant @ (0_u32 | 1), shard) = take_value(&mut payload).ok()? else {
-            return None;
-        };
-        let caller = (variant == 1).then(|| take_value(&mut payload)).transpose().ok()?;
-        // `Operation::Ledger` and `LedgerOperation::Transfer` are each variant 0.
-        Some(Self { tag, shard, caller, is_transfer: payload.starts_with(&[0, 0]) })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use bursa_protocol::wire::encode_value;
-    use bursa_protocol::{HistoryQuery, LedgerOperation, Operation, Wait};
-
-    use super::*;
-
-    fn peek_operation(operation: Operation) -> Option<(u64, ShardId)> {
-        let caller = Caller { token_digest: [1; 32], map_version: 2, connection_id: 3 };
-        let forwarded = Request::Forwarded { shard: 300, caller, operation: operation.clone() };
-        let [header, forwarded] =
-            [Request::Shard { shard: 300, operation }, forwarded].map(|request| {
-                let mut payload = Vec::new();
-                encode_value(&RequestFrame { tag: 1 << 40, request }, &mut payload);
-                ShardHeader::peek(&payload).unwrap()
-            });
-        assert_eq!(forwarded, ShardHeader { caller: Some(caller), ..header });
-        header.is_transfer.then_some((header.tag, header.shard))
-    }
-
-    #[test]
-    fn only_transfers_have_a_transfer_header() {
-        let transfers = LedgerOperation::Transfer { transfers: Vec::new(), wait: Wait::Saved };
-        assert_eq!(peek_operation(Operation::Ledger(transfers)), Some((1 << 40, 300)));
-        let probe = LedgerOperation::GetBlocks { first_height: 0 };
-        assert_eq!(peek_operation(Operation::Ledger(probe)), None);
-        let query = HistoryQuery::GetEvents { first_index: 0, limit: 0 };
-        assert_eq!(peek_operation(Operation::History(query)), None);
-        assert_eq!(ShardHeader::peek(&[]), None);
+/// Describes the admin requests that no shard's leader sees. An upload is polled, so it is logged
+/// only through the step that precedes it.
+fn describe_admin_request(request: &Request) -> Option<String> {
+    match request {
+        Request::ProbeArchive { config, .. } => Some(format!("probe the store {:?}", config.url)),
+        Request::Backup { shard, request } if request.step == BackupStep::Arm => {
+            Some(format!("copy shard {shard} to a store"))
+        }
+        _ => None,
     }
 }

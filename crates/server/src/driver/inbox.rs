@@ -3,22 +3,17 @@
 //! A batch holds every waiting event but only a bounded amount of client work, so a heartbeat or
 //! a WAL completion never waits for more than one batch.
 
-mod budget;
-
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bursa_budget::FairQueue;
-use bursa_protocol::{Operation, RequestError, Response};
+use bursa_protocol::{RequestError, Response};
 use bursa_replica::Input;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 use tokio::task::yield_now;
 use tokio::time::timeout_at;
 
-use self::budget::TransferBudget;
-pub use self::budget::TransferPermit;
 use super::{Flow, QueuedRequest};
 
 /// The limits on requests are in the units of `RequestCost::work`.
@@ -40,7 +35,6 @@ const OVERLOADED: Response = Response::Failed(RequestError::Overloaded);
 pub struct Inbox {
     queues: Mutex<Queues>,
     wake: Notify,
-    transfer_budget: Arc<TransferBudget>,
 }
 
 pub enum Event {
@@ -92,7 +86,7 @@ impl Inbox {
             waiting_until: None,
             next_round: now,
         };
-        Self { queues: Mutex::new(queues), wake: Notify::new(), transfer_budget: Arc::default() }
+        Self { queues: Mutex::new(queues), wake: Notify::new() }
     }
 
     pub fn push_event(&self, event: Event) {
@@ -101,21 +95,8 @@ impl Inbox {
         self.wake_driver(queues);
     }
 
-    /// If false, `push_request` would refuse transfers, so they need not be decoded.
-    pub fn has_transfer_capacity(&self, flow: Flow) -> bool {
-        self.transfer_budget.has_capacity(flow)
-    }
-
-    /// Answers with `Overloaded` if the request's queue or the transfer budget is full.
-    pub fn push_request(&self, mut request: QueuedRequest) {
-        if let Some((_, Operation::Ledger(operation))) = request.request.get_shard_operation()
-            && let Some(transfers) = operation.get_transfers()
-        {
-            match self.transfer_budget.try_acquire(request.responder.flow, transfers.len() as u32) {
-                None => return request.responder.send_last(OVERLOADED),
-                permit => request.responder.transfer_permit = permit,
-            }
-        }
+    /// Answers with `Overloaded` if the request's queue is full.
+    pub fn push_request(&self, request: QueuedRequest) {
         let mut queues = self.queues.lock();
         if let Some(refused) = queues.push_request(request) {
             drop(queues);
@@ -214,7 +195,7 @@ impl Batch {
 #[cfg(test)]
 mod tests {
     use bursa_budget::MemoryBudget;
-    use bursa_protocol::{Request, TransferUpdates, Wait};
+    use bursa_protocol::Request;
     use tokio::sync::mpsc;
 
     use super::*;
@@ -269,27 +250,6 @@ mod tests {
         let refusal = replies.try_recv().unwrap().frame.response;
         assert_eq!(refusal, Response::Failed(RequestError::Overloaded));
         assert!(replies.try_recv().is_err());
-    }
-
-    #[test]
-    fn the_first_response_returns_the_transfer_budget() {
-        let inbox = Inbox::new();
-        let (replies, mut receiver) = mpsc::unbounded_channel();
-        while receiver.is_empty() {
-            let transfers = bursa_protocol::LedgerOperation::Transfer {
-                transfers: Vec::new(),
-                wait: Wait::Saved,
-            };
-            let request = Request::Shard { shard: 3, operation: Operation::Ledger(transfers) };
-            inbox.push_request(create_request(request, true, 1, replies.clone()));
-        }
-        assert_eq!(receiver.try_recv().unwrap().frame.response, OVERLOADED);
-
-        let mut batch = Batch::default();
-        inbox.queues.lock().fill_batch(&mut batch, Instant::now());
-        assert!(!inbox.has_transfer_capacity(Flow::default()));
-        batch.requests[0].responder.send_update(Response::Transfers(TransferUpdates::default()));
-        assert!(inbox.has_transfer_capacity(Flow::default()));
     }
 
     #[test]

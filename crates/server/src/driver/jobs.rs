@@ -13,6 +13,8 @@ use crate::process::spawn_thread;
 /// They mostly wait for the object store. Uploads, evictions and scrubbing take up to eight.
 const ARCHIVE_THREAD_COUNT: usize = 15;
 
+const BULK_THREAD_COUNT: usize = 2;
+
 /// Each class has its own threads, so that no job delays one of another class. The core bounds
 /// the WAL, background and archive queues, and the memory budget for reads bounds the others.
 pub struct JobPools {
@@ -20,6 +22,7 @@ pub struct JobPools {
     workers: Pool,
     background: Pool,
     read: Pool,
+    bulk: Pool,
     archive: Pool,
     prefetch: Pool,
     scans: Arc<ScanPool>,
@@ -32,6 +35,7 @@ impl JobPools {
             workers: start_pool("worker", worker_count, inbox)?,
             background: start_pool("background", (core_count / 8).clamp(3, 4), inbox)?,
             read: start_pool("read", (core_count / 4).clamp(1, 8), inbox)?,
+            bulk: start_pool("bulk", BULK_THREAD_COUNT, inbox)?,
             // These mostly wait for the disk, so even one core has several.
             prefetch: start_pool("prefetch", core_count.clamp(4, 8), inbox)?,
             scans: ScanPool::start((core_count / 4).clamp(2, 8), inbox)?,
@@ -45,6 +49,7 @@ impl JobPools {
             JobClass::Shard => &self.workers,
             JobClass::Background => &self.background,
             JobClass::Read => &self.read,
+            JobClass::Bulk => &self.bulk,
             JobClass::Archive => &self.archive,
             JobClass::Prefetch => &self.prefetch,
             JobClass::Scan(request) => return self.scans.submit_scan(get_flow(request), job),

@@ -2,6 +2,7 @@
 //!
 //! It shares a thread with the peer connections, so a packet wakes one thread instead of two.
 
+mod admission;
 mod inbox;
 mod jobs;
 mod load;
@@ -18,12 +19,14 @@ use bursa_storage::StorageError;
 use foldhash::HashMap;
 use tokio::sync::{oneshot, watch};
 
+pub use self::admission::{ShardQueues, TransferPermit};
 use self::inbox::Batch;
 pub use self::inbox::{Event, Inbox};
 pub use self::jobs::JobPools;
 use self::load::LoadMeter;
 pub use self::request::{
-    Flow, QueuedRequest, REQUEST_BYTES, Reply, RequestCost, RequestPermit, Responder, measure_page,
+    Flow, QueuedRequest, REQUEST_BYTES, Reply, RequestCost, RequestPermit, Responder,
+    SHED_TRANSFER_BYTES, measure_page,
 };
 use crate::peer::Links;
 

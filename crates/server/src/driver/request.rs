@@ -3,12 +3,14 @@
 use bursa_budget::Reservation;
 use bursa_protocol::wire::{REQUEST_FRAME_BYTES_MAX, ResponseFrame};
 use bursa_protocol::{
-    Amount, BATCH_LENGTH_MAX, Event, HistoryQuery, LedgerOperation, Operation, PAGE_LENGTH_MAX,
-    PAYROLL_NAME_BYTES_MAX, PAYROLL_PAGE_LENGTH_MAX, PayrollAction, Request, Response, ShardId,
+    Amount, BATCH_LENGTH_MAX, Event, HistoryQuery, LEG_COUNT_MAX, LedgerOperation, Operation,
+    PAGE_LENGTH_MAX, PAYROLL_CHUNK_BYTES_MAX, PAYROLL_NAME_BYTES_MAX, PAYROLL_PAGE_LENGTH_MAX,
+    PAYROLL_READ_BYTES_MAX, PayrollAction, Request, Response, SHARD_COUNT_MAX, ShardId,
+    TransferDetails, TransferResult, TransferUpdates,
 };
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
-use super::inbox::TransferPermit;
+use super::admission::TransferPermit;
 
 /// The memory of an open request, besides its items.
 pub const REQUEST_BYTES: usize = 1024;
@@ -16,12 +18,13 @@ pub const REQUEST_BYTES: usize = 1024;
 /// The memory of a transfer until its result is sent, and until its credit is reported.
 const UNDECIDED_TRANSFER_BYTES: usize = 76;
 const UNCREDITED_TRANSFER_BYTES: usize = 20;
+pub const SHED_TRANSFER_BYTES: usize = size_of::<(u32, TransferResult)>();
 
 /// These include an external id of the greatest length.
 const EXTERNAL_ID_BYTES: usize = 160;
 const ACCOUNT_BYTES: usize = 192;
 
-const TRANSFER_STATUS_BYTES: usize = 160;
+const TRANSFER_STATUS_BYTES: usize = 256;
 
 pub struct QueuedRequest {
     pub request: Request,
@@ -30,7 +33,7 @@ pub struct QueuedRequest {
 }
 
 /// The requests of one connection to one shard, which is the unit of fairness.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Flow {
     pub connection_id: u64,
     /// The client's connection to the gateway, for a forwarded request.
@@ -57,7 +60,6 @@ pub struct Responder {
     /// Bounded by the permits.
     pub replies: mpsc::UnboundedSender<Reply>,
     pub permit: RequestPermit,
-    /// Released by the first response, which follows the entry that covered the request.
     pub transfer_permit: Option<TransferPermit>,
 }
 
@@ -74,21 +76,42 @@ pub struct Reply {
 }
 
 impl Responder {
-    pub fn send_update(&mut self, response: Response) {
-        let result_count = match &response {
-            Response::Transfers(updates) => updates.results.len(),
-            _ => 0,
-        };
-        let reservation =
-            self.permit.reservation.split_off(result_count * UNDECIDED_TRANSFER_BYTES);
-        self.transfer_permit = None;
-        let frame = ResponseFrame { tag: self.tag, response };
-        // The connection may have closed.
-        let _ =
-            self.replies.send(Reply { frame, permit: RequestPermit { reservation, _slot: None } });
+    /// The reservation must include the memory of `updates`.
+    pub fn send_shed_updates(&mut self, updates: TransferUpdates) {
+        let size_bytes = updates.results.len() * SHED_TRANSFER_BYTES;
+        self.send_part(Response::Transfers(updates), size_bytes);
     }
 
-    pub fn send_last(self, response: Response) {
+    pub fn send_update(&mut self, mut response: Response) {
+        let size_bytes = self.record_response(&mut response);
+        self.send_part(response, size_bytes);
+    }
+
+    /// Returns the memory that the request no longer needs once `response` is sent. A few transfers
+    /// to a congested shard keep it open for long, and must not hold that of the others.
+    fn record_response(&mut self, response: &mut Response) -> usize {
+        let (Response::Transfers(updates), Some(permit)) = (response, &mut self.transfer_permit)
+        else {
+            return 0;
+        };
+        permit.record_updates(updates);
+        let is_final = |(_, result): &&(_, _)| !matches!(result, TransferResult::Saved { .. });
+        let final_count = updates.results.iter().filter(is_final).count() + updates.credited.len();
+        updates.results.len() * UNDECIDED_TRANSFER_BYTES + final_count * UNCREDITED_TRANSFER_BYTES
+    }
+
+    fn send_part(&mut self, response: Response, size_bytes: usize) {
+        let permit = RequestPermit {
+            reservation: self.permit.reservation.split_off(size_bytes),
+            _slot: None,
+        };
+        // The connection may have closed.
+        let _ =
+            self.replies.send(Reply { frame: ResponseFrame { tag: self.tag, response }, permit });
+    }
+
+    pub fn send_last(mut self, mut response: Response) {
+        self.record_response(&mut response);
         let Self { tag, replies, mut permit, transfer_permit, .. } = self;
         drop(transfer_permit);
         match (&response, measure_page(&response)) {
@@ -107,7 +130,7 @@ pub fn measure_page(response: &Response) -> usize {
         Response::Statement(Some(page)) => page.events.capacity().max(1) * size_of::<Event>(),
         Response::Accounts(accounts) => accounts.len() * ACCOUNT_BYTES,
         Response::TransferStatuses(statuses) => statuses.len() * TRANSFER_STATUS_BYTES,
-        Response::AccountIds(ids) => size_of_val(&ids[..]),
+        Response::AccountStatuses(statuses) => size_of_val(&statuses[..]),
         Response::Balances(balances) => size_of_val(&balances[..]),
         Response::Blocks(blocks) => size_of_val(&blocks[..]),
         Response::Audit { capture: Some(capture), .. } => {
@@ -124,14 +147,28 @@ impl RequestCost {
         match operation {
             Operation::Ledger(operation) => Self::for_ledger(operation),
             Operation::History(
-                HistoryQuery::GetTransfer { .. } | HistoryQuery::GetEventChecksum { .. },
+                HistoryQuery::GetTransfer { .. }
+                | HistoryQuery::GetHold { .. }
+                | HistoryQuery::GetEventChecksum { .. }
+                | HistoryQuery::GetEventStamp { .. }
+                | HistoryQuery::GetBalanceBefore { .. }
+                | HistoryQuery::CountEventsBefore { .. }
+                | HistoryQuery::GetFeedHead { .. },
             ) => Self::for_page(1, 0),
+            Operation::History(HistoryQuery::GetLegs { .. }) => {
+                Self::for_page(LEG_COUNT_MAX as u32, TRANSFER_STATUS_BYTES)
+            }
             Operation::History(HistoryQuery::GetTransfers { ids, .. }) => {
                 Self::for_read(ids.len(), 16, TRANSFER_STATUS_BYTES)
             }
             Operation::History(
-                HistoryQuery::GetEvents { limit, .. } | HistoryQuery::GetStatement { limit, .. },
+                HistoryQuery::GetEvents { limit, .. }
+                | HistoryQuery::GetStatement { limit, .. }
+                | HistoryQuery::GetStatementBefore { limit, .. },
             ) => Self::for_page(*limit, size_of::<Event>()),
+            Operation::History(HistoryQuery::GetAccountPage { limit, .. }) => {
+                Self::for_read(*limit as usize, 0, ACCOUNT_BYTES)
+            }
             Operation::GetShardStatus | Operation::GetClusterMap => Self::for_status(),
             Operation::CommitTokens { .. } => Self::for_write(1, 0),
             Operation::UpdateClusterMap(_) => {
@@ -143,14 +180,21 @@ impl RequestCost {
     fn for_ledger(operation: &LedgerOperation) -> Self {
         use LedgerOperation::*;
         match operation {
-            Transfer { transfers, .. } => Self::for_write(
+            Transfer { transfers, .. } | Hold { rows: transfers, .. } => Self::for_write(
                 transfers.len(),
                 UNDECIDED_TRANSFER_BYTES + UNCREDITED_TRANSFER_BYTES,
+            ),
+            // Only the shard checks that every transfer has its details.
+            DetailedTransfer { transfers, details, .. } => Self::for_write(
+                transfers.len().max(details.iter().map(TransferDetails::get_record_count).sum()),
+                UNDECIDED_TRANSFER_BYTES + UNCREDITED_TRANSFER_BYTES + size_of::<TransferDetails>(),
             ),
             CreateAccounts { external_ids } => {
                 Self::for_write(external_ids.len(), 2 * EXTERNAL_ID_BYTES)
             }
             Cancel { .. } | SetFrozen { .. } | ResumePair { .. } => Self::for_write(1, 0),
+            CloseAccount(_) => Self { is_write: true, ..Self::for_page(SHARD_COUNT_MAX, 4) },
+            GetClosure { .. } => Self::for_page(SHARD_COUNT_MAX, 4),
             GetAccounts { accounts } | ResolveAccounts { accounts } => {
                 Self::for_read(accounts.len(), 8, ACCOUNT_BYTES)
             }
@@ -172,6 +216,12 @@ impl RequestCost {
                 ),
                 PayrollAction::List { limit } => {
                     Self::for_page(limit.min(PAYROLL_PAGE_LENGTH_MAX), 2 * PAYROLL_NAME_BYTES_MAX)
+                }
+                PayrollAction::StoreChunk { ref rows, .. } => {
+                    Self { request_bytes: 2 * rows.len(), ..Self::for_write(256, 0) }
+                }
+                PayrollAction::ReadChunks { .. } => {
+                    Self::for_page(256, (PAYROLL_READ_BYTES_MAX + PAYROLL_CHUNK_BYTES_MAX) / 256)
                 }
                 _ => Self {
                     is_write: request.is_write(),
@@ -203,5 +253,22 @@ impl RequestCost {
 
     fn for_status() -> Self {
         Self { is_write: false, work: 256, request_bytes: 0, page_bytes: 64 << 10 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bursa_protocol::{Transfer, TransferId, Wait};
+
+    use super::*;
+
+    #[test]
+    fn transfers_are_charged_also_if_their_details_are_missing() {
+        let transfer = Transfer { id: TransferId::nil(), from: 0, to: 1, amount: 1, max_fee: 0 };
+        let transfers = vec![transfer; BATCH_LENGTH_MAX];
+        let decoded_bytes = size_of_val(&transfers[..]);
+        let operation =
+            LedgerOperation::DetailedTransfer { transfers, details: Vec::new(), wait: Wait::Saved };
+        assert!(RequestCost::for_ledger(&operation).request_bytes >= decoded_bytes);
     }
 }

@@ -3,6 +3,7 @@
 //! The request is three little-endian `u32` values: protocol version, node id and purpose.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{NodeId, NodeInfo};
@@ -10,9 +11,9 @@ use bursa_replica::{Lane, PEER_PROTOCOL_VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
-use tokio_rustls::{client, server};
+use tokio_rustls::{TlsConnector, client, server};
 
-use super::partition::PeerSocket;
+use super::partition::{Partition, PeerSocket};
 use super::{Network, is_removed};
 use crate::socket::{READ_BUFFER_BYTES, configure_stream};
 use crate::tls::{TLS_BUFFER_BYTES_MAX, get_server_name, verify_identity};
@@ -43,7 +44,14 @@ pub enum Purpose {
 
 impl Purpose {
     /// Indexed by wire code.
-    const ALL: [Self; 3] = [Self::Packets(Lane::Control), Self::Packets(Lane::Data), Self::Gateway];
+    const ALL: [Self; 6] = [
+        Self::Packets(Lane::Control),
+        Self::Packets(Lane::Data),
+        Self::Gateway,
+        Self::Packets(Lane::Backlog),
+        Self::Packets(Lane::Bulk),
+        Self::Packets(Lane::Large),
+    ];
 
     fn get_code(self) -> u32 {
         Self::ALL.iter().position(|&purpose| purpose == self).expect("ALL is complete") as u32
@@ -54,7 +62,15 @@ impl Purpose {
     }
 }
 
-impl Network {
+/// Opens connections as `node`, whose certificate `connector` presents.
+#[derive(Clone)]
+pub struct Dialer {
+    pub node: NodeId,
+    pub connector: TlsConnector,
+    pub partition: Arc<Partition>,
+}
+
+impl Dialer {
     /// The error kind `ConnectionRefused` means that no process listens on the peer's port, and
     /// `PermissionDenied` that the peer refused this node.
     pub async fn dial_peer(
@@ -66,9 +82,8 @@ impl Network {
         let socket = connect_socket(info).await?;
         configure_stream(&socket, purpose.get_silence_timeout())?;
         timeout(HANDSHAKE_TIMEOUT, async {
-            let connector = &self.tls.peer_connector;
-            let mut stream =
-                connector.connect(get_server_name(peer), self.wrap_socket(socket)).await?;
+            let socket = wrap_socket(socket, &self.partition);
+            let mut stream = self.connector.connect(get_server_name(peer), socket).await?;
             stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
             let handshake_request = [PEER_PROTOCOL_VERSION, self.node, purpose.get_code()];
             stream.write_all(handshake_request.map(u32::to_le_bytes).as_flattened()).await?;
@@ -77,14 +92,17 @@ impl Network {
         })
         .await?
     }
+}
 
+impl Network {
     pub(super) async fn accept_peer(
         &self,
         socket: TcpStream,
     ) -> io::Result<(NodeId, Purpose, IncomingStream)> {
         configure_stream(&socket, GATEWAY_SILENCE_TIMEOUT)?;
         timeout(HANDSHAKE_TIMEOUT, async {
-            let mut stream = self.tls.peer_acceptor.accept(self.wrap_socket(socket)).await?;
+            let mut stream =
+                self.acceptor.accept(wrap_socket(socket, &self.dialer.partition)).await?;
             stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
             let version = stream.read_u32_le().await?;
             let peer = stream.read_u32_le().await?;
@@ -106,10 +124,10 @@ impl Network {
         })
         .await?
     }
+}
 
-    fn wrap_socket(&self, socket: TcpStream) -> BufReader<PeerSocket> {
-        BufReader::with_capacity(READ_BUFFER_BYTES, PeerSocket::new(socket, &self.partition))
-    }
+fn wrap_socket(socket: TcpStream, partition: &Arc<Partition>) -> BufReader<PeerSocket> {
+    BufReader::with_capacity(READ_BUFFER_BYTES, PeerSocket::new(socket, partition))
 }
 
 /// The timeout is per address, and leaves out name resolution.

@@ -65,7 +65,13 @@ impl Acceptor {
         drop(handshake_slot);
         self.network.get_arrival_signal(peer).notify_waiters();
         match purpose {
-            Purpose::Packets(lane) => self.receive_packets(peer, lane, stream).await,
+            Purpose::Packets(lane) => {
+                let receiver = Arc::clone(&self.network).receive_packets(peer, lane, stream);
+                match self.network.get_lane_runtime(lane) {
+                    Some(runtime) => runtime.spawn(receiver).await?,
+                    None => receiver.await,
+                }
+            }
             Purpose::Gateway => {
                 let session =
                     Arc::clone(&self.sessions).serve_stream(Principal::Node(peer), memory, stream);
@@ -74,24 +80,26 @@ impl Acceptor {
             }
         }
     }
+}
 
+impl Network {
     async fn receive_packets(
-        &self,
+        self: Arc<Self>,
         peer: NodeId,
         lane: Lane,
         stream: IncomingStream,
     ) -> io::Result<()> {
-        let (budget, budget_bytes) = self.network.get_receive_budget(lane);
+        let (budget, budget_bytes) = self.get_receive_budget(lane);
         let mut reader = FrameReader::new(stream, PACKET_BYTES_MAX);
         loop {
             let (packet, length) = reader.read_frame().await?;
-            if is_removed(&self.network.map.borrow(), peer) {
+            if is_removed(&self.map.borrow(), peer) {
                 return Ok(());
             }
             let bytes = budget_bytes.min(length + PACKET_OVERHEAD_BYTES) as u32;
             let permit = Arc::clone(budget).acquire_many_owned(bytes).await;
             let permit = permit.expect("the semaphore is never closed");
-            self.network.inbox.push_event(Event::Packet(Input::Packet { peer, packet }, permit));
+            self.inbox.push_event(Event::Packet(Input::Packet { peer, packet }, permit));
         }
     }
 }

@@ -1,4 +1,5 @@
-//! Sends packets, through one queue and one lazily opened connection per peer and lane.
+//! Sends packets, through one queue and one lazily opened connection per link. A peer has one link
+//! per lane, and several for the bulk lane.
 
 use std::io;
 use std::sync::Arc;
@@ -22,6 +23,9 @@ use crate::frames::FrameWriter;
 const QUEUED_CONTROL_BYTES_MAX: usize = 1 << 20;
 const QUEUED_DATA_BYTES_MAX: usize = 64 << 20;
 
+/// Between machines, four TCP streams carried nearly twice as much as one.
+const BULK_LINK_COUNT: usize = 4;
+
 const REDIAL_DELAY_MIN: Duration = Duration::from_millis(2);
 const REDIAL_DELAY_MAX: Duration = Duration::from_millis(500);
 
@@ -33,7 +37,9 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(60);
 pub struct Links {
     network: Arc<Network>,
     runtime: Handle,
-    senders: HashMap<(NodeId, Lane), PacketSender>,
+    /// By peer, lane and index in the lane.
+    senders: HashMap<(NodeId, Lane, usize), PacketSender>,
+    bulk_packet_counts: HashMap<NodeId, usize>,
 }
 
 struct PacketSender {
@@ -43,21 +49,28 @@ struct PacketSender {
 
 impl Links {
     pub fn new(network: Arc<Network>, runtime: Handle) -> Self {
-        Self { network, runtime, senders: HashMap::default() }
+        Self {
+            network,
+            runtime,
+            senders: HashMap::default(),
+            bulk_packet_counts: HashMap::default(),
+        }
     }
 
     pub fn send_packet(&mut self, peer: NodeId, lane: Lane, packet: Packet) {
-        let sender = self.senders.entry((peer, lane)).or_insert_with(|| {
+        let index = if lane == Lane::Bulk { self.choose_bulk_link(peer) } else { 0 };
+        let sender = self.senders.entry((peer, lane, index)).or_insert_with(|| {
             let (sender, packets) = mpsc::unbounded_channel();
             let queued_bytes = Arc::<AtomicUsize>::default();
             let network = Arc::clone(&self.network);
             let link = Link { network, peer, lane, packets, queued_bytes: queued_bytes.clone() };
-            self.runtime.spawn(link.run());
+            self.network.get_lane_runtime(lane).unwrap_or(&self.runtime).spawn(link.run());
             PacketSender { packets: sender, queued_bytes }
         });
         let bytes_max = match lane {
             Lane::Control => QUEUED_CONTROL_BYTES_MAX,
-            Lane::Data => QUEUED_DATA_BYTES_MAX,
+            Lane::Data | Lane::Large | Lane::Backlog => QUEUED_DATA_BYTES_MAX,
+            Lane::Bulk => QUEUED_DATA_BYTES_MAX / BULK_LINK_COUNT,
         };
         if sender.queued_bytes.load(Ordering::Relaxed) < bytes_max {
             let bytes = packet.get_size_hint();
@@ -65,6 +78,12 @@ impl Links {
             // The link ends only with the runtime.
             let _ = sender.packets.send((packet, bytes));
         }
+    }
+
+    fn choose_bulk_link(&mut self, peer: NodeId) -> usize {
+        let packet_count = self.bulk_packet_counts.entry(peer).or_default();
+        *packet_count += 1;
+        *packet_count % BULK_LINK_COUNT
     }
 }
 
@@ -133,7 +152,7 @@ impl Link {
             return Err(io::Error::new(io::ErrorKind::NotFound, "it is not in the cluster map"));
         }
         let info = &map.nodes[self.peer as usize];
-        self.network.dial_peer(self.peer, info, Purpose::Packets(self.lane)).await
+        self.network.dialer.dial_peer(self.peer, info, Purpose::Packets(self.lane)).await
     }
 
     fn report_failure(&self, error: &io::Error) {

@@ -1,7 +1,7 @@
 //! Mutual-TLS connections between nodes.
 //!
-//! Packets travel only from the dialing node to the accepting one, on one connection per lane.
-//! A third kind of connection carries client requests that a gateway forwards.
+//! Packets travel only from the dialing node to the accepting one, on connections of their lane.
+//! Another kind of connection carries client requests that a gateway forwards.
 
 mod handshake;
 mod incoming;
@@ -14,9 +14,11 @@ use bursa_protocol::{ClusterMap, NodeId};
 use bursa_replica::Lane;
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, watch};
+use tokio_rustls::TlsAcceptor;
 
-pub use self::handshake::Purpose;
+pub use self::handshake::{Dialer, Purpose};
 pub use self::incoming::serve_peers;
 pub use self::link::Links;
 pub use self::partition::Partition;
@@ -26,16 +28,19 @@ use crate::tls::Tls;
 /// Received packets that the core has not handled yet. At the limit, connections stop reading.
 const RECEIVED_CONTROL_BYTES_MAX: usize = 16 << 20;
 const RECEIVED_DATA_BYTES_MAX: usize = 64 << 20;
+const RECEIVED_BULK_BYTES_MAX: usize = 16 << 20;
 
 /// What all peer connections of a node share.
 pub struct Network {
-    node: NodeId,
-    tls: Tls,
+    pub dialer: Dialer,
+    acceptor: TlsAcceptor,
     map: watch::Receiver<Arc<ClusterMap>>,
     inbox: Arc<Inbox>,
-    partition: Arc<Partition>,
     control_budget: Arc<Semaphore>,
     data_budget: Arc<Semaphore>,
+    bulk_budget: Arc<Semaphore>,
+    /// Encrypts and copies large entries and segments, so that the core's thread does not.
+    bulk_runtime: Handle,
     arrivals: Mutex<HashMap<NodeId, Arc<Notify>>>,
 }
 
@@ -46,15 +51,17 @@ impl Network {
         map: watch::Receiver<Arc<ClusterMap>>,
         inbox: Arc<Inbox>,
         partition: Arc<Partition>,
+        bulk_runtime: Handle,
     ) -> Self {
         Self {
-            node,
-            tls,
+            dialer: Dialer { node, connector: tls.peer_connector, partition },
+            acceptor: tls.peer_acceptor,
             map,
             inbox,
-            partition,
             control_budget: Arc::new(Semaphore::new(RECEIVED_CONTROL_BYTES_MAX)),
             data_budget: Arc::new(Semaphore::new(RECEIVED_DATA_BYTES_MAX)),
+            bulk_budget: Arc::new(Semaphore::new(RECEIVED_BULK_BYTES_MAX)),
+            bulk_runtime,
             arrivals: Mutex::default(),
         }
     }
@@ -68,8 +75,14 @@ impl Network {
     fn get_receive_budget(&self, lane: Lane) -> (&Arc<Semaphore>, usize) {
         match lane {
             Lane::Control => (&self.control_budget, RECEIVED_CONTROL_BYTES_MAX),
-            Lane::Data => (&self.data_budget, RECEIVED_DATA_BYTES_MAX),
+            Lane::Data | Lane::Large => (&self.data_budget, RECEIVED_DATA_BYTES_MAX),
+            Lane::Backlog | Lane::Bulk => (&self.bulk_budget, RECEIVED_BULK_BYTES_MAX),
         }
+    }
+
+    /// Returns the runtime of the connections of `lane`, unless it is the core's.
+    fn get_lane_runtime(&self, lane: Lane) -> Option<&Handle> {
+        matches!(lane, Lane::Large | Lane::Backlog | Lane::Bulk).then_some(&self.bulk_runtime)
     }
 }
 

@@ -31,7 +31,7 @@ impl Partition {
         self.is_active.store(true, Ordering::Relaxed);
     }
 
-    pub fn heal(&self) {
+    pub fn end_partition(&self) {
         self.is_active.store(false, Ordering::Relaxed);
         let held = std::mem::take(&mut *self.held.lock());
         held.wakers.into_iter().for_each(Waker::wake);

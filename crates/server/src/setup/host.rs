@@ -99,3 +99,12 @@ pub fn format_endpoint(info: &NodeInfo, client_tls: bool) -> String {
         false => format!("{scheme}://{}:{}", info.host, info.client_port),
     }
 }
+
+/// The inverse of [`format_endpoint`].
+pub fn parse_endpoint(url: &str) -> anyhow::Result<NodeInfo> {
+    let address =
+        url.split_once("://").and_then(|(_, rest)| rest.trim_end_matches('/').rsplit_once(':'));
+    let (host, port) = address.with_context(|| format!("endpoint {url:?} has no host and port"))?;
+    let port = port.parse().with_context(|| format!("endpoint {url:?} has an invalid port"))?;
+    host.parse::<Host>()?.create_node_info(port)
+}

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bursa_client::{ClientConfig, generate_token, get_token_digest};
 use bursa_protocol::{
     ArchiveConfig, ClusterMap, LedgerConfig, NODE_COUNT_MAX, NodeInfo, Scope, TokenInfo,
@@ -21,6 +21,13 @@ const CURRENCY_DECIMALS_MAX: u8 = 18;
 
 /// Node directories written at once. The work is mostly waiting for fsync.
 const WRITER_THREADS_MAX: usize = 32;
+
+/// A cluster is written here and then moved into its data directory, so that an interruption leaves
+/// nothing that a node could start from, or that would block the next attempt.
+const STAGING_DIRECTORY: &str = ".incomplete";
+
+/// The name of the staging directory while its entries are moved, which the next attempt finishes.
+const COMPLETE_DIRECTORY: &str = ".complete";
 
 /// The token that a new cluster's `client.toml` holds.
 pub const ADMIN_TOKEN_NAME: &str = "admin";
@@ -39,6 +46,8 @@ pub struct InitOptions {
     pub currency_decimals: u8,
     /// Serves clients over TLS even on loopback.
     pub tls: bool,
+    /// Any name implies `tls`.
+    pub tls_names: TlsNames,
     pub archive: Option<ArchiveConfig>,
 }
 
@@ -69,20 +78,47 @@ pub fn init_cluster_with<T>(
     let mut map = create_map(options, &token)?;
     map.tokens.extend(tokens.iter().filter(|token| token.name != ADMIN_TOKEN_NAME).cloned());
     let map = Arc::new(map);
+    fs::create_dir_all(directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    let _lock = lock_directory(directory)?;
+    let complete_directory = &directory.join(COMPLETE_DIRECTORY);
+    if complete_directory.exists() && holds_cluster(directory) {
+        move_entries(complete_directory, directory)?;
+        bail!(
+            "{} already holds the cluster of an interrupted command, which is now complete",
+            directory.display()
+        );
+    }
     ensure!(!holds_cluster(directory), "{} already holds a cluster", directory.display());
     if let Some(ArchiveConfig { url, id, .. }) = &options.archive {
         let archive = Archive::new(bursa_archive::open_store(url)?, id.as_u128());
         archive.write_marker().with_context(|| format!("cannot write to the archive {url}"))?;
     }
-    fs::create_dir_all(directory)
-        .with_context(|| format!("cannot create {}", directory.display()))?;
 
-    // Of two concurrent calls, only one can create the key.
-    let authority = Authority::generate(map.cluster_id)?;
-    create_file(&directory.join(CA_KEY_FILE), &authority.get_key_pem(), SECRET_MODE)?;
-    let client_tls = options.tls || !is_loopback(&map.nodes[0].host);
-    write_cluster(directory, &map, &authority, token, client_tls, write_shards)
-        .inspect_err(|_| remove_partial_cluster(directory, &map))
+    let staging_directory = &directory.join(STAGING_DIRECTORY);
+    for path in [staging_directory, complete_directory].into_iter().filter(|path| path.exists()) {
+        fs::remove_dir_all(path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    fs::create_dir(staging_directory)
+        .with_context(|| format!("cannot create {}", staging_directory.display()))?;
+    let result = write_cluster(staging_directory, options, &map, token, write_shards)
+        // Best effort: the error that made this necessary is the one to report.
+        .inspect_err(|_| drop(fs::remove_dir_all(staging_directory)))?;
+    fs::rename(staging_directory, complete_directory)
+        .with_context(|| format!("cannot rename {}", staging_directory.display()))?;
+    sync_directory(directory)?;
+    move_entries(complete_directory, directory).map(|()| result)
+}
+
+fn move_entries(source: &Path, destination: &Path) -> anyhow::Result<()> {
+    let rename_entries = || {
+        for entry in fs::read_dir(source)?.collect::<Result<Vec<_>, _>>()? {
+            fs::rename(entry.path(), destination.join(entry.file_name()))?;
+        }
+        fs::remove_dir(source)
+    };
+    rename_entries().with_context(|| format!("cannot move {} to its parent", source.display()))?;
+    sync_directory(destination)
 }
 
 fn create_map(options: &InitOptions, token: &str) -> anyhow::Result<ClusterMap> {
@@ -103,6 +139,7 @@ fn create_map(options: &InitOptions, token: &str) -> anyhow::Result<ClusterMap> 
         nodes,
         tokens: vec![TokenInfo::new(ADMIN_TOKEN_NAME.into(), Scope::Admin, digest)],
         archive: options.archive.clone(),
+        last_backup_unix_ms: None,
     })
 }
 
@@ -125,12 +162,18 @@ fn create_nodes(hosts: &[Host], base_port: u16) -> anyhow::Result<Vec<NodeInfo>>
 
 fn write_cluster<T>(
     directory: &Path,
+    options: &InitOptions,
     map: &Arc<ClusterMap>,
-    authority: &Authority,
     token: String,
-    client_tls: bool,
     write_shards: impl FnOnce(&ClusterMap, OpenNodeDisk) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
+    let has_tls_names = !options.tls_names.get_names().is_empty();
+    let client_tls = options.tls || has_tls_names || !is_loopback(&map.nodes[0].host);
+    if has_tls_names {
+        options.tls_names.save(directory)?;
+    }
+    let authority = &Authority::generate(map.cluster_id, options.tls_names.clone())?;
+    create_file(&directory.join(CA_KEY_FILE), &authority.get_key_pem(), SECRET_MODE)?;
     create_file(&directory.join(CA_CERTIFICATE_FILE), &authority.certificate_pem, PUBLIC_MODE)?;
     let writers = rayon::ThreadPoolBuilder::new()
         .num_threads(map.nodes.len().min(WRITER_THREADS_MAX))
@@ -160,14 +203,4 @@ fn write_cluster<T>(
     };
     create_file(&get_client_config_path(directory), &toml::to_string(&config)?, SECRET_MODE)?;
     sync_directory(directory).map(|()| result)
-}
-
-/// Best effort: the caller reports the error that made this necessary.
-fn remove_partial_cluster(directory: &Path, map: &ClusterMap) {
-    for (node, _) in map.get_members() {
-        let _ = fs::remove_dir_all(get_node_directory(directory, node));
-    }
-    let _ = fs::remove_file(get_client_config_path(directory));
-    let _ = fs::remove_file(directory.join(CA_CERTIFICATE_FILE));
-    let _ = fs::remove_file(directory.join(CA_KEY_FILE));
 }

@@ -6,23 +6,25 @@ mod init;
 mod node_directory;
 mod provisioner;
 mod settings;
+mod tls_names;
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use bursa_protocol::NodeId;
 
 pub use certificates::Credentials;
-pub use host::Host;
+pub use host::{Host, parse_endpoint};
 pub use init::{
     ADMIN_TOKEN_NAME, InitOptions, OpenNodeDisk, holds_cluster, init_cluster, init_cluster_with,
 };
 pub use node_directory::{NodeDirectory, get_state_directory};
-pub use provisioner::{NodeProvisioner, record_removed_nodes};
+pub use provisioner::{NodeProvisioner, issue_operator_credentials, record_removed_nodes};
 pub use settings::{LogFormat, Tuning, write_tuning};
+pub use tls_names::TlsNames;
 
 /// The version of `node.toml` and `cluster.json`.
 const FORMAT: u32 = 1;
@@ -62,6 +64,17 @@ fn sync_directory(path: &Path) -> anyhow::Result<()> {
     File::open(path)
         .and_then(|directory| directory.sync_all())
         .with_context(|| format!("cannot sync {}", path.display()))
+}
+
+/// Excludes other processes until the returned handle is closed.
+fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    let path = directory.display();
+    let handle = File::open(directory).with_context(|| format!("cannot open {path}"))?;
+    match handle.try_lock() {
+        Ok(()) => Ok(handle),
+        Err(TryLockError::WouldBlock) => bail!("{path} is in use by another process"),
+        Err(TryLockError::Error(error)) => bail!("cannot lock {path}: {error}"),
+    }
 }
 
 fn check_format(format: u32) -> anyhow::Result<()> {

@@ -1,13 +1,13 @@
 //! The self-contained directory from which one node runs.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use bursa_protocol::{ClusterMap, NodeId, NodeInfo};
 use bursa_storage::{Disk, OsDisk};
 use serde::{Deserialize, Serialize};
@@ -18,8 +18,8 @@ use super::settings::{SETTINGS_FILE, Settings};
 use super::*;
 
 const MAP_FILE: &str = "cluster.json";
-const CERTIFICATE_FILE: &str = "node.pem";
-const KEY_FILE: &str = "node.key";
+pub(super) const CERTIFICATE_FILE: &str = "node.pem";
+pub(super) const KEY_FILE: &str = "node.key";
 const DIRECTORY_MODE: u32 = 0o700;
 
 pub struct NodeDirectory {
@@ -100,13 +100,7 @@ impl NodeDirectory {
     /// Excludes other processes until the returned handle is closed. The lock is on the directory,
     /// because an operator may replace any file in it.
     pub fn acquire_lock(&self) -> anyhow::Result<File> {
-        let path = self.path.display();
-        let handle = File::open(&self.path).with_context(|| format!("cannot open {path}"))?;
-        match handle.try_lock() {
-            Ok(()) => Ok(handle),
-            Err(TryLockError::WouldBlock) => bail!("{path} is in use by another process"),
-            Err(TryLockError::Error(error)) => bail!("cannot lock {path}: {error}"),
-        }
+        lock_directory(&self.path)
     }
 
     /// Opens the state directory, and creates it if it is missing. The node's directory may have

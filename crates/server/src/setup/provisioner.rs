@@ -1,14 +1,16 @@
-//! Adds a node to an existing cluster.
+//! Issues certificates in an existing cluster: for a new node, or with other names.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bursa_client::ClientConfig;
 use bursa_protocol::{ClusterMap, NodeInfo};
+use rcgen::KeyPair;
 
 use super::certificates::Authority;
 use super::host::{format_endpoint, get_machine_name};
+use super::node_directory::{CERTIFICATE_FILE, KEY_FILE};
 use super::*;
 
 /// Writes the directories of new nodes into a data directory that holds the CA key.
@@ -19,12 +21,10 @@ pub struct NodeProvisioner {
 }
 
 impl NodeProvisioner {
-    pub fn open(data_directory: &Path, map: &ClusterMap) -> anyhow::Result<Self> {
-        let key_pem = read_text(&data_directory.join(CA_KEY_FILE))?;
-        let certificate_pem = read_text(&data_directory.join(CA_CERTIFICATE_FILE))?;
+    pub fn open(data_directory: &Path) -> anyhow::Result<Self> {
         Ok(Self {
             data_directory: data_directory.into(),
-            authority: Authority::from_pem(map.cluster_id, certificate_pem, &key_pem)?,
+            authority: load_authority(data_directory)?,
             // `ClientConfig::load` would resolve `ca_file`, which must be written back unchanged.
             config: toml::from_str(&read_text(&get_client_config_path(data_directory))?)?,
         })
@@ -69,6 +69,50 @@ impl NodeProvisioner {
         sync_directory(&self.data_directory)?;
         Ok(path)
     }
+
+    /// Replaces the certificate in each member's directory with one that has `tls_names`, and keeps
+    /// its key. Returns the paths of the certificates.
+    pub fn set_tls_names(
+        mut self,
+        map: &ClusterMap,
+        tls_names: TlsNames,
+    ) -> anyhow::Result<Vec<PathBuf>> {
+        ensure!(self.config.ca_file.is_some(), "the cluster serves its clients without TLS");
+        self.authority.tls_names = tls_names;
+        let mut certificates = Vec::new();
+        for (node, info) in map.get_members() {
+            let directory = get_node_directory(&self.data_directory, node);
+            let key = KeyPair::from_pem(&read_text(&directory.join(KEY_FILE))?)
+                .with_context(|| format!("the key of node {node} is malformed"))?;
+            certificates
+                .push((directory, self.authority.issue_certificate(node, &info.host, &key)?));
+        }
+        self.authority.tls_names.save(&self.data_directory)?;
+        sync_directory(&self.data_directory)?;
+        let write_certificate = |(directory, certificate_pem): (PathBuf, String)| {
+            let path = directory.join(CERTIFICATE_FILE);
+            replace_file(&path, &certificate_pem, PUBLIC_MODE)?;
+            sync_directory(&directory).map(|()| path)
+        };
+        certificates.into_iter().map(write_certificate).collect()
+    }
+}
+
+/// Issues a certificate for `node` that is never written to disk.
+pub fn issue_operator_credentials(
+    data_directory: &Path,
+    node: NodeId,
+) -> anyhow::Result<Credentials> {
+    load_authority(data_directory)?.issue_credentials(node, "operator.bursa.invalid")
+}
+
+fn load_authority(data_directory: &Path) -> anyhow::Result<Authority> {
+    let key_pem = read_text(&data_directory.join(CA_KEY_FILE))?;
+    Authority::from_pem(
+        read_text(&data_directory.join(CA_CERTIFICATE_FILE))?,
+        &key_pem,
+        TlsNames::load(data_directory)?,
+    )
 }
 
 /// Lists the removed nodes of `map` in the client configuration at `config_path`.

@@ -1,13 +1,18 @@
 //! An independent model of the ledger, built from the events that replicas apply.
 
+mod details;
+mod holds;
+
 use std::collections::BTreeMap;
 
 use bursa_ledger::Limits;
 use bursa_protocol::{
-    AccountId, Amount, Event, ISSUER_ACCOUNT, LedgerConfig, Record, RecordKind, RejectReason,
-    SUPPLY_MAX, ShardId, Transfer, TransferId, get_fee_account, get_shard,
+    Account, AccountId, AccountStatus, Amount, Details, Event, ISSUER_ACCOUNT, LedgerConfig,
+    Record, RecordKind, RejectReason, SUPPLY_MAX, ShardId, Transfer, TransferId, get_fee_account,
+    get_shard,
 };
 
+use self::holds::HoldEvents;
 use super::timeline::{Payment, get_payment};
 use crate::violation::{Verdict, require, violate};
 
@@ -23,7 +28,10 @@ pub struct Model {
     settled: BTreeMap<TransferKey, usize>,
     /// The index of each debit that a recovery restored although its key had another payment.
     restored_payments: BTreeMap<Payment, usize>,
+    holds: BTreeMap<TransferKey, HoldEvents>,
     pairs: BTreeMap<(ShardId, ShardId), Pair>,
+    /// Of the receipts in flight that have any, by source, destination and sequence.
+    receipt_details: BTreeMap<(ShardId, ShardId, u64), Details>,
     shortfall: i128,
 }
 
@@ -38,6 +46,8 @@ struct ShardModel {
     next_account: Option<AccountId>,
     /// The blocks from this height on hold no replayed credit.
     first_regular_height: u64,
+    /// How many of `events` the latest recovery has left.
+    imported_count: usize,
     /// Receipts credited at the height of the last event.
     block_credit_count: u64,
     /// Incoming receipts that are saved and not credited yet.
@@ -47,7 +57,19 @@ struct ShardModel {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct AccountState {
     pub balance: Amount,
+    pub held: Amount,
     pub frozen: bool,
+    pub status: AccountStatus,
+}
+
+impl AccountState {
+    pub const fn from_account(&Account { balance, held, frozen, status, .. }: &Account) -> Self {
+        Self { balance, held, frozen, status }
+    }
+
+    const fn get_available(self) -> Amount {
+        self.balance.saturating_sub(self.held)
+    }
 }
 
 #[derive(Default)]
@@ -64,7 +86,7 @@ impl Model {
         for account in (0..config.account_count).chain(system_accounts) {
             let shard = &mut shards[get_shard(account, config.shard_count) as usize];
             let state =
-                AccountState { balance: config.get_genesis_balance(account), frozen: false };
+                AccountState { balance: config.get_genesis_balance(account), ..Default::default() };
             shard.accounts.insert(account, vec![(0, state)]);
             shard.ordinary_accounts.extend((account < config.account_count).then_some(account));
         }
@@ -72,8 +94,17 @@ impl Model {
             let count = shard.ordinary_accounts.len() as u64;
             shard.next_account = Some(count * u64::from(config.shard_count) + index);
         }
-        let (settled, restored_payments, pairs) = Default::default();
-        Self { config, shards, settled, restored_payments, pairs, shortfall: 0 }
+        let (settled, restored_payments, holds, pairs) = Default::default();
+        Self {
+            config,
+            shards,
+            settled,
+            restored_payments,
+            holds,
+            pairs,
+            receipt_details: BTreeMap::new(),
+            shortfall: 0,
+        }
     }
 
     pub fn get_shard(&self, account: AccountId) -> ShardId {
@@ -152,18 +183,30 @@ impl Model {
     pub fn append_event(&mut self, shard: ShardId, event: Event) -> Verdict {
         self.check_block(shard, &event)?;
         let record = event.record;
-        if record.kind.settles_id() {
+        let continues_hold = self.check_hold_rules(shard, &record)?;
+        let continues_split = self.check_detail_rules(shard, &event)?;
+        if record.kind.settles_id() && !continues_hold && !continues_split {
             let index = self.get_version(shard);
             require!(self.get_shard(record.from) == shard, "P1", "{record:?} is on shard {shard}");
             let earlier = self.settled.insert((record.from, record.id), index);
             require!(earlier.is_none(), "P1", "{record:?} settles an id for the second time");
         }
+        self.track_hold(shard, event)?;
         match record.kind {
+            RecordKind::Hold(_) => {}
             RecordKind::Local | RecordKind::Debit => self.apply_debit(shard, &record)?,
             RecordKind::Credit => self.apply_credit(shard, &record)?,
-            RecordKind::Rejected(reason) => self.check_rejection(&record, reason)?,
+            RecordKind::Rejected(reason) => match self.judge_detailed_rejection(&event, reason) {
+                Some(is_justified) => {
+                    require!(is_justified, "rejection", "{event:?} is not justified")
+                }
+                None => self.check_rejection(&record, reason)?,
+            },
             RecordKind::AccountCreated => self.create_account(shard, record.to)?,
             RecordKind::Frozen | RecordKind::Unfrozen => self.set_frozen(shard, &record)?,
+            RecordKind::AccountClosing | RecordKind::AccountClosed => {
+                self.set_status(shard, &record)?
+            }
             RecordKind::PairResumed | RecordKind::Shortfall | RecordKind::Recovered => {
                 violate!("recovery", "shard {shard} has {event:?}, but has lost nothing")
             }
@@ -182,15 +225,22 @@ impl Model {
             } else if record.kind == RecordKind::Debit {
                 self.restored_payments.insert(get_payment(&record), event.index as usize);
             }
+            self.track_hold(shard, event)?;
             let pair = (self.get_shard(record.from), self.get_shard(record.to));
             match record.kind {
                 RecordKind::Debit => self.pairs.entry(pair).or_default().debits.push(record),
                 RecordKind::Credit => self.pairs.entry(pair).or_default().credited_count += 1,
                 RecordKind::Shortfall => self.shortfall += i128::from(record.amount),
                 RecordKind::AccountCreated => self.insert_account(shard, record.to),
+                RecordKind::AccountClosing | RecordKind::AccountClosed => {
+                    self.set_status(shard, &record)?
+                }
                 RecordKind::Recovered => self.shards[shard as usize].next_account = None,
                 RecordKind::Frozen | RecordKind::Unfrozen => self.set_frozen(shard, &record)?,
-                RecordKind::Local | RecordKind::Rejected(_) | RecordKind::PairResumed => {}
+                RecordKind::Local
+                | RecordKind::Hold(_)
+                | RecordKind::Rejected(_)
+                | RecordKind::PairResumed => {}
             }
             for posting in record.get_postings(shard).into_iter().flatten() {
                 self.update_account(shard, posting.account, |state| {
@@ -200,12 +250,19 @@ impl Model {
             self.shards[shard as usize].events.push(event);
         }
         self.shards[shard as usize].first_regular_height = height + 1;
+        self.shards[shard as usize].imported_count = events.len();
         Ok(())
     }
 
     fn set_frozen(&mut self, shard: ShardId, record: &Record) -> Verdict {
         let frozen = record.kind == RecordKind::Frozen;
         self.update_account(shard, record.from, |state| state.frozen = frozen)
+    }
+
+    fn set_status(&mut self, shard: ShardId, record: &Record) -> Verdict {
+        let is_closed = record.kind == RecordKind::AccountClosed;
+        let status = if is_closed { AccountStatus::Closed } else { AccountStatus::Closing };
+        self.update_account(shard, record.from, |state| state.status = status)
     }
 
     fn check_block(&mut self, shard: ShardId, event: &Event) -> Verdict {
@@ -234,7 +291,11 @@ impl Model {
         require!(record.fee <= fee_limit, "P5", "the fee of {record:?} exceeds {fee_limit}");
 
         let (payer, cost) = (self.get_account(record.from), record.amount + record.fee);
-        let can_pay = payer.is_some_and(|payer| !payer.frozen && payer.balance >= cost);
+        // The rules of closures say when a frozen account may be swept.
+        let can_pay = payer.is_some_and(|payer| {
+            (!payer.frozen || payer.status == AccountStatus::Closing)
+                && payer.get_available() >= cost
+        });
         require!(can_pay, "P3", "{record:?} debits {payer:?}");
         self.update_account(shard, record.from, |state| state.balance -= cost)?;
         self.update_account(shard, get_fee_account(shard), |state| state.balance += record.fee)?;
@@ -270,15 +331,24 @@ impl Model {
     fn check_rejection(&self, record: &Record, reason: RejectReason) -> Verdict {
         let payer = self.get_account(record.from);
         let is_justified = match reason {
-            RejectReason::Cancelled | RejectReason::UnknownAccount => true,
+            RejectReason::Cancelled
+            | RejectReason::UnknownAccount
+            | RejectReason::AccountClosed => true,
             RejectReason::IdConflict
+            | RejectReason::UnknownOriginal
+            | RejectReason::RefundExceedsOriginal
             | RejectReason::PayeeAlreadyPaid
-            | RejectReason::BatchNotOpen => false,
+            | RejectReason::BatchNotOpen
+            | RejectReason::UnknownHold
+            | RejectReason::HoldCaptured
+            | RejectReason::HoldVoided
+            | RejectReason::HoldExpired
+            | RejectReason::AmountExceedsHold => false,
             RejectReason::InvalidAmount => !(1..=SUPPLY_MAX).contains(&record.amount),
             RejectReason::SameAccount => record.from == record.to,
             RejectReason::AccountFrozen => payer.is_some_and(|payer| payer.frozen),
             RejectReason::InsufficientFunds => {
-                payer.is_some_and(|payer| payer.balance < record.amount)
+                payer.is_some_and(|payer| payer.get_available() < record.amount)
             }
         };
         require!(is_justified, "rejection", "{record:?} is not justified by payer {payer:?}");

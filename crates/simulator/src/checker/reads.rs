@@ -121,6 +121,12 @@ impl Checker {
                 }
                 *current_epoch >= epoch
             }
+            (LedgerOperation::CloseAccount(request), Response::Closure(Some(closure))) => {
+                self.is_closure_during(request.account, Some(closure), versions)
+            }
+            (&LedgerOperation::GetClosure { account }, Response::Closure(closure)) => {
+                self.is_closure_during(account, closure.as_deref(), versions)
+            }
             (LedgerOperation::GetQuote { .. }, Response::Quote(quote)) => {
                 quote.fee <= self.model.config.fee_ceiling
             }
@@ -162,8 +168,12 @@ impl Checker {
     ) -> Verdict<bool> {
         let event = self.model.get_settling_event(key).copied();
         let Some(status) = status else {
+            let event = self.model.get_hold(key).map(|hold| hold.creation).or(event);
             return Ok(event.is_none_or(|event| event.index as usize >= request.first_version));
         };
+        if self.is_open_hold_status(request, &status) {
+            return Ok(true);
+        }
         self.check_final_result(request.id, key, event, status.result)?;
         Ok(event == Some(status.event))
     }
@@ -225,10 +235,18 @@ impl Checker {
         response: &Response,
         mut versions: RangeInclusive<usize>,
     ) -> Verdict<bool> {
+        if let Some(is_match) =
+            self.is_past_response(request.shard, query, response, versions.clone())
+        {
+            return Ok(is_match);
+        }
         let events = self.model.get_events(request.shard);
         Ok(match (query, response) {
             (&HistoryQuery::GetTransfer { from, id }, Response::TransferStatus(status)) => {
                 self.is_transfer_status(request, (from, id), *status)?
+            }
+            (&HistoryQuery::GetHold { from, id }, &Response::HoldStatus(status)) => {
+                self.is_hold_status(request, (from, id), status, versions)?
             }
             (HistoryQuery::GetTransfers { from, ids }, Response::TransferStatuses(statuses)) => {
                 let mut is_match = ids.len() == statuses.len();
@@ -249,7 +267,7 @@ impl Checker {
                 self.model.get_account_at(account, request.first_version).is_none()
             }
             (
-                &HistoryQuery::GetStatement { account, cursor, limit },
+                &HistoryQuery::GetStatement { account, cursor, limit, .. },
                 Response::Statement(Some(page)),
             ) => {
                 let balance = self.model.config.get_genesis_balance(account);
@@ -262,7 +280,7 @@ impl Checker {
         })
     }
 
-    fn is_statement(
+    pub(super) fn is_statement(
         &self,
         account: AccountId,
         cursor: StatementCursor,
@@ -288,5 +306,5 @@ impl Checker {
 }
 
 fn get_state(account: &Account) -> (AccountId, AccountState) {
-    (account.id, AccountState { balance: account.balance, frozen: account.frozen })
+    (account.id, AccountState::from_account(account))
 }

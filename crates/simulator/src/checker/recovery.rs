@@ -8,13 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_ledger::{Ledger, RequestId};
 use bursa_protocol::{
-    AccountId, Event, LedgerOperation, NodeId, Operation, RecordKind, RecoveryPhase, Response,
-    Role, ShardId, Transfer, TransferResult,
+    AccountId, Event, LedgerOperation, NodeId, Operation, RecordKind, RecoveryPhase, RecoveryPlan,
+    ReplicaStatus, Response, ShardId, Time, Transfer, TransferDetails, TransferResult, expand_legs,
 };
+use bursa_replica::get_recovery_epoch;
 use bursa_storage::HistoryView;
 
 use super::Checker;
 use super::model::Model;
+use super::replicas::ShardTrace;
+use super::reports::{Evidence, ReportChecker};
 use super::timeline::{Payment, Timeline, get_payment};
 use crate::cluster::Cluster;
 use crate::violation::{Verdict, require, violate};
@@ -24,6 +27,8 @@ use crate::violation::{Verdict, require, violate};
 pub enum Loss {
     /// It serves nobody from the old state.
     Noticed,
+    /// A recovery command misses a working majority, which runs on until it hears of the recovery.
+    Overridden,
     /// It runs on until a peer contradicts it, and can issue an account id again meanwhile.
     Unnoticed,
 }
@@ -33,8 +38,13 @@ pub struct RecoveryChecker {
     /// By shard, the events that must survive: all of a shard that loses nothing, and otherwise
     /// those of its latest recovery.
     durable_events: BTreeMap<ShardId, Vec<Event>>,
-    /// By shard, the `recovery_count` of the replicas that continue `durable_events`.
-    recovery_counts: BTreeMap<ShardId, u32>,
+    /// Indexed by shard.
+    reports: Vec<ReportChecker>,
+    /// By shard, the recovery epoch of the replicas that continue `durable_events`. Two recoveries
+    /// that know nothing of each other can have the same `recovery_count`.
+    recovery_epochs: BTreeMap<ShardId, u64>,
+    /// The recovery clock of each command that no later one supersedes, until its node has recovered.
+    commands: BTreeMap<(ShardId, NodeId), u64>,
     /// What any replica has ever applied.
     debited: BTreeSet<Payment>,
     credited: BTreeSet<Payment>,
@@ -44,7 +54,7 @@ pub struct RecoveryChecker {
 
 struct ReplicaTrace {
     digest: u64,
-    recovery_count: u32,
+    recovery_epoch: u64,
     timeline: Timeline,
     /// What the replica must hold by the time that it is open.
     owed_payments: Vec<Payment>,
@@ -54,13 +64,17 @@ impl Checker {
     /// Accepts that `shard` may lose what it has committed so far, and until its next recovery.
     pub fn expect_loss(&mut self, cluster: &Cluster, shard: ShardId, loss: Loss) -> Verdict {
         if self.recovery.is_none() {
-            self.recovery = Some(Box::new(RecoveryChecker::new(&self.model)));
+            let epochs = self.traces.iter().map(ShardTrace::get_recovery_epoch);
+            self.recovery = Some(Box::new(RecoveryChecker::new(&self.model, epochs)));
             cluster.get_node_ids().try_for_each(|node| self.observe_node(cluster, node))?;
         }
         // The version of a map that no disk keeps can be used again. The others are observed anew.
         self.maps.clear();
         let recovery = self.recovery.as_mut().expect("it was just created");
         recovery.durable_events.remove(&shard);
+        if loss == Loss::Unnoticed {
+            recovery.reports[shard as usize].record_rollback();
+        }
         for trace in recovery.replicas.values_mut() {
             let is_on_shard = |account| self.model.get_shard(account) == shard;
             trace.owed_payments.retain(|&(from, _, to, _)| !is_on_shard(from) && !is_on_shard(to));
@@ -68,6 +82,15 @@ impl Checker {
         let known = recovery.losses.entry(shard).or_insert(loss);
         *known = loss.max(*known);
         Ok(())
+    }
+
+    /// Accepts that the recovery of `plan` on `node` replaces a concurrent one, unless that one is
+    /// commanded later both in fact and by the nodes' clocks.
+    pub fn expect_recovery_on(&mut self, shard: ShardId, node: NodeId, plan: &RecoveryPlan) {
+        let Some(RecoveryChecker { commands, .. }) = self.recovery.as_deref_mut() else { return };
+        let clock_ms = Time { unix_ms: plan.unix_ms, ..Time::default() }.get_recovery_clock_ms();
+        commands.retain(|&(other, _), other_ms| other != shard || *other_ms > clock_ms);
+        commands.insert((shard, node), clock_ms);
     }
 
     pub fn is_expecting_loss(&self) -> bool {
@@ -82,28 +105,33 @@ impl Checker {
             let is_changed =
                 |ledger: &&Ledger| trace.is_none_or(|trace| trace.digest != ledger.get_digest());
             let Some(ledger) = process.get_ledger(shard).filter(is_changed) else { continue };
+            let replica = find_replica(cluster, node, shard).expect("it has a ledger");
+            let recovery_epoch = get_recovery_epoch(replica.term);
+            // While timestamps stand still, the histories of two epochs can share a later event.
             let previous = recovery.replicas.remove(&(node, shard));
+            let previous = previous.filter(|trace| trace.recovery_epoch == recovery_epoch);
             let history = cluster.get_history(node, shard).expect("it has a ledger");
-            let Some((mut trace, events)) =
-                self.continue_trace(node, shard, &history, ledger, previous)?
+            let Some((mut trace, events)) = self.continue_trace(node, shard, &history, previous)?
             else {
                 continue;
             };
-            for Event { record, .. } in &events {
-                if let RecordKind::Local | RecordKind::Debit = record.kind {
-                    self.check_origin(record)?;
+            for event in &events {
+                if let RecordKind::Local | RecordKind::Debit = event.record.kind {
+                    self.check_event_origin(event)?;
                 }
             }
             self.counters.add("checks/events in a recovery", events.len() as u64);
             let recovery = self.recovery.as_mut().expect("a loss is expected");
-            let recovery_count = ledger.get_summary().recovery.recovery_count;
+            trace.recovery_epoch = recovery_epoch;
             // Other replicas learn of a recovery from the one that it started on, and much later.
-            if std::mem::replace(&mut trace.recovery_count, recovery_count) < recovery_count
-                && is_sole_voter(cluster, node, shard)
+            if (ledger.get_recovery_phase().is_reconciling() || replica.voter_ids.len() == 1)
+                && recovery.reports[shard as usize].record_epoch(trace.recovery_epoch, cluster)
             {
-                recovery.record_recovery(&self.model, shard, &mut trace);
+                recovery.record_recovery(&self.model, (node, shard), &mut trace);
             }
             recovery.check_replica(shard, ledger, &mut trace, events)?;
+            let loss_count = recovery.check_report(shard, ledger, &trace, cluster)?;
+            self.counters.add("checks/recovery reports", loss_count);
             recovery.replicas.insert((node, shard), trace);
         }
         Ok(())
@@ -115,7 +143,6 @@ impl Checker {
         node: NodeId,
         shard: ShardId,
         history: &HistoryView,
-        ledger: &Ledger,
         previous: Option<ReplicaTrace>,
     ) -> Verdict<Option<(ReplicaTrace, Vec<Event>)>> {
         if let Some(trace) = previous
@@ -128,7 +155,7 @@ impl Checker {
         }
         let trace = ReplicaTrace {
             digest: 0,
-            recovery_count: ledger.get_summary().recovery.recovery_count,
+            recovery_epoch: 0,
             timeline: Timeline::new(&self.model.config, shard),
             owed_payments: Vec::new(),
         };
@@ -145,8 +172,7 @@ impl Checker {
             return Ok(());
         };
         if let Response::Transfers(updates) = response
-            && let Operation::Ledger(LedgerOperation::Transfer { transfers, .. }) =
-                &request.operation
+            && let Some((transfers, details)) = get_detailed_transfers(&request.operation)
         {
             let results = updates.results.iter().filter_map(|&(index, result)| match result {
                 TransferResult::Saved { .. } => Some((index, "saved", &recovery.debited)),
@@ -156,8 +182,13 @@ impl Checker {
             let credits =
                 updates.credited.iter().map(|&index| (index, "credited", &recovery.credited));
             for (index, status, payments) in results.chain(credits) {
-                let transfer @ Transfer { id, from, to, amount, .. } = transfers[index as usize];
-                let is_true = payments.contains(&(from, id, to, amount));
+                let (transfer, plain) = (&transfers[index as usize], TransferDetails::default());
+                let is_true =
+                    expand_legs([(transfer, details.get(index as usize).unwrap_or(&plain))]).all(
+                        |Transfer { id, from, to, amount, .. }| {
+                            payments.contains(&(from, id, to, amount))
+                        },
+                    );
                 require!(is_true, "P1", "{transfer:?} was reported as {status}, but never was");
             }
         }
@@ -200,8 +231,20 @@ impl Checker {
     }
 }
 
+/// Plain transfers have no details.
+fn get_detailed_transfers(operation: &Operation) -> Option<(&[Transfer], &[TransferDetails])> {
+    match operation {
+        Operation::Ledger(LedgerOperation::Transfer { transfers, .. }) => Some((transfers, &[])),
+        Operation::Ledger(LedgerOperation::DetailedTransfer { transfers, details, .. }) => {
+            Some((transfers, details))
+        }
+        _ => None,
+    }
+}
+
 impl RecoveryChecker {
-    fn new(model: &Model) -> Self {
+    /// `epochs` has the recovery epoch of each shard.
+    fn new(model: &Model, epochs: impl Iterator<Item = u64>) -> Self {
         let shards = 0..model.config.shard_count;
         let mut checker = Self {
             losses: BTreeMap::new(),
@@ -209,7 +252,12 @@ impl RecoveryChecker {
                 .clone()
                 .map(|shard| (shard, model.get_events(shard).to_vec()))
                 .collect(),
-            recovery_counts: BTreeMap::new(),
+            reports: (0..)
+                .zip(epochs)
+                .map(|(shard, epoch)| ReportChecker::new(shard, epoch, model.get_events(shard)))
+                .collect(),
+            recovery_epochs: BTreeMap::new(),
+            commands: BTreeMap::new(),
             debited: BTreeSet::new(),
             credited: BTreeSet::new(),
             external_ids: BTreeMap::new(),
@@ -258,14 +306,14 @@ impl RecoveryChecker {
         }
         trace.digest = ledger.get_digest();
         self.check_phase(shard, ledger, trace)?;
-        if self.recovery_counts.get(&shard).is_some_and(|&count| count != trace.recovery_count) {
+        if self.recovery_epochs.get(&shard).is_some_and(|&epoch| epoch != trace.recovery_epoch) {
             return Ok(());
         }
         self.extend_durable_events(shard, &trace.timeline.events, first_index)
     }
 
     fn check_account_owner(&mut self, shard: ShardId, ledger: &Ledger, id: AccountId) -> Verdict {
-        if self.losses.get(&shard) != Some(&Loss::Unnoticed)
+        if self.losses.get(&shard) <= Some(&Loss::Noticed)
             && let Some(owner) = ledger.get_account(id).and_then(|account| account.external_id)
         {
             let first = self.external_ids.entry(id).or_insert_with(|| owner.clone());
@@ -275,7 +323,12 @@ impl RecoveryChecker {
     }
 
     /// A recovered replica owes its half of everything that the intact shards hold.
-    fn record_recovery(&mut self, model: &Model, shard: ShardId, trace: &mut ReplicaTrace) {
+    fn record_recovery(
+        &mut self,
+        model: &Model,
+        (node, shard): (NodeId, ShardId),
+        trace: &mut ReplicaTrace,
+    ) {
         let is_intact_peer = |other: ShardId| other != shard && !self.losses.contains_key(&other);
         let histories = self.durable_events.iter().filter(|&(&other, _)| is_intact_peer(other));
         let records = histories.flat_map(|(_, events)| events).map(|event| &event.record);
@@ -284,8 +337,38 @@ impl RecoveryChecker {
                 && [record.from, record.to].iter().any(|&id| model.get_shard(id) == shard)
         });
         trace.owed_payments = halves.map(get_payment).collect();
+        // Concurrent recoveries complete in any order, and the higher epoch wins.
+        let is_commanded = self.commands.remove(&(shard, node)).is_some();
+        if self.durable_events.contains_key(&shard)
+            && self.recovery_epochs.get(&shard) > Some(&trace.recovery_epoch)
+        {
+            return;
+        }
+        if is_commanded {
+            self.durable_events.remove(&shard);
+        }
         self.durable_events.entry(shard).or_insert_with(|| trace.timeline.events.clone());
-        self.recovery_counts.insert(shard, trace.recovery_count);
+        self.recovery_epochs.insert(shard, trace.recovery_epoch);
+    }
+
+    /// Returns how many losses the report of a replica that has just opened covers.
+    fn check_report(
+        &mut self,
+        shard: ShardId,
+        ledger: &Ledger,
+        trace: &ReplicaTrace,
+        cluster: &Cluster,
+    ) -> Verdict<u64> {
+        let report = ledger.get_summary().recovery;
+        if report.phase != RecoveryPhase::Open {
+            return Ok(0);
+        }
+        let evidence = Evidence {
+            has_intact_peer: self.losses.len() < self.reports.len(),
+            is_every_node_reached: self.losses.get(&shard) == Some(&Loss::Noticed),
+        };
+        let (epoch, events) = (trace.recovery_epoch, &trace.timeline.events);
+        self.reports[shard as usize].check_open_replica(epoch, events, &report, evidence, cluster)
     }
 
     fn check_phase(&self, shard: ShardId, ledger: &Ledger, trace: &mut ReplicaTrace) -> Verdict {
@@ -327,9 +410,6 @@ impl RecoveryChecker {
     }
 }
 
-fn is_sole_voter(cluster: &Cluster, node: NodeId, shard: ShardId) -> bool {
-    let replicas = cluster.get_node_status(node).into_iter().flat_map(|status| status.replicas);
-    replicas
-        .filter(|replica| replica.shard == shard)
-        .any(|replica| replica.role == Role::Leader && replica.voter_ids.len() == 1)
+fn find_replica(cluster: &Cluster, node: NodeId, shard: ShardId) -> Option<ReplicaStatus> {
+    cluster.get_node_status(node)?.replicas.into_iter().find(|replica| replica.shard == shard)
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use bursa_ledger::{Ledger, Limits};
 use bursa_protocol::{Event, NodeId, ReplicaStatus, Role, ShardId, ShardSummary};
-use bursa_storage::{HistoryView, StorageError};
+use bursa_replica::get_recovery_epoch;
+use bursa_storage::{Disk, HistoryView, StorageError};
 
 use super::Checker;
 use super::model::AccountState;
@@ -29,6 +30,10 @@ pub struct ShardTrace {
 }
 
 impl ShardTrace {
+    pub fn get_recovery_epoch(&self) -> u64 {
+        self.leaders_by_term.last_key_value().map_or(0, |(&term, _)| get_recovery_epoch(term))
+    }
+
     pub fn forget_states(&mut self) {
         self.states.clear();
         self.leaders_by_term.clear();
@@ -45,6 +50,8 @@ impl Checker {
             self.cursors
                 .resize(node as usize + 1, vec![ReplicaCursor::default(); shard_count as usize]);
         }
+        let new_nodes = cluster.get_node_ids().skip(self.disks.len());
+        self.disks.extend(new_nodes.map(|node| cluster.get_disk(node).clone()));
         let map = process.get_map();
         let expected = self.maps.entry(map.version).or_insert_with(|| map.clone());
         require!(map == expected, "replica equality", "node {node} has {map:?}, not {expected:?}");
@@ -133,10 +140,17 @@ impl Checker {
         Ok(())
     }
 
-    /// Lets the checker accept that a segment file or an object is unreadable. It names no node,
-    /// since a rebuilt replica may copy the damage before it repairs it.
-    pub fn record_damaged_file(&mut self, name: String) {
-        self.damaged_files.insert(name);
+    /// Lets the checker accept that a segment file is unreadable on `node`.
+    pub fn record_damaged_file(&mut self, node: NodeId, name: String) {
+        self.damaged_files.entry(name).or_default().insert(node);
+    }
+
+    /// Another node is excused only while it has marked its download of the file as incomplete.
+    pub(super) fn is_damage_expected(&self, node: NodeId, file: &str) -> bool {
+        let marker = format!("damaged-{file}");
+        self.damaged_files.get(file).is_some_and(|nodes| {
+            nodes.contains(&node) || self.disks[node as usize].get_file_identity(&marker).is_ok()
+        })
     }
 
     /// Returns `None` if the events are in a file that was damaged on purpose.
@@ -149,10 +163,9 @@ impl Checker {
     ) -> Verdict<Option<Vec<Event>>> {
         match history.get_events(first_index as u64, usize::MAX >> 1) {
             Ok(events) => Ok(Some(events)),
-            Err(
-                StorageError::Damaged { file: name, .. }
-                | StorageError::DamagedObject { object: name, .. },
-            ) if self.damaged_files.contains(&name) => Ok(None),
+            Err(StorageError::Damaged { file, .. }) if self.is_damage_expected(node, &file) => {
+                Ok(None)
+            }
             Err(error) => violate!("history", "node {node} cannot read shard {shard}: {error}"),
         }
     }
@@ -179,10 +192,12 @@ impl Checker {
     }
 
     fn append_event(&mut self, shard: ShardId, event: Event) -> Verdict {
+        self.check_closure_rules(shard, &event.record)?;
         self.model.append_event(shard, event)?;
+        self.check_hold_times(shard, &event)?;
         self.counters.add("checks/events", 1);
         let record = event.record;
-        if record.kind.settles_id() { self.check_origin(&record) } else { Ok(()) }
+        if record.kind.settles_id() { self.check_event_origin(&event) } else { Ok(()) }
     }
 
     fn check_accounts(
@@ -193,9 +208,7 @@ impl Checker {
         version: usize,
     ) -> Verdict {
         for id in self.model.get_accounts(shard) {
-            let state = ledger
-                .get_account(id)
-                .map(|account| AccountState { balance: account.balance, frozen: account.frozen });
+            let state = ledger.get_account(id).map(|account| AccountState::from_account(&account));
             let expected = self.model.get_account_at(id, version);
             require!(
                 state == expected,

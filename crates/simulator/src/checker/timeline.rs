@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_protocol::{
-    AccountId, Amount, Event, ISSUER_ACCOUNT, LedgerConfig, Record, RecordKind, ShardId,
+    AccountId, Amount, Event, HoldState, ISSUER_ACCOUNT, LedgerConfig, Record, RecordKind, ShardId,
     TransferId, get_fee_account, get_shard,
 };
 
@@ -22,7 +22,10 @@ pub struct Timeline {
     shard_count: u32,
     pub events: Vec<Event>,
     pub balances: BTreeMap<AccountId, Amount>,
-    settled: BTreeSet<TransferKey>,
+    /// Each with the index of its paid leg.
+    settled: BTreeSet<(TransferKey, Option<u8>)>,
+    /// The amounts of the open holds.
+    holds: BTreeMap<TransferKey, Amount>,
     /// The cross-shard payments of which this shard has its half.
     pub halves: BTreeSet<Payment>,
     /// By source and destination.
@@ -39,6 +42,7 @@ impl Timeline {
             events: Vec::new(),
             balances: own_accounts.map(|id| (id, config.get_genesis_balance(id))).collect(),
             settled: BTreeSet::new(),
+            holds: BTreeMap::new(),
             halves: BTreeSet::new(),
             receipt_counts: BTreeMap::new(),
         }
@@ -48,9 +52,11 @@ impl Timeline {
     pub fn append_event(&mut self, event: Event, was_credited: bool) -> Verdict {
         let record = event.record;
         let is_restored = record.kind == RecordKind::Debit && was_credited;
-        if record.kind.settles_id() {
+        let continues_hold = self.track_hold(&record)?;
+        if record.kind.settles_id() && !continues_hold {
             // A debit that its payee has is restored even if the id was used again meanwhile.
-            let is_first = self.settled.insert((record.from, record.id));
+            let leg = event.details.leg.filter(|_| !record.is_rejection()).map(|leg| leg.index);
+            let is_first = self.settled.insert(((record.from, record.id), leg));
             require!(is_first || is_restored, "P1", "{record:?} settles an id for the second time");
         }
         if let RecordKind::Debit | RecordKind::Credit = record.kind {
@@ -65,11 +71,33 @@ impl Timeline {
             self.events.last().filter(|last| last.record.kind == RecordKind::Shortfall)
         {
             let is_exact = (record.from, record.id) == (shortfall.to, shortfall.id)
-                && self.balances.get(&record.from) == Some(&0);
+                && self.balances.get(&record.from) == Some(&self.get_held(record.from));
             require!(is_restored && is_exact, "P3", "{record:?} does not justify {shortfall:?}");
         }
         self.events.push(event);
         Ok(())
+    }
+
+    /// Returns whether `record` ends a hold or pays a capture, and so may reuse its id.
+    fn track_hold(&mut self, record: &Record) -> Verdict<bool> {
+        let key = (record.from, record.id);
+        match record.kind {
+            RecordKind::Hold(HoldState::Held) => _ = self.holds.insert(key, record.amount),
+            RecordKind::Hold(_) => {
+                let amount = self.holds.remove(&key);
+                require!(amount == Some(record.amount), "holds", "{record:?} ends {amount:?}");
+                return Ok(true);
+            }
+            _ => {}
+        }
+        Ok(self.events.last().is_some_and(|Event { record: last, .. }| {
+            last.kind == RecordKind::Hold(HoldState::Captured) && (last.from, last.id) == key
+        }))
+    }
+
+    fn get_held(&self, account: AccountId) -> Amount {
+        let keys = (account, TransferId::nil())..=(account, TransferId::max());
+        self.holds.range(keys).map(|(_, amount)| amount).sum()
     }
 
     fn apply_record(&mut self, record: &Record) -> Verdict {

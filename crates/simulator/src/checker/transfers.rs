@@ -2,8 +2,8 @@
 
 use bursa_ledger::RequestId;
 use bursa_protocol::{
-    Event, LedgerOperation, Operation, Record, RecordKind, RejectReason, RetryReason, Transfer,
-    TransferResult, TransferUpdates,
+    Event, HoldState, LedgerOperation, Operation, Record, RecordKind, RejectReason, RetryReason,
+    Transfer, TransferResult, TransferUpdates,
 };
 
 use super::{Checker, OpenRequest, TransferKey};
@@ -67,9 +67,12 @@ impl Checker {
         };
         let has_origin =
             self.keys.get(&(record.from, record.id)).is_some_and(|history| match record.kind {
-                RecordKind::Rejected(RejectReason::Cancelled) => history.is_cancel_sent,
+                RecordKind::Rejected(RejectReason::Cancelled)
+                | RecordKind::Hold(HoldState::Voided) => history.is_cancel_sent,
+                RecordKind::Hold(_) => false,
                 _ => history.attempts.iter().any(is_origin),
             });
+        let has_origin = has_origin || self.holds.is_origin(record) || self.is_sweep(record);
         require!(has_origin, "P5", "no attempt that was not refused justifies {record:?}");
         Ok(())
     }
@@ -79,16 +82,22 @@ impl Checker {
         request: &mut OpenRequest,
         updates: &TransferUpdates,
     ) -> Verdict {
-        let Operation::Ledger(LedgerOperation::Transfer { transfers, .. }) = &request.operation
-        else {
-            violate!("response", "{:?} got {updates:?}", request.operation);
+        let (transfers, hold_action) = match &request.operation {
+            Operation::Ledger(LedgerOperation::Transfer { transfers, .. }) => (transfers, None),
+            Operation::Ledger(LedgerOperation::Hold { action, rows, .. }) => (rows, Some(*action)),
+            operation => violate!("response", "{operation:?} got {updates:?}"),
         };
         for &(index, result) in &updates.results {
             let (index, transfer) = (index as usize, &transfers[index as usize]);
             let earlier = request.results[index].replace(result);
             require!(earlier.is_none(), "response", "{transfer:?} got {earlier:?} and {result:?}");
             self.counters.add(get_counter_name(result), 1);
-            self.check_result(request, index, transfer, result)?;
+            match hold_action {
+                Some(action) => {
+                    self.check_hold_result(request, (action, index), transfer, result)?
+                }
+                None => self.check_result(request, index, transfer, result)?,
+            }
         }
         for &index in &updates.credited {
             let (transfer, result) = (&transfers[index as usize], request.results[index as usize]);
@@ -119,10 +128,11 @@ impl Checker {
     ) -> Verdict {
         let key = (transfer.from, transfer.id);
         let event = self.model.get_answering_event(transfer).copied();
-        let is_conflict = event.is_some_and(|event| {
-            event.record.kind != RecordKind::Rejected(RejectReason::Cancelled)
-                && (event.record.to, event.record.amount) != (transfer.to, transfer.amount)
-        });
+        let is_conflict = self.model.get_hold(key).is_some()
+            || event.is_some_and(|event| {
+                event.record.kind != RecordKind::Rejected(RejectReason::Cancelled)
+                    && (event.record.to, event.record.amount) != (transfer.to, transfer.amount)
+            });
         let was_settled = event.is_some_and(|event| (event.index as usize) < request.first_version);
         match result {
             TransferResult::Unknown { .. } => Ok(()),
@@ -179,7 +189,10 @@ impl Checker {
             TransferResult::Credited { fee, sequence: None, .. } => {
                 record.kind == RecordKind::Local && fee == 0
             }
-            TransferResult::Rejected { reason, .. } => record.kind == RecordKind::Rejected(reason),
+            TransferResult::Rejected { reason, .. } => match record.kind {
+                RecordKind::Hold(state) => state.get_reject_reason() == Some(reason),
+                kind => kind == RecordKind::Rejected(reason),
+            },
             TransferResult::RetryLater { .. } | TransferResult::Unknown { .. } => false,
         };
         require!(is_match, "P1", "{result:?} contradicts {record:?} or its credit");
@@ -187,7 +200,7 @@ impl Checker {
     }
 }
 
-fn get_counter_name(result: TransferResult) -> &'static str {
+pub(super) fn get_counter_name(result: TransferResult) -> &'static str {
     match result {
         TransferResult::Saved { fee: 0, .. } => "results/saved",
         TransferResult::Saved { .. } => "results/saved with a fee",
@@ -198,10 +211,18 @@ fn get_counter_name(result: TransferResult) -> &'static str {
             RejectReason::PayeeAlreadyPaid | RejectReason::BatchNotOpen => {
                 "results/rejected: payroll"
             }
+            RejectReason::UnknownHold => "results/rejected: unknown_hold",
+            RejectReason::HoldCaptured => "results/rejected: hold_captured",
+            RejectReason::HoldVoided => "results/rejected: hold_voided",
+            RejectReason::HoldExpired => "results/rejected: hold_expired",
+            RejectReason::AmountExceedsHold => "results/rejected: amount_exceeds_hold",
             RejectReason::IdConflict => "results/rejected: id_conflict",
             RejectReason::InvalidAmount => "results/rejected: invalid_amount",
             RejectReason::SameAccount => "results/rejected: same_account",
             RejectReason::UnknownAccount => "results/rejected: unknown_account",
+            RejectReason::UnknownOriginal => "results/rejected: unknown_original",
+            RejectReason::RefundExceedsOriginal => "results/rejected: refund_exceeds_original",
+            RejectReason::AccountClosed => "results/rejected: account_closed",
             RejectReason::AccountFrozen => "results/rejected: account_frozen",
             RejectReason::InsufficientFunds => "results/rejected: insufficient_funds",
         },
@@ -210,6 +231,8 @@ fn get_counter_name(result: TransferResult) -> &'static str {
             RetryReason::Congested => "results/retry_later: congested",
             RetryReason::DestinationUnavailable => "results/retry_later: destination_unavailable",
             RetryReason::DiskFull => "results/retry_later: disk_full",
+            RetryReason::TooManyHolds => "results/retry_later: too_many_holds",
+            RetryReason::AccountFrozen => "results/retry_later: account_frozen",
         },
     }
 }

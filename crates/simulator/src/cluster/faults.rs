@@ -1,9 +1,10 @@
 //! Starting, stopping and disturbing machines.
 
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, Role, ShardId};
+use bursa_protocol::{ClusterMap, NodeId, Role, ShardId};
 use bursa_replica::{Input, Node, NodeConfig};
 use bursa_storage::StorageError;
 use rand::Rng;
@@ -20,10 +21,11 @@ pub enum Stop {
 }
 
 impl Cluster {
-    /// Starts a machine with an empty disk for each node that was added to the map.
-    pub(super) fn add_missing_machines(&mut self) {
-        for node in self.machines.len()..self.map.nodes.len() {
-            self.machines.push(Machine::new(self.map.clone()));
+    /// Starts a machine with an empty disk for each node that `map` adds. It need not be the newest
+    /// map, since a majority can commit one after a recovery that it has not heard of.
+    pub(super) fn add_missing_machines(&mut self, map: &Arc<ClusterMap>) {
+        for node in self.machines.len()..map.nodes.len() {
+            self.machines.push(Machine::new(map.clone()));
             self.start_node(node as NodeId);
         }
     }
@@ -39,6 +41,8 @@ impl Cluster {
     }
 
     fn start_process(&mut self, node: NodeId, recover: bool) {
+        let disks: Vec<_> = self.machines.iter().map(Machine::get_mounted_disk).collect();
+        self.copies.account_for_faults(&disks, self.options.ledger.shard_count);
         let _span = self.enter_span(node);
         let machine = &mut self.machines[node as usize];
         if machine.process.is_some() {
@@ -190,6 +194,7 @@ impl Cluster {
             self.counters.add("paths/id pages read", status.id_index.page_reads);
             self.counters.add("paths/id index bytes merged", status.id_index.merged_bytes);
             self.counters.add("paths/pages repaired", counters.pages_repaired);
+            self.counters.add("paths/log entries repaired", counters.entries_repaired);
             self.counters.add("paths/objects repaired", counters.objects_repaired);
             self.counters.add("paths/segments evicted", counters.segments_evicted);
         }

@@ -9,7 +9,10 @@ use bursa_protocol::{ClusterMap, Time};
 use bursa_replica::{JobClass, Node};
 use bursa_storage::MemoryDisk;
 
+use super::costs::SerialResource;
+use super::ingress::Ingress;
 use super::{Event, START_UNIX_MS, Stop};
+use crate::checker::MountedDisk;
 
 pub struct Machine {
     pub disk: MemoryDisk,
@@ -26,6 +29,8 @@ pub struct Machine {
     pub read_delay: Duration,
     /// How the process ends at an injected write failure. If absent, it sees the error.
     pub stop_at_write_failure: Option<Stop>,
+    pub cpu: SerialResource,
+    pub client_link: SerialResource,
     pub monotonic_offset: Duration,
     pub wall_clock_offset_ms: i64,
 }
@@ -36,6 +41,7 @@ pub struct Process {
     /// Consecutive polls after which the deadline had already passed.
     pub overdue_poll_count: u32,
     pub open_requests: BTreeSet<RequestId>,
+    pub ingress: Ingress,
     pub is_paused: bool,
     /// Events that wait for the end of a pause or of a disk stall.
     pub deferred_events: Vec<Event>,
@@ -53,9 +59,15 @@ impl Machine {
             disk_delay_max: Duration::ZERO,
             read_delay: Duration::ZERO,
             stop_at_write_failure: None,
+            cpu: SerialResource::default(),
+            client_link: SerialResource::default(),
             monotonic_offset: Duration::ZERO,
             wall_clock_offset_ms: 0,
         }
+    }
+
+    pub fn get_mounted_disk(&self) -> MountedDisk<'_> {
+        (&self.disk, self.process.as_ref().map(|process| &process.node))
     }
 
     pub fn get_local_time(&self, now: Duration) -> Time {
@@ -86,6 +98,7 @@ impl Process {
             next_poll: None,
             overdue_poll_count: 0,
             open_requests: BTreeSet::new(),
+            ingress: Ingress::default(),
             is_paused: false,
             deferred_events: Vec::new(),
         }

@@ -9,6 +9,7 @@ use bursa_replica::Lane;
 use rand::Rng;
 use rand::rngs::StdRng;
 
+use super::costs::SerialResource;
 use super::draw_delay;
 
 /// The longest extra delay of a reordered or duplicated packet.
@@ -25,6 +26,8 @@ pub struct Network {
     blocked_links: BTreeSet<(NodeId, NodeId)>,
     /// The last arrival on each connection, which delivers in order.
     last_arrivals: BTreeMap<(NodeId, NodeId, Lane), Duration>,
+    transmitters: BTreeMap<(NodeId, NodeId, Lane), SerialResource>,
+    pub(super) sent_bytes: BTreeMap<(NodeId, NodeId, Lane), u64>,
 }
 
 /// Probabilities per packet.
@@ -51,6 +54,8 @@ impl Network {
             drops_pair_messages: false,
             blocked_links: BTreeSet::new(),
             last_arrivals: BTreeMap::new(),
+            transmitters: BTreeMap::new(),
+            sent_bytes: BTreeMap::new(),
         }
     }
 
@@ -66,7 +71,7 @@ impl Network {
         self.blocked_links.contains(&(sender, receiver))
     }
 
-    pub fn heal(&mut self) {
+    pub fn clear_faults(&mut self) {
         self.blocked_links.clear();
         self.faults = PacketFaults::default();
         self.drops_pair_messages = false;
@@ -78,12 +83,29 @@ impl Network {
         links.collect::<BTreeSet<_>>().len()
     }
 
+    pub fn get_sent_bytes(&self, sender: NodeId, receiver: NodeId, lane: Lane) -> u64 {
+        self.sent_bytes.get(&(sender, receiver, lane)).copied().unwrap_or(0)
+    }
+
     pub(super) fn has_control_connection(&self, sender: NodeId, receiver: NodeId) -> bool {
         self.last_arrivals.contains_key(&(sender, receiver, Lane::Control))
     }
 
     pub(super) fn draw_latency(&self, rng: &mut StdRng) -> Duration {
         rng.random_range(self.latency.clone())
+    }
+
+    /// Returns when a packet that occupies `connection` for `duration` has left its sender.
+    pub(super) fn transmit_packet(
+        &mut self,
+        connection: (NodeId, NodeId, Lane),
+        duration: Duration,
+        now: Duration,
+    ) -> Duration {
+        if duration.is_zero() {
+            return now;
+        }
+        self.transmitters.entry(connection).or_default().schedule_work(duration, now)
     }
 
     pub(super) fn draw_delivery(

@@ -1,7 +1,8 @@
 //! An operation and what its client heard.
 
 use bursa_protocol::{
-    LedgerOperation, Operation, RequestError, Response, ShardId, Transfer, TransferResult, Wait,
+    DetailedTransfer, LedgerOperation, Operation, RequestError, Response, ShardId, Transfer,
+    TransferResult, Wait,
 };
 
 /// One operation sent to one node.
@@ -27,7 +28,12 @@ impl Call {
 
     /// Returns the latest result of each transfer that has one, in request order.
     pub fn get_results(&self) -> Vec<Option<TransferResult>> {
-        let Operation::Ledger(LedgerOperation::Transfer { transfers, .. }) = &self.operation else {
+        let Operation::Ledger(
+            LedgerOperation::Transfer { transfers, .. }
+            | LedgerOperation::DetailedTransfer { transfers, .. }
+            | LedgerOperation::Hold { rows: transfers, .. },
+        ) = &self.operation
+        else {
             return Vec::new();
         };
         let mut results = vec![None; transfers.len()];
@@ -63,4 +69,9 @@ impl Call {
 
 pub fn create_transfer_operation(transfers: Vec<Transfer>, wait: Wait) -> Operation {
     Operation::Ledger(LedgerOperation::Transfer { transfers, wait })
+}
+
+pub fn create_detailed_operation(batch: Vec<DetailedTransfer>, wait: Wait) -> Operation {
+    let (transfers, details) = batch.into_iter().map(|it| (it.transfer, it.details)).unzip();
+    Operation::Ledger(LedgerOperation::DetailedTransfer { transfers, details, wait })
 }

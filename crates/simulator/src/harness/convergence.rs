@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bursa_protocol::{
     ClusterHealth, LedgerOperation, NodeId, NodeStatus, Operation, ReplicaStatus, Response, Role,
-    ShardHealth, ShardId,
+    ShardId,
 };
 use bursa_storage::split_segment_name;
 
@@ -19,9 +19,9 @@ impl Harness {
         })
     }
 
-    /// Whether `bursa status` would report `healthy`.
+    /// Whether `bursa status --wait` would return.
     pub fn is_healthy(&self) -> bool {
-        self.get_health().is_healthy()
+        self.get_health().is_complete()
     }
 
     pub fn get_health(&self) -> ClusterHealth {
@@ -31,7 +31,7 @@ impl Harness {
     /// Describes a shard that cannot lose a replica now.
     pub fn find_unhealthy_shard(&self) -> Option<String> {
         let mut shards = (0..).zip(self.get_health().shards);
-        let (shard, health) = shards.find(|&(_, health)| health != ShardHealth::Healthy)?;
+        let (shard, health) = shards.find(|&(_, health)| !health.is_complete())?;
         let nodes = self.cluster.get_map().get_replica_nodes(shard);
         Some(format!("shard {shard} is {health:?} on nodes {nodes:?}"))
     }
@@ -62,7 +62,7 @@ impl Harness {
     /// Describes a segment that was damaged on purpose, and that some replica has not repaired.
     fn find_unrepaired_file(&self) -> Option<String> {
         let mut names =
-            self.checker.damaged_files.iter().filter_map(|name| split_segment_name(name));
+            self.checker.damaged_files.keys().filter_map(|name| split_segment_name(name));
         names.find_map(|(shard, number)| {
             self.cluster.get_map().get_replica_nodes(shard).iter().find_map(|&node| {
                 let segment = self.cluster.get_history(node, shard)?.find_local_segment(number)?;
@@ -72,9 +72,10 @@ impl Harness {
         })
     }
 
-    /// Waits until every receipt is credited and all replicas are in place and equal, and then
-    /// checks their whole histories, their blocks and an audit.
+    /// Waits until every closure and receipt is complete and all replicas are in place and equal,
+    /// and then checks their whole histories, their blocks and an audit.
     pub fn verify_convergence(&mut self, timeout: Duration) -> Verdict {
+        self.wait_until_resolved("liveness", timeout, |it| it.checker.find_unfinished_closure())?;
         self.wait_until_resolved("P4", timeout, Self::find_uncredited_receipt)?;
         self.wait_until_resolved("liveness", timeout, |harness| {
             let obstacle =
@@ -83,6 +84,7 @@ impl Harness {
                 .or_else(|| harness.find_incomplete_group())
                 .or_else(|| harness.find_unrepaired_file())
         })?;
+        self.checker.check_retained_histories(&self.cluster)?;
         self.checker.damaged_files.clear();
         self.wait_until_resolved("response", timeout, |harness| {
             let (node, id) = harness.cluster.find_open_request()?;

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, RecoveryPhase, ReplicaStatus, Request, Response, Role, ShardId};
+use bursa_protocol::{
+    NodeId, NodeStatus, RecoveryPhase, RecoveryPlan, ReplicaStatus, Request, Response, Role,
+    ShardCondition, ShardId, ShardSurvey,
+};
 
 use super::Harness;
 use crate::checker::Loss;
@@ -37,30 +40,54 @@ impl Harness {
     }
 
     /// Recovers `shard` from its best running replica, as `recover-shard` does. Returns that node.
-    /// The command reaches only the members of the newest map.
     pub fn recover_shard(&mut self, shard: ShardId) -> Verdict<NodeId> {
-        let replicas = self.get_replicas(shard).into_iter();
-        let Some((node, _)) = replicas
-            .filter(|&(node, _)| self.cluster.get_map().is_member(node))
-            .filter_map(|(node, replica)| Some((node, replica.get_recovery_rank()?)))
-            .max_by_key(|&(_, rank)| rank)
-        else {
-            violate!("recovery", "no replica of shard {shard} is left");
-        };
-        self.recover_shard_from(shard, node)?;
-        Ok(node)
+        self.recover_shard_with(shard, None)
+    }
+
+    pub fn recover_shard_from(&mut self, shard: ShardId, node: NodeId) -> Verdict {
+        self.recover_shard_with(shard, Some(node)).map(drop)
     }
 
     /// Also checks that the replica had described its log correctly.
-    pub fn recover_shard_from(&mut self, shard: ShardId, node: NodeId) -> Verdict {
-        let replica = self.get_replicas(shard).into_iter().find(|&(other, _)| other == node);
+    fn recover_shard_with(
+        &mut self,
+        shard: ShardId,
+        chosen_node: Option<NodeId>,
+    ) -> Verdict<NodeId> {
+        let statuses = self.get_reached_statuses(&Vec::from_iter(self.cluster.get_node_ids()));
+        let survey = ShardSurvey::new(self.cluster.get_map(), shard, &statuses);
+        let Some((node, plan)) = survey.plan_recovery(chosen_node) else {
+            violate!("recovery", "no replica of shard {shard} is left");
+        };
+        let replica = survey.replicas.iter().find(|&&(other, _)| other == node);
         let log_end = replica.and_then(|(_, replica)| replica.log_end);
-        let response = self.request_node(node, Request::RecoverShard { shard })?;
+        self.cluster.counters.add("paths/lossless recoveries", plan.is_lossless.into());
+        let response =
+            self.request_node(node, Request::RecoverShard { shard, plan: plan.into() })?;
         let is_expected = matches!((&response, log_end), (Response::ShardRecovered(report), Some(end))
             if report.event_count >= end.state.event_count);
         require!(is_expected, "recovery", "node {node} had {log_end:?}, and answered {response:?}");
         self.cluster.counters.add("paths/recoveries", 1);
-        Ok(())
+        Ok(node)
+    }
+
+    /// Returns the request of a `recover-shard` that reaches only `reached_nodes`, unless it refuses.
+    pub fn plan_recovery(
+        &self,
+        shard: ShardId,
+        reached_nodes: &[NodeId],
+    ) -> Option<(NodeId, RecoveryPlan)> {
+        let statuses = self.get_reached_statuses(reached_nodes);
+        let survey = ShardSurvey::new(self.cluster.get_map(), shard, &statuses);
+        let is_allowed =
+            matches!(survey.get_condition(), ShardCondition::Moved | ShardCondition::Stopped);
+        survey.plan_recovery(None).filter(|_| is_allowed)
+    }
+
+    /// A command reaches only the members of the newest map.
+    fn get_reached_statuses(&self, nodes: &[NodeId]) -> Vec<NodeStatus> {
+        let members = nodes.iter().filter(|&&node| self.cluster.get_map().is_member(node));
+        members.filter_map(|&node| self.cluster.get_node_status(node)).collect()
     }
 
     /// Recovers every shard that needs it until all are healthy, checks what has survived, and puts

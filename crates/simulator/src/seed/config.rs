@@ -62,6 +62,8 @@ fn draw_node_options(
             waiting_transfers_max: pick(rng, &[4, 32, 1 << 19]),
             // A few entries must hold a whole quota, or blocks would outlast their interval.
             entry_credits_max: ledger.receipt_quota.div_ceil(pick(rng, &[1, 2, 3])) as usize,
+            entries_in_flight_max: pick(rng, &[1, 2, 8, 8]),
+            pipelined_records_min: pick(rng, &[0, 1, 4]),
             ..defaults.leader
         },
         wal: WalOptions { file_bytes: pick(rng, &[8 << 10, 32 << 10, 128 << 10]) },
@@ -70,6 +72,7 @@ fn draw_node_options(
         },
         history_cache_bytes: pick(rng, &[0, 4 << 10, 1 << 20]),
         wal_bytes_max: pick(rng, &[16 << 10, 128 << 10, 1 << 20]),
+        snapshot_interval: pick(rng, &[Duration::from_secs(3), defaults.snapshot_interval]),
         log_cache_bytes: pick(rng, &[2 << 10, 8 << 10, 1 << 20]),
         disk_reserve_bytes: DISK_RESERVE_BYTES,
         entry_interval: rng.random_bool(0.5).then_some(entry_interval),

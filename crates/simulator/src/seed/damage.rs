@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bursa_protocol::NodeId;
-use bursa_storage::{Disk, StoreFault};
-use bytes::Bytes;
+use bursa_storage::StoreFault;
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
@@ -17,8 +16,6 @@ use crate::violation::Verdict;
 pub struct DamageState {
     /// Each is damaged once, so that a page loses at most one copy besides the target node's.
     files: BTreeSet<String>,
-    /// The intact contents of damaged objects, as a backup would have them.
-    objects: Vec<(String, Bytes)>,
 }
 
 impl SeedRun {
@@ -47,15 +44,16 @@ impl SeedRun {
             let flip = |bytes: &mut [u8]| bytes[offset] ^= 1 << rng.random_range(0..8);
             cluster.get_disk(node).corrupt_file(&file, flip).expect("the file was read");
         }
-        self.harness.checker.record_damaged_file(file.clone());
+        for &node in &nodes {
+            self.harness.checker.record_damaged_file(node, file.clone());
+        }
         let target = pick(&mut self.rng, &nodes);
         match self.rng.random_range(0..4) {
             0 => drop(self.wipe_disk(target)?),
             1 if self.loss.choose_target_node(target) == Some(target) => {
                 // The restart finds it missing, so the cluster is not healthy until it is back.
                 self.stop_and_restart(target, Stop::Kill);
-                // It fails only on a disk with an injected write error.
-                let _ = self.harness.cluster.get_disk(target).remove_file(&file);
+                self.harness.cluster.get_disk(target).lose_file(&file);
             }
             _ => {}
         }
@@ -81,20 +79,18 @@ impl SeedRun {
                 cluster.store.set_fault(Some(pick(rng, &faults)));
             }
             1 => cluster.archive_delay = Duration::from_millis(pick(rng, &[200, 4000])),
-            _ => cluster.store.edit_objects(|objects| {
-                let is_intact =
-                    |name: &&String| self.damage.objects.iter().all(|old| old.0 != **name);
-                let names = objects.keys().filter(|name| !name.starts_with("markers/"));
-                let Some(name) = names.filter(is_intact).choose(rng).cloned() else { return };
-                let intact = objects.remove(&name).expect("it was listed");
-                if rng.random_ratio(2, 3) {
-                    let mut bytes = intact.to_vec();
-                    bytes[rng.random_range(0..intact.len())] ^= 1;
-                    objects.insert(name.clone(), bytes.into());
+            _ => {
+                let objects = cluster.store.list_undamaged_objects().into_iter();
+                let objects = objects.filter(|(name, _)| !name.starts_with("markers/"));
+                if let Some((name, intact)) = objects.choose(rng) {
+                    let contents = rng.random_ratio(2, 3).then(|| {
+                        let mut bytes = intact.to_vec();
+                        bytes[rng.random_range(0..intact.len())] ^= 1;
+                        bytes.into()
+                    });
+                    cluster.store.damage_object(&name, contents);
                 }
-                self.harness.checker.record_damaged_file(name.clone());
-                self.damage.objects.push((name, intact));
-            }),
+            }
         }
         Ok(self.schedule_archive_repair())
     }
@@ -104,6 +100,6 @@ impl SeedRun {
         let cluster = &mut self.harness.cluster;
         cluster.archive_delay = Duration::ZERO;
         cluster.store.set_fault(None);
-        cluster.store.edit_objects(|objects| objects.extend(self.damage.objects.drain(..)));
+        cluster.store.restore_objects();
     }
 }

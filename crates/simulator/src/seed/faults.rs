@@ -45,6 +45,7 @@ const FAULTS: &[(&str, Fault)] = &[
     ("faults/block-level rollback", SeedRun::roll_back_disk),
     ("faults/bit flip", SeedRun::flip_bit),
     ("faults/damage on all replicas", SeedRun::damage_all_replicas),
+    ("faults/WAL damage on every node", SeedRun::damage_all_wals),
     ("faults/archive set", SeedRun::set_archive),
     ("faults/failing, slow or damaged archive", SeedRun::disturb_archive),
     ("faults/state loss after a minority commit", SeedRun::lose_state_after_minority_commit),
@@ -90,6 +91,11 @@ impl FaultState {
             mean_gap: Duration::from_millis(pick(rng, &[150, 400, 800, 1500])),
             repairs: EventQueue::default(),
         }
+    }
+
+    pub fn enable_only(&mut self, names: &[&str]) {
+        self.enabled = FAULTS.iter().copied().filter(|(name, _)| names.contains(name)).collect();
+        assert_eq!(self.enabled.len(), names.len(), "one of {names:?} is not a fault");
     }
 
     /// Some faults follow at once, so that they hit the recovery from the last one.

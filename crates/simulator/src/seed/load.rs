@@ -1,16 +1,23 @@
 //! Draws what clients send: every kind of operation, valid or not, with resends.
 
+mod closures;
+mod details;
+mod holds;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, BATCH_LENGTH_MAX, HistoryQuery, ISSUER_ACCOUNT, LedgerConfig, LedgerOperation,
-    Operation, Response, SUPPLY_MAX, ShardId, Transfer, TransferId, TransferResult, Wait,
-    get_external_id_shard, get_fee_account, get_shard,
+    AccountId, BATCH_LENGTH_MAX, DetailedTransfer, HistoryQuery, ISSUER_ACCOUNT, LedgerConfig,
+    LedgerOperation, Operation, Response, SUPPLY_MAX, ShardId, Transfer, TransferId,
+    TransferResult, Wait, get_external_id_shard, get_fee_account, get_shard,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use self::closures::ClosureLoad;
+pub use self::holds::has_holds;
+use super::past_reads::draw_past_read;
 use super::pick;
 use crate::harness::{Call, Harness, create_transfer_operation};
 use crate::queue::EventQueue;
@@ -23,17 +30,21 @@ pub struct Load {
     hot_fraction: f64,
     hot_shard: ShardId,
     random_id_fraction: f64,
+    has_holds: bool,
+    has_details: bool,
     next_operation: Duration,
     next_audit_epoch: u64,
     scheduled: EventQueue<(ShardId, Operation)>,
     transfers: Vec<Transfer>,
+    detailed: Vec<DetailedTransfer>,
     /// Present once most account creations are of new customers: the ids that they were given.
     new_accounts: Option<Vec<AccountId>>,
+    closures: ClosureLoad,
     rng: StdRng,
 }
 
 impl Load {
-    pub fn new(config: LedgerConfig, seed: u64) -> Self {
+    pub fn new(config: LedgerConfig, seed: u64, has_holds: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         Self {
             config,
@@ -42,11 +53,15 @@ impl Load {
             hot_fraction: pick(&mut rng, &[0.0, 0.8]),
             hot_shard: rng.random_range(0..config.shard_count),
             random_id_fraction: pick(&mut rng, &[0.0, 0.1, 1.0]),
+            has_holds,
+            has_details: false,
             next_operation: Duration::ZERO,
             next_audit_epoch: 1,
             scheduled: EventQueue::default(),
             transfers: Vec::new(),
+            detailed: Vec::new(),
             new_accounts: None,
+            closures: ClosureLoad::new(config, seed),
             rng,
         }
     }
@@ -55,9 +70,10 @@ impl Load {
         self.next_operation.min(self.scheduled.get_next_time().unwrap_or(Duration::MAX))
     }
 
-    /// Drops the statement cursors and audit epochs from before a recovery.
+    /// Drops the statement cursors and audit epochs from before a recovery, and resends splits.
     pub fn forget_positions(&mut self, unused_audit_epoch: u64) {
         self.next_audit_epoch = self.next_audit_epoch.max(unused_audit_epoch);
+        self.schedule_split_resends();
         self.scheduled.retain(|(_, operation)| {
             !matches!(operation, Operation::History(HistoryQuery::GetStatement { .. }))
         });
@@ -77,6 +93,9 @@ impl Load {
         if now >= self.next_operation {
             self.next_operation = now + self.rng.random_range(Duration::ZERO..2 * self.mean_gap);
             self.schedule_operation(now);
+            if let Some(operation) = self.closures.draw_operation() {
+                self.scheduled.push(now, operation);
+            }
         }
         while let Some((_, (shard, operation))) = self.scheduled.pop_due(now) {
             // A client with a stale route is what exposes a deposed leader.
@@ -110,13 +129,18 @@ impl Load {
         };
         if self.rng.random_bool(resend_probability) {
             self.scheduled.push(time, (call.shard, call.operation));
-        } else if let Operation::History(HistoryQuery::GetStatement { account, limit, .. }) =
-            call.operation
+        } else if let Operation::History(HistoryQuery::GetStatement {
+            account, period, limit, ..
+        }) = call.operation
             && let [Response::Statement(Some(page))] = &call.responses[..]
             && self.rng.random_bool(0.7)
         {
-            let query =
-                HistoryQuery::GetStatement { account, cursor: Some(page.next_cursor), limit };
+            let query = HistoryQuery::GetStatement {
+                account,
+                period,
+                cursor: Some(page.next_cursor),
+                limit,
+            };
             self.scheduled.push(time, (call.shard, Operation::History(query)));
         }
     }
@@ -158,6 +182,7 @@ impl Load {
             .map(|(shard, chunk)| {
                 (shard, create_transfer_operation(chunk.to_vec(), Wait::Credited))
             })
+            .chain(self.create_detailed_replays(harness))
             .collect()
     }
 
@@ -165,6 +190,8 @@ impl Load {
         let shard = self.rng.random_range(0..self.config.shard_count);
         let operation = match self.rng.random_range(0..100) {
             0..15 if self.new_accounts.is_some() => self.draw_account_creation(u32::MAX),
+            15..40 if self.has_holds => return self.schedule_hold_operation(shard, now),
+            40..55 | 76..84 if self.has_details => self.draw_detailed_operation(shard),
             0..55 => self.draw_batch(shard),
             55..65 => self.draw_resend(),
             65..68 => self.draw_cancel(shard, now),
@@ -175,7 +202,12 @@ impl Load {
             }
             74..76 => return self.schedule_audit(now),
             76..88 => (shard, Operation::Ledger(self.draw_ledger_read(shard))),
-            88..98 => self.draw_history_read(shard),
+            88..95 => self.draw_history_read(shard),
+            95..99 => {
+                let accounts = [self.draw_account(shard, 0), get_fee_account(shard)];
+                let account = accounts[usize::from(self.rng.random_ratio(1, 4))];
+                (shard, Operation::History(draw_past_read(&mut self.rng, account, now)))
+            }
             _ => (shard, Operation::GetShardStatus),
         };
         self.scheduled.push(now, operation);
@@ -332,6 +364,7 @@ impl Load {
                 ];
                 HistoryQuery::GetStatement {
                     account: pick(&mut self.rng, &accounts),
+                    period: bursa_protocol::Period::ALL,
                     cursor: None,
                     limit,
                 }

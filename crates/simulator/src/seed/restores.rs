@@ -56,7 +56,7 @@ impl SeedRun {
             let files = disk.list_files().expect("a memory disk lists its files");
             let files = files.iter().map(String::as_str).chain(image.list_files());
             for file in files.filter(|file| split_segment_name(file).is_some()) {
-                self.harness.checker.record_damaged_file(file.into());
+                self.harness.checker.record_damaged_file(node, file.into());
             }
         }
         disk.copy_files(&image, mode, |_| self.rng.random_bool(selected_fraction));

@@ -51,6 +51,10 @@ impl StateLoss {
         self.past_target_nodes.extend(target_node);
         target_node
     }
+
+    pub fn record_past_targets(&mut self, nodes: &[NodeId]) {
+        self.past_target_nodes.extend(nodes);
+    }
 }
 
 impl SeedRun {
@@ -69,7 +73,7 @@ impl SeedRun {
     /// No crash may cost a replica its vote. A move may, so this holds until the map changes.
     pub(super) fn check_intact_replicas(&self) -> Verdict {
         let cluster = &self.harness.cluster;
-        if self.has_had_disaster() || cluster.get_map().version > 1 {
+        if self.has_run_data_loss_scenario() || cluster.get_map().version > 1 {
             return Ok(());
         }
         let nodes =
@@ -136,7 +140,7 @@ impl SeedRun {
         };
         tracing::info!(node, file, "flipping a bit");
         if segments.contains(file) {
-            self.harness.checker.record_damaged_file(file.clone());
+            self.harness.checker.record_damaged_file(node, file.clone());
         } else {
             self.stop_and_restart(node, Stop::Kill);
         }

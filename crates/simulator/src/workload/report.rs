@@ -76,8 +76,12 @@ impl WorkloadRun {
                 SourceTally::new(source, &self.fault_windows),
             ))
         };
-        let shards =
-            self.sources.iter().map(check_source).collect::<Result<_, SimulationError>>()?;
+        let shards = self
+            .senders
+            .iter()
+            .map(|it| &it.source)
+            .map(check_source)
+            .collect::<Result<_, SimulationError>>()?;
         let mut tally = Tally::new(&self.plan, Some(&self.get_handover_limit()), shards);
         tally.usage.elections = election_count;
         for node in self.cluster.get_node_ids() {
@@ -86,7 +90,8 @@ impl WorkloadRun {
             tally.usage.stored_records += replicas.map(|replica| replica.event_count).sum::<u64>();
             tally.usage.disk_bytes += self.cluster.get_disk(node).get_used_bytes();
         }
-        Ok(WorkloadReport { report: tally.into_report(), network, sources: self.sources })
+        let sources = self.senders.into_iter().map(|sender| sender.source).collect();
+        Ok(WorkloadReport { report: tally.into_report(), network, sources })
     }
 
     fn check_shard(

@@ -124,7 +124,7 @@ fn any_one_source_replica_delivers_what_was_saved_an_instant_before() {
         let transfers = save_transfers(&mut scenario, 100);
         let others = sources.into_iter().filter(|&node| node != sources[survivor_index]);
         others.chain([leader]).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
-        scenario.cluster.network.heal();
+        scenario.cluster.network.clear_faults();
         assert_credited_within_bound(&mut scenario, &transfers, save_height);
     }
 }
@@ -142,7 +142,7 @@ fn a_commit_notice_counts_even_if_the_loss_of_its_leader_is_noticed_first() {
     scenario.cluster.stop_node(leader, Stop::Kill);
     scenario.cluster.stop_node(follower, Stop::Kill);
     scenario.advance(BLOCK_INTERVAL);
-    scenario.cluster.network.heal();
+    scenario.cluster.network.clear_faults();
     scenario.wait_until(|harness| is_credited(harness, &transfer));
 }
 
@@ -159,7 +159,7 @@ fn a_source_replica_remembers_a_commit_through_a_power_loss() {
         scenario.advance(Duration::from_millis(250));
         assert_eq!(get_height(&scenario, 0), height);
         sources.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::PowerLoss));
-        scenario.cluster.network.heal();
+        scenario.cluster.network.clear_faults();
         scenario.cluster.start_node(sources[survivor_index]);
         scenario.wait_until(|harness| is_credited(harness, &transfers[0]));
     }

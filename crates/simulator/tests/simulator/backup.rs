@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{
-    Audit, BackupProgress, BackupRequest, BackupStep, Event, LedgerOperation, NodeId, Operation,
-    Request, RequestError, Response, ShardId, Wait,
+    Audit, BackupProgress, BackupRequest, BackupStep, Event, LedgerOperation, NodeId, ObjectCheck,
+    Operation, Request, Response, ShardId, UploadTarget, Wait,
 };
 use bursa_replica::Checkpoint;
 use bursa_simulator::Stop;
@@ -22,9 +22,9 @@ fn create_scenario() -> (Scenario, Arc<Archive>) {
     let mut options = create_options(SHARD_COUNT, 9);
     options.local_history_mib = Some(0);
     let mut scenario = Scenario::with_options(options);
-    scenario.pay(0, 1, 700);
+    scenario.settle_new_transfers(0, 1, 700);
     scenario.advance(Duration::from_secs(2));
-    let store = Arc::new(scenario.cluster.store.without_outages());
+    let store = Arc::new(scenario.cluster.store.without_faults());
     let backup = Archive::new(store, scenario.cluster.get_map().cluster_id.as_u128());
     backup.write_marker().unwrap();
     (scenario, Arc::new(backup))
@@ -58,15 +58,15 @@ fn raise_audit_epoch(scenario: &mut Scenario, shard: ShardId) {
     scenario.execute(shard, Operation::Ledger(LedgerOperation::Audit { epoch: AUDIT_EPOCH }));
 }
 
+fn create_upload_step() -> BackupStep {
+    let target = UploadTarget::Backup { url: "memory:".into() };
+    BackupStep::Upload { target, check: ObjectCheck::Digest }
+}
+
 fn upload(scenario: &mut Scenario, replica: (ShardId, NodeId)) -> Result<String, String> {
     let deadline = scenario.get_time() + TIMEOUT;
     while scenario.get_time() < deadline {
-        match run_step(
-            scenario,
-            1,
-            replica,
-            BackupStep::Upload { url: "memory:".into(), is_full: false },
-        ) {
+        match run_step(scenario, 1, replica, create_upload_step()) {
             Response::Backup(BackupProgress::Pending) => {}
             Response::Backup(BackupProgress::Done(backup)) => return Ok(backup.checkpoint),
             Response::Backup(BackupProgress::Failed(reason)) => return Err(reason),
@@ -145,11 +145,9 @@ fn archived_history_is_verified_and_moves_to_another_archive() {
 }
 
 #[test]
-fn a_replica_reports_a_lost_cut_a_failing_store_and_another_backup() {
+fn a_replica_reports_a_lost_cut_and_a_failing_store() {
     let (mut scenario, _) = create_scenario();
     let replicas = arm_replicas(&mut scenario);
-    let response = run_step(&mut scenario, 2, replicas[2], BackupStep::Arm);
-    assert!(matches!(response, Response::Failed(RequestError::Unavailable(_))), "{response:?}");
     (0..2).for_each(|shard| raise_audit_epoch(&mut scenario, shard));
 
     scenario.cluster.stop_node(replicas[0].1, Stop::Kill);
@@ -158,10 +156,21 @@ fn a_replica_reports_a_lost_cut_a_failing_store_and_another_backup() {
     scenario.cluster.store.set_fault(Some(StoreFault::Full));
     upload(&mut scenario, replicas[1]).unwrap_err();
 
-    // The first backup's client has gone silent.
+    // The client has gone silent.
     scenario.advance(Duration::from_secs(21));
-    assert_eq!(
-        run_step(&mut scenario, 2, replicas[2], BackupStep::Arm),
-        Response::Backup(BackupProgress::Pending)
-    );
+    assert!(upload(&mut scenario, replicas[2]).unwrap_err().contains("lost its state"));
+}
+
+#[test]
+fn abandoned_backups_neither_block_nor_displace_one_that_is_polled() {
+    let (mut scenario, _) = create_scenario();
+    let replica = arm_replicas(&mut scenario)[0];
+    let pending = Response::Backup(BackupProgress::Pending);
+    for abandoned_backup in 2..12 {
+        scenario.advance(Duration::from_millis(100));
+        assert_eq!(run_step(&mut scenario, abandoned_backup, replica, BackupStep::Arm), pending);
+        assert_eq!(run_step(&mut scenario, 1, replica, create_upload_step()), pending);
+    }
+    raise_audit_epoch(&mut scenario, 0);
+    upload(&mut scenario, replica).unwrap();
 }

@@ -16,7 +16,7 @@ fn leave_free_bytes(scenario: &Scenario, node: u32, free_bytes: u64) {
 #[test]
 fn full_disks_refuse_new_transfers_and_credit_saved_ones() {
     let mut scenario = Scenario::new(2, 3);
-    scenario.pay(0, 1, 1);
+    scenario.settle_new_transfers(0, 1, 1);
     scenario.cluster.network.drops_pair_messages = true;
     let saved = scenario.create_transfer(0, 1, 5);
     assert!(matches!(scenario.submit_transfers(&[saved])[..], [TransferResult::Saved { .. }]));
@@ -34,7 +34,7 @@ fn full_disks_refuse_new_transfers_and_credit_saved_ones() {
             "{result:?}"
         );
     }
-    scenario.cluster.network.heal();
+    scenario.cluster.network.clear_faults();
     scenario.wait_until(|harness| is_credited(harness, &saved));
     scenario.assert_replayed(&[saved]);
 
@@ -52,7 +52,7 @@ fn one_disk_without_any_space_does_not_stop_its_shards() {
     let mut scenario = Scenario::new(2, 3);
     let [leader, ..] = scenario.get_replica_nodes(0);
     leave_free_bytes(&scenario, leader, 0);
-    scenario.pay(0, 1, 800);
+    scenario.settle_new_transfers(0, 1, 800);
     assert_ne!(scenario.cluster.find_leader(0), Some(leader));
     scenario.cluster.get_disk(leader).set_capacity(None);
     scenario.assert_convergence();
@@ -66,7 +66,7 @@ fn a_stalled_disk_gives_up_leadership() {
     let delay = scenario
         .wait_until(|harness| harness.cluster.find_leader(0).is_some_and(|node| node != leader));
     assert!(delay < Duration::from_secs(3), "{delay:?}");
-    scenario.pay(0, 1, 100);
+    scenario.settle_new_transfers(0, 1, 100);
     scenario.cluster.set_disk_stalled(leader, false);
     scenario.assert_convergence();
 }
@@ -76,7 +76,7 @@ fn a_failed_write_ends_the_process() {
     let mut scenario = Scenario::new(1, 3);
     let [leader, ..] = scenario.get_replica_nodes(0);
     scenario.cluster.fail_writes_after(leader, 1, None);
-    let transfers = scenario.pay(0, 1, 100);
+    let transfers = scenario.settle_new_transfers(0, 1, 100);
     assert!(scenario.cluster.get_node(leader).is_none());
     scenario.cluster.start_node(leader);
     scenario.assert_convergence();
@@ -117,7 +117,7 @@ fn nodes_that_restart_with_no_free_byte_serve_reads_until_space_returns() {
     let mut options = create_options(4, 3);
     options.node.wal_bytes_max = NodeOptions::default().wal_bytes_max;
     let mut scenario = Scenario::with_options(options);
-    let transfers = scenario.pay(0, 1, 100);
+    let transfers = scenario.settle_new_transfers(0, 1, 100);
     for _ in 0..3 {
         for node in scenario.cluster.get_node_ids() {
             scenario.cluster.stop_node(node, Stop::Kill);
@@ -151,7 +151,7 @@ fn nodes_that_restart_with_no_free_byte_serve_reads_until_space_returns() {
 #[test]
 fn nodes_restart_while_another_program_takes_every_freed_byte() {
     let mut scenario = Scenario::new(1, 3);
-    scenario.pay(0, 1, 10);
+    scenario.settle_new_transfers(0, 1, 10);
     for node in scenario.cluster.get_node_ids() {
         scenario.cluster.stop_node(node, Stop::Kill);
         scenario.cluster.get_disk(node).set_capacity(Some(0));

@@ -12,13 +12,13 @@ use crate::scenario::{BLOCK_INTERVAL, INITIAL_BALANCE, Scenario, is_committed, i
 #[test]
 fn a_lost_last_receipt_arrives_after_its_leader_is_killed() {
     let mut scenario = Scenario::new(2, 6);
-    scenario.pay(0, 1, 1);
+    scenario.settle_new_transfers(0, 1, 1);
     scenario.cluster.network.drops_pair_messages = true;
     let transfer = scenario.create_transfer(0, 1, 5);
     assert!(matches!(scenario.submit_transfers(&[transfer])[..], [TransferResult::Saved { .. }]));
     let [leader, ..] = scenario.get_replica_nodes(0);
     scenario.cluster.stop_node(leader, Stop::Kill);
-    scenario.cluster.network.heal();
+    scenario.cluster.network.clear_faults();
     scenario.wait_until(|harness| is_credited(harness, &transfer));
 }
 
@@ -57,10 +57,10 @@ fn an_isolated_leader_gives_no_definite_answer() {
     }
 
     // The old leader would have rejected the overdraft, but by now it is funded.
-    scenario.pay(3, 2, 1);
+    scenario.settle_new_transfers(3, 2, 1);
     let result = TransferResult::Credited { fee: 0, sequence: None, replayed: false };
     assert_eq!(scenario.settle_transfers(&[valid, overdraft]), [result; 2]);
-    scenario.cluster.network.heal();
+    scenario.cluster.network.clear_faults();
     scenario.assert_convergence();
 }
 
@@ -73,7 +73,7 @@ fn a_rejection_stays_final_after_a_top_up_and_a_failover() {
         scenario.settle_transfers(&[overdraft]),
         [TransferResult::Rejected { reason, replayed: false }]
     );
-    scenario.pay(2, 0, 1);
+    scenario.settle_new_transfers(2, 0, 1);
     let [leader, ..] = scenario.get_replica_nodes(0);
     scenario.cluster.stop_node(leader, Stop::Kill);
     assert_eq!(
@@ -85,7 +85,7 @@ fn a_rejection_stays_final_after_a_top_up_and_a_failover() {
 #[test]
 fn a_source_without_a_majority_delivers_its_committed_receipts() {
     let mut scenario = Scenario::new(2, 6);
-    scenario.pay(0, 1, 1);
+    scenario.settle_new_transfers(0, 1, 1);
     scenario.cluster.network.drops_pair_messages = true;
     let transfer = scenario.create_transfer(0, 1, 5);
     scenario.submit_transfers(&[transfer]);
@@ -96,7 +96,7 @@ fn a_source_without_a_majority_delivers_its_committed_receipts() {
     scenario.cluster.stop_node(follower, Stop::PowerLoss);
     assert!(!is_credited(&scenario, &transfer));
 
-    scenario.cluster.network.heal();
+    scenario.cluster.network.clear_faults();
     scenario.wait_until(|harness| is_credited(harness, &transfer));
     assert_eq!(scenario.cluster.find_leader(0), None);
 }
@@ -104,7 +104,7 @@ fn a_source_without_a_majority_delivers_its_committed_receipts() {
 #[test]
 fn a_dead_destination_costs_bounded_memory_and_affects_no_other_pair() {
     let mut scenario = Scenario::new(3, 9);
-    scenario.pay(0, 1, 8);
+    scenario.settle_new_transfers(0, 1, 8);
     let ([source_leader, ..], destination_nodes) =
         (scenario.get_replica_nodes(0), scenario.get_replica_nodes(1));
     destination_nodes.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
@@ -115,7 +115,7 @@ fn a_dead_destination_costs_bounded_memory_and_affects_no_other_pair() {
         let transfers = scenario.create_transfers(0, 1, 32);
         let call = scenario.send_transfers(&transfers, Wait::Saved);
         let start = scenario.get_time();
-        scenario.pay(0, 2, 1);
+        scenario.settle_new_transfers(0, 2, 1);
         assert!(scenario.get_time() - start < 2 * BLOCK_INTERVAL);
         last_results = scenario.wait_for_call(call).unwrap().get_results();
         outbox_lengths
@@ -172,8 +172,8 @@ fn a_follower_that_cannot_hear_its_leader_does_not_depose_it() {
     let term = scenario.get_replica(leader, 0).term;
     scenario.cluster.network.set_blocked(leader, follower, true);
     scenario.advance(Duration::from_secs(10));
-    scenario.pay(0, 1, 8);
-    scenario.cluster.network.heal();
+    scenario.settle_new_transfers(0, 1, 8);
+    scenario.cluster.network.clear_faults();
     scenario.assert_convergence();
     assert_eq!(scenario.get_replica(leader, 0).term, term);
 }
@@ -185,7 +185,7 @@ fn a_leader_that_hears_nothing_is_replaced() {
     followers
         .into_iter()
         .for_each(|follower| scenario.cluster.network.set_blocked(follower, leader, true));
-    scenario.pay(0, 1, 8);
+    scenario.settle_new_transfers(0, 1, 8);
     assert_ne!(scenario.cluster.find_leader(0), Some(leader));
 }
 
@@ -197,10 +197,33 @@ fn jumping_wall_clocks_cause_no_election_and_no_error() {
     for jump_ms in [-1_700_000_000_000, 5_000_000_000_000, -86_400_000, 1] {
         for node in scenario.cluster.get_node_ids() {
             scenario.cluster.jump_clocks(node, jump_ms, Duration::ZERO);
-            transfers.extend(scenario.pay(0, 1, 16));
+            transfers.extend(scenario.settle_new_transfers(0, 1, 16));
         }
     }
     scenario.assert_replayed(&transfers);
     scenario.assert_convergence();
     assert_eq!(get_terms(&scenario), terms);
+}
+
+/// The copy ends in uncommitted entries, at indexes that A has since acknowledged to the next leader.
+#[test]
+fn a_heartbeat_does_not_commit_the_superseded_entries_of_a_restored_leader() {
+    for delay_ms in (0..120).step_by(2) {
+        let mut scenario = Scenario::new(1, 3);
+        let [a, ..] = scenario.get_replica_nodes(0);
+        scenario.cluster.set_isolated(a, true);
+        let uncommitted = scenario.create_transfers(0, 1, 8);
+        scenario.send_transfers(&uncommitted, Wait::Saved);
+        scenario.step_until(|harness| harness.cluster.find_leader(0).is_some_and(|node| node != a));
+        let image = scenario.cluster.get_disk(a).get_image();
+        scenario.cluster.set_isolated(a, false);
+        scenario.advance(Duration::from_millis(delay_ms));
+
+        scenario.cluster.stop_node(a, Stop::Kill);
+        scenario.cluster.get_disk(a).copy_image(image);
+        scenario.cluster.start_node(a);
+        scenario.advance(Duration::from_secs(1));
+        scenario.assert_convergence();
+        assert_eq!(scenario.get_balance(1), INITIAL_BALANCE, "after {delay_ms} ms");
+    }
 }

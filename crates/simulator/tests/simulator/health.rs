@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bursa_protocol::NodeId;
-use bursa_simulator::{Harness, Stop};
+use bursa_simulator::{ClusterOptions, Harness, Stop};
 
 use crate::scenario::{Scenario, create_options};
 
@@ -14,7 +14,7 @@ fn is_ready(harness: &Harness, node: NodeId) -> bool {
 /// Erases each node in turn, within microseconds of `may_continue`.
 fn erase_in_turn(erase_count: u32, may_continue: fn(&Harness) -> bool) {
     let mut scenario = Scenario::new(4, 3);
-    let transfers = scenario.pay(0, 1, 40);
+    let transfers = scenario.settle_new_transfers(0, 1, 40);
     for node in (0..3).cycle().take(erase_count as usize) {
         scenario.cluster.stop_node(node, Stop::Kill);
         scenario.cluster.get_disk(node).wipe();
@@ -33,6 +33,48 @@ fn any_node_may_be_erased_as_soon_as_the_cluster_is_healthy() {
 #[test]
 fn the_next_node_may_be_erased_as_soon_as_all_are_ready() {
     erase_in_turn(12, |harness| (0..3).all(|node| is_ready(harness, node)));
+}
+
+#[test]
+fn a_follower_that_restarts_within_a_term_is_not_ready_until_it_has_caught_up() {
+    for log_cache_bytes in [0, 1 << 20] {
+        let mut options = create_options(1, 3);
+        options.node.log_cache_bytes = log_cache_bytes;
+        let mut scenario = Scenario::with_options(options);
+        let [leader, follower, _] = scenario.get_replica_nodes(0);
+        let count_events = |harness: &Harness, node| {
+            harness.cluster.get_node_status(node).unwrap().replicas[0].event_count
+        };
+        scenario.settle_new_transfers(0, 1, 10);
+        scenario.advance(Duration::from_secs(1));
+        scenario.cluster.stop_node(follower, Stop::Kill);
+        scenario.settle_new_transfers(0, 1, 40);
+        scenario.advance(Duration::from_secs(2));
+        scenario.cluster.start_node(follower);
+        scenario.step_until(|harness| is_ready(harness, follower));
+        assert_eq!(count_events(&scenario, follower), count_events(&scenario, leader));
+    }
+}
+
+/// A replica on copied files votes only with all others, until it has persisted that it is valid.
+#[test]
+fn a_moved_node_forms_a_majority_after_a_power_loss_as_soon_as_the_cluster_is_healthy() {
+    for seed in 0..20 {
+        let mut options = ClusterOptions { seed, ..create_options(1, 3) };
+        options.wal_latency = Duration::from_millis(2)..=Duration::from_millis(40);
+        let mut scenario = Scenario::with_options(options);
+        let transfers = scenario.settle_new_transfers(0, 1, 8);
+        let [leader, moved_node, _] = scenario.get_replica_nodes(0);
+        scenario.cluster.stop_node(moved_node, Stop::Kill);
+        let disk = scenario.cluster.get_disk(moved_node);
+        disk.copy_image(disk.get_image());
+        scenario.cluster.start_node(moved_node);
+        scenario.step_until(Harness::is_healthy);
+
+        (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::PowerLoss));
+        [leader, moved_node].into_iter().for_each(|node| scenario.cluster.start_node(node));
+        scenario.assert_replayed(&transfers);
+    }
 }
 
 #[test]

@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    HistoryQuery, NodeCounters, NodeId, Operation, Response, Role, ShardHealth, Transfer,
-    TransferResult, Wait,
+    DetailedTransfer, HistoryQuery, NodeCounters, NodeId, Operation, Response, Role, ShardHealth,
+    Transfer, TransferId, TransferResult, Wait,
 };
-use bursa_simulator::{ClusterOptions, Harness, Stop};
+use bursa_simulator::{Call, ClusterOptions, Harness, Stop, create_detailed_operation};
 use bursa_storage::{
     Disk, ObjectStore, StoreFault, get_segment_name, parse_segment_name, write_file,
 };
 
 use crate::membership::update_map;
-use crate::scenario::{Scenario, create_options};
+use crate::scenario::{Scenario, TIMEOUT, create_options, is_committed};
 
 /// Returns a shard of three nodes with 10 segments of two blocks each.
 fn create_scenario(adjust: impl FnOnce(&mut ClusterOptions)) -> (Scenario, Vec<Transfer>) {
@@ -21,7 +21,7 @@ fn create_scenario(adjust: impl FnOnce(&mut ClusterOptions)) -> (Scenario, Vec<T
     options.node.scrub.pass_interval = Duration::from_secs(1);
     adjust(&mut options);
     let mut scenario = Scenario::with_options(options);
-    let transfers = scenario.pay(0, 1, 330);
+    let transfers = scenario.settle_new_transfers(0, 1, 330);
     scenario.advance(Duration::from_secs(2));
     (scenario, transfers)
 }
@@ -49,8 +49,8 @@ fn flip_blocks(scenario: &mut Scenario, blocks: &[(NodeId, usize)]) {
     for &(node, block) in blocks {
         let flip = |bytes: &mut [u8]| bytes[pages[block][0].start] ^= 1;
         scenario.cluster.get_disk(node).corrupt_file(&file, flip).unwrap();
+        scenario.checker.record_damaged_file(node, file.clone());
     }
-    scenario.checker.record_damaged_file(file);
 }
 
 fn wipe_node(scenario: &mut Scenario, node: NodeId) {
@@ -83,7 +83,7 @@ fn a_moved_replica_hands_over_the_last_copy_of_a_page() {
     scenario.cluster.network.set_blocked(0, 2, true);
     update_map(&mut scenario, |map| map.placement[0][2] = 0);
     scenario.advance(Duration::from_secs(2));
-    scenario.cluster.network.heal();
+    scenario.cluster.network.clear_faults();
     scenario.wait_until(|harness| harness.find_lagging_replica().is_none() && harness.is_healthy());
     scenario.assert_replayed(&transfers);
 }
@@ -163,7 +163,7 @@ fn a_page_that_is_lost_everywhere_costs_no_election_and_stays_reported_after_a_r
         scenario.cluster.start_node(node);
         assert_eq!(scenario.get_replica(node, 0).damaged_file_count, 1);
     }
-    scenario.pay(0, 1, 10);
+    scenario.settle_new_transfers(0, 1, 10);
 }
 
 #[test]
@@ -214,7 +214,7 @@ fn a_failing_or_slow_archive_delays_only_the_requests_that_need_it() {
     for fault in [Some(StoreFault::Down), Some(StoreFault::Full), None] {
         let (mut scenario, transfers) = create_archived_scenario();
         let start = scenario.get_time();
-        scenario.pay(0, 1, 320);
+        scenario.settle_new_transfers(0, 1, 320);
         let usual_duration = scenario.get_time() - start;
         scenario.wait_until(|harness| count_segment_files(harness) == 0);
 
@@ -226,7 +226,7 @@ fn a_failing_or_slow_archive_delays_only_the_requests_that_need_it() {
             scenario.send_transfers(&transfers[..1], Wait::Saved);
         }
         let start = scenario.get_time();
-        scenario.pay(0, 1, 320);
+        scenario.settle_new_transfers(0, 1, 320);
         assert!(scenario.get_time() - start < usual_duration * 3 / 2, "{fault:?}");
         if fault == Some(StoreFault::Down) {
             let results = scenario.submit_transfers(&transfers[..1]);
@@ -247,6 +247,43 @@ fn a_failing_or_slow_archive_delays_only_the_requests_that_need_it() {
 }
 
 #[test]
+fn a_refund_of_an_archived_transfer_needs_the_archive_and_delays_no_other() {
+    let (mut scenario, transfers) = create_archived_scenario();
+    let original = scenario.create_transfer(0, 1, 10);
+    scenario.settle_transfers(&[original]);
+    let create_refund = |original: Transfer, amount| {
+        let id = TransferId::from_u64_pair(1 << 60 | 0x7000, amount);
+        let refund = Transfer { id, from: 1, to: 0, amount, max_fee: 0 };
+        DetailedTransfer::from(refund).with_refund_of(Some(original.id))
+    };
+    let settle_refunds = |scenario: &mut Scenario, refunds: &[DetailedTransfer]| {
+        let operation = create_detailed_operation(refunds.to_vec(), Wait::Saved);
+        let calls = scenario.execute_all(vec![(0, operation)], TIMEOUT, Call::is_settled).unwrap();
+        Vec::from_iter(calls[0].get_results().into_iter().map(|it| it.unwrap().get_reason_name()))
+    };
+    assert_eq!(settle_refunds(&mut scenario, &[create_refund(original, 6)]), [None]);
+    scenario.settle_new_transfers(0, 1, 320);
+    scenario.wait_until(|harness| count_segment_files(harness) == 0);
+    let recent = scenario.create_transfer(0, 1, 10);
+    scenario.settle_transfers(&[recent]);
+    scenario.advance(Duration::from_secs(3));
+
+    scenario.cluster.store.set_fault(Some(StoreFault::Down));
+    let refunds = [(original, 5), (original, 4), (transfers[0], 1), (recent, 10)];
+    let refunds = refunds.map(|(original, amount)| create_refund(original, amount));
+    scenario.send(0, create_detailed_operation(refunds.to_vec(), Wait::Saved));
+    for duration in [Duration::from_millis(200), Duration::from_secs(5)] {
+        scenario.advance(duration);
+        let committed = refunds.each_ref().map(|it| is_committed(&scenario, &it.transfer));
+        assert_eq!(committed, [false, false, false, true], "after {duration:?}");
+    }
+    scenario.cluster.store.set_fault(None);
+    let expected = [Some("refund_exceeds_original"), None, None, None];
+    assert_eq!(settle_refunds(&mut scenario, &refunds), expected);
+    scenario.assert_convergence();
+}
+
+#[test]
 fn a_wiped_node_fetches_no_archived_segment_and_then_serves_all_history() {
     let (mut scenario, transfers) = create_archived_scenario();
     for node in 0..3 {
@@ -257,7 +294,12 @@ fn a_wiped_node_fetches_no_archived_segment_and_then_serves_all_history() {
         });
     }
     scenario.assert_replayed(&transfers);
-    let query = HistoryQuery::GetStatement { account: 1, cursor: None, limit: 1000 };
+    let query = HistoryQuery::GetStatement {
+        account: 1,
+        period: bursa_protocol::Period::ALL,
+        cursor: None,
+        limit: 1000,
+    };
     let response = scenario.execute(0, Operation::History(query));
     assert!(matches!(response, Response::Statement(Some(page)) if page.events.len() == 330));
 }
@@ -266,11 +308,11 @@ fn a_wiped_node_fetches_no_archived_segment_and_then_serves_all_history() {
 fn a_lagging_node_deletes_the_files_that_were_archived_while_it_was_down() {
     let (mut scenario, _) = create_archived_scenario();
     scenario.cluster.store.set_fault(Some(StoreFault::Full));
-    scenario.pay(0, 1, 100);
+    scenario.settle_new_transfers(0, 1, 100);
     scenario.advance(Duration::from_secs(1));
     scenario.cluster.stop_node(2, Stop::Kill);
     scenario.cluster.store.set_fault(None);
-    scenario.pay(0, 1, 2000);
+    scenario.settle_new_transfers(0, 1, 2000);
     let files = scenario.cluster.get_disk(2).list_files().unwrap();
     assert!(files.contains(&get_segment_name(0, 10)), "{files:?}");
     scenario.cluster.start_node(2);

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    LedgerOperation, NodeId, Operation, RejectReason, Request, RequestError, Response, Transfer,
-    TransferId, TransferResult, UnknownReason, Wait,
+    HistoryQuery, HoldAction, LedgerOperation, NodeId, Operation, RejectReason, Request,
+    RequestError, Response, Transfer, TransferId, TransferResult, UnknownReason, Wait,
 };
-use bursa_simulator::{Harness, Stop, create_transfer_operation};
-use bursa_storage::{Disk, HistoryOptions, StoreFault, parse_id_index_name, parse_segment_name};
+use bursa_simulator::{Stop, create_transfer_operation};
+use bursa_storage::{
+    Disk, HistoryOptions, StoreFault, get_segment_name, parse_id_index_name, parse_segment_name,
+};
 
 use crate::scenario::{INITIAL_BALANCE, Scenario, create_options};
 
@@ -18,7 +20,7 @@ fn create_aged_scenario() -> (Scenario, NodeId, Vec<Transfer>) {
     let mut options = create_options(1, 3);
     options.node.history_cache_bytes = 0;
     let mut scenario = Scenario::with_options(options);
-    let settled = scenario.pay(0, 1, 400);
+    let settled = scenario.settle_new_transfers(0, 1, 400);
     scenario.advance(Duration::from_secs(1));
     let [leader, ..] = scenario.get_replica_nodes(0);
     (scenario, leader, settled)
@@ -97,7 +99,7 @@ fn a_prefetch_does_not_hide_what_is_settled_before_its_use() {
     scenario.settle_transfers(&transfers[..1]);
     let cancel = LedgerOperation::Cancel { from: 0, id: transfers[1].id };
     scenario.execute(0, Operation::Ledger(cancel));
-    scenario.pay(0, 1, 400);
+    scenario.settle_new_transfers(0, 1, 400);
     assert!(scenario.get_time() - start < SLOW_READ);
 
     let results = wait_for_results(&mut scenario, slow_call);
@@ -120,7 +122,7 @@ fn a_page_that_no_replica_can_read_makes_only_its_transfers_unknown() {
         let segment = files.find(|file| parse_segment_name(file).is_some()).unwrap();
         // In the first block, which has the first 16 events.
         disk.corrupt_file(&segment, |bytes| bytes[30] ^= 1).unwrap();
-        scenario.checker.record_damaged_file(segment);
+        scenario.checker.record_damaged_file(node, segment);
     }
     let new = scenario.create_transfer(0, 1, 1);
     let results = scenario.submit_transfers(&[settled[0], settled[20], new]);
@@ -134,7 +136,7 @@ fn a_page_that_no_replica_can_read_makes_only_its_transfers_unknown() {
         matches!(responses[..], [Response::Failed(RequestError::Unavailable(_))]),
         "{responses:?}"
     );
-    scenario.pay(0, 1, 100);
+    scenario.settle_new_transfers(0, 1, 100);
     assert_eq!(scenario.get_replica(leader, 0).term, term);
 }
 
@@ -197,19 +199,113 @@ fn a_rebuilt_node_is_handed_no_leadership_until_it_has_its_id_index() {
     let mut options = create_options(1, 3);
     options.local_history_mib = Some(0);
     let mut scenario = Scenario::with_options(options);
-    let settled = scenario.pay(0, 1, 2000);
+    let settled = scenario.settle_new_transfers(0, 1, 2000);
     scenario.advance(Duration::from_secs(5));
     let preferred = scenario.cluster.get_map().get_replica_nodes(0)[0];
     scenario.cluster.store.set_fault(Some(StoreFault::Down));
     scenario.cluster.stop_node(preferred, Stop::Kill);
     scenario.cluster.get_disk(preferred).wipe();
     scenario.cluster.start_node(preferred);
-    scenario.wait_until(Harness::is_healthy);
+    scenario.wait_until(|harness| harness.cluster.get_node_status(preferred).unwrap().ready);
     scenario.advance(Duration::from_secs(10));
+    assert!(!scenario.is_healthy());
     assert_ne!(scenario.cluster.find_leader(0), Some(preferred));
-    scenario.pay(0, 1, 100);
+    scenario.settle_new_transfers(0, 1, 100);
 
     scenario.cluster.store.set_fault(None);
     scenario.wait_until(|harness| harness.cluster.find_leader(0) == Some(preferred));
     scenario.assert_replayed(&settled[..100]);
+}
+
+/// Returns one shard that archives all history, and has settled ids that are `shift_ms` off.
+fn create_archived_scenario(shift_ms: i64, second_count: usize) -> Scenario {
+    let mut options = create_options(1, 3);
+    options.local_history_mib = Some(0);
+    let mut scenario = Scenario::with_options(options);
+    scenario.settle_new_transfers(0, 1, 1);
+    for _ in 0..second_count {
+        assert_new_ids_commit(&mut scenario, shift_ms);
+        scenario.advance(Duration::from_secs(1));
+    }
+    scenario
+}
+
+#[track_caller]
+fn assert_new_ids_commit(scenario: &mut Scenario, shift_ms: i64) {
+    let transfers = Vec::from_iter((0..32).map(|_| {
+        let transfer = create_ordered_transfer(scenario);
+        let (high, low) = transfer.id.as_u64_pair();
+        let id = TransferId::from_u64_pair(high.wrapping_add_signed(shift_ms << 16), low);
+        Transfer { id, ..transfer }
+    }));
+    let results = scenario.submit_transfers(&transfers);
+    assert!(results.iter().all(|result| is_credited(result, false)), "{results:?}");
+}
+
+#[test]
+fn a_new_leader_decides_ids_that_are_ten_minutes_late_without_the_archive() {
+    let mut scenario = create_archived_scenario(0, 610);
+    scenario.cluster.store.set_fault(Some(StoreFault::Down));
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(leader, Stop::Kill);
+    // Each of these times is that of a segment, which only the archive has.
+    let stamps = [10, 300, 580].map(|second: u64| {
+        let id = scenario.checker.model.get_events(0)[32 * second as usize].record.id;
+        id.as_u64_pair().0 >> 16
+    });
+    for unix_ms in stamps {
+        let transfer = scenario.create_transfer(0, 1, 1);
+        let id = TransferId::from_u64_pair(unix_ms << 16 | 0x7000, u64::MAX);
+        assert!(is_credited(&scenario.submit_transfers(&[Transfer { id, ..transfer }])[0], false));
+    }
+}
+
+#[test]
+fn ids_from_a_fast_clock_do_not_make_new_ids_need_the_archive_after_a_restart() {
+    let mut scenario = create_archived_scenario(8000, 30);
+    assert!(scenario.cluster.get_node_status(0).unwrap().history.archived_segment_count > 10);
+    scenario.cluster.store.set_fault(Some(StoreFault::Down));
+    (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    (0..3).for_each(|node| scenario.cluster.start_node(node));
+    assert_new_ids_commit(&mut scenario, 0);
+}
+
+/// The hold's records are in the first segment, and the capture's payment starts the second.
+#[test]
+fn a_payment_is_not_taken_for_a_transfer_while_the_record_of_its_capture_is_unreadable() {
+    // The payment is in memory, and then in a written segment.
+    for later_count in [0, 300] {
+        let mut options = create_options(1, 3);
+        options.node.history_cache_bytes = 0;
+        let mut scenario = Scenario::with_options(options);
+        let transfer = scenario.create_transfer(0, 1, 5);
+        let create_operation = |action, max_fee| {
+            let rows = vec![Transfer { max_fee, ..transfer }];
+            Operation::Ledger(LedgerOperation::Hold { action, rows, wait: Wait::Saved })
+        };
+        scenario.execute(0, create_operation(HoldAction::Create, 600_000));
+        scenario.settle_new_transfers(0, 2, 30);
+        scenario.execute(0, create_operation(HoldAction::Capture, 0));
+        assert_eq!(scenario.checker.model.get_events(0)[32].record.id, transfer.id);
+        scenario.settle_new_transfers(0, 2, later_count);
+        scenario.advance(Duration::from_secs(30));
+        let file = get_segment_name(0, 0);
+        for node in scenario.cluster.get_node_ids() {
+            scenario.cluster.get_disk(node).corrupt_file(&file, |bytes| bytes.fill(0)).unwrap();
+            scenario.checker.record_damaged_file(node, file.clone());
+        }
+
+        let [leader, ..] = scenario.get_replica_nodes(0);
+        for operation in [
+            create_transfer_operation(vec![transfer], Wait::Saved),
+            create_operation(HoldAction::Capture, 0),
+            Operation::History(HistoryQuery::GetHold { from: 0, id: transfer.id }),
+        ] {
+            let call = scenario.send_to_node(leader, 0, operation);
+            let call = scenario.wait_for_call(call).unwrap();
+            let is_unknown =
+                matches!(call.get_results()[..], [Some(TransferResult::Unknown { .. })]);
+            assert!(is_unknown || !call.is_answered(), "{call:?}");
+        }
+    }
 }

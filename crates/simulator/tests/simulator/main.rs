@@ -2,15 +2,20 @@
 
 mod arrival;
 mod backup;
+mod catch_up;
+mod checker;
 mod disks;
 mod failover;
 mod health;
 mod history;
 mod ids;
 mod membership;
+mod overload;
+mod past;
 mod planted_bugs;
 mod recovery;
 mod restores;
+mod retention;
 mod rewinds;
 mod routing;
 mod scenario;

@@ -26,7 +26,7 @@ fn pay_until(scenario: &mut Scenario, condition: impl Fn(&Harness) -> bool) {
     let deadline = scenario.get_time() + 3 * TIMEOUT;
     while !condition(scenario) || scenario.find_unhealthy_shard().is_some() {
         assert!(scenario.get_time() < deadline, "{:?}", scenario.find_unhealthy_shard());
-        (0..4).for_each(|payer| drop(scenario.pay(payer, payer + 1, 2)));
+        (0..4).for_each(|payer| drop(scenario.settle_new_transfers(payer, payer + 1, 2)));
         scenario.advance(Duration::from_millis(100));
     }
 }
@@ -34,7 +34,7 @@ fn pay_until(scenario: &mut Scenario, condition: impl Fn(&Harness) -> bool) {
 #[test]
 fn a_new_node_takes_over_from_a_drained_one() {
     let mut scenario = Scenario::new(4, 3);
-    let transfers = scenario.pay(0, 1, 200);
+    let transfers = scenario.settle_new_transfers(0, 1, 200);
     update_map(&mut scenario, |map| map.nodes.push(create_node_info(3)));
     pay_until(&mut scenario, |harness| count_assigned_shards(harness, 3) == 3);
 
@@ -53,7 +53,7 @@ fn the_replicas_of_a_dead_node_are_rebuilt_elsewhere() {
     let mut options = create_options(4, 5);
     options.node.dead_node_timeout = Duration::from_secs(5);
     let mut scenario = Scenario::with_options(options);
-    let transfers = scenario.pay(0, 1, 200);
+    let transfers = scenario.settle_new_transfers(0, 1, 200);
     let [leader, ..] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
     scenario.cluster.stop_node(leader, Stop::PowerLoss);
     pay_until(&mut scenario, |harness| count_assigned_shards(harness, leader) == 0);
@@ -76,7 +76,7 @@ fn a_rolling_restart_costs_only_handovers() {
         scenario.cluster.stop_node(node, Stop::Kill);
         assert!((0..4).all(|shard| scenario.cluster.find_leader(shard).is_some()));
 
-        scenario.pay(0, 1, 200);
+        scenario.settle_new_transfers(0, 1, 200);
         scenario.cluster.start_node(node);
         assert!(!scenario.cluster.get_node_status(node).unwrap().ready);
         pay_until(&mut scenario, |harness| harness.cluster.get_node_status(node).unwrap().ready);
@@ -88,7 +88,7 @@ fn a_rolling_restart_costs_only_handovers() {
 fn a_map_that_only_the_snapshot_holds_survives_a_restart() {
     let mut scenario = Scenario::new(1, 1);
     update_map(&mut scenario, |map| map.tokens[0].name = "renamed".into());
-    scenario.pay(0, 1, 1000);
+    scenario.settle_new_transfers(0, 1, 1000);
     scenario.cluster.stop_node(0, Stop::Kill);
     // A crash can come before this cache is written.
     scenario.cluster.get_disk(0).remove_file("cluster-map").unwrap();

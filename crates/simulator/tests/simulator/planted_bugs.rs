@@ -6,44 +6,49 @@ use std::sync::Arc;
 use bursa_ledger::{PlantedBug, set_planted_bug};
 use bursa_protocol::{ReplicaStatus, Role};
 use bursa_replica::create_state;
-use bursa_simulator::{Harness, MountDisk, SeedOverrides, Stop, run_seed, run_seed_with};
+use bursa_simulator::DataLossScenario::*;
+use bursa_simulator::Focus::{self, DataLoss, Faults};
+use bursa_simulator::{Harness, MountDisk, SeedOverrides, Stop, run_seed_with};
 use bursa_storage::{Disk, DiskFile, MemoryDisk, OpenMode};
 
 use crate::scenario::{Scenario, TIMEOUT, create_options};
 
-/// A search ends at its first detection.
+/// A search ends at its first detection. Any change of timing gives every seed another course, so at
+/// least 15 of these seeds must detect each bug. A bug that is rarer needs a [`Focus`]. Set
+/// `BURSA_COUNT_DETECTIONS=1` and pass `--nocapture` to see the counts.
 const SEED_COUNT: u64 = 200;
-
-/// For bugs that need a particular disaster or restore, which few seeds draw.
-const RARE_FAULT_SEED_COUNT: u64 = 1000;
 
 /// A hang or a panic does not count as detection: the checker must see the wrong answer.
 #[track_caller]
 fn assert_detected(bug: Option<PlantedBug>, mount_disk: Option<MountDisk>, promises: &[&str]) {
-    assert_detected_with(bug, SeedOverrides { mount_disk, is_healthy: None }, SEED_COUNT, promises);
+    assert_detected_with(bug, SeedOverrides { mount_disk, ..Default::default() }, promises);
 }
 
 #[track_caller]
-fn assert_detected_after_rare_fault(bug: PlantedBug, promises: &[&str]) {
-    assert_detected_with(Some(bug), SeedOverrides::default(), RARE_FAULT_SEED_COUNT, promises);
+fn assert_detected_in(bug: PlantedBug, focus: Focus, shard_count: u32, promises: &[&str]) {
+    let overrides =
+        SeedOverrides { focus: Some(focus), shard_count: Some(shard_count), ..Default::default() };
+    assert_detected_with(Some(bug), overrides, promises);
 }
 
 #[track_caller]
-fn assert_detected_with(
-    bug: Option<PlantedBug>,
-    overrides: SeedOverrides,
-    seed_count: u64,
-    promises: &[&str],
-) {
+fn assert_detected_with(bug: Option<PlantedBug>, overrides: SeedOverrides, promises: &[&str]) {
     set_planted_bug(bug);
-    let mut reports = (0..seed_count).map(|seed| run_seed_with(seed, overrides));
-    let report = reports.find(|report| {
-        report.violation.as_ref().is_some_and(|violation| promises.contains(&violation.promise))
+    let mut detections = (0..SEED_COUNT).filter_map(|seed| {
+        let violation = run_seed_with(seed, overrides).violation?;
+        promises.contains(&violation.promise).then_some((seed, violation))
     });
+    let (seed, violation) =
+        detections.next().unwrap_or_else(|| panic!("no seed violates {promises:?}"));
+    println!("seed {seed}: {violation}");
+    if std::env::var_os("BURSA_COUNT_DETECTIONS").is_some() {
+        let thread = std::thread::current();
+        println!("{:?}: {} of {SEED_COUNT} seeds", thread.name(), 1 + detections.count());
+    }
     set_planted_bug(None);
-    let report = report.unwrap_or_else(|| panic!("no seed violates {promises:?}"));
-    println!("seed {}: {}", report.seed, report.violation.unwrap());
-    assert_eq!(run_seed(report.seed).violation, None, "the seed also fails without the bug");
+    let report =
+        run_seed_with(seed, SeedOverrides { mount_disk: None, is_healthy: None, ..overrides });
+    assert_eq!(report.violation, None, "the seed also fails without the bug");
 }
 
 #[test]
@@ -62,18 +67,68 @@ fn a_counter_that_advances_without_its_credit() {
 }
 
 #[test]
+fn a_source_that_keeps_paying_a_closed_account() {
+    assert_detected(Some(PlantedBug::ClosureIgnoredBySource), None, &["closure"]);
+}
+
+#[test]
+fn refunds_that_total_more_than_their_original() {
+    assert_detected(Some(PlantedBug::RefundsNotSummed), None, &["refunds"]);
+}
+
+#[test]
+fn a_partial_split() {
+    assert_detected(Some(PlantedBug::PartialSplit), None, &["splits"]);
+}
+
+#[test]
 fn an_accepted_duplicate_id() {
     assert_detected(Some(PlantedBug::DuplicateIdAccepted), None, &["P1"]);
 }
 
 #[test]
 fn a_repair_that_needs_a_whole_intact_file() {
-    assert_detected_after_rare_fault(PlantedBug::RepairByFile, &["liveness"]);
+    assert_detected_in(
+        PlantedBug::RepairByFile,
+        Faults(&["faults/damage on all replicas"]),
+        2,
+        &["liveness"],
+    );
+}
+
+#[test]
+fn a_damaged_wal_that_is_deleted() {
+    assert_detected_in(
+        PlantedBug::DeleteDamagedWal,
+        Faults(&["faults/WAL damage on every node"]),
+        2,
+        &["last copy"],
+    );
+}
+
+#[test]
+fn a_losing_history_that_is_not_retained() {
+    assert_detected_in(
+        PlantedBug::HistoryNotRetained,
+        DataLoss(PresumeTwoNodesLost),
+        2,
+        &["last copy"],
+    );
 }
 
 #[test]
 fn an_overdraft() {
     assert_detected(Some(PlantedBug::Overdraft), None, &["P3"]);
+}
+
+#[test]
+fn an_expired_hold_that_is_captured() {
+    assert_detected(Some(PlantedBug::ExpiryIgnored), None, &["holds"]);
+}
+
+#[test]
+fn a_resent_capture_that_pays_again() {
+    assert_detected(Some(PlantedBug::CaptureRepeated), None, &["P1"]);
 }
 
 #[test]
@@ -83,17 +138,72 @@ fn a_fee_above_the_bid() {
 
 #[test]
 fn a_recovered_shard_that_serves_without_reconciling() {
-    assert_detected_after_rare_fault(PlantedBug::RecoveryWithoutReconciliation, &["P1"]);
+    assert_detected_in(
+        PlantedBug::RecoveryWithoutReconciliation,
+        DataLoss(LoseTwoNodes),
+        3,
+        &["P1"],
+    );
 }
 
 #[test]
 fn a_resume_that_reports_unpaid_receipts_as_credited() {
-    assert_detected_after_rare_fault(PlantedBug::ResumeWithoutComparison, &["P1"]);
+    assert_detected_in(PlantedBug::ResumeWithoutComparison, DataLoss(RollBackDisks), 2, &["P1"]);
 }
 
 #[test]
 fn an_account_id_that_a_recovery_issues_again() {
-    assert_detected_after_rare_fault(PlantedBug::AccountIdReissued, &["accounts"]);
+    assert_detected_in(
+        PlantedBug::AccountIdReissued,
+        DataLoss(LoseRecoveredHistory),
+        2,
+        &["accounts"],
+    );
+}
+
+#[test]
+fn restored_files_that_recover_without_an_operator() {
+    assert_detected_in(
+        PlantedBug::RecoveryWithoutOperator,
+        DataLoss(RestoreFormerMembers),
+        1,
+        LOST_COMMIT,
+    );
+}
+
+#[test]
+fn a_recovery_command_that_overlooks_a_follower_of_a_working_leader() {
+    assert_detected_in(
+        PlantedBug::FollowerHidesLeader,
+        DataLoss(RecoverBesideMajority),
+        1,
+        LOST_COMMIT,
+    );
+}
+
+#[test]
+fn a_report_that_counts_uncommitted_entries_as_intact() {
+    assert_detected_in(PlantedBug::ReportAtLogEnd, DataLoss(LoseTwoNodes), 3, &["recovery report"]);
+}
+
+#[test]
+fn a_report_that_ignores_a_missed_recovery() {
+    assert_detected_in(
+        PlantedBug::MissedRecoveryIgnored,
+        DataLoss(LoseRecoveredHistory),
+        2,
+        &["recovery report"],
+    );
+}
+
+#[test]
+fn a_retained_history_without_its_segments() {
+    assert_detected_in(
+        PlantedBug::SegmentsNotRetained,
+        DataLoss(PresumeTwoNodesLost),
+        2,
+        &["last copy"],
+    );
 }
 
 #[test]
@@ -108,7 +218,7 @@ fn a_wiped_voter() {
     let mut scenario = Scenario::without_waiting(create_options(1, 3));
     let [a, b, c] = scenario.cluster.get_map().get_replica_nodes(0).try_into().unwrap();
     scenario.cluster.set_isolated(c, true);
-    scenario.pay(0, 1, 1);
+    scenario.settle_new_transfers(0, 1, 1);
     scenario.cluster.stop_node(a, Stop::PowerLoss);
     scenario.cluster.stop_node(b, Stop::Kill);
     let disk = scenario.cluster.get_disk(b).clone();
@@ -123,19 +233,26 @@ fn a_wiped_voter() {
 
 #[test]
 fn a_reply_before_fsync() {
-    assert_detected(
-        None,
-        Some(|disk, _, _| Arc::new(FaultyDisk(disk.clone(), DiskBug::LateSync))),
-        LOST_COMMIT,
-    );
+    let overrides = SeedOverrides {
+        mount_disk: Some(|disk, _, _| Arc::new(FaultyDisk(disk.clone(), DiskBug::LateSync))),
+        // A new cluster map ends the check that no replica loses its vote, which would fail first.
+        focus: Some(Faults(&["faults/power loss of all nodes", "faults/archive set"])),
+        shard_count: Some(1),
+        is_healthy: None,
+    };
+    assert_detected_with(None, overrides, LOST_COMMIT);
 }
 
 #[test]
 fn a_trusted_restore() {
     let mount_disk: MountDisk =
         |disk, _, _| Arc::new(FaultyDisk(disk.clone(), DiskBug::HiddenRestore));
-    let overrides = SeedOverrides { mount_disk: Some(mount_disk), is_healthy: None };
-    assert_detected_with(None, overrides, RARE_FAULT_SEED_COUNT, LOST_COMMIT);
+    let overrides = SeedOverrides {
+        mount_disk: Some(mount_disk),
+        focus: Some(Faults(&["faults/state loss after a minority commit"])),
+        ..Default::default()
+    };
+    assert_detected_with(None, overrides, LOST_COMMIT);
 }
 
 /// Each node reports voters with leaders, although a promotion may be half done.
@@ -150,9 +267,13 @@ fn an_early_report_of_health() {
             status.as_ref().is_some_and(|status| status.replicas.iter().all(is_voter))
         })
     };
-    let overrides = SeedOverrides { mount_disk: None, is_healthy: Some(is_healthy) };
+    let overrides = SeedOverrides {
+        is_healthy: Some(is_healthy),
+        focus: Some(Faults(&["faults/erase as soon as healthy"])),
+        ..Default::default()
+    };
     // The harm is a shard without a leader.
-    assert_detected_with(None, overrides, RARE_FAULT_SEED_COUNT, &["liveness", "P4"]);
+    assert_detected_with(None, overrides, &["liveness", "P4"]);
 }
 
 /// How the loss of a committed entry shows.
@@ -163,7 +284,8 @@ struct FaultyDisk(MemoryDisk, DiskBug);
 
 #[derive(Debug, PartialEq)]
 enum DiskBug {
-    /// Never syncs the file that records the WAL's end, so that an append is acknowledged early.
+    /// Never syncs the file that records the WAL's end, so that an append is acknowledged early. The
+    /// node file, which would reveal the loss and stop the shard, is never replaced.
     LateSync,
     /// A file that was restored keeps its identity.
     HiddenRestore,
@@ -183,7 +305,13 @@ impl Disk for FaultyDisk {
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
-        self.0.rename_file(from, to)
+        let is_dropped =
+            self.1 == DiskBug::LateSync && to == "node" && self.0.get_file_identity(to).is_ok();
+        if is_dropped { self.0.remove_file(from) } else { self.0.rename_file(from, to) }
+    }
+
+    fn link_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.link_file(from, to)
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {

@@ -6,8 +6,11 @@ use bursa_protocol::{
     HistoryQuery, NodeId, Operation, Response, Role, Transfer, TransferResult, Wait,
 };
 use bursa_simulator::Stop;
-use bursa_storage::{Disk, DiskImage, MemoryDisk, parse_segment_name, read_file};
+use bursa_storage::{
+    BLOCK_BYTES, CopyMode, Disk, DiskImage, MemoryDisk, parse_segment_name, read_file,
+};
 
+use crate::membership::update_map;
 use crate::scenario::{INITIAL_BALANCE, Scenario, create_options, is_committed};
 
 /// A transfer is committed on A and B only. A and B are stopped, and C runs.
@@ -27,13 +30,13 @@ impl MinorityCommit {
         options.node.wal_bytes_max = u64::MAX / 2;
         let mut scenario = Scenario::with_options(options);
         let [a, b, c] = scenario.get_replica_nodes(0);
-        scenario.pay(0, 1, 40);
+        scenario.settle_new_transfers(0, 1, 40);
         let old_image = scenario.cluster.get_disk(b).get_image();
         // C persists how far B's disk has come since the image.
         scenario.advance(Duration::from_secs(1));
 
         scenario.cluster.set_isolated(c, true);
-        let transfer = scenario.pay(0, 2, 1)[0];
+        let transfer = scenario.settle_new_transfers(0, 2, 1)[0];
         scenario.cluster.stop_node(a, Stop::PowerLoss);
         scenario.cluster.stop_node(b, Stop::Kill);
         scenario.cluster.set_isolated(c, false);
@@ -42,6 +45,33 @@ impl MinorityCommit {
 
     fn get_disk_of_b(&self) -> &MemoryDisk {
         self.scenario.cluster.get_disk(self.b)
+    }
+
+    /// `distance` is the number of nonzero bytes that follow the inverted one.
+    fn invert_wal_byte_of_b(&self, mut distance: usize) {
+        let disk = self.get_disk_of_b();
+        // The files are numbered in log order, since none has been reused.
+        let files = disk.list_files().unwrap().into_iter().filter(|file| file.starts_with("wal-0"));
+        let is_damaged = files.rev().any(|file| {
+            let mut is_damaged = false;
+            let invert_byte = |bytes: &mut [u8]| {
+                let mut candidates =
+                    Vec::from_iter(bytes.iter_mut().rev().filter(|byte| **byte != 0));
+                match candidates.get_mut(distance) {
+                    Some(byte) => (**byte, is_damaged) = (!**byte, true),
+                    None => distance -= candidates.len(),
+                }
+            };
+            disk.corrupt_file(&file, invert_byte).unwrap();
+            is_damaged
+        });
+        assert!(is_damaged);
+    }
+
+    /// Erases what B's WAL got after `old_image`, which includes the transfer.
+    fn erase_last_appends_of_b(&self) {
+        let is_data_file = |file: &str| file.starts_with("wal-0");
+        self.get_disk_of_b().copy_files(&self.old_image, CopyMode::REPLACE_ALL, is_data_file);
     }
 
     #[track_caller]
@@ -61,6 +91,12 @@ impl MinorityCommit {
         assert_eq!(self.scenario.get_balance(2), INITIAL_BALANCE + 1);
         self.scenario.assert_replayed(&[self.transfer]);
     }
+}
+
+/// Also erases the start of the WAL, from which the state could be rebuilt.
+fn erase_snapshot(disk: &MemoryDisk) {
+    disk.lose_file("snapshot-0");
+    disk.corrupt_file("wal-000000", |bytes| bytes[..BLOCK_BYTES].fill(0)).unwrap();
 }
 
 #[test]
@@ -84,32 +120,95 @@ fn a_replica_on_a_rolled_back_device_does_not_elect() {
     commit.assert_no_election_until_a_returns();
 }
 
+/// A replica may vote despite a damaged record that it can do without.
 #[test]
-fn a_replica_with_a_damaged_last_record_does_not_elect() {
+fn no_damaged_byte_of_the_last_records_loses_a_commit() {
+    let mut leaderless_count = 0;
+    for distance in (0..400).step_by(10) {
+        let mut commit = MinorityCommit::new();
+        commit.invert_wal_byte_of_b(distance);
+        commit.scenario.cluster.start_node(commit.b);
+        commit.scenario.advance(Duration::from_secs(30));
+        match commit.scenario.cluster.find_leader(0) {
+            Some(_) => commit.assert_intact(),
+            None => leaderless_count += 1,
+        }
+        commit.scenario.cluster.start_node(commit.a);
+        commit.assert_intact();
+        commit.scenario.assert_convergence();
+    }
+    assert!(leaderless_count > 0, "no damage was in the transfer's entry");
+}
+
+#[test]
+fn a_replica_that_lost_its_last_appends_does_not_elect() {
     let commit = MinorityCommit::new();
-    let disk = commit.get_disk_of_b();
-    // The files are numbered in log order, since none has been reused.
-    let files = disk.list_files().unwrap().into_iter().filter(|file| file.starts_with("wal-0"));
-    let is_damaged = files.rev().any(|file| {
-        let mut is_damaged = false;
-        let damage_last_byte = |bytes: &mut [u8]| {
-            if let Some(byte) = bytes.iter_mut().rfind(|byte| **byte != 0) {
-                *byte ^= 1;
-                is_damaged = true;
-            }
-        };
-        disk.corrupt_file(&file, damage_last_byte).unwrap();
-        is_damaged
-    });
-    assert!(is_damaged);
+    commit.erase_last_appends_of_b();
     commit.assert_no_election_until_a_returns();
 }
 
 #[test]
-fn a_replica_with_a_damaged_snapshot_does_not_elect() {
+fn a_replica_that_does_not_know_its_last_record_does_not_elect() {
     let commit = MinorityCommit::new();
-    commit.get_disk_of_b().flip_bit("snapshot-0", 1).unwrap();
+    commit.erase_last_appends_of_b();
+    commit.get_disk_of_b().lose_file("wal-bounds");
     commit.assert_no_election_until_a_returns();
+}
+
+#[test]
+fn a_replica_with_a_damaged_snapshot_and_last_record_does_not_elect() {
+    let commit = MinorityCommit::new();
+    commit.erase_last_appends_of_b();
+    erase_snapshot(commit.get_disk_of_b());
+    commit.assert_no_election_until_a_returns();
+}
+
+#[test]
+fn a_replica_without_a_snapshot_passes_its_entries_on_and_then_votes() {
+    let mut commit = MinorityCommit::new();
+    erase_snapshot(commit.get_disk_of_b());
+    commit.scenario.cluster.start_node(commit.b);
+    commit.assert_intact();
+    commit.scenario.cluster.start_node(commit.a);
+    commit.scenario.assert_convergence();
+}
+
+/// B loses the membership with its snapshot, and its placement omits C, the only possible leader.
+#[test]
+fn a_replica_without_a_snapshot_passes_its_entries_to_a_voter_outside_the_placement() {
+    let mut options = create_options(1, 4);
+    options.node.wal_bytes_max = u64::MAX / 2;
+    let mut scenario = Scenario::with_options(options);
+    let [a, b, c] = scenario.get_replica_nodes(0);
+    let spare = scenario.cluster.get_node_ids().find(|node| ![a, b, c].contains(node)).unwrap();
+    scenario.settle_new_transfers(0, 1, 40);
+    scenario.cluster.stop_node(c, Stop::Kill);
+    scenario.cluster.stop_node(spare, Stop::Kill);
+    update_map(&mut scenario, |map| map.placement[0] = vec![a, b, spare]);
+    let transfers = scenario.settle_new_transfers(0, 2, 1);
+    // B persists the new map.
+    scenario.advance(Duration::from_secs(1));
+    scenario.cluster.stop_node(a, Stop::Kill);
+    scenario.cluster.stop_node(b, Stop::Kill);
+    erase_snapshot(scenario.cluster.get_disk(b));
+
+    scenario.cluster.start_node(b);
+    scenario.cluster.start_node(c);
+    scenario.wait_until(|harness| harness.cluster.find_leader(0) == Some(c));
+    scenario.assert_replayed(&transfers);
+    scenario.cluster.start_node(a);
+    scenario.cluster.start_node(spare);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn a_replica_with_an_earlier_gap_is_repaired_by_one_that_lags() {
+    let mut commit = MinorityCommit::new();
+    commit.get_disk_of_b().lose_file("wal-000000");
+    commit.scenario.cluster.start_node(commit.b);
+    commit.assert_intact();
+    commit.scenario.cluster.start_node(commit.a);
+    commit.scenario.assert_convergence();
 }
 
 #[test]
@@ -130,13 +229,13 @@ fn a_plain_restart_elects() {
 #[test]
 fn a_rebuilt_leader_knows_every_old_id() {
     let mut scenario = Scenario::new(2, 3);
-    let transfers = scenario.pay(0, 1, 400);
+    let transfers = scenario.settle_new_transfers(0, 1, 400);
     let [leader, ..] = scenario.get_replica_nodes(0);
     scenario.cluster.stop_node(leader, Stop::Kill);
     scenario.cluster.get_disk(leader).wipe();
     scenario.cluster.start_node(leader);
     // The rebuild runs under load.
-    scenario.pay(0, 3, 200);
+    scenario.settle_new_transfers(0, 3, 200);
     scenario.wait_until(|harness| harness.cluster.find_leader(0) == Some(leader));
 
     assert!(scenario.cluster.get_node_status(leader).unwrap().counters.snapshots_installed > 0);
@@ -148,7 +247,7 @@ fn a_rebuilt_leader_knows_every_old_id() {
 #[test]
 fn ids_survive_snapshots_and_a_power_loss_of_all_nodes() {
     let mut scenario = Scenario::new(2, 3);
-    let transfers = scenario.pay(0, 1, 400);
+    let transfers = scenario.settle_new_transfers(0, 1, 400);
     for node in scenario.cluster.get_node_ids() {
         assert!(scenario.cluster.get_node_status(node).unwrap().counters.snapshots_written > 0);
         scenario.cluster.stop_node(node, Stop::PowerLoss);
@@ -163,9 +262,11 @@ fn ids_survive_snapshots_and_a_power_loss_of_all_nodes() {
 #[test]
 fn a_damaged_snapshot_costs_only_its_own_shard() {
     let mut scenario = Scenario::new(2, 3);
-    scenario.pay(0, 1, 100);
+    scenario.settle_new_transfers(0, 1, 100);
+    // Until the WAL has dropped its start, it can replace a snapshot.
+    scenario.advance(Duration::from_secs(5));
     scenario.cluster.stop_node(2, Stop::Kill);
-    scenario.cluster.get_disk(2).flip_bit("snapshot-1", 1).unwrap();
+    scenario.cluster.get_disk(2).corrupt_file("snapshot-1", |bytes| bytes[200] ^= 3).unwrap();
     scenario.cluster.start_node(2);
     assert_eq!(scenario.get_replica(2, 0).role, Role::Follower);
     assert_eq!(scenario.get_replica(2, 1).role, Role::Recovering);
@@ -177,7 +278,7 @@ fn a_damaged_segment_is_repaired_from_a_peer() {
     let mut options = create_options(1, 3);
     options.node.history_cache_bytes = 0;
     let mut scenario = Scenario::with_options(options);
-    scenario.pay(0, 1, 200);
+    scenario.settle_new_transfers(0, 1, 200);
     let [leader, ..] = scenario.get_replica_nodes(0);
     let disk = scenario.cluster.get_disk(leader).clone();
     let segment = disk
@@ -255,4 +356,60 @@ fn repeated_crashes_without_a_majority_keep_an_unapplied_entry() {
         scenario.cluster.start_node(c);
         scenario.assert_replayed(&[transfer]);
     }
+}
+
+/// Returns one node whose only shard has paid 40 transfers, with production limits for the WAL.
+fn create_single_node(snapshot_interval: Duration) -> (Scenario, Vec<Transfer>) {
+    let mut options = create_options(1, 1);
+    (options.node.wal_bytes_max, options.node.snapshot_interval) =
+        (u64::MAX / 2, snapshot_interval);
+    options.node.scrub.pass_interval = Duration::from_secs(1);
+    let mut scenario = Scenario::with_options(options);
+    let transfers = scenario.settle_new_transfers(0, 1, 40);
+    (scenario, transfers)
+}
+
+#[test]
+fn an_idle_node_stops_depending_on_an_old_wal() {
+    let (mut scenario, transfers) = create_single_node(Duration::from_secs(5));
+    scenario.advance(Duration::from_secs(6));
+    assert_eq!(scenario.cluster.get_node_status(0).unwrap().counters.snapshots_written, 1);
+    scenario.cluster.stop_node(0, Stop::Kill);
+    scenario.cluster.get_disk(0).corrupt_file("wal-000001", |bytes| bytes.fill(0)).unwrap();
+    scenario.cluster.start_node(0);
+    scenario.assert_replayed(&transfers);
+}
+
+#[test]
+fn wal_damage_is_visible_until_a_snapshot_has_repaired_it() {
+    let (mut scenario, transfers) = create_single_node(Duration::from_secs(600));
+    let disk = scenario.cluster.get_disk(0).clone();
+    for file in disk.list_files().unwrap().iter().filter(|file| file.starts_with("wal-")) {
+        disk.corrupt_file(file, |bytes| bytes.fill(0)).unwrap();
+    }
+    scenario.step_until(|harness| !harness.is_healthy());
+    assert_eq!(scenario.get_replica(0, 0).damaged_file_count, 1);
+    scenario.wait_until(|harness| harness.is_healthy());
+    scenario.cluster.stop_node(0, Stop::PowerLoss);
+    scenario.cluster.start_node(0);
+    scenario.assert_replayed(&transfers);
+}
+
+#[test]
+fn the_entries_beyond_a_gap_outlast_the_wal_files_that_held_them() {
+    let mut options = create_options(2, 1);
+    options.node.wal_bytes_max = 1 << 20;
+    let mut scenario = Scenario::with_options(options);
+    scenario.settle_new_transfers(0, 2, 40);
+    scenario.cluster.stop_node(0, Stop::Kill);
+    let disk = scenario.cluster.get_disk(0).clone();
+    disk.lose_file("snapshot-0");
+    // The first record of the first append says that shard 0 began empty.
+    disk.corrupt_file("wal-000000", |bytes| bytes[84..88].fill(0xFF)).unwrap();
+    scenario.cluster.start_node(0);
+    // Shard 1 turns the WAL over several times, while the harness counts the copies.
+    scenario.advance(Duration::from_secs(60));
+    assert!(scenario.cluster.get_node_status(0).unwrap().counters.wal_bytes > 2 << 20);
+    assert!(disk.get_used_bytes() < 4 << 20);
+    assert_eq!(scenario.get_replica(0, 0).role, Role::Recovering);
 }

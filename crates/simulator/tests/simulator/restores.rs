@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, Role, ShardHealth, Transfer};
-use bursa_simulator::{Harness, Loss, Stop};
+use bursa_protocol::{NodeId, NodeState, Operation, Response, Role, ShardHealth, Transfer, Wait};
+use bursa_simulator::{
+    ClusterOptions, Harness, Loss, Stop, create_node_info, create_transfer_operation,
+};
 use bursa_storage::{CopyMode, DiskImage, MemoryDisk};
 
+use crate::membership::update_map;
 use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options};
 
 const IN_PLACE: CopyMode =
@@ -26,10 +29,10 @@ impl UnseenCommit {
     ) -> Self {
         let mut scenario = Scenario::new(1, 3);
         let nodes @ [a, b, c] = scenario.get_replica_nodes(0);
-        scenario.pay(0, 1, 40);
+        scenario.settle_new_transfers(0, 1, 40);
         scenario.cluster.stop_node(c, Stop::Kill);
         let image = scenario.cluster.get_disk(a).get_image();
-        let transfers = scenario.pay(0, 2, transfer_count);
+        let transfers = scenario.settle_new_transfers(0, 2, transfer_count);
         if transfer_count > 1 {
             // B learns of the commits, and A's node file passes the image.
             scenario.advance(Duration::from_secs(1));
@@ -90,7 +93,7 @@ fn a_peer_that_returns_with_lost_commits_stops_the_shard_until_it_is_recovered()
             UnseenCommit::new(100, Stop::Kill, |disk, image| disk.restore_image(image));
         scenario.expect_loss([0], Loss::Unnoticed).unwrap();
         assert_eq!(scenario.get_balance(2), INITIAL_BALANCE);
-        scenario.pay(0, 3, later_count);
+        scenario.settle_new_transfers(0, 3, later_count);
         scenario.cluster.start_node(b);
         let is_diverged =
             |harness: &Harness| harness.get_health().shards == [ShardHealth::Diverged];
@@ -110,6 +113,26 @@ fn a_peer_that_returns_with_lost_commits_stops_the_shard_until_it_is_recovered()
     }
 }
 
+/// Only B holds the transfers, and its reply to A's watermark query is later than an election with C.
+#[test]
+fn a_rolled_back_node_does_not_vote_before_a_slow_peer_has_answered() {
+    let mut scenario = Scenario::new(1, 3);
+    let [a, b, c] = scenario.get_replica_nodes(0);
+    scenario.cluster.set_isolated(c, true);
+    let image = scenario.cluster.get_disk(a).get_image();
+    let transfers = scenario.settle_new_transfers(0, 2, 16);
+    scenario.advance(Duration::from_secs(2));
+
+    scenario.cluster.set_isolated(c, false);
+    scenario.cluster.set_isolated(b, true);
+    restart_with(&mut scenario, a, |disk| disk.restore_image(image));
+    scenario.advance(Duration::from_millis(700));
+    assert_eq!(scenario.cluster.find_leader(0), None);
+    scenario.cluster.set_isolated(b, false);
+    scenario.assert_replayed(&transfers);
+    scenario.assert_convergence();
+}
+
 /// The lost history has a term that A wins again, so its entries have the positions of new ones.
 #[test]
 fn lost_commits_are_detected_in_a_term_that_is_led_twice() {
@@ -118,12 +141,12 @@ fn lost_commits_are_detected_in_a_term_that_is_led_twice() {
         options.node.log_cache_bytes = log_cache_bytes;
         let mut scenario = Scenario::with_options(options);
         let [a, b, c] = scenario.get_replica_nodes(0);
-        scenario.pay(0, 1, 8);
+        scenario.settle_new_transfers(0, 1, 8);
         scenario.advance(Duration::from_millis(20));
         [a, b, c].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
         let image = scenario.cluster.get_disk(a).get_image();
         [a, b].into_iter().for_each(|node| scenario.cluster.start_node(node));
-        scenario.pay(0, 2, 16);
+        scenario.settle_new_transfers(0, 2, 16);
         scenario.advance(Duration::from_millis(300));
         let lost_term = scenario.get_replica(a, 0).term;
         scenario.cluster.set_isolated(b, true);
@@ -132,11 +155,103 @@ fn lost_commits_are_detected_in_a_term_that_is_led_twice() {
         scenario.cluster.get_disk(a).restore_image(image);
         scenario.expect_loss([0], Loss::Unnoticed).unwrap();
         [a, c].into_iter().for_each(|node| scenario.cluster.start_node(node));
-        scenario.pay(0, 3, 1 + later_count);
+        scenario.settle_new_transfers(0, 3, 1 + later_count);
         assert_eq!(scenario.get_replica(c, 0).term, lost_term);
         scenario.cluster.set_isolated(b, false);
         scenario.wait_until(|harness| harness.get_health().shards == [ShardHealth::Diverged]);
     }
+}
+
+/// B has confirmed A as leader, and A wins the same term again before that confirmation expires.
+/// Returns `None` if the term does not repeat, as when a watermark exposes the rollback.
+fn repeat_term_after_rollback(
+    image_delay: Duration,
+    entry_count: usize,
+    is_close_reported: bool,
+) -> Option<Scenario> {
+    let mut scenario = Scenario::new(1, 3);
+    let [a, b, c] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(a, Stop::Kill);
+    scenario.settle_new_transfers(0, 1, 8);
+    scenario.cluster.start_node(a);
+    scenario.advance(image_delay);
+    assert_eq!(scenario.cluster.find_leader(0), Some(b));
+
+    let images = [a, c].map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+    [a, c].into_iter().for_each(|node| scenario.cluster.report_peer_down(node, b));
+    scenario.advance(Duration::from_millis(20));
+    if scenario.cluster.find_leader(0) != Some(a) {
+        return None;
+    }
+    for transfer in scenario.create_transfers(0, 2, entry_count) {
+        scenario.send_to_node(a, 0, create_transfer_operation(vec![transfer], Wait::Saved));
+        scenario.advance(Duration::from_millis(5));
+    }
+    let lost_term = scenario.get_replica(b, 0).term;
+
+    scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+    for (node, image) in images {
+        scenario.cluster.network.set_blocked(node, b, !is_close_reported);
+        restart_with(&mut scenario, node, |disk| disk.restore_image(image));
+        scenario.cluster.network.set_blocked(node, b, false);
+    }
+    let deadline = scenario.get_time() + Duration::from_millis(100);
+    scenario.step_until(|harness| {
+        harness.cluster.find_leader(0).is_some() || harness.get_time() >= deadline
+    });
+    let leader = (scenario.cluster.find_leader(0), scenario.get_replica(a, 0).term);
+    (leader == (Some(a), lost_term)).then_some(scenario)
+}
+
+fn list_repeated_terms(entry_count: usize, is_close_reported: bool) -> Vec<Scenario> {
+    let image_delays = (500..700).step_by(10).map(Duration::from_millis);
+    let scenarios: Vec<_> = image_delays
+        .filter_map(|delay| repeat_term_after_rollback(delay, entry_count, is_close_reported))
+        .collect();
+    assert!(
+        !scenarios.is_empty(),
+        "no term repeated with entry_count {entry_count}, is_close_reported {is_close_reported}"
+    );
+    scenarios
+}
+
+/// With one entry, B does not know that it is committed.
+#[test]
+fn lost_commits_are_detected_when_a_leader_wins_its_term_again_immediately() {
+    for (entry_count, is_close_reported) in [(1, true), (3, true), (3, false)] {
+        for mut scenario in list_repeated_terms(entry_count, is_close_reported) {
+            scenario.wait_until(|harness| harness.get_health().shards == [ShardHealth::Diverged]);
+        }
+    }
+}
+
+/// B does not know that its last entry is committed. It is cut off while A commits another at that
+/// position, and while `continue_history` runs.
+fn assert_lost_commit_is_detected_after(continue_history: fn(&mut Scenario, NodeId)) {
+    for mut scenario in list_repeated_terms(1, true) {
+        let [a, b, _] = scenario.cluster.get_map().get_replica_nodes(0).try_into().unwrap();
+        scenario.cluster.set_isolated(b, true);
+        scenario.settle_new_transfers(0, 3, 2);
+        continue_history(&mut scenario, a);
+        scenario.cluster.set_isolated(b, false);
+        scenario.wait_until(|harness| harness.get_health().shards == [ShardHealth::Diverged]);
+    }
+}
+
+#[test]
+fn a_lost_commit_of_a_repeated_term_is_detected_in_a_later_term() {
+    assert_lost_commit_is_detected_after(|scenario, leader| {
+        restart_with(scenario, leader, |_| {});
+        scenario.settle_new_transfers(0, 3, 1);
+    });
+}
+
+#[test]
+fn a_lost_commit_of_a_repeated_term_is_detected_after_the_leader_has_trimmed_its_log() {
+    assert_lost_commit_is_detected_after(|scenario, _| {
+        scenario.settle_new_transfers(0, 3, 1_000);
+        scenario.advance(Duration::from_secs(2));
+    });
 }
 
 #[test]
@@ -147,7 +262,7 @@ fn a_peer_that_was_replaced_while_absent_still_reports_lost_commits() {
     let [a, b, c] = scenario.get_replica_nodes(0);
     scenario.cluster.stop_node(c, Stop::Kill);
     let image = scenario.cluster.get_disk(a).get_image();
-    scenario.pay(0, 2, 16);
+    scenario.settle_new_transfers(0, 2, 16);
     scenario.advance(Duration::from_millis(300));
     scenario.cluster.stop_node(b, Stop::Kill);
     scenario.expect_loss([0], Loss::Unnoticed).unwrap();
@@ -172,7 +287,7 @@ fn restart_with(scenario: &mut Scenario, node: NodeId, change: impl FnOnce(&Memo
 #[test]
 fn the_watermarks_of_a_restored_node_do_not_disqualify_an_intact_one() {
     let mut scenario = Scenario::new(2, 3);
-    let transfers = scenario.pay(0, 1, 10);
+    let transfers = scenario.settle_new_transfers(0, 1, 10);
     let restart_node_1 = |scenario: &mut Scenario, count, change: &dyn Fn(&MemoryDisk)| {
         for _ in 0..count {
             restart_with(scenario, 1, change);
@@ -191,29 +306,139 @@ fn the_watermarks_of_a_restored_node_do_not_disqualify_an_intact_one() {
     scenario.assert_convergence();
 }
 
-/// Returns the recovery epoch, which is the high bits of the term, after `nodes` were restored from copies of this moment.
-fn restore_together(scenario: &mut Scenario, nodes: &[NodeId]) -> u64 {
+/// Restarts `nodes` from copies of this moment.
+fn move_together(scenario: &mut Scenario, nodes: &[NodeId]) {
     for &node in nodes {
         restart_with(scenario, node, |disk| disk.copy_image(disk.get_image()));
     }
-    scenario.wait_until(Harness::is_healthy);
-    scenario.get_replica(0, 0).term >> 28
 }
 
 #[test]
-fn only_a_restored_majority_with_a_history_starts_a_new_epoch() {
+fn only_a_majority_of_copies_with_a_history_waits_for_the_operator() {
     let mut scenario = Scenario::without_waiting(create_options(1, 3));
-    assert_eq!(restore_together(&mut scenario, &[0, 1, 2]), 0);
-    let transfers = scenario.pay(0, 1, 100);
-    assert_eq!(restore_together(&mut scenario, &[1]), 0);
+    move_together(&mut scenario, &[0, 1, 2]);
+    let transfers = scenario.settle_new_transfers(0, 1, 100);
+    scenario.wait_until(Harness::is_healthy);
+    move_together(&mut scenario, &[1]);
+    scenario.wait_until(Harness::is_healthy);
 
-    let mut last_epoch = 0;
     for nodes in [&[0, 1, 2][..], &[0, 1], &[1, 2]] {
+        move_together(&mut scenario, nodes);
+        scenario.advance(Duration::from_secs(30));
+        assert_eq!(scenario.cluster.find_leader(0), None);
+        assert!(!scenario.plan_recovery(0, &nodes[..2]).unwrap().1.is_lossless);
+        assert!(scenario.plan_recovery(0, &[0, 1, 2]).unwrap().1.is_lossless);
         scenario.expect_loss([0], Loss::Noticed).unwrap();
-        let epoch = restore_together(&mut scenario, nodes);
         scenario.verify_recovery(TIMEOUT).unwrap();
-        assert!(epoch > last_epoch, "{nodes:?}");
-        last_epoch = epoch;
         scenario.assert_replayed(&transfers);
+    }
+}
+
+#[test]
+fn a_late_node_at_the_first_start_causes_no_membership_change() {
+    for (is_copied, late_node) in [false, true].into_iter().flat_map(|it| [(it, 0), (it, 2)]) {
+        for delay_ms in (0..1000).step_by(50).chain((1000..8000).step_by(700)) {
+            let mut scenario = Scenario::without_waiting(create_options(1, 3));
+            if is_copied {
+                move_together(&mut scenario, &[0, 1, 2]);
+            }
+            scenario.cluster.stop_node(late_node, Stop::Kill);
+            scenario.advance(Duration::from_millis(delay_ms));
+            scenario.cluster.start_node(late_node);
+            for _ in 0..50 {
+                scenario.advance(Duration::from_millis(100));
+                let Some(leader) = scenario.cluster.find_leader(0) else { continue };
+                let call = scenario.send_to_node(leader, 0, Operation::GetShardStatus);
+                if let Some(Response::ShardStatus(status)) =
+                    scenario.wait_for_call(call).unwrap().responses.pop()
+                {
+                    let members = status.members;
+                    assert_eq!(
+                        members.len(),
+                        3,
+                        "node {late_node} was {delay_ms} ms late: {members:?}"
+                    );
+                }
+            }
+            scenario.wait_until(Harness::is_healthy);
+        }
+    }
+}
+
+/// The restored nodes are a majority of the membership that they know, and elect a leader.
+#[test]
+fn images_from_before_a_membership_change_give_way_to_the_current_members() {
+    for new_placement in [[3, 4, 5], [0, 3, 4]] {
+        let mut scenario = Scenario::new(1, 3);
+        scenario.settle_new_transfers(0, 1, 10);
+        let images = [0, 1, 2].map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+        update_map(&mut scenario, |map| {
+            map.nodes.extend((3..6).map(create_node_info));
+            map.placement[0] = new_placement.into();
+        });
+        scenario.advance(Duration::from_secs(10));
+        let transfers = scenario.settle_new_transfers(0, 2, 10);
+        scenario.assert_convergence();
+
+        scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+        for (node, image) in images {
+            restart_with(&mut scenario, node, |disk| disk.restore_image(image));
+            (3..6).for_each(|sender| scenario.cluster.network.set_blocked(sender, node, true));
+        }
+        scenario.advance(Duration::from_secs(4));
+        let count_leaders = |harness: &Harness| {
+            harness
+                .get_replicas(0)
+                .iter()
+                .filter(|(_, replica)| replica.role == Role::Leader)
+                .count()
+        };
+        assert_eq!(count_leaders(&scenario), 2);
+        scenario.cluster.network.clear_faults();
+        scenario.verify_recovery(TIMEOUT).unwrap();
+        assert_eq!(scenario.cluster.counters.get("paths/recoveries"), 0);
+        scenario.assert_replayed(&transfers);
+    }
+}
+
+#[test]
+fn copies_from_any_moment_of_a_membership_change_are_recovered_without_loss() {
+    for delay_ms in (0..1500).step_by(50) {
+        let mut scenario = Scenario::new(1, 3);
+        let transfers = scenario.settle_new_transfers(0, 1, 40);
+        update_map(&mut scenario, |map| {
+            map.nodes.extend((3..5).map(create_node_info));
+            map.placement[0] = vec![0, 3, 4];
+        });
+        scenario.advance(Duration::from_millis(delay_ms));
+        scenario.expect_loss([0], Loss::Noticed).unwrap();
+        move_together(&mut scenario, &[0, 1, 2, 3, 4]);
+        scenario.advance(Duration::from_secs(10));
+        assert!(scenario.plan_recovery(0, &[0, 1, 2, 3, 4]).is_some(), "after {delay_ms} ms");
+        scenario.verify_recovery(TIMEOUT).unwrap();
+        scenario.assert_replayed(&transfers);
+    }
+}
+
+/// The checker fails as soon as the copies commit anything.
+#[test]
+fn copies_of_the_first_state_do_not_start_a_shard_that_runs_on_other_nodes() {
+    for seed in 0..40 {
+        let mut scenario =
+            Scenario::without_waiting(ClusterOptions { seed, ..create_options(1, 3) });
+        let images = [0, 1, 2].map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+        update_map(&mut scenario, |map| {
+            map.nodes.extend((3..6).map(create_node_info));
+            map.nodes[..3].iter_mut().for_each(|node| node.state = NodeState::Draining);
+            map.placement[0] = vec![3, 4, 5];
+        });
+        scenario.advance(Duration::from_secs(10));
+        let transfers = scenario.settle_new_transfers(0, 2, 10);
+        for (node, image) in images {
+            restart_with(&mut scenario, node, |disk| disk.copy_image(image));
+        }
+        scenario.advance(Duration::from_secs(10));
+        scenario.assert_replayed(&transfers);
+        scenario.assert_convergence();
     }
 }

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use bursa_protocol::{
     AccountId, HistoryQuery, LedgerOperation, NodeId, Operation, RecoveryPhase, RejectReason,
-    Response, Role, ShardId, Transfer, TransferResult, Wait, get_external_id_shard,
+    Request, Response, Role, ShardId, Transfer, TransferResult, Wait, get_external_id_shard,
 };
-use bursa_simulator::{Loss, Stop, create_transfer_operation};
+use bursa_simulator::{Harness, Loss, Stop, create_transfer_operation};
 use bursa_storage::{DiskImage, MemoryDisk, StoreFault};
 
+use crate::membership::update_map;
 use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options};
 
 /// Erases both `lost` replicas of `shard`, and rebuilds the shard from `survivor`.
@@ -47,6 +48,15 @@ fn restore_images(
     }
 }
 
+pub fn recover_stopped_shards(scenario: &mut Scenario) {
+    scenario.advance(Duration::from_secs(10));
+    for shard in 0..scenario.cluster.get_map().ledger.shard_count {
+        if scenario.needs_recovery(shard) {
+            scenario.recover_shard(shard).unwrap();
+        }
+    }
+}
+
 fn create_account_operation(scenario: &Scenario, shard: ShardId, prefix: &str) -> Operation {
     let shard_count = scenario.cluster.get_map().ledger.shard_count;
     let keys = (0..).map(|index: u32| format!("{prefix}-{index}"));
@@ -70,17 +80,17 @@ fn get_phase(scenario: &mut Scenario, shard: ShardId) -> RecoveryPhase {
 }
 
 #[track_caller]
-fn assert_recovery(scenario: &mut Scenario) {
+pub fn assert_recovery(scenario: &mut Scenario) {
     scenario.verify_recovery(2 * TIMEOUT).unwrap();
-    scenario.pay(0, 1, 1);
-    scenario.pay(1, 0, 1);
+    scenario.settle_new_transfers(0, 1, 1);
+    scenario.settle_new_transfers(1, 0, 1);
     scenario.assert_convergence();
 }
 
 #[test]
 fn a_complete_survivor_keeps_everything() {
     let mut scenario = Scenario::new(2, 6);
-    let transfers = scenario.pay(0, 1, 100);
+    let transfers = scenario.settle_new_transfers(0, 1, 100);
     let [leader, follower, other_follower] = scenario.get_replica_nodes(0);
     recover_from_survivor(&mut scenario, 0, leader, [follower, other_follower]);
     scenario.assert_replayed(&transfers);
@@ -90,12 +100,12 @@ fn a_complete_survivor_keeps_everything() {
 #[test]
 fn a_lagging_survivor_gets_its_debits_and_credits_back_from_its_peers() {
     let mut scenario = Scenario::new(3, 9);
-    scenario.pay(0, 1, 10);
+    scenario.settle_new_transfers(0, 1, 10);
     let [leader, follower, survivor] = scenario.get_replica_nodes(0);
     scenario.cluster.set_isolated(survivor, true);
     // These reach back over several of the peers' segments.
-    let debits = scenario.pay(0, 1, 100);
-    let credits = scenario.pay(2, 0, 70);
+    let debits = scenario.settle_new_transfers(0, 1, 100);
+    let credits = scenario.settle_new_transfers(2, 0, 70);
     recover_from_survivor(&mut scenario, 0, survivor, [leader, follower]);
     scenario.assert_replayed(&debits);
     scenario.assert_replayed(&credits);
@@ -110,7 +120,7 @@ fn a_payment_to_a_lost_account_reaches_no_other_customer() {
     let [leader, follower, survivor] = scenario.get_replica_nodes(1);
     scenario.cluster.set_isolated(survivor, true);
     let lost = create_account(&mut scenario, 1, "first");
-    scenario.pay(0, lost, 1);
+    scenario.settle_new_transfers(0, lost, 1);
     scenario.cluster.network.drops_pair_messages = true;
     let transfer = scenario.create_transfer(0, lost, 9);
     assert!(matches!(scenario.submit_transfers(&[transfer])[..], [TransferResult::Saved { .. }]));
@@ -132,7 +142,7 @@ fn the_uncommitted_entry_of_a_cut_off_leader_takes_no_other_customers_account_id
     scenario.send_to_node(survivor, 1, operation);
     scenario.advance(Duration::from_secs(3));
     let lost = create_account(&mut scenario, 1, "first");
-    scenario.pay(0, lost, 1);
+    scenario.settle_new_transfers(0, lost, 1);
     recover_from_survivor(&mut scenario, 1, survivor, [follower, other_follower]);
     assert_ne!(create_account(&mut scenario, 1, "unanswered"), lost);
     assert_eq!(scenario.get_balance(lost), 1);
@@ -142,12 +152,13 @@ fn the_uncommitted_entry_of_a_cut_off_leader_takes_no_other_customers_account_id
 #[test]
 fn every_restore_of_all_nodes_from_one_copy_issues_other_account_ids() {
     let mut scenario = Scenario::new(2, 3);
-    scenario.pay(0, 1, 5);
+    scenario.settle_new_transfers(0, 1, 5);
     let images = take_images(&mut scenario, &[0, 1, 2]);
     let mut ids = vec![create_account(&mut scenario, 1, "first")];
     for prefix in ["second", "third"] {
         scenario.expect_loss([0, 1], Loss::Noticed).unwrap();
         restore_images(&mut scenario, &images, MemoryDisk::copy_image);
+        recover_stopped_shards(&mut scenario);
         ids.push(create_account(&mut scenario, 1, prefix));
     }
     assert!(ids.is_sorted_by(|earlier, later| earlier < later), "{ids:?}");
@@ -156,13 +167,15 @@ fn every_restore_of_all_nodes_from_one_copy_issues_other_account_ids() {
 
 /// Restores the files of all three nodes, and cuts off the one that recovers the shard.
 fn isolate_restored_leader(scenario: &mut Scenario) -> NodeId {
-    scenario.pay(0, 1, 5);
+    scenario.settle_new_transfers(0, 1, 5);
     let images = take_images(scenario, &[0, 1, 2]);
     scenario.expect_loss([0], Loss::Noticed).unwrap();
     restore_images(scenario, &images, MemoryDisk::copy_image);
-    scenario.step_until(|harness| harness.cluster.find_leader(0).is_some());
-    let leader = scenario.cluster.find_leader(0).unwrap();
+    scenario.advance(Duration::from_secs(5));
+    let (leader, _) = scenario.plan_recovery(0, &[0, 1, 2]).unwrap();
     scenario.cluster.set_isolated(leader, true);
+    scenario.recover_shard(0).unwrap();
+    scenario.wait_until(|harness| harness.cluster.find_leader(0) == Some(leader));
     leader
 }
 
@@ -201,7 +214,7 @@ fn a_rolled_back_shard_stops_at_first_contact_and_pays_everything_after_its_reco
     let mut scenario = Scenario::new(2, 6);
     let nodes = scenario.get_replica_nodes(0);
     let images = take_images(&mut scenario, &nodes);
-    let mut transfers = scenario.pay(0, 1, 5);
+    let mut transfers = scenario.settle_new_transfers(0, 1, 5);
     scenario.expect_loss([0], Loss::Unnoticed).unwrap();
     scenario.cluster.network.drops_pair_messages = true;
     restore_images(&mut scenario, &images, MemoryDisk::restore_image);
@@ -232,7 +245,7 @@ fn a_restored_debit_outranks_the_cancel_that_a_rolled_back_shard_accepted() {
         let mut scenario = Scenario::new(2, 6);
         let nodes = scenario.get_replica_nodes(0);
         let images = take_images(&mut scenario, &nodes);
-        let transfers = scenario.pay(0, 1, 1);
+        let transfers = scenario.settle_new_transfers(0, 1, 1);
         scenario.expect_loss([0], Loss::Unnoticed).unwrap();
         scenario.cluster.network.drops_pair_messages = true;
         restore_images(&mut scenario, &images, MemoryDisk::restore_image);
@@ -266,13 +279,13 @@ fn a_restored_debit_outranks_the_cancel_that_a_rolled_back_shard_accepted() {
 fn reuse_id_across_rewind(scenario: &mut Scenario, later_count: usize) -> [Transfer; 2] {
     let nodes = scenario.get_replica_nodes(0);
     let images = take_images(scenario, &nodes);
-    let restored = scenario.pay(0, 1, 1)[0];
+    let restored = scenario.settle_new_transfers(0, 1, 1)[0];
     scenario.expect_loss([0], Loss::Unnoticed).unwrap();
     scenario.cluster.network.drops_pair_messages = true;
     restore_images(scenario, &images, MemoryDisk::restore_image);
     let first = Transfer { to: 3, ..restored };
     assert!(matches!(scenario.submit_transfers(&[first])[..], [TransferResult::Saved { .. }]));
-    scenario.pay(0, 2, later_count);
+    scenario.settle_new_transfers(0, 2, later_count);
     scenario.cluster.network.drops_pair_messages = false;
     assert_recovery(scenario);
     [first, restored]
@@ -310,7 +323,7 @@ fn each_payment_of_an_id_that_was_reused_across_a_rewind_is_replayed() {
                 matches!(responses, [Response::TransferStatus(Some(_)), Response::Cancelled(_)]),
                 "{responses:?}"
             );
-            scenario.pay(0, 2, 300);
+            scenario.settle_new_transfers(0, 2, 300);
         }
         assert_eq!(scenario.get_balance(3), INITIAL_BALANCE + 1);
     }
@@ -325,7 +338,7 @@ fn a_restored_debit_does_not_answer_for_an_unreadable_payment_of_its_id() {
     scenario.advance(Duration::from_secs(10));
     scenario.cluster.store.set_fault(Some(StoreFault::Down));
     // The restored debit is in a written segment, which cannot be archived.
-    scenario.pay(0, 2, 300);
+    scenario.settle_new_transfers(0, 2, 300);
 
     scenario.assert_replayed(&[restored]);
     let results = scenario.submit_transfers(&[first]);
@@ -341,7 +354,7 @@ fn a_restored_debit_does_not_answer_for_an_unreadable_payment_of_its_id() {
 fn peers_find_the_leader_of_a_restored_shard_whose_term_is_lower() {
     for restore in [MemoryDisk::copy_image, MemoryDisk::restore_image] {
         let mut scenario = Scenario::new(2, 6);
-        scenario.pay(0, 1, 5);
+        scenario.settle_new_transfers(0, 1, 5);
         let nodes = scenario.get_replica_nodes(1);
         let images = take_images(&mut scenario, &nodes);
         for _ in 0..5 {
@@ -352,22 +365,97 @@ fn peers_find_the_leader_of_a_restored_shard_whose_term_is_lower() {
         }
         scenario.expect_loss([1], Loss::Unnoticed).unwrap();
         restore_images(&mut scenario, &images, restore);
-        scenario.advance(Duration::from_secs(10));
-        scenario.pay(0, 1, 1);
+        recover_stopped_shards(&mut scenario);
+        scenario.settle_new_transfers(0, 1, 1);
 
         scenario.cluster.stop_node(nodes[0], Stop::Kill);
         scenario.advance(Duration::from_secs(3));
-        scenario.pay(0, 1, 7);
+        scenario.settle_new_transfers(0, 1, 7);
         assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 13);
         scenario.cluster.start_node(nodes[0]);
         assert_recovery(&mut scenario);
     }
 }
 
+/// The spare node leads no shard, so no timeout ever corrects its hint.
+#[test]
+fn a_new_replica_does_not_pass_on_a_leader_hint_from_before_a_rollback() {
+    let mut scenario = Scenario::new(2, 7);
+    let nodes = scenario.get_replica_nodes(1);
+    let used_nodes = scenario.cluster.get_map().placement.concat();
+    let spare = (0..7).find(|node| !used_nodes.contains(node)).unwrap();
+    let images = take_images(&mut scenario, &nodes);
+    for _ in 0..5 {
+        scenario.cluster.stop_node(nodes[0], Stop::Kill);
+        scenario.advance(Duration::from_secs(2));
+        scenario.cluster.start_node(nodes[0]);
+        scenario.advance(Duration::from_secs(6));
+    }
+    scenario.expect_loss([1], Loss::Unnoticed).unwrap();
+    restore_images(&mut scenario, &images, MemoryDisk::restore_image);
+    update_map(&mut scenario, |map| map.placement[1] = vec![nodes[0], nodes[1], spare]);
+    scenario.verify_recovery(TIMEOUT).unwrap();
+
+    scenario.cluster.stop_node(nodes[0], Stop::Kill);
+    scenario.settle_new_transfers(0, 1, 1);
+    let start = scenario.get_time();
+    (0..5).for_each(|_| drop(scenario.settle_new_transfers(0, 1, 1)));
+    let duration = scenario.get_time() - start;
+    assert!(duration < Duration::from_millis(900), "a route timed out: {duration:?}");
+    scenario.cluster.start_node(nodes[0]);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn a_delayed_recovery_does_not_rewind_a_later_one() {
+    #[derive(Debug, PartialEq)]
+    enum Delay {
+        Request,
+        Process,
+        FullDisk,
+    }
+    for delay in [Delay::Request, Delay::Process, Delay::FullDisk] {
+        let mut scenario = Scenario::new(1, 3);
+        scenario.settle_new_transfers(0, 1, 5);
+        let [lost_node, delayed_node, chosen_node] = scenario.get_replica_nodes(0);
+        scenario.expect_loss([0], Loss::Noticed).unwrap();
+        scenario.cluster.stop_node(lost_node, Stop::Kill);
+        scenario.cluster.set_isolated(delayed_node, true);
+        scenario.advance(Duration::from_secs(3));
+        let (_, plan) = scenario.plan_recovery(0, &[delayed_node]).unwrap();
+        let request = Request::RecoverShard { shard: 0, plan: plan.into() };
+        scenario.cluster.set_paused(delayed_node, delay == Delay::Process);
+        if delay != Delay::Request {
+            scenario.cluster.send_request(delayed_node, request.clone());
+        }
+        let disk = scenario.cluster.get_disk(delayed_node).clone();
+        disk.set_capacity((delay == Delay::FullDisk).then_some(0));
+        scenario.advance(Duration::from_secs(1));
+
+        scenario.recover_shard_from(0, chosen_node).unwrap();
+        scenario.advance(Duration::from_secs(1));
+        let transfers = scenario.create_transfers(0, 2, 3);
+        let operation = create_transfer_operation(transfers.clone(), Wait::Saved);
+        let call = scenario.send_to_node(chosen_node, 0, operation);
+        assert!(scenario.wait_for_call(call).unwrap().is_answered());
+        if delay == Delay::Request {
+            scenario.cluster.send_request(delayed_node, request);
+        }
+        scenario.cluster.set_paused(delayed_node, false);
+        disk.set_capacity(None);
+        scenario.advance(Duration::from_secs(3));
+        scenario.cluster.set_isolated(delayed_node, false);
+        scenario.cluster.start_node(lost_node);
+        let verdict = scenario.verify_recovery(TIMEOUT);
+        assert_eq!(verdict, Ok(()), "{delay:?}");
+        scenario.assert_replayed(&transfers);
+    }
+}
+
 #[test]
 fn the_later_of_two_recoveries_that_know_nothing_of_each_other_replaces_the_earlier() {
     let mut scenario = Scenario::new(1, 3);
-    scenario.pay(0, 1, 5);
+    scenario.settle_new_transfers(0, 1, 5);
     let [a, b, c] = scenario.get_replica_nodes(0);
     scenario.cluster.stop_node(c, Stop::Kill);
     scenario.cluster.stop_node(b, Stop::Kill);
@@ -378,7 +466,7 @@ fn the_later_of_two_recoveries_that_know_nothing_of_each_other_replaces_the_earl
         scenario.advance(Duration::from_secs(5));
         scenario.recover_shard_from(0, node).unwrap();
     }
-    let transfers = scenario.pay(0, 1, 3);
+    let transfers = scenario.settle_new_transfers(0, 1, 3);
     scenario.cluster.start_node(a);
     scenario.advance(Duration::from_secs(10));
     let roles = [a, b].map(|node| scenario.get_replica(node, 0).role);
@@ -386,4 +474,119 @@ fn the_later_of_two_recoveries_that_know_nothing_of_each_other_replaces_the_earl
     scenario.assert_replayed(&transfers);
     scenario.cluster.start_node(c);
     assert_recovery(&mut scenario);
+}
+
+/// Recovers shard 0 while its leader is down, and then loses that history too. Returns the former
+/// leader, which is still down.
+fn lose_recovered_history(scenario: &mut Scenario) -> NodeId {
+    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.set_isolated(survivor, true);
+    scenario.settle_new_transfers(0, 2, 20);
+    // `leader` persists its commit index.
+    scenario.advance(Duration::from_secs(1));
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    [leader, follower].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.set_isolated(survivor, false);
+    recover_stopped_shards(scenario);
+    // These transfers have event indexes that are also committed in the log of `leader`.
+    scenario.settle_new_transfers(0, 2, 5);
+    scenario.advance(Duration::from_secs(1));
+
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    for node in [follower, survivor] {
+        scenario.cluster.stop_node(node, Stop::Kill);
+        scenario.cluster.get_disk(node).wipe();
+        scenario.cluster.start_node(node);
+    }
+    leader
+}
+
+#[track_caller]
+fn assert_no_intact_events(scenario: &mut Scenario, node: NodeId) {
+    assert_recovery(scenario);
+    let report = scenario.get_replica(node, 0).summary.unwrap().recovery;
+    assert_eq!((report.intact_event_count, report.last_intact_entry), (0, None));
+}
+
+#[test]
+fn a_recovery_from_a_replica_that_missed_an_earlier_recovery_reports_no_intact_events() {
+    let mut scenario = Scenario::new(2, 6);
+    let leader = lose_recovered_history(&mut scenario);
+    scenario.cluster.start_node(leader);
+    recover_stopped_shards(&mut scenario);
+    assert_no_intact_events(&mut scenario, leader);
+}
+
+/// With one shard, no peer's ledger records the missed recovery.
+#[test]
+fn nodes_remember_a_missed_recovery_through_a_power_loss() {
+    let mut scenario = Scenario::new(1, 5);
+    let leader = lose_recovered_history(&mut scenario);
+    let nodes = scenario.cluster.get_node_ids();
+    nodes.clone().for_each(|node| scenario.cluster.stop_node(node, Stop::PowerLoss));
+    nodes.for_each(|node| scenario.cluster.start_node(node));
+    recover_stopped_shards(&mut scenario);
+    assert_no_intact_events(&mut scenario, leader);
+}
+
+#[test]
+fn a_peer_shard_reveals_a_missed_recovery_that_no_reached_node_knows_of() {
+    let mut scenario = Scenario::new(2, 6);
+    let leader = lose_recovered_history(&mut scenario);
+    let nodes = scenario.cluster.get_node_ids();
+    nodes.clone().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.start_node(leader);
+    scenario.advance(Duration::from_secs(5));
+    scenario.recover_shard_from(0, leader).unwrap();
+    nodes.for_each(|node| scenario.cluster.start_node(node));
+    assert_no_intact_events(&mut scenario, leader);
+}
+
+#[test]
+fn a_recovery_keeps_the_report_of_one_whose_reopening_was_not_committed() {
+    let mut scenario = Scenario::new(2, 6);
+    scenario.settle_new_transfers(0, 2, 5);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    scenario.advance(Duration::from_secs(1));
+    scenario.cluster.set_isolated(survivor, true);
+    scenario.settle_new_transfers(0, 2, 5);
+    scenario.cluster.network.drops_pair_messages = true;
+    recover_from_survivor(&mut scenario, 0, survivor, [leader, follower]);
+    scenario.advance(Duration::from_secs(5));
+    let get_report = |harness: &Harness| {
+        let replicas = harness.get_replicas(0);
+        let (_, replica) = replicas.iter().find(|(_, it)| it.role == Role::Leader)?;
+        replica.summary.filter(|it| it.halted_pair_count == 0).map(|it| it.recovery)
+    };
+    scenario.cluster.network.drops_pair_messages = false;
+    scenario.step_until(|harness| get_report(harness).is_some());
+    assert_eq!(get_report(&scenario).unwrap().phase, RecoveryPhase::Resuming);
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.cluster.drop_packets_in_flight(leader);
+    scenario.cluster.set_isolated(leader, true);
+    scenario.advance(Duration::from_secs(3));
+
+    scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+    scenario.recover_shard_from(0, leader).unwrap();
+    scenario.cluster.set_isolated(leader, false);
+    assert_recovery(&mut scenario);
+    let report = scenario.get_replica(leader, 0).summary.unwrap().recovery;
+    assert_eq!((report.recovery_count, report.intact_event_count), (2, 5));
+}
+
+#[test]
+fn a_dead_peer_delays_a_restarted_shard_but_not_a_later_election() {
+    let mut scenario = Scenario::new(2, 6);
+    let [nodes, peer_nodes] = [0, 1].map(|shard| scenario.get_replica_nodes(shard));
+    nodes.iter().chain(&peer_nodes).for_each(|&node| scenario.cluster.stop_node(node, Stop::Kill));
+    nodes.into_iter().for_each(|node| scenario.cluster.start_node(node));
+    let measure_payment = |scenario: &mut Scenario| {
+        let start = scenario.get_time();
+        scenario.settle_new_transfers(0, 2, 1);
+        (scenario.get_time() - start).as_secs()
+    };
+    assert!((5..7).contains(&measure_payment(&mut scenario)));
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(leader, Stop::Kill);
+    assert_eq!(measure_payment(&mut scenario), 0);
 }

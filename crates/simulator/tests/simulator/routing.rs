@@ -30,7 +30,7 @@ fn find_account(scenario: &Scenario, node: NodeId) -> AccountId {
 fn assert_delivery_without(links: &[(NodeId, NodeId)]) {
     let mut scenario = create_grid(16);
     let [from, to] = [SOURCE, TARGET].map(|node| find_account(&scenario, node));
-    scenario.pay(from, to, 1);
+    scenario.settle_new_transfers(from, to, 1);
     for &(sender, receiver) in links {
         scenario.cluster.network.set_blocked(sender, receiver, true);
     }
@@ -69,13 +69,13 @@ fn measure_settlement(
     links: &[(NodeId, NodeId)],
 ) -> Duration {
     let [from, to] = [source, target].map(|node| find_account(scenario, node));
-    scenario.pay(from, to, 1);
+    scenario.settle_new_transfers(from, to, 1);
     for &(sender, receiver) in links {
         scenario.cluster.network.set_blocked(sender, receiver, true);
         scenario.cluster.network.set_blocked(receiver, sender, true);
     }
     let start = scenario.get_time();
-    scenario.pay(from, to, 1);
+    scenario.settle_new_transfers(from, to, 1);
     scenario.get_time() - start
 }
 
@@ -130,10 +130,10 @@ fn feedback_to_another_replica_does_not_hide_a_blocked_link() {
     let transfer = scenario.create_transfer(0, 1, 5);
     scenario.submit_transfers(&[transfer]);
     scenario.advance(Duration::from_millis(200));
-    scenario.cluster.network.heal();
+    scenario.cluster.network.clear_faults();
     scenario.cluster.network.set_blocked(source, target, true);
     let start = scenario.get_time();
-    scenario.pay(0, 1, 1);
+    scenario.settle_new_transfers(0, 1, 1);
     assert!(scenario.get_time() - start < Duration::from_secs(3));
 }
 

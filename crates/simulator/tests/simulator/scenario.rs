@@ -119,7 +119,12 @@ impl Scenario {
 
     /// Settles `count` new transfers of 1, and returns them.
     #[track_caller]
-    pub fn pay(&mut self, from: AccountId, to: AccountId, count: usize) -> Vec<Transfer> {
+    pub fn settle_new_transfers(
+        &mut self,
+        from: AccountId,
+        to: AccountId,
+        count: usize,
+    ) -> Vec<Transfer> {
         let transfers = self.create_transfers(from, to, count);
         for batch in transfers.chunks(8) {
             let results = self.settle_transfers(batch);

@@ -11,27 +11,27 @@ use crate::{Timer, create_disk};
 
 const PAGE_LENGTH: usize = 1000;
 
-struct Shard {
+pub struct Shard {
     directory: TempDir,
-    cache: Arc<HistoryCache>,
+    pub cache: Arc<HistoryCache>,
     history: History,
-    traffic: Traffic,
+    pub traffic: Traffic,
     /// One settling record of each batch.
     samples: Vec<Record>,
-    append_timer: Timer,
-    write_timer: Timer,
-    index_timer: Timer,
+    pub append_timer: Timer,
+    pub write_timer: Timer,
+    pub index_timer: Timer,
 }
 
 /// The two parts of a leader's check of ids.
 #[derive(Default)]
-struct IdTimers {
-    thread: Timer,
-    jobs: Timer,
+pub struct IdTimers {
+    pub thread: Timer,
+    pub jobs: Timer,
 }
 
 impl Shard {
-    fn new(traffic: Traffic, cache_bytes: usize) -> Self {
+    pub fn new(traffic: Traffic, cache_bytes: usize) -> Self {
         let ((directory, disk), cache) = (create_disk(), Arc::new(HistoryCache::new(cache_bytes)));
         let history =
             History::open(disk, cache.clone(), 0, 64, HistoryOptions::default(), None).unwrap();
@@ -40,41 +40,49 @@ impl Shard {
     }
 
     /// With `id_timer`, checks the ids of each batch first, as a leader does.
-    fn append_batches(&mut self, batch_count: usize, mut id_timer: Option<&mut IdTimers>) {
+    pub fn append_batches(&mut self, batch_count: usize, mut id_timer: Option<&mut IdTimers>) {
         for _ in 0..batch_count {
             let records = self.traffic.create_batch();
             if let Some(timer) = &mut id_timer {
-                self.check_new_ids(&records, timer);
+                assert_eq!(self.count_settled(&records, timer), 0);
             }
-            let batch = records.iter().copied().collect();
-            self.append_timer.measure(|| self.history.append(self.traffic.stamp, &batch));
-            self.samples.extend(records.iter().find(|record| record.kind.settles_id()));
-            if let Some(writer) = self.history.take_segment_writer() {
-                let segment = self.write_timer.measure(|| writer.write()).unwrap();
-                self.history.complete_segment(Some(segment));
-                self.history.trim_id_tables(None);
-                while let Some(job) = self.history.take_id_index_job(u64::MAX) {
-                    let outcome = self.index_timer.measure(|| job.run());
-                    self.history.complete_id_index_job(outcome).unwrap();
-                }
+            self.append_records(&records);
+        }
+    }
+
+    pub fn append_records(&mut self, records: &[Record]) {
+        let batch = records.iter().copied().collect();
+        self.append_timer.measure(|| self.history.append(self.traffic.stamp, &batch));
+        self.samples.extend(records.iter().find(|record| record.kind.settles_id()));
+        if let Some(writer) = self.history.take_segment_writer() {
+            let segment = self.write_timer.measure(|| writer.write()).unwrap();
+            self.history.complete_segment(Some(segment));
+            self.history.trim_memory_index(Duration::from_millis(self.traffic.stamp.unix_ms), None);
+            while let Some(job) = self.history.take_id_index_job(u64::MAX) {
+                let outcome = self.index_timer.measure(|| job.run());
+                self.history.complete_id_index_job(outcome).unwrap();
             }
         }
     }
 
-    fn check_new_ids(&mut self, records: &[Record], timers: &mut IdTimers) {
+    pub fn count_settled(&mut self, records: &[Record], timers: &mut IdTimers) -> usize {
         let transfers: Vec<Transfer> = records.iter().map(get_transfer).collect();
-        let ids = transfers.iter().map(|transfer| transfer.id);
-        let first_event = timers.thread.measure(|| self.history.find_first_candidate(ids));
-        let first_event = first_event.unwrap_or_else(|| {
-            let ids: Vec<_> = records.iter().map(|record| (record.from, record.id)).collect();
-            let searcher = timers.thread.measure(|| self.history.get_id_searcher());
-            let matches = timers.jobs.measure(|| searcher.find_ids(&ids));
-            assert!(matches.events.is_empty() && matches.failures.is_empty());
-            searcher.get_end_event()
-        });
         let mut found = Vec::new();
+        let ids: Vec<_> = records.iter().map(|record| (record.from, record.id)).collect();
+        let (mut first_event, indexes) =
+            timers.thread.measure(|| self.history.find_unresolved_ids(ids.iter().copied()));
+        if !indexes.is_empty() {
+            let unresolved: Vec<_> = indexes.iter().map(|&index| ids[index]).collect();
+            let searcher = timers.thread.measure(|| self.history.plan_search(&unresolved));
+            let matches = timers.jobs.measure(|| searcher.find_ids());
+            assert!(matches.failures.is_empty());
+            found.extend(matches.events.iter().map(|(index, event)| (*index, event.into())));
+            if indexes.len() == ids.len() {
+                first_event = searcher.get_end_event();
+            }
+        }
         timers.thread.measure(|| self.history.find_settled(&transfers, first_event, &mut found));
-        assert_eq!(found, []);
+        found.len()
     }
 
     fn print_write_cost(&self) {
@@ -127,9 +135,8 @@ pub fn run_ids() {
     for (random_id_ratio, cache_mib) in [(0.0, 256), (0.001, 256), (1.0, 256), (1.0, 16)] {
         let mut shard = Shard::new(Traffic::new(random_id_ratio, 0.0), cache_mib << 20);
         shard.append_batches((200 - MEASURED_SEGMENT_COUNT) * get_batches_per_segment(), None);
-        // The last segment stays one batch short, which is the most work for a new leader.
-        let batch_count = MEASURED_SEGMENT_COUNT * get_batches_per_segment() - 1;
-        let (mut timers, mut election) = <(IdTimers, IdTimers)>::default();
+        let batch_count = MEASURED_SEGMENT_COUNT * get_batches_per_segment();
+        let mut timers = IdTimers::default();
         shard.index_timer = Timer::default();
         shard.append_batches(batch_count, Some(&mut timers));
         let id_count = (batch_count * BATCH_LENGTH) as f64;
@@ -144,14 +151,8 @@ pub fn run_ids() {
             status.page_reads as f64 / id_count,
             status.disk_bytes as f64 / shard.history.get_event_count() as f64,
         );
-        shard.history.release_id_tables();
-        let records = shard.traffic.create_batch();
-        shard.check_new_ids(&records, &mut election);
         let longest_job = shard.index_timer.samples.iter().max().copied().unwrap_or_default();
-        println!(
-            "  new leader: {:.1?}; longest index job: {longest_job:.1?}",
-            election.thread.get_total()
-        );
+        println!("  longest index job: {longest_job:.1?}");
     }
 }
 
@@ -163,14 +164,14 @@ pub fn run_queries() {
 
         let view = shard.history.get_view();
         let count_events =
-            |account, limit| view.get_account_events(account, 0, limit).unwrap().len();
-        let searcher = shard.history.get_id_searcher();
-        // Only the segments are searched, since an unwritten event needs no disk.
-        shard.samples.truncate(shard.samples.len() - get_batches_per_segment());
+            |account, limit| view.get_account_events(account, 0..u64::MAX, limit).unwrap().len();
+        // Only the older segments are searched, since a recent event needs no disk.
+        shard.samples.truncate(shard.samples.len() - 9 * get_batches_per_segment());
+        let mut random = shard.traffic.random.clone();
         let mut measure = |name: &str, query: &dyn Fn(&Record) -> usize| {
             let (mut cold, mut warm, mut event_count) = (Timer::default(), Timer::default(), 0);
             for _ in 0..20 {
-                let record = *shard.samples.choose(&mut shard.traffic.random).unwrap();
+                let record = *shard.samples.choose(&mut random).unwrap();
                 shard.evict_page_cache();
                 event_count = cold.measure(|| query(&record));
                 assert!(event_count > 0 && warm.measure(|| query(&record)) == event_count);
@@ -178,7 +179,8 @@ pub fn run_queries() {
             let (cold, warm) = (cold.format_latency(), warm.format_latency());
             println!("  {name} ({event_count} events): cold {cold}; warm {warm}");
         };
-        measure("id", &|record| searcher.find_ids(&[(record.from, record.id)]).events.len());
+        let plan_search = |record: &Record| shard.history.plan_search(&[(record.from, record.id)]);
+        measure("id", &|record| plan_search(record).find_ids().events.len());
         measure("quiet account", &|record| count_events(record.from, PAGE_LENGTH));
         measure("busy account", &|_| count_events(BUSY_ACCOUNT, 100));
         measure("busy account", &|_| count_events(BUSY_ACCOUNT, PAGE_LENGTH));

@@ -1,8 +1,10 @@
 //! Microbenchmarks on the disk that holds the build directory.
 //!
-//! `cargo bench -p bursa-storage -- [wal] [segments] [ids] [queries]` runs the named ones, or all.
+//! `cargo bench -p bursa-storage -- [wal] [segments] [ids] [late] [queries]` runs the named ones, or
+//! all.
 
 mod history;
+mod late_ids;
 mod traffic;
 mod wal;
 
@@ -18,10 +20,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() {
     let names: Vec<String> = std::env::args().skip(1).filter(|name| name != "--bench").collect();
-    let benchmarks: [(&str, fn()); 4] = [
+    let benchmarks: [(&str, fn()); 5] = [
         ("wal", wal::run),
         ("segments", history::run_segments),
         ("ids", history::run_ids),
+        ("late", late_ids::run),
         ("queries", history::run_queries),
     ];
     for (name, run) in benchmarks {

@@ -15,6 +15,7 @@ pub const BUSY_ACCOUNT: AccountId = 64;
 pub struct Traffic {
     pub stamp: Stamp,
     pub random: SmallRng,
+    pub batch_interval_ms: u64,
     random_id_ratio: f64,
     credit_ratio: f64,
     /// Of each peer, for credits and for debits.
@@ -27,15 +28,16 @@ impl Traffic {
         Self {
             stamp,
             random: SmallRng::seed_from_u64(1),
+            batch_interval_ms: 5,
             random_id_ratio,
             credit_ratio,
             last_sequences: [[0; 64]; 2],
         }
     }
 
-    /// Returns 5 ms of traffic, whose ids were created up to 50 ms earlier.
+    /// Returns one interval of traffic, whose ids were created up to 50 ms earlier.
     pub fn create_batch(&mut self) -> Vec<Record> {
-        self.stamp.unix_ms += 5;
+        self.stamp.unix_ms += self.batch_interval_ms;
         self.stamp.height = self.stamp.unix_ms / 500;
         (0..BATCH_LENGTH).map(|_| self.create_record()).collect()
     }

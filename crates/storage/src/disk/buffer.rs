@@ -6,6 +6,9 @@ use crate::StorageError;
 /// The largest single write. Bounds the memory that staging a large payload takes.
 const WRITE_BYTES_MAX: usize = 4 << 20;
 
+/// A failed read can take seconds, so the rest of a file counts as unreadable after this many.
+const FAILED_READS_MAX: usize = 64;
+
 /// A reusable staging buffer for direct I/O.
 #[derive(Default)]
 pub struct AlignedBuffer {
@@ -13,16 +16,42 @@ pub struct AlignedBuffer {
 }
 
 impl AlignedBuffer {
-    /// Reads the first `length` bytes of the file `name`, rounded down to whole blocks.
-    pub fn read_prefix(
+    /// Reads `length` bytes of the file `name`, rounded down to whole blocks.
+    pub fn read_range(
         &mut self,
         file: &dyn DiskFile,
         name: &str,
+        offset: u64,
         length: u64,
     ) -> Result<&[u8], StorageError> {
         let blocks = self.get_blocks(length as usize / BLOCK_BYTES * BLOCK_BYTES);
-        file.read_at(0, blocks).map_err(|error| StorageError::from_required_read(name, error))?;
+        let classify = |error| StorageError::from_required_read(name, error);
+        file.read_at(offset, blocks).map_err(classify)?;
         Ok(blocks)
+    }
+
+    /// Reads the whole blocks in the first `length` bytes, with zeros in place of those that the
+    /// device cannot read. Also returns whether it could read all.
+    pub fn read_available_blocks(
+        &mut self,
+        file: &dyn DiskFile,
+        length: u64,
+    ) -> io::Result<(&[u8], bool)> {
+        let try_read = |offset: usize, bytes: &mut [u8]| match file.read_at(offset as u64, bytes) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(false),
+            result => result.map(|()| true),
+        };
+        let blocks = self.get_blocks(length as usize / BLOCK_BYTES * BLOCK_BYTES);
+        let mut failure_count = 0;
+        if !try_read(0, blocks)? {
+            for (index, block) in blocks.chunks_mut(BLOCK_BYTES).enumerate() {
+                if failure_count >= FAILED_READS_MAX || !try_read(index * BLOCK_BYTES, block)? {
+                    failure_count += 1;
+                    block.fill(0);
+                }
+            }
+        }
+        Ok((blocks, failure_count == 0))
     }
 
     /// Writes the concatenation of `parts` at `offset`, padded with zeros to whole blocks.

@@ -1,5 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::rngs::SmallRng;
@@ -46,6 +47,9 @@ struct State {
     /// The `write_count` from which writes fail.
     first_failing_write: Option<u64>,
     has_failed: bool,
+    /// Reads that touch one of these blocks fail.
+    unreadable_blocks: Vec<(Inode, Range<u64>)>,
+    tamper_count: u64,
 }
 
 impl MemoryDisk {
@@ -107,9 +111,41 @@ impl MemoryDisk {
 
     /// Changes the written bytes of a file durably, without changing its identity.
     pub fn corrupt_file(&self, name: &str, corrupt: impl FnOnce(&mut [u8])) -> io::Result<()> {
-        let image = &mut self.lock().image;
+        let image = &mut self.begin_tampering().image;
         corrupt(&mut image.get_file(image.get_inode(name)?)?.bytes);
         Ok(())
+    }
+
+    /// Shortens a file durably, without changing its identity.
+    pub fn truncate_file(&self, name: &str, length: usize) -> io::Result<()> {
+        let image = &mut self.begin_tampering().image;
+        let file = image.get_file(image.get_inode(name)?)?;
+        file.length = file.length.min(length);
+        file.bytes.truncate(length);
+        file.sync();
+        Ok(())
+    }
+
+    /// Removes a file durably, whatever faults are injected.
+    pub fn lose_file(&self, name: &str) {
+        self.put_file(name, None, false);
+    }
+
+    /// Fails the reads of `blocks` of a file, until `clear_read_errors`.
+    pub fn add_read_errors(&self, name: &str, blocks: Range<u64>) -> io::Result<()> {
+        let mut state = self.begin_tampering();
+        let inode = state.image.get_inode(name)?;
+        state.unreadable_blocks.push((inode, blocks));
+        Ok(())
+    }
+
+    pub fn clear_read_errors(&self) {
+        self.lock().unreadable_blocks.clear();
+    }
+
+    /// Counts the changes of durable data that did not come through the [`Disk`] trait.
+    pub fn get_tamper_count(&self) -> u64 {
+        self.lock().tamper_count
     }
 
     /// Flips one bit of a file, in a byte that is not zero because most zeros are padding.
@@ -131,7 +167,7 @@ impl MemoryDisk {
     /// Rolls the block device back to `image`. Files keep the identities that they had then.
     pub fn restore_image(&self, image: DiskImage) {
         self.clear_failure();
-        let mut state = self.lock();
+        let mut state = self.begin_tampering();
         let last_inode = image.files.keys().next_back().copied().unwrap_or(0);
         state.write_count = state.write_count.max(last_inode);
         state.image = image;
@@ -145,7 +181,7 @@ impl MemoryDisk {
 
     /// Durably replaces the file `name` with `source`, or removes it. Ignores injected faults.
     pub(super) fn put_file(&self, name: &str, source: Option<MemoryFile>, keeps_inode: bool) {
-        let state = &mut *self.lock();
+        let state = &mut *self.begin_tampering();
         state.write_count += 1;
         let image = &mut state.image;
         let old_inode = image.directory.remove(name);
@@ -164,6 +200,12 @@ impl MemoryDisk {
 
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a thread panicked while using the disk")
+    }
+
+    fn begin_tampering(&self) -> MutexGuard<'_, State> {
+        let mut state = self.lock();
+        state.tamper_count += 1;
+        state
     }
 
     fn begin_write(&self) -> io::Result<MutexGuard<'_, State>> {
@@ -260,6 +302,16 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn link_file(&self, from: &str, to: &str) -> io::Result<()> {
+        let image = &mut self.begin_write()?.image;
+        let added = Some((to.to_owned(), image.get_inode(from)?));
+        if image.directory.contains_key(to) {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        image.change_directory(DirectoryChange { removed: None, added });
+        Ok(())
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let image = &mut self.begin_write()?.image;
         image.get_inode(name)?;
@@ -304,6 +356,14 @@ impl DiskFile for OpenFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.assert_aligned(offset, buffer);
         let mut state = self.disk.lock();
+        let is_touched = |(inode, blocks): &(Inode, Range<u64>)| {
+            *inode == self.inode
+                && offset / (BLOCK_BYTES as u64) < blocks.end
+                && (offset + buffer.len() as u64).div_ceil(BLOCK_BYTES as u64) > blocks.start
+        };
+        if state.unreadable_blocks.iter().any(is_touched) {
+            return Err(io::Error::new(ErrorKind::InvalidData, "injected read error"));
+        }
         let file = state.image.get_file(self.inode)?;
         if offset.saturating_add(buffer.len() as u64) > file.length as u64 {
             return Err(ErrorKind::UnexpectedEof.into());

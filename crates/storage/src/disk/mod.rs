@@ -24,6 +24,8 @@ pub trait Disk: Send + Sync + Debug {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>>;
     /// Atomically replaces any file named `to`.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Gives the file `from` the second name `to`, which must be unused.
+    fn link_file(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove_file(&self, name: &str) -> io::Result<()>;
     fn sync_directory(&self) -> io::Result<()>;
     fn get_free_bytes(&self) -> io::Result<u64>;

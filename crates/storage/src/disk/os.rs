@@ -3,12 +3,15 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
 use super::{Disk, DiskFile, OpenMode};
+
+/// The delay before each repetition of a read that failed with `EIO`.
+const READ_RETRY_DELAYS_MS: [u64; 4] = [0, 10, 50, 250];
 
 /// A directory of the operating system's file system.
 #[derive(Debug)]
@@ -62,6 +65,11 @@ impl Disk for OsDisk {
         add_path(&from, fs::rename(&from, self.get_path(to)?))
     }
 
+    fn link_file(&self, from: &str, to: &str) -> io::Result<()> {
+        let from = self.get_path(from)?;
+        add_path(&from, fs::hard_link(&from, self.get_path(to)?))
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let path = self.get_path(name)?;
         add_path(&path, fs::remove_file(&path))
@@ -98,11 +106,7 @@ impl DiskFile for OsFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let result = self.file.read_exact_at(buffer, offset).map_err(|error| {
-            let is_unreadable = Errno::from_io_error(&error) == Some(Errno::IO);
-            if is_unreadable { io::Error::new(io::ErrorKind::InvalidData, error) } else { error }
-        });
-        add_path(&self.path, result)
+        add_path(&self.path, retry_read(|| self.file.read_exact_at(buffer, offset)))
     }
 
     fn prefetch(&self, offset: u64, length: u64) {
@@ -136,6 +140,21 @@ impl DiskFile for OsFile {
     }
 }
 
+/// A controller reset or a network disk can fail a read once. Only a persistent `EIO` is damage.
+fn retry_read(mut read: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+    let mut delays_ms = READ_RETRY_DELAYS_MS.into_iter();
+    loop {
+        match read() {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => match delays_ms.next()
+            {
+                Some(delay_ms) => std::thread::sleep(Duration::from_millis(delay_ms)),
+                None => return Err(io::Error::new(io::ErrorKind::InvalidData, error)),
+            },
+            result => return result,
+        }
+    }
+}
+
 #[cfg(not(target_vendor = "apple"))]
 fn bypass_page_cache(file: &File) -> io::Result<()> {
     match rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT) {
@@ -166,5 +185,23 @@ impl SyncFailure {
             self.0.get_or_init(|| format!("sync of {} failed: {error}", path.display()));
         }
         self.0.get().map_or(Ok(()), |message| Err(io::Error::other(message.clone())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_after_failures(errno: Errno, failure_count: usize) -> io::Result<()> {
+        let mut failures = std::iter::repeat_n(errno, failure_count);
+        retry_read(|| failures.next().map_or(Ok(()), |errno| Err(errno.into())))
+    }
+
+    #[test]
+    fn only_a_persistent_eio_is_damage() {
+        read_after_failures(Errno::IO, READ_RETRY_DELAYS_MS.len()).unwrap();
+        let get_kind = |errno| read_after_failures(errno, usize::MAX).unwrap_err().kind();
+        assert_eq!(get_kind(Errno::IO), io::ErrorKind::InvalidData);
+        assert_eq!(get_kind(Errno::NOMEM), io::ErrorKind::OutOfMemory);
     }
 }

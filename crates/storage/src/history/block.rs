@@ -3,6 +3,7 @@
 //! The plain encoding has one column per field. The paired encoding swaps the accounts of each
 //! credit, so that one column holds only accounts of this shard, and stores only the first sequence
 //! of each pair. It needs consecutive sequences, which a resumed pair can break.
+//! Either follows a list of details, if a record of the block has any.
 
 use std::cell::{OnceCell, RefCell};
 use std::hint::select_unpredictable;
@@ -12,16 +13,23 @@ use std::sync::Arc;
 use bursa_protocol::columns::{Column, ColumnWriter, KindColumn};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_protocol::{
-    AccountId, Event, Record, RecordBatch, RecordKind, SHARD_COUNT_MAX, Stamp, TransferId,
-    is_system_account,
+    AccountId, DetailList, Event, Record, RecordBatch, RecordKind, SHARD_COUNT_MAX, Stamp,
+    TransferId, is_system_account,
 };
 use prefetch_index::prefetch_index;
 
-use super::selector::Selector;
+use super::key::get_refunded_id;
+use super::selector::{IdRole, Selector};
 use super::sequences::{SequenceTracker, locate_sequence};
 
 /// Starts a paired block. A plain one starts with the lowest code of its kinds.
 const PAIRED_MARKER: u8 = 0x7F;
+
+/// Starts a block with details. Other blocks keep the bytes that every release gives them.
+const DETAILS_MARKER: u8 = 0x7E;
+
+/// For this many ids, as in a resent batch, it is faster to sort a block than to scan it for each.
+const JOIN_LENGTH_MIN: usize = 16;
 
 const CACHE_LINE_BYTES: usize = 64;
 
@@ -67,6 +75,7 @@ pub struct EncodedBlock<'a> {
     sequence: Column<'a>,
     positions: Positions,
     pairing: Option<Pairing>,
+    details: DetailList,
 }
 
 struct Pairing {
@@ -120,8 +129,12 @@ impl OpenBlock {
 
     fn encode<'a>(&self, buffers: &'a mut SealBuffers) -> &'a [u8] {
         let SealBuffers { output, own_accounts, counterparties, first_sequences } = buffers;
-        let RecordBatch { kind, id_high, id_low, from, to, amount, fee, sequence } = &self.records;
+        let RecordBatch { kind, id_high, id_low, from, to, amount, fee, sequence, details } =
+            &self.records;
         output.clear();
+        if !details.is_empty() {
+            encode_value(&(DETAILS_MARKER, details), output);
+        }
         own_accounts.clone_from(from);
         counterparties.clone_from(to);
         swap_credit_accounts(kind, own_accounts, counterparties);
@@ -178,6 +191,11 @@ impl SealedBlock {
         }
     }
 
+    /// Whether the block has one of `indexes`.
+    pub fn is_among(&self, indexes: &Range<u64>) -> bool {
+        self.first_index < indexes.end && indexes.start < self.first_index + self.length as u64
+    }
+
     pub fn parse(&self) -> EncodedBlock<'_> {
         EncodedBlock::take(&mut &self.bytes[..], self.first_index, self.length)
             .expect("this process encoded the block")
@@ -191,11 +209,13 @@ impl<'a> EncodedBlock<'a> {
         first_index: u64,
         length: usize,
     ) -> Result<Self, DecodeError> {
+        let details = take_details(input, length)?;
         let pairing = Pairing::take(input, length)?;
         let sequence_count = pairing.as_ref().map_or(length, |pairing| pairing.pair_count);
         Ok(Self {
             length,
             pairing,
+            details,
             kind: KindColumn::new(Column::take(input, length)?, length)?,
             id_high: Column::take(input, length)?,
             id_low: Column::take(input, length)?,
@@ -210,7 +230,9 @@ impl<'a> EncodedBlock<'a> {
 
     /// Replaces `records` with the block's, for an index. Amounts and sequences are left out.
     pub fn decode_keys(&self, records: &mut RecordBatch) {
-        let RecordBatch { kind, id_high, id_low, from, to, amount, fee, sequence } = records;
+        let RecordBatch { kind, id_high, id_low, from, to, amount, fee, sequence, details } =
+            records;
+        details.clone_from(&self.details);
         self.kind.unpack(0..self.length, kind, fee);
         let columns = [self.id_high, self.id_low, self.from, self.to, self.fee];
         for (column, values) in columns.iter().zip([id_high, id_low, &mut *from, &mut *to, fee]) {
@@ -234,25 +256,83 @@ impl<'a> EncodedBlock<'a> {
     pub fn find_events(&self, first_index: u64, selector: Selector) -> impl Iterator<Item = Event> {
         (self.positions.get_offset(first_index)..self.length)
             .filter(move |&offset| self.can_match(offset, selector))
-            .map(|offset| self.positions.get_event(offset, self.get_record(offset)))
-            .filter(move |event| selector.is_match(&event.record))
+            .map(|offset| (offset, self.get_record(offset)))
+            .filter(move |(_, record)| selector.is_match(record))
+            .map(|(offset, record)| self.create_event(offset, record))
     }
 
-    /// Returns the events that settle `(from, id)`, in order. Derives only their sequences.
-    pub fn find_settling_events(
+    /// Pushes the index of each of `ids` with each event in which it has `role`.
+    pub fn find_id_events(
         &self,
-        from: AccountId,
-        id: TransferId,
-    ) -> impl Iterator<Item = Event> {
-        let (selector, id_low) = (Selector::Transfer { from, id }, id.as_u64_pair().1);
+        role: IdRole,
+        ids: impl ExactSizeIterator<Item = (usize, (AccountId, TransferId))>,
+        events: &mut Vec<(usize, Event)>,
+    ) {
+        match role {
+            IdRole::Settled => self.find_settling_events(ids, events),
+            IdRole::Refunded => self.find_refund_events(ids.collect(), events),
+        }
+    }
+
+    fn find_refund_events(
+        &self,
+        mut ids: Vec<(usize, (AccountId, TransferId))>,
+        events: &mut Vec<(usize, Event)>,
+    ) {
+        // An index names the block once for each refund.
+        ids.sort_unstable_by_key(|&(index, id)| (id, index));
+        ids.dedup();
+        for &(offset, ref details) in self.details.as_slice() {
+            let record = self.get_record(offset);
+            let Some(id) = get_refunded_id(record.kind, record.to, details.refund_of) else {
+                continue;
+            };
+            let equal = ids[ids.partition_point(|(_, other)| *other < id)..].iter();
+            for &(index, _) in equal.take_while(|(_, other)| *other == id) {
+                events.push((index, self.create_event(offset, record)));
+            }
+        }
+    }
+
+    fn find_settling_events(
+        &self,
+        ids: impl ExactSizeIterator<Item = (usize, (AccountId, TransferId))>,
+        events: &mut Vec<(usize, Event)>,
+    ) {
         let mut values = Vec::new();
         self.id_low.unpack(0..self.length, &mut values);
-        (values.into_iter().enumerate())
-            .filter(move |&(_, value)| value == id_low)
-            .filter(move |&(offset, _)| {
+        if ids.len() >= JOIN_LENGTH_MIN {
+            return self.join_settling_events(&values, ids, events);
+        }
+        for (index, (from, id)) in ids {
+            let (selector, id_low) = (Selector::Transfer { from, id }, id.as_u64_pair().1);
+            let offsets = (0..).zip(&values).filter(|&(_, &value)| value == id_low);
+            let offsets = offsets.filter(|&(offset, _)| {
                 selector.is_match(&self.get_record_with_sequence(offset, 0))
-            })
-            .map(|(offset, _)| self.get_single_event(offset))
+            });
+            events.extend(offsets.map(|(offset, _)| (index, self.get_single_event(offset))));
+        }
+    }
+
+    /// Sorts the block's `id_lows`, and derives all of its sequences at once.
+    fn join_settling_events(
+        &self,
+        id_lows: &[u64],
+        ids: impl Iterator<Item = (usize, (AccountId, TransferId))>,
+        events: &mut Vec<(usize, Event)>,
+    ) {
+        let mut sorted: Vec<(u64, usize)> = id_lows.iter().copied().zip(0..).collect();
+        sorted.sort_unstable_by_key(|&(value, _)| value);
+        for (index, (from, id)) in ids {
+            let (selector, id_low) = (Selector::Transfer { from, id }, id.as_u64_pair().1);
+            let equal = sorted[sorted.partition_point(|&(value, _)| value < id_low)..].iter();
+            for &(_, offset) in equal.take_while(|&&(value, _)| value == id_low) {
+                let record = self.get_record(offset);
+                if selector.is_match(&record) {
+                    events.push((index, self.create_event(offset, record)));
+                }
+            }
+        }
     }
 
     fn get_single_event(&self, offset: usize) -> Event {
@@ -267,7 +347,12 @@ impl<'a> EncodedBlock<'a> {
             }
             None => self.sequence.get(offset),
         };
-        self.positions.get_event(offset, self.get_record_with_sequence(offset, sequence))
+        self.create_event(offset, self.get_record_with_sequence(offset, sequence))
+    }
+
+    fn create_event(&self, offset: usize, record: Record) -> Event {
+        let (index, stamp) = self.positions.get_position(offset);
+        Event { index, stamp, record, details: *self.details.get(offset) }
     }
 
     /// Rules out most records from one or two columns.
@@ -314,6 +399,18 @@ impl<'a> EncodedBlock<'a> {
     }
 }
 
+/// Reads the details of a block of `length` events, if it has any.
+fn take_details(input: &mut &[u8], length: usize) -> Result<DetailList, DecodeError> {
+    if input.first() != Some(&DETAILS_MARKER) {
+        return Ok(DetailList::default());
+    }
+    let (_, details): (u8, DetailList) = take_value(input)?;
+    match details.is_valid_for(length) {
+        true => Ok(details),
+        false => Err(DecodeError(format!("the details do not fit {length} events"))),
+    }
+}
+
 impl Pairing {
     /// Reads the prefix of a block of `length` events, if it is paired.
     fn take(input: &mut &[u8], length: usize) -> Result<Option<Self>, DecodeError> {
@@ -333,9 +430,10 @@ impl Positions {
         index.saturating_sub(self.first_index) as usize
     }
 
-    fn get_event(&self, offset: usize, record: Record) -> Event {
+    /// Returns the index and the stamp of the event at `offset`.
+    fn get_position(&self, offset: usize) -> (u64, Stamp) {
         let (stamp, _) = self.stamps[self.stamps.partition_point(|&(_, end)| end <= offset)];
-        Event { index: self.first_index + offset as u64, stamp, record }
+        (self.first_index + offset as u64, stamp)
     }
 
     fn encode(&self, writer: &mut ColumnWriter) {

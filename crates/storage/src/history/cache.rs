@@ -6,12 +6,18 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use bursa_protocol::IdIndexStatus;
 
+/// Holds ten minutes of 240,000 ids/s. A larger index outgrows the memory that a node touches at its
+/// start, and would do so at the peak of its load (journal/page-faults.md).
+const SHARE_BYTES_MAX: usize = 1 << 30;
+
 /// Only jobs and segment completions touch it, never the check of a transfer.
 #[derive(Debug, Default)]
 pub struct HistoryCache {
     capacity_bytes: usize,
-    /// Indexed by [`Pool`].
-    used_bytes: [AtomicUsize; 2],
+    /// The sum over all [`IndexShare`]s, at most a quarter of the capacity.
+    share_bytes: AtomicUsize,
+    /// The sum over all [`Reservation`]s, at most the rest.
+    filter_bytes: AtomicUsize,
     /// The sums over all [`Demand`]s.
     demand_count: AtomicUsize,
     demand_bytes: AtomicUsize,
@@ -21,18 +27,15 @@ pub struct HistoryCache {
     merged_bytes: AtomicU64,
 }
 
-/// Each has its own limit, so that neither displaces the other.
-#[derive(Clone, Copy)]
-pub(super) enum Pool {
-    /// The tables and blocks of recently written segments.
-    Segments,
-    Filters,
-}
-
-/// Returns its bytes to the cache when dropped.
+/// The memory of a filter. Returns its bytes to the cache when dropped.
 pub(super) struct Reservation {
     cache: Arc<HistoryCache>,
-    pool: Pool,
+    bytes: usize,
+}
+
+/// The memory that one history may use for the ids of the last minutes.
+pub(super) struct IndexShare {
+    cache: Arc<HistoryCache>,
     bytes: usize,
 }
 
@@ -51,7 +54,8 @@ impl HistoryCache {
     pub fn get_status(&self) -> IdIndexStatus {
         IdIndexStatus {
             cache_bytes: self.capacity_bytes as u64,
-            cache_used_bytes: self.used_bytes.iter().map(|used| used.load(Relaxed) as u64).sum(),
+            cache_used_bytes: (self.share_bytes.load(Relaxed) + self.filter_bytes.load(Relaxed))
+                as u64,
             cache_required_bytes: 2 * self.demand_bytes.load(Relaxed) as u64,
             disk_bytes: self.index_bytes.load(Relaxed),
             lookups: self.lookup_count.load(Relaxed),
@@ -69,21 +73,45 @@ impl HistoryCache {
         self.merged_bytes.fetch_add(written_bytes, Relaxed);
     }
 
-    /// Takes `bytes` of `pool` until the result is dropped, if they are free.
-    pub(super) fn reserve(self: &Arc<Self>, pool: Pool, bytes: usize) -> Option<Reservation> {
-        let limit = match pool {
-            Pool::Segments => self.capacity_bytes / 4,
-            Pool::Filters => self.capacity_bytes / 4 * 3,
-        };
+    /// Takes `bytes` until the result is dropped, if they are free.
+    pub(super) fn reserve_filter(self: &Arc<Self>, bytes: usize) -> Option<Reservation> {
+        let limit = self.capacity_bytes / 4 * 3;
         let add = |used: usize| used.checked_add(bytes).filter(|&sum| sum <= limit);
-        self.used_bytes[pool as usize].fetch_update(Relaxed, Relaxed, add).ok()?;
-        Some(Reservation { cache: self.clone(), pool, bytes })
+        self.filter_bytes.fetch_update(Relaxed, Relaxed, add).ok()?;
+        Some(Reservation { cache: self.clone(), bytes })
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.cache.used_bytes[self.pool as usize].fetch_sub(self.bytes, Relaxed);
+        self.cache.filter_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl IndexShare {
+    pub fn new(cache: Arc<HistoryCache>) -> Self {
+        Self { cache, bytes: 0 }
+    }
+
+    /// Returns how much of `requested_bytes` the share now has. Near the limit, every share shrinks
+    /// in proportion to its size, so a history that becomes busy gains memory from the others.
+    pub fn resize(&mut self, requested_bytes: usize) -> usize {
+        let limit = SHARE_BYTES_MAX.min(self.cache.capacity_bytes / 4);
+        let previous_bytes = self.bytes;
+        self.cache.share_bytes.update(Relaxed, Relaxed, |used| {
+            let (others, target) = (used - previous_bytes, limit - limit / 16);
+            let total = (others + requested_bytes).max(target).max(1);
+            let proportional = requested_bytes as u128 * target as u128 / total as u128;
+            self.bytes = (proportional as usize).min(limit - others);
+            others + self.bytes
+        });
+        self.bytes
+    }
+}
+
+impl Drop for IndexShare {
+    fn drop(&mut self) {
+        self.resize(0);
     }
 }
 
@@ -118,5 +146,18 @@ impl Demand {
 impl Drop for Demand {
     fn drop(&mut self) {
         self.set_bytes(0, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shares_have_a_quarter_of_the_cache_up_to_a_maximum() {
+        for (capacity_bytes, expected_bytes) in [(64 << 20, 15 << 20), (64 << 30, 960 << 20)] {
+            let mut share = IndexShare::new(Arc::new(HistoryCache::new(capacity_bytes)));
+            assert_eq!(share.resize(capacity_bytes), expected_bytes);
+        }
     }
 }

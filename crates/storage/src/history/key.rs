@@ -1,8 +1,11 @@
 //! What the indexes are keyed by. The hash functions are part of the segment format.
 
 use std::borrow::Cow;
+use std::ops::{Range, RangeInclusive};
 
-use bursa_protocol::{AccountId, Record, ShardId, TransferId};
+use bursa_protocol::{
+    AccountId, Details, Record, RecordBatch, RecordKind, ShardId, TransferId, get_fee_account,
+};
 use serde::{Deserialize, Serialize};
 
 /// With 100 million ids in a shard, one new id in 44,000 has the hash of an old one.
@@ -21,7 +24,7 @@ const NO_TIME: u64 = u64::MAX;
 pub const ORDERED_SKEW_MS_MAX: u64 = 10_000;
 
 /// The year 2248. Of random bytes that happen to have version 7, 31 in 32 have a later time.
-const FAR_FUTURE_MS: u64 = 1 << 43;
+pub const FAR_FUTURE_MS: u64 = 1 << 43;
 
 /// The searchable form of a pair `(from, id)`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,15 +43,26 @@ impl IdKey {
     #[inline]
     pub fn from_halves(from: AccountId, high: u64, low: u64) -> Self {
         Self {
-            hash: mix(mix(mix(from) ^ high) ^ low) >> (u64::BITS - ID_HASH_BITS),
+            hash: mix_bits(mix_bits(mix_bits(from) ^ high) ^ low) >> (u64::BITS - ID_HASH_BITS),
             unix_ms: get_time(high),
         }
+    }
+
+    /// Returns a key without a hash, which is enough for an [`IdRange`].
+    #[inline]
+    pub fn from_time(id: TransferId) -> Self {
+        Self { hash: 0, unix_ms: get_time(id.as_u64_pair().0) }
     }
 
     /// Whether the id belongs in the ordered index, if an event at `stamp_ms` settles it.
     #[inline]
     pub fn is_ordered(self, stamp_ms: u64) -> bool {
         self.unix_ms.abs_diff(stamp_ms) <= ORDERED_SKEW_MS_MAX
+    }
+
+    #[inline]
+    pub fn has_time(self) -> bool {
+        self.unix_ms != NO_TIME
     }
 
     /// Whether the id has a time that a clock could show.
@@ -68,6 +82,32 @@ impl IdKey {
 #[inline]
 fn get_time(id_high: u64) -> u64 {
     if id_high >> 12 & 0xF == 7 { id_high >> 16 } else { NO_TIME }
+}
+
+/// Returns the pair `(from, id)` of the transfer that a record with `refund_of` has paid back to
+/// `to`. The id indexes list a refund under that pair too, so that no total has to be kept.
+#[inline]
+pub fn get_refunded_id(
+    kind: RecordKind,
+    to: AccountId,
+    refund_of: Option<TransferId>,
+) -> Option<(AccountId, TransferId)> {
+    refund_of.filter(|_| kind.debits_payer()).map(|id| (to, id))
+}
+
+/// Returns the keys of the transfers that the `records` at `indexes` refund. Each is there once,
+/// since equal keys lengthen the probes of a hash table.
+pub fn get_refund_keys(
+    records: &RecordBatch,
+    indexes: Range<usize>,
+) -> impl Iterator<Item = IdKey> {
+    let get_id = |&(index, ref details): &(usize, Details)| {
+        get_refunded_id(records.kind[index], records.to[index], details.refund_of)
+    };
+    let mut ids = Vec::from_iter(records.details.get_range(indexes).iter().filter_map(get_id));
+    ids.sort_unstable();
+    ids.dedup();
+    ids.into_iter().map(|(from, id)| IdKey::new(from, id))
 }
 
 /// An id to look up, with its index in the batch.
@@ -103,7 +143,7 @@ impl Default for IdRange {
 impl IdRange {
     pub fn from_ids(ids: impl Iterator<Item = TransferId>) -> Self {
         let mut range = Self::default();
-        ids.for_each(|id| range.insert(IdKey { hash: 0, unix_ms: get_time(id.as_u64_pair().0) }));
+        ids.for_each(|id| range.insert(IdKey::from_time(id)));
         range
     }
 
@@ -115,6 +155,11 @@ impl IdRange {
     pub fn is_ordered(&self, stamp_ms: u64) -> bool {
         let is_ordered = |unix_ms| IdKey { hash: 0, unix_ms }.is_ordered(stamp_ms);
         !self.has_untimed && is_ordered(self.first_ms) && is_ordered(self.last_ms)
+    }
+
+    /// Returns the times of the ids, if there are ids and each has one.
+    pub fn get_times(&self) -> Option<RangeInclusive<u64>> {
+        Some(self.first_ms..=self.last_ms).filter(|times| !times.is_empty() && !self.has_untimed)
     }
 
     /// Returns the latest time, if any id has one.
@@ -176,21 +221,42 @@ impl IdRange {
 }
 
 /// Returns the accounts of `shard` that `record` can change, each with whether it does.
+/// Unlike [`Record::get_postings`], it has no branch on the unpredictable kind.
 #[inline]
 pub fn get_changed_accounts(record: &Record, shard: ShardId) -> [(AccountId, bool); 3] {
-    record
-        .get_postings(shard)
-        .map(|posting| (posting.map_or(0, |it| it.account), posting.is_some()))
+    let is_debit = record.kind.debits_payer();
+    [
+        (record.from, is_debit),
+        (record.to, record.kind.credits_payee()),
+        (get_fee_account(shard), is_debit & (record.fee > 0)),
+    ]
 }
 
 /// Differs by `segment`, so a quiet account cannot collide with a busy one in all of them.
 #[inline]
 pub fn hash_account(account: AccountId, segment: u64) -> u64 {
-    mix(mix(account) ^ segment) >> (u64::BITS - ACCOUNT_HASH_BITS)
+    mix_bits(mix_bits(account) ^ segment) >> (u64::BITS - ACCOUNT_HASH_BITS)
 }
 
 /// A bijection, so no value of one input can cancel the others.
 #[inline]
-fn mix(value: u64) -> u64 {
+pub fn mix_bits(value: u64) -> u64 {
     (value ^ value >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_changed_accounts_are_those_of_the_postings() {
+        for kind in (0..).map_while(RecordKind::from_code) {
+            for record in [0, 1].map(|fee| Record { fee, ..Record::new(kind, 3, 4) }) {
+                let changed = get_changed_accounts(&record, 7)
+                    .map(|(account, is_changed)| is_changed.then_some(account));
+                let expected = record.get_postings(7).map(|posting| Some(posting?.account));
+                assert_eq!(changed, expected, "{record:?}");
+            }
+        }
+    }
 }

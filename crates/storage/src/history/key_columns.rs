@@ -8,7 +8,7 @@ use std::ops::Range;
 use bursa_protocol::RecordBatch;
 use multiversion::multiversion;
 
-use super::key::{IdKey, IdRange};
+use super::key::{IdKey, IdRange, get_refund_keys};
 
 /// Both columns have the same length.
 #[derive(Default)]
@@ -18,7 +18,8 @@ pub struct KeyColumns {
 }
 
 impl KeyColumns {
-    /// Replaces the keys with those that the records at `indexes` settle, and returns their range.
+    /// Replaces the keys with those that the records at `indexes` settle or refund, and returns
+    /// their range.
     pub fn load_keys(&mut self, records: &RecordBatch, indexes: Range<usize>) -> IdRange {
         let kinds = &records.kind[indexes.clone()];
         let key_count = kinds.iter().filter(|kind| kind.settles_id()).count();
@@ -39,6 +40,10 @@ impl KeyColumns {
         }
         self.hashes.truncate(key_count);
         self.times.truncate(key_count);
+        for key in get_refund_keys(records, indexes) {
+            self.hashes.push(key.hash);
+            self.times.push(key.unix_ms);
+        }
         compute_range(&self.times)
     }
 

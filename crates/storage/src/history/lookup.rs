@@ -6,25 +6,41 @@ use std::sync::Arc;
 
 use bursa_protocol::{AccountId, Event, TransferId};
 
-use super::block::{EncodedBlock, SealedBlock};
-use super::ids::{MergedView, WrittenTables};
-use super::key::{IdRange, Probe};
+use super::block::SealedBlock;
+use super::ids::MergedView;
+use super::key::{IdKey, IdRange, Probe};
 use super::segment::{IndexKind, SegmentReader, visit_blocks};
+use super::selector::IdRole;
 use super::{HistoryCache, HistoryView};
 use crate::{Archive, StorageError};
 
 /// A long batch defers its remaining ids after this many page reads for each id of a short one.
 const PAGE_READS_PER_ID_MAX: usize = 8;
 
-/// The written segments of a history at one moment, with their id indexes. Usable on any thread.
+/// A planned search of a history's written segments for some ids. Usable on any thread.
 #[derive(Clone)]
 pub struct IdSearcher {
     pub(super) view: HistoryView,
-    pub(super) ordered_range: IdRange,
-    pub(super) tables: WrittenTables,
+    /// The first segment that is not searched.
+    pub(super) end: u64,
+    pub(super) ids: Vec<(AccountId, TransferId)>,
+    pub(super) role: IdRole,
+    pub(super) locations: IdLocations,
     pub(super) merged: MergedView,
     pub(super) cache: Arc<HistoryCache>,
     pub(super) may_have_reused_ids: bool,
+    pub(super) may_have_captures: bool,
+}
+
+/// Where ids may be settled, by their indexes. An id in none of the lists is new.
+#[derive(Clone, Default)]
+pub struct IdLocations {
+    /// In the block that starts at this event.
+    pub blocks: Vec<(usize, u64)>,
+    /// In a segment that the merged index names.
+    pub unordered: Vec<usize>,
+    /// There, or in any segment whose range of ordered ids holds it.
+    pub unknown: Vec<usize>,
 }
 
 /// An id that is in none of the lists is not settled in the segments that were searched.
@@ -39,13 +55,12 @@ pub struct IdMatches {
     pub deferred: Vec<usize>,
 }
 
-/// A planned lookup of one payer's ids in a whole history.
+/// A planned lookup of ids in a whole history.
 #[derive(Clone)]
 pub struct IdLookup {
     pub(super) searcher: IdSearcher,
-    pub(super) ids: Vec<(AccountId, TransferId)>,
-    /// An id's index, and an unwritten block that may hold it.
-    pub(super) unwritten: Vec<(usize, SealedBlock)>,
+    /// An id's index, and a block after the searcher's end that may hold it.
+    pub(super) in_memory: Vec<(usize, SealedBlock)>,
 }
 
 /// A search in progress.
@@ -53,7 +68,9 @@ pub struct Search<'a> {
     pub view: &'a HistoryView,
     pub page_read_count: usize,
     page_read_limit: usize,
+    end: u64,
     ids: &'a [(AccountId, TransferId)],
+    role: IdRole,
     /// The probes to look up in each index of each segment.
     candidates: BTreeMap<(u64, IndexKind), Vec<Probe>>,
     matches: IdMatches,
@@ -62,7 +79,7 @@ pub struct Search<'a> {
 impl IdSearcher {
     /// Returns the first event that is not searched.
     pub fn get_end_event(&self) -> u64 {
-        self.view.layout.get_first_index(self.view.get_segment_count(), 0)
+        self.view.layout.get_first_index(self.end, 0)
     }
 
     /// Returns how many ids [`Self::find_batch`] should get, to take a few milliseconds if they
@@ -79,6 +96,12 @@ impl IdSearcher {
         self.view.layout.block_length
     }
 
+    /// Returns about how many pages the search reads, if no filter spares any.
+    pub fn estimate_page_reads(&self) -> usize {
+        let IdLocations { blocks, unordered, unknown } = &self.locations;
+        blocks.chunk_by(|left, right| left.1 == right.1).count() + unordered.len() + unknown.len()
+    }
+
     /// Returns a searcher that reads through to `archive`, and so can block for seconds.
     pub fn with_archive(self, archive: Arc<Archive>) -> Self {
         Self { view: self.view.with_archive(archive), ..self }
@@ -90,41 +113,50 @@ impl IdSearcher {
         Self { may_have_reused_ids, ..self }
     }
 
-    /// Looks up each pair `(from, id)`. Reads each page at most once, unless one is damaged.
-    pub fn find_ids(&self, ids: &[(AccountId, TransferId)]) -> IdMatches {
-        self.search(ids, usize::MAX)
+    /// If `may_have_captures`, a payment that starts a block may follow the record of its capture, so
+    /// it does not excuse a segment that could not be searched.
+    pub fn with_captures(self, may_have_captures: bool) -> Self {
+        Self { may_have_captures, ..self }
+    }
+
+    /// Looks up each id. Reads each page at most once, unless one is damaged.
+    pub fn find_ids(&self) -> IdMatches {
+        self.search(usize::MAX)
     }
 
     /// Like `find_ids`, but defers ids of a long batch rather than take long, as resends from all
     /// over the history would. In an index that is behind, short batches would only repeat reads.
-    pub fn find_batch(&self, ids: &[(AccountId, TransferId)]) -> IdMatches {
+    pub fn find_batch(&self) -> IdMatches {
         let short_length = self.get_short_batch_length();
-        match ids.len() > short_length && !self.merged.is_behind() {
-            true => self.search(ids, PAGE_READS_PER_ID_MAX * short_length),
-            false => self.find_ids(ids),
+        match self.ids.len() > short_length && !self.merged.is_behind() {
+            true => self.search(PAGE_READS_PER_ID_MAX * short_length),
+            false => self.find_ids(),
         }
     }
 
-    fn search(&self, ids: &[(AccountId, TransferId)], page_read_limit: usize) -> IdMatches {
-        let view = &self.view;
+    fn search(&self, page_read_limit: usize) -> IdMatches {
+        let Self { view, end, ids, locations, .. } = self;
         let (candidates, matches) = Default::default();
-        let mut search =
-            Search { view, page_read_count: 0, page_read_limit, ids, candidates, matches };
-        let probes = Probe::create_batch(ids.iter().copied());
-        let ordered = self.ordered_range.select(&probes).into_owned();
-        search.add_segments(0..view.get_segment_count(), IndexKind::OrderedIds, ordered);
+        let mut search = Search {
+            view,
+            page_read_count: 0,
+            page_read_limit,
+            end: *end,
+            ids,
+            role: self.role,
+            candidates,
+            matches,
+        };
+        search.search_located_blocks(locations.blocks.clone());
+        let create_probe =
+            |&index: &usize| Probe { key: IdKey::new(ids[index].0, ids[index].1), index };
+        let mut probes: Vec<_> = locations.unknown.iter().map(create_probe).collect();
+        let timed = probes.iter().filter(|probe| probe.key.has_time()).copied().collect();
+        search.add_segments(0..*end, IndexKind::OrderedIds, timed);
+        probes.extend(locations.unordered.iter().map(create_probe));
         self.merged.find_candidates(&probes, &mut search);
 
-        let mut in_memory = Vec::new();
         for ((number, kind), mut probes) in std::mem::take(&mut search.candidates) {
-            if let Some((table, blocks)) = self.tables.get_table(number) {
-                let mut listed = Vec::new();
-                table.find(&probes, |probe, block| match blocks {
-                    Some(blocks) => in_memory.push((probe.index, blocks[block].clone())),
-                    None => listed.push(*probe),
-                });
-                probes = listed;
-            }
             if search.page_read_count >= page_read_limit {
                 search.defer_excess(&mut probes);
             }
@@ -138,7 +170,6 @@ impl IdSearcher {
 
         let mut matches = search.matches;
         let IdMatches { events, failures, deferred } = &mut matches;
-        events.extend(search_blocks(in_memory, |index| ids[index]));
         keep_settling_events(events);
         let unsearched = failures.iter().flat_map(|(_, indexes)| indexes).chain(&*deferred);
         let unsearched: BTreeSet<usize> = unsearched.copied().collect();
@@ -154,9 +185,15 @@ impl IdSearcher {
     }
 
     /// Whether no unsearched segment can change the answer for the id of `event`. One may hold a
-    /// restored debit of a rejected id.
+    /// restored debit of a rejected id, another leg of a split, another refund, or a capture.
     fn is_decisive(&self, event: &Event) -> bool {
-        !event.record.is_rejection() && !self.may_have_reused_ids
+        let (.., block_offset) = self.view.layout.locate_event(event.index);
+        // The payment of a hold may be in any later segment.
+        event.record.kind.debits_payer()
+            && (block_offset > 0 || !self.may_have_captures)
+            && !self.may_have_reused_ids
+            && event.details.leg.is_none()
+            && self.role == IdRole::Settled
     }
 }
 
@@ -170,31 +207,55 @@ impl IdLookup {
         Self { searcher: self.searcher.with_reused_ids(may_have_reused_ids), ..self }
     }
 
+    /// See [`IdSearcher::with_captures`].
+    pub fn with_captures(self, may_have_captures: bool) -> Self {
+        Self { searcher: self.searcher.with_captures(may_have_captures), ..self }
+    }
+
     /// Returns the first payment of each id, or else its first rejection, as of the time of planning.
     pub fn run(self) -> Result<Vec<Option<Event>>, StorageError> {
-        let Self { searcher, ids, unwritten } = self;
-        let IdMatches { events: mut found, failures, .. } = searcher.find_ids(&ids);
-        found.extend(search_blocks(unwritten, |index| ids[index]));
+        Ok(self.find_all()?.iter().map(|events| events.first().copied()).collect())
+    }
+
+    /// Returns the events of each id, as in [`IdMatches::events`].
+    pub fn find_all(self) -> Result<Vec<Vec<Event>>, StorageError> {
+        let (events, errors) = self.find_each();
+        errors.into_iter().next().map_or_else(|| Ok(events.into_iter().flatten().collect()), Err)
+    }
+
+    /// Like `find_all`, but an error leaves only the ids that it concerns without their events.
+    pub fn find_each(self) -> (Vec<Option<Vec<Event>>>, Vec<StorageError>) {
+        let Self { searcher, in_memory } = self;
+        let IdMatches { events: mut found, failures, .. } = searcher.find_ids();
+        found.extend(search_blocks(in_memory, searcher.role, |index| searcher.ids[index]));
         keep_settling_events(&mut found);
-        let mut events = vec![None; ids.len()];
+        let mut events = vec![Vec::new(); searcher.ids.len()];
         for (index, event) in found {
-            events[index].get_or_insert(event);
+            events[index].push(event);
         }
-        let is_undecided =
-            |&index: &usize| !events[index].is_some_and(|event| searcher.is_decisive(&event));
-        let failure = failures.into_iter().find(|(_, indexes)| indexes.iter().any(is_undecided));
-        failure.map_or(Ok(events), |(error, _)| Err(error))
+        let (mut events, mut errors) = (Vec::from_iter(events.into_iter().map(Some)), Vec::new());
+        for (error, mut indexes) in failures {
+            let is_decisive =
+                |events: &Vec<_>| events.first().is_some_and(|it| searcher.is_decisive(it));
+            indexes.retain(|&index| !events[index].as_ref().is_some_and(is_decisive));
+            indexes.iter().for_each(|&index| events[index] = None);
+            errors.extend((!indexes.is_empty()).then_some(error));
+        }
+        (events, errors)
     }
 }
 
 impl Search<'_> {
     pub fn add_candidates(&mut self, segment: u64, kind: IndexKind, probes: &[Probe]) {
-        self.candidates.entry((segment, kind)).or_default().extend(probes);
+        if segment < self.end {
+            self.candidates.entry((segment, kind)).or_default().extend(probes);
+        }
     }
 
     /// Makes each probe a candidate of each of the segments `numbers` whose range holds it.
     pub fn add_segments(&mut self, numbers: Range<u64>, kind: IndexKind, mut probes: Vec<Probe>) {
-        if probes.is_empty() {
+        let numbers = numbers.start..numbers.end.min(self.end);
+        if probes.is_empty() || numbers.is_empty() {
             return;
         }
         probes.sort_unstable_by_key(|probe| probe.key.unix_ms);
@@ -236,6 +297,55 @@ impl Search<'_> {
         self.matches.failures.push((error, probes.iter().map(|probe| probe.index).collect()));
     }
 
+    /// Reads the `blocks` that the memory index has named, and no index page.
+    fn search_located_blocks(&mut self, mut blocks: Vec<(usize, u64)>) {
+        let view = self.view;
+        blocks.sort_by_key(|&(_, event)| event);
+        let mut remaining = &blocks[..];
+        while let Some(&(_, first_event)) = remaining.first()
+            && self.page_read_count < self.page_read_limit
+        {
+            let (number, ..) = view.layout.locate_event(first_event);
+            let segment_end = view.layout.get_first_index(number + 1, 0);
+            let (own, later) =
+                remaining.split_at(remaining.partition_point(|it| it.1 < segment_end));
+            remaining = later;
+            let mut listed = Vec::with_capacity(own.len());
+            for group in own.chunk_by(|left, right| left.1 == right.1) {
+                let (_, block, _) = view.layout.locate_event(group[0].1);
+                listed.extend(group.iter().map(|&(index, _)| (block, index)));
+            }
+            let result = view.get_segment(number).and_then(|segment| {
+                view.open_segment(&segment)
+                    .map(|reader| self.search_intact_blocks(&reader, &listed))
+            });
+            self.record_block_failure(result, &listed);
+        }
+        self.matches.deferred.extend(remaining.iter().map(|&(index, _)| index));
+    }
+
+    /// Halves `listed` after damage, so that it affects only the ids that need the damaged block.
+    fn search_intact_blocks(&mut self, reader: &SegmentReader, listed: &[(usize, usize)]) {
+        match self.read_blocks(reader, listed) {
+            Err(error) if error.is_damage() && listed[0].0 != listed[listed.len() - 1].0 => {
+                let (lower, upper) = listed.split_at(listed.len() / 2);
+                self.search_intact_blocks(reader, lower);
+                self.search_intact_blocks(reader, upper);
+            }
+            result => self.record_block_failure(result, listed),
+        }
+    }
+
+    fn record_block_failure(
+        &mut self,
+        result: Result<(), StorageError>,
+        listed: &[(usize, usize)],
+    ) {
+        if let Err(error) = result {
+            self.matches.failures.push((error, listed.iter().map(|&(_, index)| index).collect()));
+        }
+    }
+
     fn search_segment(
         &mut self,
         number: u64,
@@ -270,14 +380,23 @@ impl Search<'_> {
     ) -> Result<(), StorageError> {
         let mut listed = reader.find_blocks(kind, probes)?;
         listed.sort_unstable();
+        self.page_read_count += probes.len().min(reader.info.get_index(kind).get_page_count());
+        self.read_blocks(reader, &listed)
+    }
+
+    /// `listed` has sorted pairs of a block and the index of an id that it may hold.
+    fn read_blocks(
+        &mut self,
+        reader: &SegmentReader,
+        listed: &[(usize, usize)],
+    ) -> Result<(), StorageError> {
         let mut groups = listed.chunk_by(|left, right| left.0 == right.0);
         let blocks: Vec<_> = groups.clone().map(|group| (reader, group[0].0)).collect();
-        let index_page_count = reader.info.get_index(kind).get_page_count();
-        self.page_read_count += probes.len().min(index_page_count) + blocks.len();
+        self.page_read_count += blocks.len();
         visit_blocks(&blocks, |block| {
             let group = groups.next().expect("each block has a group");
-            let find = |&(_, index): &(usize, usize)| find_events(block, index, self.ids[index]);
-            self.matches.events.extend(group.iter().flat_map(find));
+            let ids = group.iter().map(|&(_, index)| (index, self.ids[index]));
+            block.find_id_events(self.role, ids, &mut self.matches.events);
         })
     }
 }
@@ -285,29 +404,21 @@ impl Search<'_> {
 /// Returns what the `candidates` of each id hold for it, as in [`IdMatches::events`].
 pub fn search_blocks(
     mut candidates: Vec<(usize, SealedBlock)>,
+    role: IdRole,
     get_id: impl Fn(usize) -> (AccountId, TransferId),
 ) -> Vec<(usize, Event)> {
     let mut events = Vec::new();
-    candidates.sort_unstable_by_key(|(_, block)| block.first_index);
+    candidates.sort_by_key(|(_, block)| block.first_index);
     let groups = candidates.chunk_by(|left, right| left.1.first_index == right.1.first_index);
     let mut upcoming = groups.clone().map(|group| &group[0].1);
     upcoming.next().inspect(|block| block.prefetch());
     for group in groups {
         upcoming.next().inspect(|block| block.prefetch());
-        let block = group[0].1.parse();
-        events
-            .extend(group.iter().flat_map(|&(index, _)| find_events(&block, index, get_id(index))));
+        let ids = group.iter().map(|&(index, _)| (index, get_id(index)));
+        group[0].1.parse().find_id_events(role, ids, &mut events);
     }
     keep_settling_events(&mut events);
     events
-}
-
-fn find_events(
-    block: &EncodedBlock,
-    index: usize,
-    (from, id): (AccountId, TransferId),
-) -> impl Iterator<Item = (usize, Event)> {
-    block.find_settling_events(from, id).map(move |event| (index, event))
 }
 
 /// Keeps each payment of each id, oldest first, or else its first rejection.

@@ -1,6 +1,7 @@
 //! One shard's events: the newest in memory, the rest in immutable segment files.
 
 mod archive;
+mod balance_samples;
 mod block;
 mod cache;
 mod deduplication;
@@ -10,6 +11,7 @@ mod key_columns;
 mod layout;
 mod lookup;
 mod manifest;
+mod query_cache;
 mod segment;
 mod selector;
 mod sequences;
@@ -18,12 +20,12 @@ mod view;
 
 use std::sync::Arc;
 
-use bursa_protocol::{RecordBatch, ShardId, Stamp};
+use bursa_protocol::{AccountId, Amount, RecordBatch, ShardId, Stamp};
 
 pub use self::archive::{Archive, CopyReport, parse_object_name};
 pub use self::cache::HistoryCache;
 pub use self::ids::{IdIndexJob, IdIndexOutcome, parse_id_index_name};
-use self::ids::{IdTables, MergedIndex};
+use self::ids::{MemoryIndex, MergedIndex, RecentBlocks};
 use self::layout::Layout;
 pub use self::lookup::{IdLookup, IdMatches, IdSearcher};
 pub use self::manifest::{ManifestUpdate, SegmentManifest};
@@ -31,7 +33,8 @@ pub use self::segment::{
     RepairReport, Segment, SegmentInfo, SegmentWriter, get_segment_name, parse_segment_name,
     read_segment_copy, remove_segment, split_segment_name, split_segment_or_marker_name,
 };
-pub use self::view::HistoryView;
+pub use self::selector::IdRole;
+pub use self::view::{EndBalances, HistoryView};
 use crate::{Disk, StorageError};
 
 /// Segment `k` holds exactly the events from `k * segment_length` up to the next segment, and its
@@ -42,9 +45,11 @@ pub struct History {
     is_writing: bool,
     local_bytes: usize,
     damaged_segments: Vec<Segment>,
-    /// Only a leader has them.
-    id_tables: Option<IdTables>,
+    memory_index: MemoryIndex,
+    recent_blocks: RecentBlocks,
     merged: MergedIndex,
+    /// The accounts of the sampled events since the last [`Self::sample_balances`].
+    sampled_accounts: Vec<AccountId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -88,11 +93,13 @@ impl History {
         Ok(Self {
             damaged_segments,
             local_bytes: view.compute_local_bytes(),
+            memory_index: MemoryIndex::new(&view, &cache),
+            recent_blocks: RecentBlocks::new(view.get_segment_count()),
             merged: MergedIndex::new(&view, &cache),
             view,
             cache,
             is_writing: false,
-            id_tables: None,
+            sampled_accounts: Vec::new(),
         })
     }
 
@@ -103,10 +110,26 @@ impl History {
 
     /// Appends `records` in memory.
     pub fn append(&mut self, stamp: Stamp, records: &RecordBatch) {
-        if let Some(tables) = &mut self.id_tables {
-            tables.add_records(&self.view, self.view.event_count, records);
+        self.memory_index.add_records(&self.view, stamp.unix_ms, records);
+        let HistoryView { balance_samples, layout, shard, event_count, .. } = &self.view;
+        let indexes = *event_count..event_count + records.get_length() as u64;
+        for index in balance_samples.select_indexes(*layout, indexes) {
+            let postings = records.get_record((index - event_count) as usize).get_postings(*shard);
+            self.sampled_accounts.extend(postings.iter().flatten().map(|it| it.account));
         }
         self.view.append(stamp, records);
+    }
+
+    /// Keeps a few balances, from which past ones are found. `get_balance` must reflect exactly the
+    /// records that have been appended.
+    pub fn sample_balances(&mut self, get_balance: impl Fn(AccountId) -> Option<Amount>) {
+        self.sampled_accounts.sort_unstable();
+        self.sampled_accounts.dedup();
+        for account in self.sampled_accounts.drain(..) {
+            if let Some(balance) = get_balance(account) {
+                self.view.balance_samples.add_sample(account, self.view.event_count, balance);
+            }
+        }
     }
 
     pub fn get_event_count(&self) -> u64 {
@@ -138,9 +161,7 @@ impl History {
         };
         if self.has_full_segment() {
             let blocks = self.view.unwritten.pop_front().expect("a segment is full");
-            if let Some(tables) = &mut self.id_tables {
-                tables.complete_segment(&segment, blocks);
-            }
+            self.recent_blocks.add_segment(blocks);
             self.merged.add_segment(&segment);
             self.local_bytes += self.view.describe_segment(segment.clone()).get_payload_bytes();
             self.view.segments.push(segment);

@@ -2,6 +2,13 @@ use bursa_protocol::{AccountId, Record, ShardId, TransferId};
 
 use super::key::get_changed_accounts;
 
+/// How the records that an id lookup returns relate to the pair `(from, id)`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IdRole {
+    Settled,
+    Refunded,
+}
+
 /// The records that a query is for.
 #[derive(Clone, Copy, Debug)]
 pub enum Selector {

@@ -6,18 +6,20 @@ use std::sync::Arc;
 use bursa_protocol::ShardId;
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 
+use super::balance_samples::BalanceSamples;
 use super::block::EncodedBlock;
 use super::manifest::SegmentManifest;
 use super::selector::Selector;
 use super::{HistoryView, Layout, SegmentInfo};
 use crate::{Disk, StorageError};
 
-/// Version 1 had no archive, and is otherwise the same.
-const SNAPSHOT_VERSION: u32 = 2;
+/// Version 1 had no archive, and versions 1 and 2 no balance samples.
+const SNAPSHOT_VERSION: u32 = 3;
 
 impl HistoryView {
     pub fn encode_snapshot(&self, output: &mut Vec<u8>) {
         encode_value(&SNAPSHOT_VERSION, output);
+        self.balance_samples.encode(output);
         self.segments.encode_archived(output);
         let segments = self.segments.get_resident();
         encode_value(&(self.layout.segment_length, segments, self.event_count), output);
@@ -33,12 +35,19 @@ impl HistoryView {
     ) -> Result<Self, StorageError> {
         let name = format!("history snapshot of shard {shard}");
         let damaged = |error| StorageError::damaged(&name, error);
-        let manifest = match take_value(&mut input).map_err(damaged)? {
-            1 => SegmentManifest::default(),
-            SNAPSHOT_VERSION => SegmentManifest::take_archived(&mut input).map_err(damaged)?,
+        let version = take_value(&mut input).map_err(damaged)?;
+        let balance_samples = match version {
+            1 | 2 => BalanceSamples::default(),
+            SNAPSHOT_VERSION => BalanceSamples::take(&mut input).map_err(damaged)?,
             version => return Err(StorageError::UnsupportedVersion { file: name, version }),
         };
-        decode_view(disk, shard, shard_count, manifest, input).map_err(damaged)
+        let manifest = match version {
+            1 => SegmentManifest::default(),
+            _ => SegmentManifest::take_archived(&mut input).map_err(damaged)?,
+        };
+        let mut view = decode_view(disk, shard, shard_count, manifest, input).map_err(damaged)?;
+        view.balance_samples = balance_samples;
+        Ok(view)
     }
 }
 
@@ -59,9 +68,9 @@ fn decode_view(
         let (_, block, _) = layout.locate_event(view.event_count);
         let length = (layout.get_block_length(block) as u64).min(event_count - view.event_count);
         let block = EncodedBlock::take(&mut input, view.event_count, length as usize)?;
-        let mut records = block.find_events(0, Selector::All).map(|event| event.record);
+        let mut events = block.find_events(0, Selector::All);
         for (stamp, offsets) in block.get_runs() {
-            view.append(stamp, &records.by_ref().take(offsets.len()).collect());
+            view.append(stamp, &events.by_ref().take(offsets.len()).collect());
         }
     }
     if view.event_count != event_count || !input.is_empty() {

@@ -1,16 +1,24 @@
 //! Queries on an immutable copy of a history.
 
+mod balance;
+mod descending;
+mod time;
+
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bursa_protocol::{AccountId, Event, RecordBatch, ShardId, Stamp};
 
+pub use self::balance::EndBalances;
 use super::archive::Archive;
+use super::balance_samples::BalanceSamples;
 use super::block::{OpenBlock, SealedBlock};
 use super::key::{IdRange, hash_account};
 use super::manifest::SegmentManifest;
+use super::query_cache::QueryCache;
 use super::segment::{IndexKind, Segment, SegmentReader, Source, search_indexes, visit_blocks};
 use super::selector::Selector;
 use super::{Layout, SegmentInfo};
@@ -36,6 +44,8 @@ pub struct HistoryView {
     /// Follows the blocks of `unwritten`. Copied on write too.
     pub(super) open_block: Arc<OpenBlock>,
     pub(super) event_count: u64,
+    pub(super) balance_samples: BalanceSamples,
+    pub(super) query_cache: Arc<QueryCache>,
 }
 
 impl HistoryView {
@@ -96,7 +106,7 @@ impl HistoryView {
 
     /// Returns up to `limit` consecutive events, starting at `first_index`.
     pub fn get_events(&self, first_index: u64, limit: usize) -> Result<Vec<Event>, StorageError> {
-        let mut query = Query::new(Selector::All, first_index, limit);
+        let mut query = Query::new(Selector::All, first_index..u64::MAX, limit);
         let (first_segment, mut first_block, _) = self.layout.locate_event(first_index);
         for number in first_segment..self.get_segment_count() {
             if query.is_complete() {
@@ -113,20 +123,20 @@ impl HistoryView {
         Ok(query.finish(self))
     }
 
-    /// Returns up to `limit` events at or after `first_index` that changed the balance of
+    /// Returns the first `limit` events among `indexes` that changed the balance of
     /// `account`. For the shard's fee account, these include the debits that paid a fee.
     pub fn get_account_events(
         &self,
         account: AccountId,
-        first_index: u64,
+        indexes: Range<u64>,
         limit: usize,
     ) -> Result<Vec<Event>, StorageError> {
         let selector = Selector::Account { account, shard: self.shard };
-        let mut query = Query::new(selector, first_index, limit);
-        let mut first_segment = self.layout.locate_event(first_index).0;
+        let Range { start: mut first_segment, end: end_segment } = self.locate_segments(&indexes);
+        let mut query = Query::new(selector, indexes, limit);
         // A query that needs the archive anyway uses the tree for the local segments too.
-        if first_segment < self.segments.get_first_resident() {
-            let end = self.segments.get_archived_count().min(self.get_segment_count());
+        if first_segment < self.segments.get_first_resident().min(end_segment) {
+            let end = self.segments.get_archived_count().min(end_segment);
             let mut search = self.search_tree(first_segment..end, Some(account), |_| true);
             while !query.is_complete()
                 && let Some(batch) = search.read_batch()?
@@ -136,7 +146,7 @@ impl HistoryView {
             first_segment = end;
         }
         let segments: Vec<&SegmentInfo> = (self.get_resident_segments())
-            .skip((first_segment - self.segments.get_first_resident()) as usize)
+            .filter(|segment| (first_segment..end_segment).contains(&segment.number))
             .collect();
         for window in split_windows(&segments, self.get_first_window_length()) {
             if query.is_complete() {
@@ -154,15 +164,36 @@ impl HistoryView {
         segments: &[&SegmentInfo],
         account: AccountId,
     ) -> Result<(), StorageError> {
-        let readers = segments.iter().map(|segment| self.open_segment(segment));
-        let readers = readers.collect::<Result<Vec<_>, _>>()?;
-        let mut blocks = search_indexes(&readers, |segment, kind| {
-            (kind == IndexKind::Accounts).then(|| hash_account(account, segment.number))
-        })?;
-        blocks.retain(|(reader, block)| {
-            self.layout.get_first_index(reader.info.number, block + 1) > query.first_index
-        });
+        let readers = self.open_segments(segments)?;
+        let mut blocks = find_account_blocks(&readers, account)?;
+        blocks.retain(|(reader, block)| self.is_block_among(reader, *block, &query.indexes));
         query.add_stored_blocks(&blocks, self.get_first_window_length())
+    }
+
+    /// Returns the written segments that have one of `indexes`.
+    fn locate_segments(&self, indexes: &Range<u64>) -> Range<u64> {
+        if indexes.is_empty() {
+            return 0..0;
+        }
+        let get_segment = |index| self.layout.locate_event(index).0;
+        get_segment(indexes.start)..(get_segment(indexes.end - 1) + 1).min(self.get_segment_count())
+    }
+
+    fn is_block_among(&self, reader: &SegmentReader, block: usize, indexes: &Range<u64>) -> bool {
+        let get_first_index = |block| self.layout.get_first_index(reader.info.number, block);
+        get_first_index(block) < indexes.end && indexes.start < get_first_index(block + 1)
+    }
+
+    /// Earlier events are read from the archive.
+    fn get_first_local_index(&self) -> u64 {
+        self.layout.get_first_index(self.segments.get_first_local(), 0)
+    }
+
+    fn open_segments<'a>(
+        &self,
+        segments: &[&'a SegmentInfo],
+    ) -> Result<Vec<SegmentReader<'a>>, StorageError> {
+        segments.iter().map(|segment| self.open_segment(segment)).collect()
     }
 
     /// A round trip to the archive costs more than the reads that a long window may waste.
@@ -188,6 +219,8 @@ impl HistoryView {
             unwritten: VecDeque::new(),
             open_block,
             event_count,
+            balance_samples: BalanceSamples::default(),
+            query_cache: Arc::default(),
         }
     }
 
@@ -210,7 +243,9 @@ impl HistoryView {
         self.event_count - self.layout.get_first_index(self.get_segment_count(), 0)
     }
 
-    pub(super) fn get_unwritten_blocks(&self) -> impl Iterator<Item = Cow<'_, SealedBlock>> {
+    pub(super) fn get_unwritten_blocks(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = Cow<'_, SealedBlock>> {
         let open_block = Some(&self.open_block).filter(|block| block.get_length() > 0);
         let full_blocks = self.unwritten.iter().flat_map(|blocks| blocks.iter().map(Cow::Borrowed));
         full_blocks.chain(open_block.into_iter().map(|block| Cow::Owned(block.seal())))
@@ -271,14 +306,14 @@ impl HistoryView {
 /// Collects the first `limit` matching events from blocks that are given in order.
 struct Query {
     selector: Selector,
-    first_index: u64,
+    indexes: Range<u64>,
     limit: usize,
     events: Vec<Event>,
 }
 
 impl Query {
-    fn new(selector: Selector, first_index: u64, limit: usize) -> Self {
-        Self { selector, first_index, limit, events: Vec::new() }
+    fn new(selector: Selector, indexes: Range<u64>, limit: usize) -> Self {
+        Self { selector, indexes, limit, events: Vec::new() }
     }
 
     fn is_complete(&self) -> bool {
@@ -286,6 +321,7 @@ impl Query {
     }
 
     fn add_events(&mut self, events: impl Iterator<Item = Event>) {
+        let events = events.take_while(|event| event.index < self.indexes.end);
         self.events.extend(events.take(self.limit - self.events.len()));
     }
 
@@ -299,7 +335,7 @@ impl Query {
                 break;
             }
             visit_blocks(window, |block| {
-                self.add_events(block.find_events(self.first_index, self.selector))
+                self.add_events(block.find_events(self.indexes.start, self.selector))
             })?;
         }
         Ok(())
@@ -308,20 +344,32 @@ impl Query {
     /// Continues with the events in memory.
     fn finish(mut self, view: &HistoryView) -> Vec<Event> {
         for block in view.get_unwritten_blocks() {
-            if !self.is_complete() && self.first_index < block.first_index + block.length as u64 {
-                self.add_events(block.parse().find_events(self.first_index, self.selector));
+            if !self.is_complete() && block.is_among(&self.indexes) {
+                self.add_events(block.parse().find_events(self.indexes.start, self.selector));
             }
         }
         self.events
     }
 }
 
-/// Splits `items` into growing windows. The reads of a window overlap in time, and a query that
-/// completes early wastes few of them.
-fn split_windows<T>(mut items: &[T], mut length: usize) -> impl Iterator<Item = &[T]> {
-    std::iter::from_fn(move || {
-        let window = items.split_off(..length.min(items.len()));
-        length = WINDOW_LENGTH_MAX.min(length * 4);
-        window.filter(|window| !window.is_empty())
+/// Returns the blocks that the segments of `readers` list for `account`, oldest first.
+fn find_account_blocks<'r, 'a>(
+    readers: &'r [SegmentReader<'a>],
+    account: AccountId,
+) -> Result<Vec<(&'r SegmentReader<'a>, usize)>, StorageError> {
+    search_indexes(readers, |segment, kind| {
+        (kind == IndexKind::Accounts).then(|| hash_account(account, segment.number))
+    })
+}
+
+/// The reads of a window overlap in time. Windows grow, so that a query that completes early wastes
+/// few of them.
+fn get_window_lengths(first_length: usize) -> impl Iterator<Item = usize> {
+    std::iter::successors(Some(first_length), |length| Some(WINDOW_LENGTH_MAX.min(length * 4)))
+}
+
+fn split_windows<T>(mut items: &[T], first_length: usize) -> impl Iterator<Item = &[T]> {
+    get_window_lengths(first_length).map_while(move |length| {
+        items.split_off(..length.min(items.len())).filter(|window| !window.is_empty())
     })
 }

@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fmt, io};
@@ -27,6 +27,8 @@ pub enum StoreFault {
 #[derive(Default)]
 struct State {
     objects: BTreeMap<String, Bytes>,
+    /// The former contents of the objects that were damaged on purpose.
+    intact_objects: BTreeMap<String, Bytes>,
     fault: Option<StoreFault>,
     request_count: u64,
 }
@@ -36,8 +38,31 @@ impl MemoryObjectStore {
         self.lock().fault = fault;
     }
 
-    /// Returns a handle that can read while the store is down, for a checker.
-    pub fn without_outages(&self) -> Self {
+    /// Replaces the object `name` with `contents`, or removes it, until [`Self::restore_objects`].
+    pub fn damage_object(&self, name: &str, contents: Option<Bytes>) {
+        let mut state = self.lock();
+        let intact = state.objects.remove(name).expect("the object exists");
+        state.objects.extend(contents.map(|contents| (name.to_owned(), contents)));
+        state.intact_objects.entry(name.to_owned()).or_insert(intact);
+    }
+
+    /// Undoes every [`Self::damage_object`].
+    pub fn restore_objects(&self) {
+        let State { objects, intact_objects, .. } = &mut *self.lock();
+        objects.append(intact_objects);
+    }
+
+    /// Returns the objects that [`Self::restore_objects`] would leave unchanged.
+    pub fn list_undamaged_objects(&self) -> Vec<(String, Bytes)> {
+        let state = self.lock();
+        let objects = state.objects.iter();
+        let undamaged = objects.filter(|(name, _)| !state.intact_objects.contains_key(*name));
+        undamaged.map(|(name, contents)| (name.clone(), contents.clone())).collect()
+    }
+
+    /// Returns a handle that reads despite [`StoreFault::Down`] and [`Self::damage_object`], for a
+    /// checker.
+    pub fn without_faults(&self) -> Self {
         Self { ignores_faults: true, ..self.clone() }
     }
 
@@ -94,7 +119,9 @@ impl ObjectStore for MemoryObjectStore {
     }
 
     fn get(&self, name: &str) -> io::Result<Bytes> {
-        self.begin_request()?.objects.get(name).cloned().ok_or(io::ErrorKind::NotFound.into())
+        let state = self.begin_request()?;
+        let intact = state.intact_objects.get(name).filter(|_| self.ignores_faults);
+        intact.or(state.objects.get(name)).cloned().ok_or(io::ErrorKind::NotFound.into())
     }
 
     fn get_ranges(&self, ranges: &[(&str, Range<u64>)]) -> Vec<io::Result<Bytes>> {
@@ -108,8 +135,12 @@ impl ObjectStore for MemoryObjectStore {
 
     fn list(&self, directory: &str) -> io::Result<Vec<String>> {
         let (state, prefix) = (self.begin_request()?, format!("{directory}/"));
-        let names = state.objects.range(prefix.clone()..).map(|(name, _)| name);
-        Ok(names.take_while(|name| name.starts_with(&prefix)).cloned().collect())
+        let intact_objects = Some(&state.intact_objects).filter(|_| self.ignores_faults);
+        let names = intact_objects.into_iter().chain([&state.objects]).flat_map(|objects| {
+            let names = objects.range(prefix.clone()..).map(|(name, _)| name);
+            names.take_while(|name| name.starts_with(&prefix))
+        });
+        Ok(BTreeSet::from_iter(names.cloned()).into_iter().collect())
     }
 }
 

@@ -4,13 +4,15 @@
 //! leaves the other intact. A slot holds two copies of its position, in different sectors.
 
 use std::io;
+use std::ops::Range;
 
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
+use super::summary::WalSummary;
 use crate::checksum::Checksummed;
 use crate::disk::AlignedBuffer;
-use crate::file::replace_file;
+use crate::file::{replace_file_with, write_parts};
 use crate::{BLOCK_BYTES, Disk, DiskFile, OpenMode, StorageError};
 
 pub const BOUNDS_FILE: &str = "wal-bounds";
@@ -18,28 +20,43 @@ pub const BOUNDS_FILE: &str = "wal-bounds";
 const MAGIC: [u8; 4] = *b"BRSW";
 
 /// The format of the whole state directory. A node reads this file before it changes any other, so
-/// a build that does not know the version stops there. The file's own layout is that of format 1.
-const STATE_VERSION: u32 = 2;
+/// a build that does not know the version stops there. The copies lie where they did in format 1.
+const STATE_VERSION: u32 = 4;
 
 const COPY_BYTES: usize = BLOCK_BYTES / 2;
+const SUMMARY_OFFSET: usize = Checksummed::<SlotCopy>::BYTES;
+const SUMMARY_PART_BYTES: usize = COPY_BYTES - SUMMARY_OFFSET;
 const END_SLOTS: [usize; 2] = [0, 1];
 const START_SLOTS: [usize; 2] = [2, 3];
 const SLOT_COUNT: usize = 4;
+const FILE_BYTES: u64 = (SLOT_COUNT * BLOCK_BYTES) as u64;
+
+/// The two copies in each slot, where intact.
+type Slots = [[Option<u64>; 2]; SLOT_COUNT];
 
 pub struct BoundsFile {
     file: Box<dyn DiskFile>,
+    identity: u128,
     buffer: AlignedBuffer,
-    /// The two copies in each slot, where intact.
-    slots: [[Option<u64>; 2]; SLOT_COUNT],
+    slots: Slots,
 }
 
+/// What is left of the file.
+#[derive(Default)]
 pub struct Bounds {
-    /// The position of the first append that is still needed.
+    /// The position of the first append that is still needed, or zero if both slots are lost.
     pub start: u64,
-    /// Everything before this position was synced.
-    pub end: u64,
-    /// One end slot is unreadable, so it may have recorded one more append, at `end`.
+    /// Everything before this position was synced. Absent if both slots are lost.
+    pub end: Option<u64>,
+    /// An end slot is lost, so it may have recorded one more append, at `end`.
     pub has_lost_slot: bool,
+    /// The device failed to read a part of the file.
+    pub is_unreadable: bool,
+    /// The summary was written to another inode.
+    pub is_copy: bool,
+    pub summary: WalSummary,
+    slots: Slots,
+    is_upgraded: bool,
 }
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, Unaligned)]
@@ -50,84 +67,162 @@ struct SlotCopy {
     position: U64,
 }
 
-impl BoundsFile {
-    pub fn create(disk: &dyn Disk) -> io::Result<()> {
-        replace_file(disk, BOUNDS_FILE, &[&encode_slot(0)[..]; SLOT_COUNT])
-    }
-
-    pub fn open(disk: &dyn Disk) -> Result<(Self, Bounds), StorageError> {
-        let classify = |error| StorageError::from_required_read(BOUNDS_FILE, error);
-        let file = disk.open_file(BOUNDS_FILE, OpenMode::Direct).map_err(classify)?;
-        // The previous process may have ended between a write and its sync.
-        file.sync()?;
+impl Bounds {
+    pub fn read(disk: &dyn Disk) -> Result<Self, StorageError> {
+        let file = match disk.open_file(BOUNDS_FILE, OpenMode::Direct) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                return Ok(Self { has_lost_slot: true, ..Self::default() });
+            }
+            result => result?,
+        };
         let mut buffer = AlignedBuffer::default();
-        let length = (SLOT_COUNT * BLOCK_BYTES) as u64;
-        let bytes = buffer.read_prefix(&*file, BOUNDS_FILE, length)?;
-        let mut slots = [[None; 2]; SLOT_COUNT];
-        let mut is_upgraded = false;
-        for (position, copy) in slots.as_flattened_mut().iter_mut().zip(bytes.chunks(COPY_BYTES)) {
+        let (bytes, is_readable) =
+            buffer.read_available_blocks(&*file, file.get_length()?.min(FILE_BYTES))?;
+        let mut bounds = Self { is_unreadable: !is_readable, ..Self::default() };
+        let positions = bounds.slots.as_flattened_mut().iter_mut();
+        for (position, copy) in positions.zip(bytes.chunks(COPY_BYTES)) {
             let copy = decode_copy(copy)?;
             *position = copy.map(|copy| copy.position.get());
-            is_upgraded |= copy.is_some_and(|copy| copy.version == STATE_VERSION);
+            bounds.is_upgraded |= copy.is_some_and(|copy| copy.version == STATE_VERSION);
         }
+        let [starts, ends] = [START_SLOTS, END_SLOTS]
+            .map(|slots| slots.map(|slot| get_position(&bounds.slots, slot)));
+        bounds.start = starts[0].max(starts[1]).unwrap_or(0);
+        bounds.end = ends[0].max(ends[1]);
+        bounds.has_lost_slot = ends.contains(&None);
 
-        let mut bounds_file = Self { file, buffer, slots };
-        let get_bound = |slots: [usize; 2]| {
-            let [first, second] = slots.map(|slot| bounds_file.get_position(slot));
-            first.max(second).ok_or_else(|| {
-                StorageError::damaged(BOUNDS_FILE, format!("slots {slots:?} fail their checksums"))
-            })
-        };
-        let bounds = Bounds {
-            start: get_bound(START_SLOTS)?,
-            end: get_bound(END_SLOTS)?,
-            has_lost_slot: END_SLOTS.iter().any(|&slot| bounds_file.get_position(slot).is_none()),
-        };
-        if !is_upgraded {
-            for slot in bounds_file.sort_slots(START_SLOTS) {
-                bounds_file.write_slot(slot, bounds.start)?;
+        let summaries = bytes.chunks(BLOCK_BYTES).take(END_SLOTS.len()).filter_map(decode_summary);
+        let summaries = summaries.filter(|summary| summary.position > 0);
+        if let Some(summary) = summaries.max_by_key(|summary| summary.position) {
+            bounds.is_copy = summary.file_identity != disk.get_file_identity(BOUNDS_FILE)?;
+            bounds.summary = summary;
+        }
+        Ok(bounds)
+    }
+
+    /// Whether the file can be updated in place, which needs an intact slot of each kind.
+    fn is_usable(&self) -> bool {
+        let has_start = START_SLOTS.iter().any(|&slot| get_position(&self.slots, slot).is_some());
+        has_start && self.end.is_some() && !self.is_unreadable
+    }
+}
+
+impl BoundsFile {
+    /// Atomically replaces any earlier file. `get_summary` takes the identity of the new one.
+    pub fn create(
+        disk: &dyn Disk,
+        Range { start, end }: Range<u64>,
+        get_summary: impl FnOnce(u128) -> WalSummary,
+    ) -> io::Result<Self> {
+        replace_file_with(disk, BOUNDS_FILE, |temporary_name, file| {
+            let summary = get_summary(disk.get_file_identity(temporary_name)?);
+            let (end_slot, start_slot) =
+                (encode_slot(end, Some(&summary)), encode_slot(start, None));
+            write_parts(file, &[&end_slot, &end_slot, &start_slot, &start_slot])
+        })?;
+        Self::open_with_slots(disk, [end, end, start, start].map(|position| [Some(position); 2]))
+    }
+
+    /// Writes the bounds to a new file. `summary` must be that of the last append.
+    pub fn replace(&mut self, disk: &dyn Disk, summary: &WalSummary) -> io::Result<()> {
+        let start = get_position(&self.slots, START_SLOTS[0]).expect("recovery wrote both slots");
+        let get_summary = |file_identity| WalSummary { file_identity, ..summary.clone() };
+        *self = Self::create(disk, start..summary.position, get_summary)?;
+        Ok(())
+    }
+
+    /// Makes the file that `bounds` was read from record `end`, and raises its format.
+    ///
+    /// After a restore it gets a new inode. A later restore of the abandoned log's bounds is then
+    /// recognized as a copy, even if it overwrites the file in place.
+    pub fn recover(
+        disk: &dyn Disk,
+        bounds: &Bounds,
+        end: u64,
+        is_restored: bool,
+    ) -> Result<Self, StorageError> {
+        if is_restored || !bounds.is_usable() {
+            let get_summary = |identity| WalSummary {
+                file_identity: if is_restored { 0 } else { identity },
+                ..bounds.summary.clone()
+            };
+            match Self::create(disk, bounds.start..end, get_summary).map_err(StorageError::from) {
+                Err(error) if error.is_disk_full() && bounds.is_usable() => {}
+                result => return result,
             }
         }
-        Ok((bounds_file, bounds))
+        let mut file = Self::open_with_slots(disk, bounds.slots)?;
+        // The previous process may have ended between a write and its sync.
+        file.file.sync()?;
+        if !bounds.is_upgraded {
+            for slot in file.sort_slots(START_SLOTS) {
+                file.write_slot(slot, bounds.start, None)?;
+            }
+        }
+        file.set_start(bounds.start)?;
+        file.set_end(end, &bounds.summary)?;
+        Ok(file)
+    }
+
+    fn open_with_slots(disk: &dyn Disk, slots: Slots) -> io::Result<Self> {
+        let file = disk.open_file(BOUNDS_FILE, OpenMode::Direct)?;
+        let identity = disk.get_file_identity(BOUNDS_FILE)?;
+        Ok(Self { file, identity, buffer: AlignedBuffer::default(), slots })
+    }
+
+    /// Fails if the file is missing or unreadable, or if both start slots are damaged. The WAL
+    /// writes one slot at a time, so it may be in use.
+    pub fn verify(disk: &dyn Disk) -> Result<(), StorageError> {
+        let bounds = Bounds::read(disk)?;
+        let is_intact = |&slot: &usize| bounds.slots[slot].iter().all(Option::is_some);
+        match bounds.is_usable() && START_SLOTS.iter().any(is_intact) {
+            true => Ok(()),
+            false => Err(StorageError::damaged(BOUNDS_FILE, "its slots are missing or damaged")),
+        }
+    }
+
+    pub fn get_identity(&self) -> u128 {
+        self.identity
     }
 
     /// Records that everything before `end` is synced, which must be true already.
     ///
     /// The other slot keeps the start of the last append. If this write is torn, recovery
     /// therefore finds a complete append where it expects one.
-    pub fn set_end(&mut self, end: u64) -> io::Result<()> {
+    pub fn set_end(&mut self, end: u64, summary: &WalSummary) -> io::Result<()> {
         if END_SLOTS.iter().any(|&slot| self.slots[slot] == [Some(end); 2]) {
             return Ok(());
         }
         let [older, newer] = self.sort_slots(END_SLOTS);
-        let is_half_written = self.get_position(newer) == Some(end);
-        self.write_slot(if is_half_written { newer } else { older }, end)
+        let is_half_written = get_position(&self.slots, newer) == Some(end);
+        self.write_slot(if is_half_written { newer } else { older }, end, Some(summary))
     }
 
     /// Records `start` in both slots, so that neither refers to files that are reused afterwards.
     pub fn set_start(&mut self, start: u64) -> io::Result<()> {
         for slot in self.sort_slots(START_SLOTS) {
             if self.slots[slot] != [Some(start); 2] {
-                self.write_slot(slot, start)?;
+                self.write_slot(slot, start, None)?;
             }
         }
         Ok(())
     }
 
-    fn get_position(&self, slot: usize) -> Option<u64> {
-        self.slots[slot][0].max(self.slots[slot][1])
-    }
-
     fn sort_slots(&self, mut slots: [usize; 2]) -> [usize; 2] {
-        slots.sort_by_key(|&slot| self.get_position(slot));
+        slots.sort_by_key(|&slot| get_position(&self.slots, slot));
         slots
     }
 
-    fn write_slot(&mut self, slot: usize, position: u64) -> io::Result<()> {
+    fn write_slot(
+        &mut self,
+        slot: usize,
+        position: u64,
+        summary: Option<&WalSummary>,
+    ) -> io::Result<()> {
         let offset = (slot * BLOCK_BYTES) as u64;
         // The slot may have changed, so not even a disk-full error can be retried.
         self.buffer
-            .write_parts(&*self.file, offset, &[&encode_slot(position)])
+            .write_parts(&*self.file, offset, &[&encode_slot(position, summary)])
             .map_err(io::Error::other)?;
         self.file.sync()?;
         self.slots[slot] = [Some(position); 2];
@@ -135,14 +230,28 @@ impl BoundsFile {
     }
 }
 
-fn encode_slot(position: u64) -> [u8; BLOCK_BYTES] {
+fn get_position(slots: &Slots, slot: usize) -> Option<u64> {
+    slots[slot][0].max(slots[slot][1])
+}
+
+/// Each half of a slot holds a copy of the position, and then a half of the summary.
+fn encode_slot(position: u64, summary: Option<&WalSummary>) -> [u8; BLOCK_BYTES] {
     let copy = SlotCopy { magic: MAGIC, version: STATE_VERSION.into(), position: position.into() };
     let copy = Checksummed::new(copy);
+    let summary = summary.map_or(Vec::new(), |summary| summary.encode(2 * SUMMARY_PART_BYTES));
+    let mut summary_parts = summary.chunks(SUMMARY_PART_BYTES);
     let mut slot = [0; BLOCK_BYTES];
-    for bytes in slot.chunks_mut(COPY_BYTES) {
-        bytes[..size_of_val(&copy)].copy_from_slice(copy.as_bytes());
+    for half in slot.chunks_mut(COPY_BYTES) {
+        let part = summary_parts.next().unwrap_or_default();
+        half[..SUMMARY_OFFSET].copy_from_slice(copy.as_bytes());
+        half[SUMMARY_OFFSET..][..part.len()].copy_from_slice(part);
     }
     slot
+}
+
+fn decode_summary(slot: &[u8]) -> Option<WalSummary> {
+    let parts: Vec<_> = slot.chunks(COPY_BYTES).map(|half| &half[SUMMARY_OFFSET..]).collect();
+    WalSummary::decode(&parts.concat())
 }
 
 fn decode_copy(bytes: &[u8]) -> Result<Option<SlotCopy>, StorageError> {

@@ -14,7 +14,6 @@ use std::sync::Arc;
 use zerocopy::little_endian::{U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
-use super::recovery::RecoveredLog;
 use crate::checksum::Checksummed;
 use crate::{Disk, OpenMode, StorageError};
 
@@ -38,36 +37,44 @@ pub struct Extent {
     pub fingerprint: U32,
 }
 
+impl Extent {
+    /// Stands for the fingerprint of an extent with unreadable appends.
+    pub const UNKNOWN_FINGERPRINT: u32 = 0;
+}
+
 pub struct Markers {
     disk: Arc<dyn Disk>,
     /// Absent until the markers of the previous process are replaced.
     next_index: Option<usize>,
+    /// What the markers that the previous process left in their original inodes record.
+    stored_extents: Vec<Extent>,
     /// The markers on disk show a restore.
     has_evidence: bool,
 }
 
 impl Markers {
-    /// Compares the markers with the recovered `log`.
-    pub fn open(disk: Arc<dyn Disk>, log: &RecoveredLog) -> Result<Self, StorageError> {
-        let mut markers = Self { disk, next_index: None, has_evidence: false };
-        markers.has_evidence = markers.detect_restore(log)?;
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
+        let mut markers =
+            Self { disk, next_index: None, stored_extents: Vec::new(), has_evidence: false };
+        for name in MARKER_FILES {
+            let Some(marker) = markers.read_marker(name)? else { continue };
+            match marker.file_identity == markers.disk.get_file_identity(name)? {
+                true => markers.stored_extents.push(marker.extent),
+                false => markers.has_evidence = true,
+            }
+        }
         Ok(markers)
     }
 
-    pub fn has_evidence(&self) -> bool {
-        self.has_evidence
+    /// Returns the position that each marker says the WAL had reached before the restart.
+    pub fn get_stored_ends(&self) -> Vec<u64> {
+        self.stored_extents.iter().map(|extent| extent.end.get()).collect()
     }
 
-    fn detect_restore(&self, log: &RecoveredLog) -> Result<bool, StorageError> {
-        for name in MARKER_FILES {
-            if let Some(marker) = self.read_marker(name)?
-                && (!log.contains_extent(marker.extent)
-                    || marker.file_identity != self.disk.get_file_identity(name)?)
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+    /// Returns whether the markers show a restore. `is_in_log` tests the extent of one.
+    pub fn detect_restore(&mut self, is_in_log: impl Fn(Extent) -> bool) -> bool {
+        self.has_evidence |= !self.stored_extents.iter().copied().all(is_in_log);
+        self.has_evidence
     }
 
     /// Records `extent`, which must be durable. Erases the evidence of an earlier restore.

@@ -2,36 +2,46 @@
 //!
 //! An append is synced first, and its end is then recorded in a separate file and synced again.
 //! So whatever fails a checksum before the recorded end is damage, and whatever follows the
-//! recorded end was never acknowledged.
+//! recorded end was never acknowledged. Damage costs only the records that it touches.
 
 mod append;
 mod bounds;
 mod markers;
 mod pool;
 mod recovery;
+mod scan;
+mod scrub;
+mod summary;
 
 use std::collections::VecDeque;
 use std::num::Wrapping;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use self::bounds::{BOUNDS_FILE, BoundsFile};
+use self::bounds::{BOUNDS_FILE, Bounds, BoundsFile};
 use self::markers::{Extent, MARKER_FILES, Markers};
 use self::pool::{DataFile, FilePool};
+pub use self::scrub::WalLayout;
+pub use self::summary::WalSummary;
 use crate::disk::AlignedBuffer;
 use crate::{Disk, DiskFile, OpenMode, StorageError};
 
 /// Positions count bytes from the creation of the log. Each append is padded to whole blocks.
 pub struct Wal {
+    disk: Arc<dyn Disk>,
     bounds: BoundsFile,
+    summary: WalSummary,
     markers: Markers,
     pool: FilePool,
     /// In log order.
     live_files: VecDeque<LiveFile>,
-    /// The last of `live_files`.
+    /// The last of `live_files`, unless the next append must go to another file.
     current_file: Option<Box<dyn DiskFile>>,
     position: u64,
+    /// Some appends below this position were unreadable at start.
+    gap_end: u64,
     buffer: AlignedBuffer,
 }
 
@@ -48,10 +58,23 @@ pub struct WalRecord {
 #[derive(Debug, Default)]
 pub struct WalRecovery {
     pub records: Vec<(u64, WalRecord)>,
-    /// The group of each synced record that fails its checksum.
-    pub damaged: Vec<(u64, u32)>,
+    pub damage: Vec<WalDamage>,
+    /// No damage follows this position, nor any bit that was corrected.
+    pub damage_end: u64,
+    /// The log ends with a gap that the summary does not cover, and that may be of any length.
+    pub is_end_unknown: bool,
+    pub summary: WalSummary,
     /// The files come from a copy, so they may be old. The next append erases the evidence.
     pub is_restored: bool,
+}
+
+/// Synced records that are lost.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WalDamage {
+    /// The appends that held them.
+    pub range: Range<u64>,
+    /// Absent if records of any group may be lost.
+    pub group: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -92,37 +115,46 @@ impl Wal {
             }
         }
         disk.sync_directory()?;
-        BoundsFile::create(&*disk)?;
+        BoundsFile::create(&*disk, 0..0, |_| WalSummary::default())?;
         Ok(Self::open(disk, options)?.0)
     }
 
-    /// Opens the log and returns its contents, which are durable. Fails with `Damaged` if the log
-    /// is missing or has damage that cannot be attributed to groups.
+    /// Opens the log and returns its readable contents, which are durable. Leaves damaged files as
+    /// they are. Fails with `Damaged` only if nothing is left of the log.
     pub fn open(
         disk: Arc<dyn Disk>,
         options: WalOptions,
     ) -> Result<(Self, WalRecovery), StorageError> {
         disk.sync_directory()?;
-        let (mut bounds_file, bounds) = BoundsFile::open(&*disk)?;
-        let mut log = recovery::recover_log(&*disk, &bounds)?;
-        let markers = Markers::open(disk.clone(), &log)?;
-        log.recovery.is_restored = markers.has_evidence();
-        bounds_file.set_start(bounds.start)?;
-        bounds_file.set_end(log.end)?;
+        let bounds = Bounds::read(&*disk)?;
+        let mut markers = Markers::open(disk.clone())?;
+        let marker_ends = markers.get_stored_ends();
+        let mut log = recovery::recover_log(&*disk, &bounds, &marker_ends)?;
+        log.recovery.is_restored |= markers.detect_restore(|extent| {
+            log.contains_extent(extent) || !bounds.is_copy && log.may_contain_extent(extent)
+        });
+        // The bounds of a longer, abandoned log match every marker, and their summary would replace
+        // the states that this log ends with.
+        log.recovery.is_restored |= bounds.is_copy && !log.is_end_marked(&marker_ends);
+        let bounds_file = BoundsFile::recover(&*disk, &bounds, log.end, log.recovery.is_restored)?;
+        log.recovery.summary = bounds.summary;
 
+        // A gap at the end may be that of a missing file, which could still be put back.
+        let last_file = log.live_files.back().filter(|_| log.gap_end < log.end);
         let open_file = |live: &LiveFile| disk.open_file(&live.file.get_name(), OpenMode::Direct);
-        let current_file = log.live_files.back().map(open_file).transpose()?;
-        let files = log.live_files.iter().map(|live| &live.file).chain(&log.spare_files);
-        let next_number = files.map(|file| file.number.saturating_add(1)).max().unwrap_or(0);
-        let mut pool = FilePool::new(disk, options.file_bytes, next_number);
+        let current_file = last_file.map(open_file).transpose()?;
+        let mut pool = FilePool::new(disk.clone(), options.file_bytes)?;
         log.spare_files.into_iter().try_for_each(|file| pool.add_file(file))?;
         let wal = Self {
+            disk,
             bounds: bounds_file,
+            summary: WalSummary::default(),
             markers,
             pool,
             live_files: log.live_files,
             current_file,
             position: log.end,
+            gap_end: log.gap_end,
             buffer: AlignedBuffer::default(),
         };
         Ok((wal, log.recovery))
@@ -143,11 +175,39 @@ impl Wal {
         let file = self.current_file.as_deref().expect("a range was reserved");
         self.buffer.write_parts(file, offset, &parts)?;
         file.sync()?;
-        self.bounds.set_end(self.position + length)?;
+        self.summary.position = self.position + length;
+        self.summary.file_identity = self.bounds.get_identity();
+        self.bounds.set_end(self.position + length, &self.summary)?;
         self.position += length;
         let live = self.live_files.back_mut().expect("a range was reserved");
         live.fingerprint += append::get_fingerprint(&prefix);
-        self.markers.record_extent(get_extent(self.live_files.iter(), self.position))
+        self.markers.record_extent(self.get_extent_from(0))
+    }
+
+    /// Stores a second copy of `state` apart from the records, from the next append on.
+    pub fn set_group_state(&mut self, group: u32, state: &[u8]) {
+        state.clone_into(self.summary.states.entry(group).or_default());
+    }
+
+    /// Replaces the bounds file, and sends the next append to another data file, since the open
+    /// ones may have been deleted or lie on failing sectors. Must follow a successful append.
+    pub fn replace_open_files(&mut self) -> Result<(), StorageError> {
+        self.current_file = None;
+        Ok(self.bounds.replace(&*self.disk, &self.summary)?)
+    }
+
+    pub fn get_layout(&self) -> WalLayout {
+        let files = self.live_files.iter().map(|live| (live.file, live.start)).collect();
+        WalLayout { files, end: self.position }
+    }
+
+    /// Returns the extent of the live files from `first_index` on.
+    fn get_extent_from(&self, first_index: usize) -> Extent {
+        let extent = get_extent(self.live_files.iter().skip(first_index), self.position);
+        match extent.start.get() < self.gap_end {
+            true => Extent { fingerprint: Extent::UNKNOWN_FINGERPRINT.into(), ..extent },
+            false => extent,
+        }
     }
 
     /// Returns the position of the next append.
@@ -165,8 +225,7 @@ impl Wal {
         let next_files = self.live_files.iter().skip(1);
         let released_count = next_files.take_while(|next| next.start <= position).count();
         if released_count > 0 {
-            let kept_files = self.live_files.iter().skip(released_count);
-            self.markers.prepare_release(get_extent(kept_files, self.position))?;
+            self.markers.prepare_release(self.get_extent_from(released_count))?;
             self.bounds.set_start(self.live_files[released_count].start)?;
             for live in self.live_files.drain(..released_count) {
                 self.pool.add_file(live.file)?;
@@ -181,7 +240,8 @@ impl Wal {
         let offset = self.live_files.back().and_then(|live| {
             let offset = self.position - live.start;
             // A file is empty after a failed write, and no second file may start at its position.
-            (offset == 0 || offset + length <= live.file.length).then_some(offset)
+            let has_space = self.current_file.is_some() && offset + length <= live.file.length;
+            (offset == 0 || has_space).then_some(offset)
         });
         if offset.is_none() {
             let (file, handle) = self.pool.take_file(self.position, length)?;

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use crate::{BLOCK_BYTES, Disk, DiskFile, OpenMode, StorageError};
+use crate::{BLOCK_BYTES, Disk, DiskFile, OpenMode, StorageError, remove_file_if_present};
 
 pub const FILE_PREFIX: &str = "wal-";
 
@@ -21,7 +21,7 @@ const FREE_SPACE_DIVISOR: u64 = 4;
 const SPARE_FILE_COUNT_MAX: usize = 16;
 
 /// A data file. Its number says nothing about its order in the log.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DataFile {
     pub number: u32,
     pub length: u64,
@@ -46,13 +46,16 @@ pub struct FilePool {
 }
 
 impl FilePool {
-    pub fn new(disk: Arc<dyn Disk>, file_bytes: u64, next_number: u32) -> Self {
-        Self { disk, file_bytes, spare_files: Vec::new(), next_number }
+    pub fn new(disk: Arc<dyn Disk>, file_bytes: u64) -> io::Result<Self> {
+        let last_number =
+            disk.list_files()?.iter().filter_map(|name| DataFile::parse_number(name)).max();
+        let next_number = last_number.map_or(0, |number| number.saturating_add(1));
+        Ok(Self { disk, file_bytes, spare_files: Vec::new(), next_number })
     }
 
     pub fn add_file(&mut self, file: DataFile) -> io::Result<()> {
         if self.spare_files.len() == SPARE_FILE_COUNT_MAX {
-            return self.disk.remove_file(&file.get_name());
+            return remove_file_if_present(&*self.disk, &file.get_name());
         }
         self.spare_files.push(file);
         Ok(())
@@ -94,7 +97,13 @@ impl FilePool {
         }
         self.spare_files.sort_by_key(|file| file.length);
         let file = self.spare_files.last_mut().expect("the list is not empty");
-        let handle = self.disk.open_file(&file.get_name(), OpenMode::Direct)?;
+        let handle = match self.disk.open_file(&file.get_name(), OpenMode::Direct) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.spare_files.pop();
+                return self.prepare_spare_file(position, length_min);
+            }
+            result => result?,
+        };
 
         // On a full disk the rest is for the snapshots that release the WAL. A reused file that
         // took its share each time would leave them nothing.

@@ -38,7 +38,7 @@ impl ArchivedModel {
 
     fn upload_all(&mut self) {
         self.model.write_segments().unwrap();
-        while let Some(update) = self.get_view().upload_next().unwrap() {
+        while let Some(update) = self.get_view().upload_next(u64::MAX).unwrap() {
             self.model.history.apply_manifest_update(&update);
         }
     }
@@ -81,7 +81,7 @@ proptest! {
                 0..3 => model.append(count * segment_length + count % 3),
                 3..5 => model.write_segments().unwrap(),
                 5..10 => {
-                    updates.extend(view.upload_next().unwrap());
+                    updates.extend(view.upload_next(u64::MAX).unwrap());
                     // An earlier leader's proposal can be committed again.
                     for update in updates.iter().rev().take(count % 4 + 1) {
                         model.history.apply_manifest_update(update);
@@ -108,7 +108,7 @@ fn a_replica_that_lags_in_its_writes_follows_the_manifest() {
     leader.model.append(400);
     follower.model.append(400);
     leader.model.write_segments().unwrap();
-    while let Some(update) = leader.get_view().upload_next().unwrap() {
+    while let Some(update) = leader.get_view().upload_next(u64::MAX).unwrap() {
         leader.model.history.apply_manifest_update(&update);
         follower.model.history.apply_manifest_update(&update);
     }
@@ -132,7 +132,12 @@ fn a_quiet_account_costs_reads_by_its_lines_and_not_by_the_age_of_the_history() 
             let (id, kind, stamp) = (TransferId::nil(), RecordKind::Local, Stamp::default());
             let record =
                 Record { kind, id, from: 1, to: QUIET_ACCOUNT, amount: 1, fee: 0, sequence: 0 };
-            expected.push(Event { index: archived.model.history.get_event_count(), stamp, record });
+            expected.push(Event {
+                index: archived.model.history.get_event_count(),
+                stamp,
+                record,
+                details: Default::default(),
+            });
             archived.model.history.append(stamp, &record.into());
             archived.model.append(10 * segment_count / 3);
         }
@@ -140,7 +145,7 @@ fn a_quiet_account_costs_reads_by_its_lines_and_not_by_the_age_of_the_history() 
         archived.evict_segments(u64::MAX);
         let request_count = archived.store.get_request_count();
         assert_eq!(
-            archived.get_view().get_account_events(QUIET_ACCOUNT, 0, 100).unwrap(),
+            archived.get_view().get_account_events(QUIET_ACCOUNT, 0..u64::MAX, 100).unwrap(),
             expected
         );
         archived.store.get_request_count() - request_count
@@ -151,13 +156,39 @@ fn a_quiet_account_costs_reads_by_its_lines_and_not_by_the_age_of_the_history() 
 }
 
 #[test]
+fn the_newest_lines_of_a_statement_cost_the_same_at_any_age() {
+    const ACCOUNT: u64 = 3;
+    let count_reads = |segment_count| {
+        let mut archived = ArchivedModel::with_segments(0, segment_count);
+        archived.evict_segments(u64::MAX);
+        let view = archived.get_view();
+        let lines = view.get_account_events(ACCOUNT, 0..u64::MAX, usize::MAX).unwrap();
+        let mut read_count_max = 0;
+        for end in [lines.len(), lines.len() / 2, 3] {
+            let request_count = archived.store.get_request_count();
+            let page = view.get_last_account_events(ACCOUNT, 0..lines[end - 1].index + 1, 3);
+            assert_eq!(page.unwrap(), lines[end - 3..end]);
+            read_count_max = read_count_max.max(archived.store.get_request_count() - request_count);
+        }
+        assert_eq!(view.get_last_account_events(ACCOUNT, 0..u64::MAX, usize::MAX).unwrap(), lines);
+        read_count_max
+    };
+    let read_counts = [64, 4096].map(count_reads);
+    assert!(read_counts[1] <= 2 * read_counts[0], "{read_counts:?}");
+}
+
+#[test]
 fn without_the_archive_only_the_reads_of_evicted_segments_fail() {
     let mut archived = ArchivedModel::with_segments(0, 40);
     archived.evict_segments(20);
     archived.store.set_fault(Some(StoreFault::Down));
     let (view, events) = (archived.get_view(), &archived.model.events);
     assert_eq!(view.get_events(200, 1000).unwrap(), events[200..]);
-    assert!(view.get_account_events(3, 200, 1000).is_ok());
+    let local_lines = view.get_account_events(3, 200..u64::MAX, 1000).unwrap();
+    assert_eq!(
+        view.get_last_account_events(3, 0..u64::MAX, local_lines.len()).unwrap(),
+        local_lines
+    );
     assert!(matches!(view.get_events(199, 1), Err(StorageError::StoreUnavailable(_))));
     assert!(archived.model.history.get_view().get_events(199, 1).unwrap_err().is_archived());
 }
@@ -168,7 +199,10 @@ fn a_store_without_the_marker_gets_no_upload_and_confirms_none() {
     archived.model.append(10);
     archived.model.write_segments().unwrap();
     archived.store.edit_objects(|objects| objects.retain(|name, _| !name.starts_with("markers/")));
-    assert!(matches!(archived.get_view().upload_next(), Err(StorageError::StoreUnavailable(_))));
+    assert!(matches!(
+        archived.get_view().upload_next(u64::MAX),
+        Err(StorageError::StoreUnavailable(_))
+    ));
     assert!(archived.get_view().verify_archived(0).is_err());
     assert_eq!(archived.list_objects().len(), 1);
 }
@@ -263,12 +297,30 @@ fn a_replica_without_segments_builds_its_id_index_and_then_needs_the_archive_onl
     assert!(archived.store.get_request_count() - request_count <= 2 * SEGMENT_COUNT + 16);
     assert!(!history.is_id_index_behind());
 
-    let (ids, searcher) = ([(1, get_id(1 << 20)), (1, get_id(250))], history.get_id_searcher());
-    let matches = searcher.find_ids(&ids);
+    let searcher = history.plan_search(&[(1, get_id(1 << 20)), (1, get_id(250))]);
+    let matches = searcher.find_ids();
     assert!(matches.events.is_empty());
     assert!(
         matches!(&matches.failures[..], [(StorageError::Archived, indexes)] if indexes == &[1])
     );
-    let matches = searcher.with_archive(archive).find_ids(&ids);
+    let matches = searcher.with_archive(archive).find_ids();
     assert_eq!(matches.events, [(1, archived.model.events[250])]);
+}
+
+#[test]
+fn a_segment_is_not_uploaded_while_new_ids_are_in_its_range() {
+    let mut archived = ArchivedModel::new(0, 10);
+    let now_ms = archived.model.stamp.unix_ms;
+    for (number, lead_ms) in (0..30).zip([0; 15].into_iter().chain([9000]).chain([0; 14])) {
+        let id = TransferId::from_u64_pair((now_ms + lead_ms - 1) << 16 | 0x7000, number);
+        archived.model.append_record(1, id);
+    }
+    archived.model.write_segments().unwrap();
+    let mut upload_at = |now_ms| {
+        while let Some(update) = archived.get_view().upload_next(now_ms).unwrap() {
+            archived.model.history.apply_manifest_update(&update);
+        }
+        archived.model.history.get_manifest().get_archived_count()
+    };
+    assert_eq!([now_ms, now_ms + 8999, now_ms + 9000].map(&mut upload_at), [1, 1, 3]);
 }

@@ -3,8 +3,8 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 use bursa_storage::{
-    BLOCK_BYTES, Disk, MemoryDisk, OpenMode, OsDisk, Wal, WalOptions, WalRecord, adjust_ballast,
-    read_file, write_file,
+    BLOCK_BYTES, Disk, MemoryDisk, OpenMode, OsDisk, Wal, WalOptions, WalRecord,
+    adjust_reserved_space, read_file, write_file,
 };
 
 #[repr(align(4096))]
@@ -130,7 +130,7 @@ fn after_a_failed_sync_every_sync_on_the_disk_fails() {
 }
 
 #[test]
-fn the_ballast_is_released_on_a_full_disk_and_returns_with_the_space() {
+fn the_reserved_space_is_released_on_a_full_disk_and_returns_with_the_space() {
     const SIZE_BYTES: u64 = 1 << 20;
     let disk = MemoryDisk::new();
     for (capacity_bytes, expected_bytes) in
@@ -138,7 +138,7 @@ fn the_ballast_is_released_on_a_full_disk_and_returns_with_the_space() {
     {
         disk.set_capacity(Some(capacity_bytes));
         for _ in 0..2 {
-            adjust_ballast(&disk, SIZE_BYTES).unwrap();
+            adjust_reserved_space(&disk, SIZE_BYTES).unwrap();
             assert_eq!(disk.get_used_bytes(), expected_bytes);
         }
     }

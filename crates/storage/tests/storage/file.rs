@@ -1,5 +1,6 @@
 use bursa_storage::{
-    Disk, MemoryDisk, StorageError, read_file, remove_temporary_files, write_file,
+    Disk, MemoryDisk, StorageError, read_file, read_file_with_correction, remove_temporary_files,
+    write_file, write_file_with_digest,
 };
 
 #[test]
@@ -54,11 +55,38 @@ fn a_newer_format_is_refused_and_is_not_damage() {
     let disk = MemoryDisk::new();
     write_file(&disk, "file", b"payload").unwrap();
     let set_version = |bytes: &mut [u8]| {
-        bytes[4] = 2;
+        bytes[4] = 3;
         let checksum = crc32fast::hash(&bytes[..20]);
         bytes[20..24].copy_from_slice(&checksum.to_le_bytes());
     };
     disk.corrupt_file("file", set_version).unwrap();
     let error = read_file(&disk, "file").unwrap_err();
-    assert!(matches!(error, StorageError::UnsupportedVersion { version: 2, .. }), "{error}");
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 3, .. }), "{error}");
+}
+
+#[test]
+fn a_file_with_a_digest_survives_any_flipped_bit() {
+    let (disk, payload) = (MemoryDisk::new(), [9; 1000]);
+    for offset in 0..4096 {
+        write_file_with_digest(&disk, "file", &payload).unwrap();
+        assert_eq!(read_file(&disk, "file").unwrap(), payload);
+        disk.corrupt_file("file", |bytes| bytes[offset] ^= 1 << (offset % 8)).unwrap();
+        assert!(read_file(&disk, "file").unwrap_err().is_damage(), "offset {offset}");
+        assert_eq!(read_file_with_correction(&disk, "file").unwrap(), payload, "offset {offset}");
+    }
+}
+
+#[test]
+fn a_digest_rejects_damage_that_has_the_checksum_of_one_flipped_bit() {
+    // The generator polynomial of CRC-32 leaves the checksum unchanged at any offset.
+    const GENERATOR: [u8; 5] = [0x41, 0x06, 0x71, 0xDB, 0x01];
+    let disk = MemoryDisk::new();
+    write_file_with_digest(&disk, "file", &[9; 1000]).unwrap();
+    let add_generator = |bytes: &mut [u8]| {
+        bytes[500..].iter_mut().zip(GENERATOR).for_each(|(byte, mask)| *byte ^= mask)
+    };
+    disk.corrupt_file("file", add_generator).unwrap();
+    assert!(read_file(&disk, "file").is_ok());
+    disk.corrupt_file("file", |bytes| bytes[700] ^= 1).unwrap();
+    assert!(read_file_with_correction(&disk, "file").unwrap_err().is_damage());
 }

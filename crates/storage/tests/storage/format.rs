@@ -29,13 +29,17 @@ fn compute_checksums(disk: &dyn Disk) -> Vec<(String, u32)> {
 fn the_wal_format_is_unchanged() {
     let disk = Arc::new(MemoryDisk::new());
     let mut wal = Wal::create(disk.clone(), WalOptions { file_bytes: 8192 }).unwrap();
+    wal.set_group_state(7, &[4, 5]);
     wal.append(&[WalRecord { group: 7, header: vec![1, 2], body: vec![3; 100].into() }]).unwrap();
+    let format_4 = compute_checksums(&*disk);
+    assert_eq!(format_4[2], ("wal-bounds".to_owned(), 4037223061));
     set_state_version(&disk, 1);
     let expected = [("wal-000000", 2769837457), ("wal-000001", 0), ("wal-bounds", 146583314)];
     assert_eq!(compute_checksums(&*disk), expected.map(|(name, sum)| (name.to_owned(), sum)));
 }
 
-/// Rewrites each copy in `wal-bounds` with `version`. Returns the highest version before that.
+/// Rewrites each copy in `wal-bounds` with `version`, and without the summaries of format 3.
+/// Returns the highest version before that.
 fn set_state_version(disk: &MemoryDisk, version: u8) -> u8 {
     let mut previous_version = 0;
     let rewrite_copies = |bytes: &mut [u8]| {
@@ -43,6 +47,7 @@ fn set_state_version(disk: &MemoryDisk, version: u8) -> u8 {
             previous_version = previous_version.max(std::mem::replace(&mut copy[4], version));
             let checksum = crc32fast::hash(&copy[..16]);
             copy[16..20].copy_from_slice(&checksum.to_le_bytes());
+            copy[20..].fill(0);
         }
     };
     disk.corrupt_file("wal-bounds", rewrite_copies).unwrap();
@@ -55,13 +60,15 @@ fn opening_a_wal_raises_an_earlier_state_version_and_refuses_a_later_one() {
     let options = WalOptions { file_bytes: 8192 };
     let mut wal = Wal::create(disk.clone(), options).unwrap();
     wal.append(&[WalRecord { group: 7, header: vec![1], body: vec![3; 100].into() }]).unwrap();
-    assert_eq!(set_state_version(&disk, 1), 2);
-    assert_eq!(Wal::open(disk.clone(), options).unwrap().1.records.len(), 1);
-    assert_eq!(set_state_version(&disk, 3), 2);
+    for version in [1, 2, 3] {
+        assert_eq!(set_state_version(&disk, version), 4);
+        assert_eq!(Wal::open(disk.clone(), options).unwrap().1.records.len(), 1);
+    }
+    assert_eq!(set_state_version(&disk, 5), 4);
 
     let checksums = compute_checksums(&*disk);
     let error = Wal::open(disk.clone(), options).err().unwrap();
-    assert!(matches!(error, StorageError::UnsupportedVersion { version: 3, .. }), "{error}");
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 5, .. }), "{error}");
     assert_eq!(compute_checksums(&*disk), checksums);
 }
 
@@ -91,12 +98,16 @@ fn compute_history_checksums(adjust_record: impl Fn(u64, Record) -> Record) -> (
     history.get_view().encode_snapshot(&mut snapshot);
     let [(name, checksum)] = &compute_checksums(&*disk)[..] else { panic!("expected one file") };
     assert_eq!(name, "segment-0005-00000000");
-    // Format 2 adds the archived part of the manifest, which is empty here, after the version.
-    let format_1 = [&[1], snapshot.strip_prefix(&[2, 0, 0, 0]).unwrap()].concat();
-    let cache = Arc::new(HistoryCache::new(0));
-    let reopened = History::open(disk.clone(), cache, 5, 8, options, Some(&format_1)).unwrap();
-    let get_events = |history: &History| history.get_view().get_events(0, 2000).unwrap();
-    assert_eq!(get_events(&reopened), get_events(&history));
+    // Version 2 adds the archived part of the manifest, and version 3 the balance samples before it.
+    // Both are empty here.
+    let version_2 = [&[2], snapshot.strip_prefix(&[3, 0, 0, 0]).unwrap()].concat();
+    let format_1 = [&[1], version_2.strip_prefix(&[2, 0, 0, 0]).unwrap()].concat();
+    for snapshot in [&format_1, &version_2] {
+        let cache = Arc::new(HistoryCache::new(0));
+        let reopened = History::open(disk.clone(), cache, 5, 8, options, Some(snapshot)).unwrap();
+        let get_events = |history: &History| history.get_view().get_events(0, 2000).unwrap();
+        assert_eq!(get_events(&reopened), get_events(&history));
+    }
     (*checksum, crc32fast::hash(&format_1))
 }
 

@@ -37,9 +37,10 @@ proptest! {
         segment_length in prop::sample::select(vec![1, 5, 16, 17, 100, 700, 10_000]),
         cache_bytes in prop::sample::select(vec![0, 2000, 30_000, CACHE_BYTES]),
         unordered_ratio in prop::sample::select(vec![0.0, 0.01, 0.5, 1.0]),
+        detailed_ratio in prop::sample::select(vec![0.0, 0.0, 0.02, 1.0]),
     ) {
         let mut model = HistoryModel::new(seed, segment_length, cache_bytes);
-        model.unordered_ratio = unordered_ratio;
+        (model.unordered_ratio, model.detailed_ratio) = (unordered_ratio, detailed_ratio);
         let mut old_view = model.history.get_view();
         for _ in 0..if segment_length > 1000 { 30 } else { 150 } {
             let count = model.random.random_range(0..segment_length + 5);
@@ -56,7 +57,7 @@ proptest! {
                 20 => model.check_lookup().unwrap(),
                 19 => model.check_late_use(count.min(700)).unwrap(),
                 21..26 => drop(model.run_index_jobs(count % 30).unwrap()),
-                _ => model.history.release_id_tables(),
+                _ => model.move_clocks(),
             }
             assert!(model.cache.get_status().cache_used_bytes <= cache_bytes as u64);
             assert_eq!(model.history.get_event_count(), model.events.len() as u64);
@@ -161,7 +162,7 @@ fn damage_to_any_byte_names_the_file_and_a_copy_repairs_it() {
         let result = model
             .check_settled(300)
             .and_then(|()| view.get_events(0, 100))
-            .and_then(|_| view.get_account_events(3, 0, 100));
+            .and_then(|_| view.get_account_events(3, 0..u64::MAX, 100));
         assert_eq!(get_damaged_file(result.expect_err("the damage was not detected")), file);
 
         write_file(&model.disk, &file, &payload).unwrap();
@@ -264,4 +265,43 @@ fn a_default_segment_on_a_real_disk_takes_under_40_bytes_per_record() {
     let last = records[records.len() - 1];
     let event = history.plan_lookup(last.from, vec![last.id]).run().unwrap()[0].unwrap();
     assert_eq!((event.index + 1, event.record), (records.len() as u64, last));
+}
+
+/// Returns a version 7 id of `unix_ms` for payer 0 that has the 42-bit `hash`, by inverting the
+/// hash function of the segment format.
+fn create_id_with_hash(unix_ms: u64, hash: u64) -> TransferId {
+    const MULTIPLIER: u64 = 0x9E37_79B9_7F4A_7C15;
+    const INVERSE: u64 = 0xF1DE_83E1_9937_733D;
+    let fold_bits = |value: u64| value ^ value >> 32;
+    let high = unix_ms << 16 | 0x7000;
+    let low =
+        fold_bits((hash << 22).wrapping_mul(INVERSE)) ^ fold_bits(high).wrapping_mul(MULTIPLIER);
+    TransferId::from_u64_pair(high, low)
+}
+
+#[test]
+fn an_ordered_id_is_found_on_either_side_of_a_boundary_between_index_pages() {
+    // The index has three pages, so no boundary is a multiple of the bits that it drops.
+    const SEGMENT_LENGTH: usize = 768;
+    let stamp = Stamp { height: 1, unix_ms: 1_800_000_000_000 };
+    let first_hash = (1 << 42) / 3 - SEGMENT_LENGTH as u64 / 2;
+    let hashes = (first_hash..).take(SEGMENT_LENGTH);
+    let ids = Vec::from_iter(hashes.map(|hash| create_id_with_hash(stamp.unix_ms, hash)));
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(OsDisk::open(directory.path()).unwrap());
+    let open_history = |snapshot| {
+        let options = HistoryOptions { segment_length: SEGMENT_LENGTH };
+        let cache = Arc::new(HistoryCache::new(0));
+        History::open(disk.clone(), cache, SHARD, SHARD_COUNT, options, snapshot).unwrap()
+    };
+    let mut history = open_history(None);
+    let create_record = |&id| Record { id, ..Record::new(RecordKind::Local, 0, 1) };
+    history.append(stamp, &ids.iter().map(create_record).collect());
+    let segment = history.take_segment_writer().unwrap().write().unwrap();
+    history.complete_segment(Some(segment));
+    let mut snapshot = Vec::new();
+    history.get_view().encode_snapshot(&mut snapshot);
+
+    let events = open_history(Some(&snapshot)).plan_lookup(0, ids).run().unwrap();
+    assert_eq!(events.iter().flatten().count(), SEGMENT_LENGTH);
 }

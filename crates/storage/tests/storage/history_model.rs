@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, Event, ISSUER_ACCOUNT, Record, RecordKind, ShardId, Stamp, Transfer, TransferId,
-    get_fee_account, get_shard,
+    AccountId, Details, Event, ISSUER_ACCOUNT, LegPosition, Record, RecordKind, ShardId, Stamp,
+    Transfer, TransferId, get_fee_account, get_shard,
 };
 use bursa_storage::{
-    Archive, History, HistoryCache, HistoryOptions, HistoryView, IdMatches, MemoryDisk,
+    Archive, History, HistoryCache, HistoryOptions, HistoryView, IdRole, MemoryDisk,
     MemoryObjectStore, StorageError,
 };
 use rand::rngs::SmallRng;
@@ -27,15 +28,22 @@ pub struct HistoryModel {
     pub events: Vec<Event>,
     /// The share of ids that are random or have a wrong time.
     pub unordered_ratio: f64,
+    /// The share of records with details.
+    pub detailed_ratio: f64,
     pub random: SmallRng,
     first_pinned_event: Option<u64>,
-    stamp: Stamp,
+    pub stamp: Stamp,
+    now: Duration,
     sequences: HashMap<(RecordKind, ShardId), u64>,
 }
 
 impl HistoryModel {
     pub fn new(seed: u64, segment_length: usize, cache_bytes: usize) -> Self {
-        let (disk, cache) = (MemoryDisk::new(), Arc::new(HistoryCache::new(cache_bytes)));
+        Self::with_cache(seed, segment_length, Arc::new(HistoryCache::new(cache_bytes)))
+    }
+
+    pub fn with_cache(seed: u64, segment_length: usize, cache: Arc<HistoryCache>) -> Self {
+        let disk = MemoryDisk::new();
         let options = HistoryOptions { segment_length };
         let history =
             History::open(Arc::new(disk.clone()), cache.clone(), SHARD, SHARD_COUNT, options, None);
@@ -46,7 +54,9 @@ impl HistoryModel {
             history: history.unwrap(),
             events: Vec::new(),
             unordered_ratio: 0.2,
+            detailed_ratio: 0.0,
             first_pinned_event: None,
+            now: Duration::ZERO,
             sequences: HashMap::new(),
             random: SmallRng::seed_from_u64(seed),
             stamp: Stamp { height: 0, unix_ms: 1_800_000_000_000 },
@@ -58,10 +68,11 @@ impl HistoryModel {
         self.stamp.unix_ms += self.random.random_range(0..2) * 40;
         let first = self.events.len();
         for index in first as u64..(first + count) as u64 {
-            let record = self.create_record();
-            self.events.push(Event { index, stamp: self.stamp, record });
+            let mut record = self.create_record();
+            let details = self.create_details(&mut record);
+            self.events.push(Event { index, stamp: self.stamp, record, details });
         }
-        let records = self.events[first..].iter().map(|event| event.record).collect();
+        let records = self.events[first..].iter().copied().collect();
         self.history.append(self.stamp, &records);
     }
 
@@ -69,10 +80,26 @@ impl HistoryModel {
         while let Some(writer) = self.history.take_segment_writer() {
             let result = writer.write();
             self.history.complete_segment(result.as_ref().ok().cloned());
-            self.history.trim_id_tables(self.first_pinned_event);
+            self.history.trim_memory_index(self.now, self.first_pinned_event);
             result?;
         }
         Ok(())
+    }
+
+    pub fn advance_time(&mut self, duration: Duration) {
+        self.now += duration;
+        self.stamp.unix_ms += duration.as_millis() as u64;
+        self.history.trim_memory_index(self.now, self.first_pinned_event);
+    }
+
+    /// Lets segments or the whole window expire, or makes the stamps jump either way.
+    pub fn move_clocks(&mut self) {
+        match self.random.random_range(0..4) {
+            0 => self.stamp.unix_ms -= self.random.random_range(0..30_000),
+            1 => self.stamp.unix_ms += self.random.random_range(0..30_000),
+            2 => self.advance_time(Duration::from_secs(2)),
+            _ => self.advance_time(Duration::from_secs(700)),
+        }
     }
 
     pub fn encode_snapshot(&self) -> Vec<u8> {
@@ -113,6 +140,9 @@ impl HistoryModel {
                 model.append(append_count / 3);
                 model.write_segments()?;
                 model.run_index_jobs(2)?;
+                if model.random.random_ratio(1, 5) {
+                    model.move_clocks();
+                }
             }
             Ok(())
         })
@@ -124,7 +154,8 @@ impl HistoryModel {
 
     pub fn append_kind(&mut self, kind: RecordKind, from: AccountId, id: TransferId) -> Event {
         let record = Record { kind, id, from, to: 0, amount: 1, fee: 0, sequence: 0 };
-        let event = Event { index: self.events.len() as u64, stamp: self.stamp, record };
+        let (index, details) = (self.events.len() as u64, Details::NONE);
+        let event = Event { index, stamp: self.stamp, record, details };
         self.events.push(event);
         self.history.append(self.stamp, &record.into());
         event
@@ -138,24 +169,26 @@ impl HistoryModel {
         wait: impl FnOnce(&mut Self) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         let ids: Vec<_> = transfers.iter().map(|transfer| (transfer.from, transfer.id)).collect();
-        let (first_event, matches) =
-            match self.history.find_first_candidate(ids.iter().map(|(_, id)| *id)) {
-                Some(first_event) => (first_event, IdMatches::default()),
-                None => {
-                    let searcher = self.history.get_id_searcher();
-                    (searcher.get_end_event(), searcher.find_ids(&ids))
-                }
-            };
+        let (mut first_event, indexes) = self.history.find_unresolved_ids(ids.iter().copied());
+        let searcher =
+            self.history.plan_search(&Vec::from_iter(indexes.iter().map(|&index| ids[index])));
+        let matches = searcher.find_ids();
+        if indexes.len() == ids.len() {
+            first_event = searcher.get_end_event();
+        }
         self.first_pinned_event = Some(first_event);
         wait(self)?;
         let mut recent = Vec::new();
         self.history.find_settled(transfers, first_event, &mut recent);
         self.first_pinned_event = None;
 
-        let older = matches.events.into_iter().map(|(index, event)| (index, event.record));
-        let found: Vec<(usize, Record)> = older.chain(recent).collect();
+        let older = matches.events.into_iter().map(|(index, event)| (indexes[index], event.record));
+        let failed = matches.failures.iter().flat_map(|(_, positions)| positions);
+        let failed: Vec<_> = failed.map(|&position| indexes[position]).collect();
+        let found: Vec<(usize, Record)> =
+            older.chain(recent.into_iter().map(|(index, it)| (index, it.record))).collect();
         for (index, transfer) in transfers.iter().enumerate() {
-            if !matches.failures.iter().any(|(_, indexes)| indexes.contains(&index)) {
+            if !failed.contains(&index) {
                 let expected = find_event(&self.events, transfer).map(|event| event.record);
                 let records = found.iter().filter(|found| found.0 == index).map(|found| found.1);
                 assert_eq!(records.min_by_key(Record::is_rejection), expected, "{transfer:?}");
@@ -185,7 +218,11 @@ impl HistoryModel {
         let (transfer, account) = (self.create_transfer(), self.choose_account());
         let archive = Arc::new(Archive::new(Arc::new(self.store.clone()), 0));
         let lookup = self.history.plan_lookup(transfer.from, vec![transfer.id]);
-        assert_eq!(lookup.with_archive(archive).run()?, [find_event(&self.events, &transfer)]);
+        let found = lookup.with_archive(archive.clone()).run()?;
+        assert_eq!(found, [find_event(&self.events, &transfer)]);
+        if self.detailed_ratio > 0.0 {
+            self.check_refunds(archive)?;
+        }
 
         let events = &self.events[..view.get_event_count() as usize];
         let first = self.random.random_range(0..events.len() + 2);
@@ -194,10 +231,56 @@ impl HistoryModel {
         assert_eq!(view.get_events(first as u64, limit)?, Vec::from_iter(tail.clone().take(limit)));
         let statement = tail.filter(|event| is_balance_changed(&event.record, account)).take(limit);
         assert_eq!(
-            view.get_account_events(account, first as u64, limit)?,
+            view.get_account_events(account, first as u64..u64::MAX, limit)?,
             Vec::from_iter(statement)
         );
+        let mut earlier: Vec<_> = events.iter().copied().take(first).collect();
+        earlier.retain(|event| is_balance_changed(&event.record, account));
+        assert_eq!(
+            view.get_last_account_events(account, 0..first as u64, limit)?,
+            earlier[earlier.len().saturating_sub(limit)..]
+        );
         Ok(())
+    }
+
+    /// Looks up the refunds of transfers that have some, and of others.
+    fn check_refunds(&mut self, archive: Arc<Archive>) -> Result<(), StorageError> {
+        let ids: Vec<_> = (0..20).map(|_| self.choose_original()).collect();
+        let find_refunds = |&(payer, id): &(AccountId, TransferId)| {
+            let is_refund = |Event { record, details, .. }: &Event| {
+                matches!(record.kind, RecordKind::Local | RecordKind::Debit)
+                    && (record.to, details.refund_of) == (payer, Some(id))
+            };
+            Vec::from_iter(self.events.iter().copied().filter(is_refund))
+        };
+        let lookup = self.history.plan_role_lookup(IdRole::Refunded, &ids).with_archive(archive);
+        assert_eq!(lookup.find_all()?, Vec::from_iter(ids.iter().map(find_refunds)));
+        Ok(())
+    }
+
+    /// Returns a transfer of this shard or of another, which may have been refunded.
+    fn choose_original(&mut self) -> (AccountId, TransferId) {
+        match self.events.choose(&mut self.random).copied() {
+            Some(Event { record, details: Details { refund_of: Some(id), .. }, .. }) => {
+                (record.to, id)
+            }
+            Some(Event { record, .. }) if self.random.random() => (record.from, record.id),
+            _ => (self.choose_account(), self.create_id()),
+        }
+    }
+
+    fn create_details(&mut self, record: &mut Record) -> Details {
+        if self.detailed_ratio == 0.0 || !self.random.random_bool(self.detailed_ratio) {
+            return Details::NONE;
+        }
+        let reference = "é".repeat(self.random.random_range(0..=32)).parse().ok();
+        if self.random.random() {
+            let (payer, id) = self.choose_original();
+            record.to = payer;
+            return Details { reference, refund_of: Some(id), leg: None };
+        }
+        let leg = self.random.random_bool(0.5).then_some(LegPosition { index: 1, count: 2 });
+        Details { reference, refund_of: None, leg }
     }
 
     fn create_transfer(&mut self) -> Transfer {

@@ -51,10 +51,10 @@ fn get_largest_run(model: &HistoryModel) -> String {
 
 /// Searches for the id of every written event, and checks each answer that has no error.
 fn search_written_ids(model: &mut HistoryModel) -> IdMatches {
-    let searcher = model.history.get_id_searcher();
-    let events = &model.events[..searcher.get_end_event() as usize];
+    let events = &model.events[..model.history.plan_search(&[]).get_end_event() as usize];
+    assert!(!events.is_empty());
     let ids: Vec<_> = events.iter().map(|event| (event.record.from, event.record.id)).collect();
-    let matches = searcher.find_ids(&ids);
+    let matches = model.history.plan_search(&ids).find_ids();
     let found: HashMap<_, _> = matches.events.iter().copied().collect();
     let failed = get_failed_indexes(&matches);
     for (index, event) in events.iter().enumerate() {
@@ -69,9 +69,9 @@ fn get_failed_indexes(matches: &IdMatches) -> BTreeSet<usize> {
 
 /// Looks `ids` up one by one, so that they share no page.
 fn measure_page_reads(model: &mut HistoryModel, ids: &[(AccountId, TransferId)]) -> f64 {
-    let (searcher, before) = (model.history.get_id_searcher(), model.cache.get_status().page_reads);
+    let before = model.cache.get_status().page_reads;
     for id in ids {
-        let matches = searcher.find_ids(&[*id]);
+        let matches = model.history.plan_search(&[*id]).find_ids();
         assert!(matches.events.is_empty() && matches.failures.is_empty());
     }
     (model.cache.get_status().page_reads - before) as f64 / ids.len() as f64
@@ -126,8 +126,8 @@ fn ids_of_random_bytes_do_not_send_ordered_ids_to_the_disk() {
     }
     assert!(measure_random_id_reads(&mut model) > 0.9);
     model.unordered_ratio = 0.0;
-    let ordered: Vec<_> = (0..100).map(|_| model.create_id()).collect();
-    assert!(model.history.find_first_candidate(ordered.into_iter()).is_some());
+    let ordered: Vec<_> = (0..100).map(|_| (1, model.create_id())).collect();
+    assert_eq!(model.history.find_unresolved_ids(ordered.into_iter()).1, []);
     assert!(search_written_ids(&mut model).failures.is_empty());
 }
 
@@ -248,8 +248,25 @@ fn a_rejection_does_not_answer_for_a_restored_debit_that_is_unreadable() {
 
     model.disk.remove_file(&get_segment_name(SHARD, debit.index / 100)).unwrap();
     assert!(look_up(&mut model).is_err());
-    let matches = model.history.get_id_searcher().find_ids(&[(1, id)]);
+    let matches = model.history.plan_search(&[(1, id)]).find_ids();
     assert_eq!((get_failed_indexes(&matches), matches.events), ([0].into(), Vec::new()));
+}
+
+#[test]
+fn a_hold_does_not_answer_for_a_capture_that_is_unreadable() {
+    let mut model = create_indexed_model(100, 0, 0);
+    let id = create_random_id(&mut model);
+    let kinds = [RecordKind::Hold(bursa_protocol::HoldState::Held), RecordKind::Debit];
+    let events = kinds.map(|kind| {
+        append_random_ids(&mut model, 5);
+        let event = model.append_kind(kind, 1, id);
+        append_random_ids(&mut model, 494);
+        event
+    });
+    let look_up = |model: &HistoryModel| model.history.plan_lookup(1, vec![id]).find_each().0;
+    assert_eq!(look_up(&model), [Some(events.to_vec())]);
+    model.disk.remove_file(&get_segment_name(SHARD, events[1].index / 100)).unwrap();
+    assert_eq!(look_up(&model), [None]);
 }
 
 #[test]
@@ -270,6 +287,8 @@ fn a_damaged_segment_fails_only_the_ids_that_need_its_page_and_delays_no_other_f
         model.append_record(1, id);
     }
     model.write_segments().unwrap();
+    // A restart leaves no segment in memory.
+    model.restore(&model.encode_snapshot()).unwrap();
     let file = model.history.get_view().get_segment_files().remove(1);
     let payload = read_file(&model.disk, &file).unwrap();
     let mut damaged = payload.clone();
@@ -308,17 +327,18 @@ fn an_id_that_repeats_in_thousands_of_segments_overflows_into_later_pages() {
 
 #[test]
 fn a_long_batch_of_scattered_resends_defers_what_exceeds_its_page_reads() {
-    let mut model = create_indexed_model(1000, LARGE_CACHE_BYTES, 100_000);
-    let searcher = model.history.get_id_searcher();
+    let model = create_indexed_model(1000, LARGE_CACHE_BYTES, 100_000);
     let resends: Vec<_> =
         model.events.iter().step_by(800).map(|event| (1, event.record.id)).collect();
+    let searcher = model.history.plan_search(&resends);
     assert_eq!(resends.len(), searcher.get_batch_length());
-    let matches = searcher.find_batch(&resends);
+    let matches = searcher.find_batch();
     assert!(model.cache.get_status().page_reads < 140 && !matches.deferred.is_empty());
     let answered = matches.events.iter().map(|(index, _)| *index).chain(matches.deferred);
     assert_eq!(BTreeSet::from_iter(answered), BTreeSet::from_iter(0..resends.len()));
 
-    let matches = searcher.find_batch(&resends[..searcher.get_short_batch_length()]);
+    let matches =
+        model.history.plan_search(&resends[..searcher.get_short_batch_length()]).find_batch();
     assert_eq!(matches.events.len(), searcher.get_short_batch_length());
 }
 

@@ -7,6 +7,8 @@ mod format;
 mod history;
 mod history_model;
 mod id_index;
+mod late_ids;
+mod past;
 mod repair;
 mod restore;
 mod wal;

@@ -107,3 +107,20 @@ fn the_appends_that_one_restore_discarded_cannot_return_unnoticed() {
     disk.copy_files(&newer_image, CopyMode::REPLACE_ALL, |name| name.starts_with("wal-"));
     assert!(is_restored(disk));
 }
+
+#[test]
+fn the_bounds_of_a_longer_abandoned_log_do_not_pass_for_a_gap() {
+    for mode in CopyMode::list_all() {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut wal = create_wal(disk.clone());
+        let older_image = disk.get_image();
+        (0..4).for_each(|_| append_record(&mut wal));
+        let newer_image = disk.get_image();
+
+        disk.copy_image(older_image);
+        append_record(&mut Wal::open(disk.clone(), WalOptions::default()).unwrap().0);
+        disk.copy_files(&newer_image, mode, |name| name == "wal-bounds");
+        assert!(is_restored(disk.clone()), "{mode:?}");
+        assert!(is_restored(disk), "{mode:?} after another start");
+    }
+}

@@ -1,6 +1,9 @@
 use std::sync::Arc;
 
-use bursa_storage::{BLOCK_BYTES, CopyMode, Disk, MemoryDisk, OsDisk, Wal, WalOptions, WalRecord};
+use bursa_storage::{
+    BLOCK_BYTES, CopyMode, Disk, MemoryDisk, OsDisk, StorageError, Wal, WalDamage, WalLayout,
+    WalOptions, WalRecord,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -23,10 +26,13 @@ fn check_damage_is_reported(model: &WalModel) -> bool {
     };
     assert!(recovery.records.iter().all(|record| model.records.contains(record)));
     for required @ (position, record) in model.get_required_records() {
-        let is_reported = recovery.damaged.contains(&(*position, record.group));
+        let is_reported = recovery.damage.iter().any(|damage| {
+            damage.range.contains(position)
+                && damage.group.is_none_or(|group| group == record.group)
+        }) || recovery.is_end_unknown && *position >= recovery.damage_end;
         assert!(is_reported || recovery.records.contains(required), "lost a record at {position}");
     }
-    !recovery.damaged.is_empty()
+    !recovery.damage.is_empty()
 }
 
 fn erase_block(model: &WalModel, name: &str, block: usize) {
@@ -115,7 +121,10 @@ fn a_flipped_bit_in_the_last_record_is_attributed_to_its_group() {
     model.disk.corrupt_file("wal-000000", |bytes| bytes[position as usize + 900] ^= 1).unwrap();
 
     let (_, recovery) = model.open().unwrap();
-    assert_eq!(recovery.damaged, [(position, 3)]);
+    assert_eq!(
+        recovery.damage,
+        [WalDamage { range: position..wal.get_position(), group: Some(3) }]
+    );
     assert_eq!(recovery.records, [(0, create_record(1, 100)), (position, create_record(2, 100))]);
 }
 
@@ -133,6 +142,8 @@ fn no_flipped_bit_or_lost_file_loses_a_record_silently() {
             let model = intact.fork();
             model.disk.remove_file(&name).unwrap();
             check_damage_is_reported(&model);
+            // The first start must not have erased the evidence.
+            check_damage_is_reported(&model);
         }
     }
     assert!(report_count > 0);
@@ -148,6 +159,7 @@ fn no_lost_block_and_lost_slot_together_lose_a_record_silently() {
                 let model = intact.fork();
                 erase_block(&model, BOUNDS_FILE, slot);
                 erase_block(&model, &name, block);
+                check_damage_is_reported(&model);
                 check_damage_is_reported(&model);
             }
         }
@@ -303,4 +315,160 @@ fn the_files_of_a_longer_log_are_a_restore_although_they_start_after_the_markers
     wal.append(&[create_record(0, 100)]).unwrap();
     disk.copy_files(&image, CopyMode::REPLACE_ALL, |name| name.starts_with("wal-"));
     assert!(Wal::open(Arc::new(disk), options).unwrap().1.is_restored);
+}
+
+/// Returns a WAL of six files with three appends each, whose group 1 has a state.
+fn create_six_files() -> (WalModel, Wal) {
+    let (mut model, _) = WalModel::create(0);
+    let options = WalOptions { file_bytes: 3 * BLOCK_BYTES as u64 };
+    let mut wal = Wal::create(Arc::new(model.disk.clone()), options).unwrap();
+    for index in 0..18 {
+        let records = [create_record(1, 100), create_record(2, index)];
+        model.records.extend(records.clone().map(|record| (wal.get_position(), record)));
+        wal.set_group_state(1, &[index as u8]);
+        wal.append(&records).unwrap();
+    }
+    (model, wal)
+}
+
+/// Returns the numbers of the appends of `create_six_files` that recovery does not return.
+fn find_lost_appends(model: &WalModel) -> Vec<u64> {
+    let (_, recovery) = model.open().unwrap();
+    assert!(!recovery.is_restored && !recovery.is_end_unknown);
+    let lost = model.records.iter().filter(|record| !recovery.records.contains(record));
+    let mut numbers: Vec<_> = lost.map(|(position, _)| position / BLOCK_BYTES as u64).collect();
+    numbers.dedup();
+    numbers
+}
+
+#[test]
+fn one_flipped_bit_in_any_header_or_directory_loses_nothing() {
+    const METADATA_BYTES: usize = 20 + 2 * 16 + b"header".len();
+    let (intact, _) = create_six_files();
+    for (block, bit) in
+        (0..3).flat_map(|block| (0..8 * METADATA_BYTES).map(move |bit| (block, bit)))
+    {
+        let model = intact.fork();
+        let flip = |bytes: &mut [u8]| bytes[block * BLOCK_BYTES + bit / 8] ^= 1 << (bit % 8);
+        model.disk.corrupt_file("wal-000005", flip).unwrap();
+        let (_, recovery) = model.open().unwrap();
+        assert!(recovery.records == model.records && recovery.damage.is_empty(), "bit {bit}");
+        assert_eq!(recovery.damage_end, ((16 + block) * BLOCK_BYTES) as u64);
+    }
+}
+
+#[test]
+fn damage_costs_only_the_appends_that_it_touches_and_never_the_summary() {
+    type Damage = fn(&WalModel);
+    let cases: [(Damage, &[u64]); 9] = [
+        (|model| erase_block(model, "wal-000001", 1), &[4]),
+        (|model| erase_block(model, "wal-000001", 0), &[3]),
+        (|model| erase_block(model, "wal-000005", 2), &[17]),
+        (|model| model.disk.lose_file("wal-000000"), &[0, 1, 2]),
+        (|model| model.disk.lose_file("wal-000002"), &[6, 7, 8]),
+        (|model| model.disk.lose_file("wal-000005"), &[15, 16, 17]),
+        (|model| model.disk.truncate_file("wal-000005", 5000).unwrap(), &[16, 17]),
+        (|model| model.disk.truncate_file("wal-000003", 0).unwrap(), &[9, 10, 11]),
+        (|model| model.disk.add_read_errors("wal-000004", 0..2).unwrap(), &[12, 13]),
+    ];
+    for (damage, expected) in cases {
+        let (model, wal) = create_six_files();
+        damage(&model);
+        assert_eq!(find_lost_appends(&model), expected);
+        let (mut reopened, recovery) = model.open().unwrap();
+        assert_eq!(recovery.summary.position, wal.get_position());
+        assert_eq!(recovery.summary.states[&1], [17]);
+        (0..8).for_each(|_| reopened.append(&[create_record(3, 5000)]).unwrap());
+        assert_eq!(find_lost_appends(&model), expected);
+    }
+}
+
+#[test]
+fn a_file_that_returns_fills_its_gap() {
+    for name in ["wal-000002", "wal-000005"] {
+        for is_missing in [false, true] {
+            let (model, _) = create_six_files();
+            match is_missing {
+                true => model.disk.rename_file(name, "moved").unwrap(),
+                false => model.disk.add_read_errors(name, 0..3).unwrap(),
+            }
+            let (mut wal, _) = model.open().unwrap();
+            (0..8).for_each(|_| wal.append(&[create_record(3, 5000)]).unwrap());
+            match is_missing {
+                true => model.disk.rename_file("moved", name).unwrap(),
+                false => model.disk.clear_read_errors(),
+            }
+            assert_eq!(find_lost_appends(&model), [0; 0], "{name}");
+        }
+    }
+}
+
+#[test]
+fn a_lost_bounds_file_costs_nothing_unless_the_last_append_is_lost_too() {
+    let damages: [fn(&WalModel); 4] = [
+        |model| model.disk.lose_file(BOUNDS_FILE),
+        |model| model.disk.truncate_file(BOUNDS_FILE, 100).unwrap(),
+        |model| model.disk.corrupt_file(BOUNDS_FILE, |bytes| bytes.fill(7)).unwrap(),
+        |model| erase_block(model, BOUNDS_FILE, 1),
+    ];
+    for damage in damages {
+        let (model, _) = create_six_files();
+        damage(&model);
+        let truncated = model.fork();
+        assert_eq!(find_lost_appends(&model), [0; 0]);
+
+        erase_block(&truncated, "wal-000005", 2);
+        let (_, recovery) = truncated.open().unwrap();
+        assert!(recovery.is_end_unknown && recovery.summary.position < recovery.damage_end);
+        assert_eq!(recovery.records, model.records[..34]);
+    }
+}
+
+#[test]
+fn read_errors_that_hide_the_end_change_nothing() {
+    let (model, _) = create_six_files();
+    model.disk.add_read_errors(BOUNDS_FILE, 0..4).unwrap();
+    model.disk.add_read_errors("wal-000005", 0..3).unwrap();
+    assert!(!model.open().err().unwrap().is_damage());
+    model.disk.clear_read_errors();
+    assert_eq!(find_lost_appends(&model), [0; 0]);
+}
+
+#[test]
+fn an_outdated_bounds_file_discards_nothing() {
+    let (mut model, mut wal) = WalModel::create(0);
+    model.run(&mut wal, 5).unwrap();
+    let image = model.disk.get_image();
+    model.run(&mut wal, 30).unwrap();
+    model.disk.copy_files(&image, CopyMode::REPLACE_ALL, |name| name == BOUNDS_FILE);
+    let (_, recovery) = model.open().unwrap();
+    assert!(recovery.is_restored && recovery.records.ends_with(model.get_required_records()));
+}
+
+#[test]
+fn a_scrub_finds_each_kind_of_damage() {
+    let scrub = |model: &WalModel, wal: &Wal| {
+        WalLayout::verify_bounds(&model.disk)?;
+        let mut position = 0;
+        while position < wal.get_position() {
+            position = wal.get_layout().verify_appends(&model.disk, position)?;
+        }
+        Ok::<_, StorageError>(())
+    };
+    let (model, mut wal) = create_six_files();
+    wal.append(&[create_record(1, 3 << 20)]).unwrap();
+    scrub(&model, &wal).unwrap();
+    let damages: [fn(&MemoryDisk); 6] = [
+        |disk| disk.corrupt_file("wal-000001", |bytes| bytes[BLOCK_BYTES + 1] ^= 1).unwrap(),
+        |disk| disk.corrupt_file("wal-000006", |bytes| bytes[2 << 20] ^= 1).unwrap(),
+        |disk| disk.truncate_file("wal-000002", BLOCK_BYTES).unwrap(),
+        |disk| disk.add_read_errors("wal-000003", 2..3).unwrap(),
+        |disk| disk.lose_file("wal-000005"),
+        |disk| disk.lose_file(BOUNDS_FILE),
+    ];
+    for damage in damages {
+        let model = model.fork();
+        damage(&model.disk);
+        assert!(scrub(&model, &wal).unwrap_err().is_damage());
+    }
 }

@@ -67,7 +67,7 @@ impl WalModel {
     pub fn recover(&mut self) -> Result<Wal, StorageError> {
         let (wal, recovery) =
             self.open().inspect_err(|error| assert!(!error.is_damage(), "{error}"))?;
-        assert_eq!(recovery.damaged, []);
+        assert_eq!(recovery.damage, []);
         if self.in_doubt.first().is_some_and(|(position, _)| *position < wal.get_position()) {
             self.records.append(&mut self.in_doubt);
         }

@@ -126,8 +126,16 @@ impl<'a> Accounts<'a> {
         let is_justified = match reason {
             RejectReason::Cancelled
             | RejectReason::IdConflict
+            | RejectReason::UnknownOriginal
+            | RejectReason::RefundExceedsOriginal
+            | RejectReason::AccountClosed
             | RejectReason::PayeeAlreadyPaid
-            | RejectReason::BatchNotOpen => false,
+            | RejectReason::BatchNotOpen
+            | RejectReason::UnknownHold
+            | RejectReason::HoldCaptured
+            | RejectReason::HoldVoided
+            | RejectReason::HoldExpired
+            | RejectReason::AmountExceedsHold => false,
             RejectReason::InvalidAmount => !is_valid_amount(terms.amount),
             RejectReason::SameAccount => from == terms.to,
             RejectReason::UnknownAccount if balance.is_none() => true,

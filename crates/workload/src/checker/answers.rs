@@ -32,7 +32,7 @@ impl<'a> Answers<'a> {
         let record = &event.record;
         let key = (record.from, record.id);
         let mut is_repeated = false;
-        let planned = self.source.find_transfer(key.0, key.1).map(|(position, sent, &outcome)| {
+        let planned = self.source.find_transfer(key.0, key.1).map(|(position, sent, outcome)| {
             let flags = &mut self.is_recorded[position.get_stream()];
             is_repeated = std::mem::replace(&mut flags[position.get_index() as usize], true);
             let Transfer { to, amount, max_fee, .. } = sent;

@@ -184,9 +184,15 @@ impl<'a> ShardChecker<'a> {
                     self.accounts.check_rejection(event, reason, terms, violations);
                 }
             }
+            RecordKind::Hold(_) => {
+                violations.add(Promise::P1, format_args!("no stream creates holds: {event:?}"));
+            }
             RecordKind::AccountCreated => self.accounts.apply_creation(event, violations),
             RecordKind::Frozen => self.accounts.apply_freeze(event, true, violations),
             RecordKind::Unfrozen => self.accounts.apply_freeze(event, false, violations),
+            RecordKind::AccountClosing | RecordKind::AccountClosed => {
+                violations.add(Promise::P1, format_args!("no client requested {event:?}"));
+            }
             RecordKind::PairResumed | RecordKind::Shortfall | RecordKind::Recovered => {
                 violations.add(Promise::P2, format_args!("a shard was rewound: {event:?}"));
             }
@@ -200,7 +206,12 @@ fn is_on_correct_shard(record: &Record, owns_payer: bool, owns_payee: bool) -> b
         RecordKind::Debit => owns_payer && !owns_payee,
         RecordKind::Credit => !owns_payer && owns_payee,
         RecordKind::AccountCreated | RecordKind::Shortfall => owns_payee,
-        RecordKind::Rejected(_) | RecordKind::Frozen | RecordKind::Unfrozen => owns_payer,
+        RecordKind::Rejected(_)
+        | RecordKind::Hold(_)
+        | RecordKind::AccountClosing
+        | RecordKind::AccountClosed
+        | RecordKind::Frozen
+        | RecordKind::Unfrozen => owns_payer,
         RecordKind::PairResumed | RecordKind::Recovered => true,
     }
 }

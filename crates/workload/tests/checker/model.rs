@@ -194,7 +194,7 @@ impl Model {
         let index = self.baselines[shard].event_count + self.events[shard].len() as u64;
         let unix_ms = self.now.as_millis() as u64;
         let stamp = Stamp { height: self.plan.get_block(self.now), unix_ms };
-        self.events[shard].push(Event { index, stamp, record });
+        self.events[shard].push(Event { index, stamp, record, details: Default::default() });
     }
 }
 

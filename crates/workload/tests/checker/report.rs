@@ -3,11 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use bursa_protocol::{BlockSummary, RecordKind};
+use bursa_protocol::{BlockSummary, RecordKind, TransferResult, UnknownReason};
 use bursa_workload::{Fault, FaultAction, FaultTarget, FaultWindow, Promise, Report, Tally};
 
 use crate::model::{Model, SHARD_COUNT};
 use crate::{REFUSED, assert_violation, get_record, run_model};
+
+const SHED: TransferResult = TransferResult::Unknown { reason: UnknownReason::Overloaded };
 
 /// Shard 1 answers nothing, as a source or a destination, during `outage_ms`.
 fn run_with_outage(outage_ms: Range<u128>) -> Model {
@@ -116,4 +118,54 @@ fn repeated_and_missing_shards_are_refused() {
     assert_eq!(tally.merge(&model.create_tally([1])), Err("shard 1 is covered twice".into()));
     assert_eq!(tally.get_missing_shards(), [2]);
     assert_violation(&tally.into_report(), Promise::P1, "shard 2 was not checked");
+}
+
+#[test]
+fn shed_and_unsent_transfers_are_counted_apart() {
+    let mut model = Model::new();
+    let [lag_max, now] = [1, 2].map(Duration::from_secs);
+    for source in &mut model.sources {
+        source.skip_overdue_transfers(now, lag_max);
+        assert!(source.take_filtered_batch(now, 1000, Some(&mut |_, _| false)).is_none());
+    }
+    model.now = now;
+    model.run_load(|model, it| Some(if it.max_fee == 0 { SHED } else { model.execute(it) }));
+    let report = model.create_report();
+    assert_eq!(report.violations, []);
+    let stream = &report.streams["retail"];
+    assert!((297..=303).contains(&stream.unsent) && (297..=303).contains(&stream.client_shed));
+    assert!((300..420).contains(&stream.node_shed));
+    assert_eq!(stream.refused, stream.client_shed + stream.node_shed);
+    assert_eq!(
+        (stream.unknown, stream.credited),
+        (stream.unsent, 2400 - stream.unsent - stream.refused)
+    );
+    assert_eq!(stream.answered_fraction, (2400 - stream.unsent) as f64 / 2400.0);
+
+    let windows = Vec::from_iter(stream.windows.iter().map(|window| window.counts));
+    assert_eq!((windows.len(), windows[0].answered, windows[1].on_time), (8, 0, 0));
+    assert_eq!(windows.iter().map(|counts| counts.on_time).sum::<u64>(), stream.credited);
+    assert!(stream.windows[2].latency_ms.max <= 10.0 && stream.windows[2].latency_ms.p50 > 0.0);
+    let goodput = report.shards.iter().flat_map(|shard| &shard.goodput[20..]).sum::<u64>();
+    // The last answers arrive after the last block.
+    assert!((stream.credited - 6..=stream.credited).contains(&goodput));
+}
+
+#[test]
+fn a_shed_transfer_that_landed_is_a_violation() {
+    let mut model = Model::new();
+    model.run_load(|model, transfer| {
+        let result = model.execute(transfer);
+        Some(if transfer.max_fee == 0 { SHED } else { result })
+    });
+    assert_violation(&model.create_report(), Promise::P5, "was refused");
+}
+
+#[test]
+fn a_late_refusal_is_not_answered_in_time() {
+    let mut model = Model::new();
+    model.now = Duration::from_secs(6);
+    model.run_load(|_, _| Some(REFUSED));
+    // Those of the first 4 s of 8 are answered more than 2 s late.
+    assert!((0.49..0.51).contains(&model.create_report().streams["retail"].answered_fraction));
 }

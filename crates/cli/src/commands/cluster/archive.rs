@@ -1,16 +1,21 @@
 //! `cluster set-archive` and `cluster repair-archive`.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, bail};
+use anyhow::{Context as _, bail, ensure};
 use bursa_archive::{StoreLocation, open_store};
-use bursa_protocol::{ArchiveConfig, ClusterMap, NodeId, Request, Response};
+use bursa_backup::{UploadFailure, complete_archive_copy};
+use bursa_protocol::{ArchiveConfig, ClusterMap, NodeId, ObjectCheck, Request, Response};
 use bursa_storage::{Archive, ObjectStore, StorageError, copy_object, get_object};
 use futures::future::join_all;
 use serde_json::json;
 
 use super::{Refusal, fetch_overview};
 use crate::context::Context;
+use crate::overview::format_mebibytes;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct SetArguments {
@@ -54,20 +59,74 @@ pub async fn set_archive(context: &Context, arguments: SetArguments) -> anyhow::
         let probes = nodes.iter().map(|&node| probe_archive(context, node, &config, false));
         join_all(probes).await.into_iter().collect::<anyhow::Result<()>>()?;
     }
+    let copied_bytes = match map.archive.as_ref().filter(|current| current.url != config.url) {
+        Some(current) => move_archive(context, current, &config).await?,
+        None => commit_archive_config(context, &config).await.map(|_| 0)?,
+    };
+    let ArchiveConfig { url, .. } = config;
+    let json =
+        json!({"url": url, "local_history_mib": local_history_mib, "copied_bytes": copied_bytes});
+    Ok(context.print_result(&json, || {
+        let copied = match copied_bytes {
+            0 => String::new(),
+            _ => format!("Copied {} that the store lacked. ", format_mebibytes(copied_bytes)),
+        };
+        format!(
+            "{copied}History is archived to {url}. Each node keeps {local_history_mib} MiB of it."
+        )
+    })?)
+}
+
+/// Returns the version of the map that has `config`.
+async fn commit_archive_config(context: &Context, config: &ArchiveConfig) -> anyhow::Result<u64> {
     let set_config = |map: &mut ClusterMap| {
         map.archive = Some(config.clone());
         Ok(())
     };
-    context.client.update_map(set_config).await?;
-    let ArchiveConfig { url, .. } = config;
-    Ok(context.print_result(
-        &json!({"url": url, "local_history_mib": local_history_mib}),
-        || {
-            format!(
-                "History is archived to {url}. Each node keeps {local_history_mib} MiB of it.\n"
-            )
-        },
-    )?)
+    Ok(context.client.update_map(set_config).await?.version)
+}
+
+/// Switches to the store of `new` only once it holds the whole history, and then adds what went to
+/// `old` in the meantime. Returns the number of bytes copied.
+async fn move_archive(
+    context: &Context,
+    old: &ArchiveConfig,
+    new: &ArchiveConfig,
+) -> anyhow::Result<u64> {
+    let copy = |check| complete_archive_copy(&context.client, old, &new.url, check);
+    let copied_bytes =
+        copy(ObjectCheck::Digest).await.map_err(|error| match error.is::<UploadFailure>() {
+            true => Refusal(format!("{} is incomplete, so nothing was changed: {error}", new.url))
+                .into(),
+            false => error,
+        })?;
+    let finish_move = async {
+        wait_for_map_version(context, commit_archive_config(context, new).await?).await?;
+        copy(ObjectCheck::Presence).await
+    };
+    let late_bytes = finish_move.await.with_context(|| {
+        format!(
+            "the move may be unfinished. Keep the old store, repeat this command, and then run \
+             `bursa cluster repair-archive --all --from '{}'`",
+            old.url
+        )
+    })?;
+    Ok(copied_bytes + late_bytes)
+}
+
+/// Until a node has the map, it may upload to the former archive.
+async fn wait_for_map_version(context: &Context, version: u64) -> anyhow::Result<()> {
+    let deadline = Instant::now() + context.client.get_timeout();
+    loop {
+        let mut statuses = context.client.get_node_statuses().await.into_iter();
+        let Some((node, _)) =
+            statuses.find(|(_, status)| !status.as_ref().is_ok_and(|it| it.map_version >= version))
+        else {
+            return Ok(());
+        };
+        ensure!(Instant::now() < deadline, "node {node} has not confirmed the new store");
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 async fn probe_archive(
@@ -100,7 +159,11 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
         replicas.flat_map(|replica| replica.damaged_objects.iter().cloned()).collect();
     let (repaired, failures) = tokio::task::spawn_blocking(move || {
         archive.check_marker().map_err(|error| Refusal(error.to_string()))?;
+        // A mistyped URL is an empty store, which must not look like a success.
         if arguments.all {
+            let is_store =
+                !source.list("markers")?.is_empty() || !source.list("segments")?.is_empty();
+            ensure!(is_store, "--from {} holds no history", arguments.from);
             names.extend([source.list("segments")?, source.list("manifests")?].concat());
         }
         anyhow::Ok(repair_objects(&*source, archive.get_store(), names))

@@ -11,6 +11,7 @@ use bursa_server::{Host, NodeProvisioner, record_removed_nodes};
 use serde_json::json;
 
 use super::{Refusal, fetch_overview};
+use crate::commands::status::describe_zones;
 use crate::context::Context;
 use crate::overview::{Overview, ShardLeader};
 
@@ -26,7 +27,7 @@ pub async fn add_node(
     port: Option<u16>,
 ) -> anyhow::Result<()> {
     let map = context.client.fetch_map().await?;
-    let provisioner = NodeProvisioner::open(data_directory, &map)?;
+    let provisioner = NodeProvisioner::open(data_directory)?;
     let info = NodeProvisioner::plan_node(&map, host, port)?;
     let find_node = |map: &ClusterMap| map.nodes.iter().position(|other| *other == info);
     let map = context.client.update_map(|map| {
@@ -62,8 +63,16 @@ pub async fn drain_node(context: &Context, node: NodeId, should_wait: bool) -> a
     }
     let mut last_count = 0;
     loop {
-        match find_held_shards(&fetch_overview(context).await?, node).len() {
-            0 => return print_state(context, node, "drained"),
+        let overview = fetch_overview(context).await?;
+        match find_held_shards(&overview, node).len() {
+            0 => {
+                if let Some(zones) =
+                    overview.health.critical_zones.filter(|zones| !zones.is_empty())
+                {
+                    eprintln!("warning: {}", describe_zones(&zones));
+                }
+                return print_state(context, node, "drained");
+            }
             count if count != std::mem::replace(&mut last_count, count) && !context.is_json => {
                 eprintln!("node {node} still holds {count} replicas");
             }

@@ -1,31 +1,43 @@
-//! `recover-shard` and `resume-pair`.
+//! `recover-shard`, `resume-shard` and `resume-pair`.
+
+use std::fmt::Write;
 
 use anyhow::{bail, ensure};
+use bursa_client::ClientError;
 use bursa_protocol::{
-    LedgerOperation, NodeId, Operation, RecoveryPhase, ReplicaStatus, Request, Response, Role,
-    ShardId,
+    LedgerOperation, LogCondition, NodeId, Operation, RecoveryPlan, ReplicaStatus, Request,
+    RequestError, Response, ShardCondition, ShardId, ShardSurvey,
 };
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde_json::json;
 
 use super::Refusal;
+use super::key::{KeyOptions, KeySession};
 use super::recovery_report::{RecoveredShard, report_recoveries};
-use crate::context::{Context, format_time};
+use crate::context::{ClientOptions, Context, format_time};
 use crate::exit::Exit;
 use crate::overview::Overview;
 
 const LOSS_WARNING: &str = "The shard gets back every transfer that another shard still holds. \
-    What else only the lost replicas held is gone: transfers within the shard, debits that were not \
-    credited yet, rejections, freezes, the external ids of new accounts, and for shard 0 changes to \
-    nodes and tokens. If a lost node can come back with its disk, start it instead.";
+    What else only the other replicas hold leaves the ledger: transfers within the shard, debits that \
+    were not credited yet, rejections, freezes, the external ids of new accounts, and for shard 0 new \
+    nodes and tokens. If a node can come back with its disk, start it instead.";
+
+#[derive(clap::Args)]
+pub struct ShardSelection {
+    #[arg(required_unless_present = "all")]
+    shard: Option<ShardId>,
+    /// Every shard that waits for the operator
+    #[arg(long, conflicts_with = "shard")]
+    all: bool,
+    #[command(flatten)]
+    key: KeyOptions,
+}
 
 #[derive(clap::Args)]
 pub struct RecoverArguments {
-    #[arg(required_unless_present = "all")]
-    shard: Option<ShardId>,
-    /// Recover every shard that has no leader, or has stopped because it was rewound
-    #[arg(long, conflicts_with = "shard")]
-    all: bool,
+    #[command(flatten)]
+    selection: ShardSelection,
     /// The node to rebuild from. By default, the one with the newest log
     #[arg(long)]
     node: Option<NodeId>,
@@ -39,116 +51,188 @@ pub struct ResumeArguments {
     shard: ShardId,
     #[arg(required_unless_present = "all")]
     peer: Option<ShardId>,
-    /// Resume the shard's pairs with every other shard
+    /// Wait for the shard's pairs with every other shard
     #[arg(long, conflicts_with = "peer")]
     all: bool,
 }
 
-/// A shard's replicas that have state, best first, and the node to rebuild from.
-struct Plan<'a> {
-    shard: ShardId,
-    copies: Vec<(NodeId, &'a ReplicaStatus)>,
+/// What the command does about one shard.
+struct Step<'a> {
+    survey: ShardSurvey<'a>,
     node: NodeId,
+    /// Absent if an earlier command has recovered the shard, which has yet to open.
+    plan: Option<RecoveryPlan>,
 }
 
-/// Uses cached maps only, since the map's own shard may be the one to recover.
 pub async fn recover_shards(
-    context: &Context,
+    options: &ClientOptions,
     arguments: RecoverArguments,
 ) -> anyhow::Result<Exit> {
-    let overview = Overview::fetch(&context.client).await?;
-    let shards = select_shards(&overview, arguments.shard)?;
-    let plans = shards.into_iter().map(|shard| plan_recovery(&overview, shard, arguments.node));
-    let plans = plans.collect::<Result<Vec<_>, _>>()?;
-    if !arguments.accept_data_loss {
-        let text: String = plans.iter().map(describe_plan).collect();
-        bail!(Refusal(format!(
+    let session = arguments.selection.key.connect(options).await?;
+    let surveys = select_shards(&session.overview, arguments.selection.shard)?;
+    let steps = surveys.into_iter().map(|survey| plan_step(&session, survey, arguments.node));
+    let steps = steps.collect::<Result<Vec<_>, _>>()?;
+    let text = String::from_iter(
+        steps.iter().map(|it| describe_survey(&session, &it.survey, Some(it.node))),
+    );
+    ensure!(
+        arguments.accept_data_loss,
+        Refusal(format!(
             "recovery needs --accept-data-loss. It would rebuild from the copy marked *:\n\
              {text}{LOSS_WARNING}"
-        )));
-    }
-
-    let recoveries = plans.iter().map(|&Plan { shard, node, .. }| async move {
-        match context.client.request_node(node, Request::RecoverShard { shard }).await? {
-            Response::ShardRecovered(report) => Ok(RecoveredShard { shard, node, report }),
-            _ => bail!("node {node} sent no recovery report for shard {shard}"),
-        }
-    });
-    report_recoveries(context, try_join_all(recoveries).await?).await
-}
-
-fn select_shards(overview: &Overview, shard: Option<ShardId>) -> anyhow::Result<Vec<ShardId>> {
-    let find_working_leader = |shard: ShardId| {
-        overview.leaders[shard as usize].as_ref().filter(|leader| {
-            !matches!(leader.summary.recovery.phase, RecoveryPhase::Rewound { .. })
-        })
-    };
-    let shard_count = overview.leaders.len() as ShardId;
-    let Some(shard) = shard else {
-        let shards =
-            Vec::from_iter((0..shard_count).filter(|&shard| find_working_leader(shard).is_none()));
-        ensure!(
-            !shards.is_empty(),
-            Refusal("every shard has a leader, and none is rewound".into())
-        );
-        return Ok(shards);
-    };
-    ensure!(shard < shard_count, "shard {shard} does not exist: there are {shard_count}");
-    if let Some(leader) = find_working_leader(shard) {
-        let (node, state) = (leader.node, leader.summary.recovery.phase.get_name());
-        bail!(Refusal(format!("node {node} leads shard {shard}, which is {state}")));
-    }
-    Ok(vec![shard])
-}
-
-fn plan_recovery(
-    overview: &Overview,
-    shard: ShardId,
-    chosen_node: Option<NodeId>,
-) -> Result<Plan<'_>, Refusal> {
-    let mut copies: Vec<_> = (overview.nodes.iter())
-        .flat_map(|node| node.get_replicas().iter().map(|replica| (node.id, replica)))
-        .filter(|(_, replica)| replica.shard == shard && replica.log_end.is_some())
-        .collect();
-    copies.sort_by_key(|(_, replica)| std::cmp::Reverse(replica.get_recovery_rank()));
-    let mut nodes = copies.iter().map(|&(node, _)| node);
-    let Some(node) = nodes.find(|&node| chosen_node.is_none_or(|chosen| chosen == node)) else {
-        let location =
-            chosen_node.map_or("any reachable node".into(), |node| format!("node {node}"));
-        return Err(Refusal(format!("found no state of shard {shard} on {location}")));
-    };
-    let is_voting = |(_, replica): &&(_, &ReplicaStatus)| {
-        matches!(replica.role, Role::Follower | Role::Candidate)
-    };
-    let may_elect =
-        overview.leaders[shard as usize].is_none() && copies.iter().filter(is_voting).count() > 1;
-    let plan = Plan { shard, copies, node };
-    if may_elect && chosen_node.is_none() {
-        return Err(Refusal(format!(
-            "several replicas of shard {shard} are intact and may yet elect a leader. If they do \
-             not, choose the newest, marked *, with --node:\n{}",
-            describe_plan(&plan).trim_end()
-        )));
-    }
-    Ok(plan)
-}
-
-fn describe_plan(plan: &Plan) -> String {
-    let describe_copy = |&(node, replica): &(NodeId, &ReplicaStatus)| {
-        let (end, marker) = (replica.log_end?, if node == plan.node { '*' } else { ' ' });
-        Some(format!(
-            "{marker} shard {} on node {node}: log index {}, {} events, last written {}\n",
-            plan.shard,
-            end.index,
-            end.state.event_count,
-            format_time(end.state.last_entry.unix_ms)
         ))
-    };
-    plan.copies.iter().filter_map(describe_copy).collect()
+    );
+    eprint!("{text}");
+    run_steps(&session, options, steps).await
 }
 
-/// Pairs resume by themselves, so this waits for that. It also starts the recovery of a shard that
-/// has stopped because it was rewound.
+pub async fn resume_shards(
+    options: &ClientOptions,
+    selection: ShardSelection,
+) -> anyhow::Result<Exit> {
+    let session = selection.key.connect(options).await?;
+    let mut steps = Vec::new();
+    for survey in select_shards(&session.overview, selection.shard)? {
+        let is_lossless = match survey.get_condition() {
+            ShardCondition::Electing if selection.all => continue,
+            ShardCondition::Moved => session.unknown_nodes.is_empty(),
+            condition => matches!(condition, ShardCondition::Reconciling { .. }),
+        };
+        ensure!(
+            is_lossless,
+            Refusal(format!(
+                "shard {} resumes without loss only if all its replicas answer, most of them are \
+                 copies, and none is incomplete:\n{}Start the missing nodes, or see what `bursa \
+                 cluster recover-shard` would do.",
+                survey.shard,
+                describe_survey(&session, &survey, None)
+            ))
+        );
+        steps.push(plan_step(&session, survey, None)?);
+    }
+    ensure!(!steps.is_empty(), Refusal("no shard waits on copied files".into()));
+    run_steps(&session, options, steps).await
+}
+
+fn select_shards(
+    overview: &Overview,
+    shard: Option<ShardId>,
+) -> anyhow::Result<Vec<ShardSurvey<'_>>> {
+    let shard_count = overview.leaders.len() as ShardId;
+    if let Some(shard) = shard {
+        ensure!(shard < shard_count, "shard {shard} does not exist: there are {shard_count}");
+        return Ok(vec![overview.survey_shard(shard)]);
+    }
+    let mut surveys = Vec::from_iter((0..shard_count).map(|shard| overview.survey_shard(shard)));
+    surveys.retain(|survey| !matches!(survey.get_condition(), ShardCondition::Open { .. }));
+    ensure!(!surveys.is_empty(), Refusal("every shard has a leader, and none is rewound".into()));
+    Ok(surveys)
+}
+
+fn plan_step<'a>(
+    session: &KeySession,
+    survey: ShardSurvey<'a>,
+    chosen_node: Option<NodeId>,
+) -> Result<Step<'a>, Refusal> {
+    let (shard, plan) = (survey.shard, survey.plan_recovery(chosen_node));
+    let reason = match (survey.get_condition(), plan) {
+        (ShardCondition::Open { leader }, _) => {
+            format!("node {leader} leads shard {shard}, which is open")
+        }
+        (ShardCondition::Reconciling { leader }, _) => {
+            return Ok(Step { survey, node: leader, plan: None });
+        }
+        (ShardCondition::Electing, _) if chosen_node.is_none() => format!(
+            "several replicas of shard {shard} are intact and may yet elect a leader. If they do \
+             not, choose the first with --node"
+        ),
+        (_, Some((node, plan))) => return Ok(Step { survey, node, plan: Some(plan) }),
+        (_, None) => {
+            let location =
+                chosen_node.map_or("any reachable node".into(), |it| format!("node {it}"));
+            format!("found no state of shard {shard} on {location}")
+        }
+    };
+    Err(Refusal(format!("{reason}:\n{}", describe_survey(session, &survey, None).trim_end())))
+}
+
+/// Each shard's recovery is one atomic write, so the command can be repeated after any failure.
+async fn run_steps(
+    session: &KeySession,
+    options: &ClientOptions,
+    steps: Vec<Step<'_>>,
+) -> anyhow::Result<Exit> {
+    let run_step = |Step { survey: ShardSurvey { shard, .. }, node, plan }| async move {
+        let Some(plan) = plan else {
+            return Ok(RecoveredShard { shard, node, end: None, is_lossless: false });
+        };
+        let is_lossless = plan.is_lossless;
+        let request = Request::RecoverShard { shard, plan: Box::new(plan) };
+        match session.context.client.request_node(node, request).await {
+            Ok(Response::ShardRecovered(end)) => {
+                Ok(RecoveredShard { shard, node, end: Some(end), is_lossless })
+            }
+            Ok(_) => bail!("node {node} sent no recovery report for shard {shard}"),
+            Err(ClientError::Request(RequestError::Invalid(reason))) => bail!(Refusal(reason)),
+            Err(error) => Err(anyhow::Error::new(error)
+                .context(format!("shard {shard} may or may not be recovered; repeat the command"))),
+        }
+    };
+    let results: Vec<anyhow::Result<_>> = join_all(steps.into_iter().map(run_step)).await;
+    if results.iter().any(Result::is_err) {
+        for RecoveredShard { shard, node, .. } in results.iter().flatten() {
+            eprintln!("recovered shard {shard} from node {node}");
+        }
+    }
+    let shards = results.into_iter().collect::<Result<_, _>>()?;
+    report_recoveries(&session.context, shards, options.timeout).await
+}
+
+fn describe_survey(
+    session: &KeySession,
+    survey: &ShardSurvey,
+    chosen_node: Option<NodeId>,
+) -> String {
+    let (shard, mut text) = (survey.shard, String::new());
+    for &(node, replica) in &survey.replicas {
+        let marker = if chosen_node == Some(node) { '*' } else { ' ' };
+        let _ =
+            writeln!(text, "{marker} shard {shard} on node {node}: {}", describe_replica(replica));
+    }
+    for node in &survey.unreached_nodes {
+        let _ = writeln!(
+            text,
+            "  not reached: node {node}, whose replica of shard {shard} may be newer"
+        );
+    }
+    for node in session.unknown_nodes.clone() {
+        let _ = writeln!(
+            text,
+            "  not reached: node {node}, which was added later and may hold shard {shard}"
+        );
+    }
+    text
+}
+
+fn describe_replica(replica: &ReplicaStatus) -> String {
+    match (replica.log_end, replica.leader) {
+        (Some(end), _) => format!(
+            "log index {}, {} events, last written {}, {}",
+            end.last_entry.index,
+            end.state.event_count,
+            format_time(end.state.last_entry.unix_ms),
+            match end.condition {
+                LogCondition::Intact => "intact",
+                LogCondition::Copied => "a copy",
+                LogCondition::Incomplete => "incomplete",
+            }
+        ),
+        (None, Some(leader)) => format!("{} events, led by node {leader}", replica.event_count),
+        (None, None) => "no usable state".into(),
+    }
+}
+
+/// Pairs resume by themselves, so this only waits.
 pub async fn resume_pairs(context: &Context, arguments: ResumeArguments) -> anyhow::Result<()> {
     let (client, shard) = (&context.client, arguments.shard);
     let peers = match arguments.peer {

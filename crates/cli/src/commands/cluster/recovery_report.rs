@@ -4,9 +4,10 @@ use std::fmt::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
+use bursa_client::ClientError;
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, LedgerOperation, NodeId, Operation, RecoveryDetails, RecoveryPhase,
-    RecoveryReport, RecoverySummary, Response, ShardId, format_account,
+    CLUSTER_MAP_SHARD, HistoryPoint, LedgerOperation, NodeId, Operation, RecoveryDetails,
+    RecoveryPhase, RecoverySummary, Response, ShardId, format_account,
 };
 use futures::future::try_join_all;
 use serde_json::{Value, json};
@@ -28,7 +29,9 @@ pub struct ReportArguments {
 pub struct RecoveredShard {
     pub shard: ShardId,
     pub node: NodeId,
-    pub report: RecoveryReport,
+    /// Absent if an earlier command recovered it.
+    pub end: Option<HistoryPoint>,
+    pub is_lossless: bool,
 }
 
 struct Outcome {
@@ -36,32 +39,53 @@ struct Outcome {
     summary: RecoverySummary,
     /// Absent while the shard is closed.
     details: Option<RecoveryDetails>,
+    /// The event cursor before which nothing is lost. Absent while the shard is closed.
+    intact_cursor: Option<String>,
     /// The peers that the shard has not resumed with.
     halted_peers: Vec<ShardId>,
     /// For the shard of the cluster map: the tokens that are valid now.
     token_names: Option<Vec<String>>,
 }
 
-/// Waits for the reconciliation of `shards`, for up to the client's timeout.
+/// Waits for the reconciliation of `shards`, for up to `timeout`.
 pub async fn report_recoveries(
     context: &Context,
     shards: Vec<RecoveredShard>,
+    timeout: Duration,
 ) -> anyhow::Result<Exit> {
-    let deadline = Instant::now() + context.client.get_timeout();
+    let deadline = Instant::now() + timeout.min(context.client.get_timeout());
     let outcomes = shards.iter().map(|recovered| fetch_outcome(context, recovered.shard, deadline));
-    let outcomes = try_join_all(outcomes).await?;
+    let outcomes = match try_join_all(outcomes).await {
+        Err(error) if error.is::<ClientError>() => {
+            eprintln!(
+                "the recovery has taken effect; `bursa cluster recovery-report` shows its outcome: {error}"
+            );
+            return Ok(Exit::RetryLater);
+        }
+        result => result?,
+    };
     let (mut items, mut text) = (Vec::new(), String::new());
-    for (RecoveredShard { shard, node, report }, outcome) in shards.iter().zip(&outcomes) {
-        let RecoveryReport { last_entry, event_count } = report;
+    for (&RecoveredShard { shard, node, end, is_lossless }, outcome) in shards.iter().zip(&outcomes)
+    {
         let mut item = create_json(outcome);
-        (item["node"], item["event_count"]) = (json!(node), json!(event_count));
-        (item["height"], item["time"]) =
-            (json!(last_entry.height), json!(format_time(last_entry.unix_ms)));
+        item["node"] = json!(node);
+        if let Some(HistoryPoint { last_entry, event_count }) = end {
+            (item["event_count"], item["height"]) = (json!(event_count), json!(last_entry.height));
+            item["time"] = json!(format_time(last_entry.unix_ms));
+            writeln!(text, "recovered shard {shard} from node {node}, with {event_count} events")?;
+        }
         items.push(item);
-        writeln!(text, "recovered shard {shard} from node {node}, with {event_count} events")?;
-        writeln!(text, "{}", format_outcome(context, outcome)?)?;
+        let RecoverySummary { restored_debit_count, .. } = outcome.summary;
+        if !is_lossless || restored_debit_count > 0 || outcome.details.is_none() {
+            writeln!(text, "{}", format_outcome(context, outcome)?)?;
+        }
     }
-    text += "Next, wipe or remove the lost nodes, and run `bursa audit`.";
+    text += match shards.iter().all(|shard| shard.is_lossless) {
+        true => {
+            "Nothing that the copies held is lost. If they were old, `bursa cluster recovery-report` says where they end."
+        }
+        false => "Next, start or remove the other nodes, and run `bursa audit`.",
+    };
     context.print_result(&json!({"recovered": items}), || text)?;
     Ok(get_exit(&outcomes))
 }
@@ -108,12 +132,21 @@ async fn fetch_outcome(
     let summary = status.summary.recovery;
     let halted_pairs = status.pairs.iter().filter(|pair| pair.halted);
     let halted_peers = halted_pairs.map(|pair| pair.peer).collect();
-    let mut outcome = Outcome { shard, summary, details: None, halted_peers, token_names: None };
+    let mut outcome = Outcome {
+        shard,
+        summary,
+        details: None,
+        intact_cursor: None,
+        halted_peers,
+        token_names: None,
+    };
     if summary.phase == RecoveryPhase::Open {
         match client.execute(shard, Operation::Ledger(LedgerOperation::GetRecoveryDetails)).await? {
             Response::RecoveryDetails(details) => outcome.details = Some(details),
             _ => bail!("shard {shard} sent no details of its recovery"),
         }
+        outcome.intact_cursor =
+            Some(client.get_event_cursor(shard, summary.intact_event_count).await?);
     }
     if shard == CLUSTER_MAP_SHARD {
         let map = client.fetch_map().await?;
@@ -123,7 +156,8 @@ async fn fetch_outcome(
     Ok(outcome)
 }
 
-fn create_json(Outcome { shard, summary, details, halted_peers, token_names }: &Outcome) -> Value {
+fn create_json(outcome: &Outcome) -> Value {
+    let Outcome { shard, summary, details, intact_cursor, halted_peers, token_names } = outcome;
     let shortfalls = details.as_ref().map(|details| {
         let shortfalls = details.shortfalls.iter();
         Vec::from_iter(
@@ -135,7 +169,9 @@ fn create_json(Outcome { shard, summary, details, halted_peers, token_names }: &
         "shard": shard,
         "state": summary.phase.get_name(),
         "halted_peers": halted_peers,
-        "intact_until": summary.last_intact_entry.map(|stamp| format_time(stamp.unix_ms)),
+        "intact_until": format_time(summary.last_intact_entry.map_or(0, |stamp| stamp.unix_ms)),
+        "intact_cursor": intact_cursor,
+        "intact_event_count": summary.intact_event_count,
         "replayed_credit_count": summary.replayed_credit_count,
         "restored_debit_count": summary.restored_debit_count,
         "shortfall": summary.shortfall.to_string(),
@@ -162,8 +198,8 @@ fn format_outcome(context: &Context, outcome: &Outcome) -> Result<String, std::f
         "{replayed_credit_count} credits and restored {restored_debit_count} debits with their ids. Not restored:"
     )?;
     let since = match summary.last_intact_entry {
-        Some(stamp) => format!("after {}", format_time(stamp.unix_ms)),
-        None => "after its old copy was taken".into(),
+        Some(stamp) => format!("from {} on", format_time(stamp.unix_ms)),
+        None => "since the restored disk image or an earlier recovery".into(),
     };
     writeln!(
         text,
@@ -189,8 +225,16 @@ fn format_outcome(context: &Context, outcome: &Outcome) -> Result<String, std::f
         let names = format_list(names.iter().map(|name| format!("{name:?}")));
         writeln!(
             text,
-            "  - Changes to nodes and tokens. If one of these tokens was revoked {since}, it is \
-             valid again and must be revoked again: {names}."
+            "  - New nodes and tokens, and revocations that no running node knows of. If one of these \
+             tokens was revoked {since}, revoke it again: {names}."
+        )?;
+    }
+    if let Some(cursor) = &outcome.intact_cursor {
+        writeln!(
+            text,
+            "Its first {} events precede every loss. Resend every transfer that they do not confirm. \
+             The event cursor after them is {cursor}.",
+            summary.intact_event_count
         )?;
     }
     Ok(text)

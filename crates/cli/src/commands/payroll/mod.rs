@@ -10,10 +10,12 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, ensure};
 use bursa_payroll::{
-    DecimalSeparator, FileOptions, Overrides, PaymentOptions, Payroll, Problem, RowState, read_rows,
+    ColumnHeader, DecimalSeparator, FileOptions, Overrides, PaymentOptions, Payroll, Problem,
+    RowState, read_rows,
 };
 use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser};
 use indicatif::{ProgressBar, ProgressStyle};
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::report::{print_check, print_run, print_status};
@@ -21,6 +23,9 @@ use crate::account_argument::{AccountArgument, create_not_found};
 use crate::context::{ClientOptions, Context, parse_duration};
 use crate::exit::Exit;
 use crate::input_file::{print_problems, read_input_file};
+
+/// A file up to this size is processed in less time than a thread per core takes to start.
+const SINGLE_THREAD_FILE_BYTES_MAX: u64 = 64 << 10;
 
 const RESUME_ADVICE: &str = "repeat the same command to pay the rest; no row is paid twice";
 
@@ -81,7 +86,10 @@ struct Source {
     file: PathBuf,
     #[command(flatten)]
     batch: BatchArguments,
-    /// Stop unless the file has this many rows
+    /// Read a column under another header, as in amount="Net Pay". May be repeated
+    #[arg(long = "column", value_name = "COLUMN=HEADER")]
+    column_headers: Vec<ColumnHeader>,
+    /// Stop unless the file has this many rows to pay
     #[arg(long, value_name = "COUNT")]
     expected_rows: Option<usize>,
     /// Stop unless the amounts sum to this, in major units
@@ -133,6 +141,26 @@ struct RunOptions {
     stall_timeout: Duration,
 }
 
+impl Arguments {
+    /// Returns the runtime, and sizes it and the global Rayon pool for the file.
+    pub fn start_threads(&self) -> anyhow::Result<Runtime> {
+        let is_small = match &self.action {
+            Action::List { .. } | Action::Show(_) => true,
+            Action::Check { source, .. }
+            | Action::Run { source, .. }
+            | Action::Status { source } => {
+                let metadata = source.file.metadata();
+                metadata.is_ok_and(|it| it.is_file() && it.len() <= SINGLE_THREAD_FILE_BYTES_MAX)
+            }
+        };
+        if !is_small {
+            return Ok(Runtime::new()?);
+        }
+        rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
+        Ok(Builder::new_current_thread().enable_all().build()?)
+    }
+}
+
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let context = arguments.client.connect().await?;
     let source = match &arguments.action {
@@ -173,13 +201,14 @@ impl Source {
         let options = FileOptions {
             currency: context.currency,
             sheet_name: self.sheet.as_deref(),
+            column_headers: &self.column_headers,
             trusts_columns: self.trust_columns,
             decimal_separator: self.decimal_separator,
             expected_row_count: self.expected_rows,
             expected_total: self.expected_total.as_deref().map(parse_total).transpose()?,
         };
-        let rows = match read_rows(&read_input_file(&self.file)?, &options) {
-            Ok(rows) => rows,
+        let file = match read_rows(&read_input_file(&self.file)?, &options) {
+            Ok(file) => file,
             Err(problems) => return Ok(Err(problems)),
         };
         let from = self.batch.from.resolve_id(&context.client).await?;
@@ -189,7 +218,7 @@ impl Source {
             context.client.clone(),
             payer,
             &self.batch.name,
-            rows,
+            file,
             SystemTime::now(),
         )
         .await?))

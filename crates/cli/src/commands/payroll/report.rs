@@ -1,8 +1,8 @@
 //! The rows' results as text and JSON.
 
-use bursa_payroll::{Entry, Payroll, Problem, RowState, Summary, Tally};
+use bursa_payroll::{Entry, Payroll, Problem, RowState, SkippedRow, Summary, Tally};
 use bursa_protocol::{AccountId, TransferId};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
 use crate::context::Context;
@@ -17,7 +17,25 @@ const LISTED_ROW_COUNT_MAX: usize = 50;
 struct Report<'a> {
     #[serde(flatten)]
     summary: Value,
-    results: Vec<RowReport<'a>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    results: Option<ListReport<'a, Entry, RowReport<'a>>>,
+    skipped: ListReport<'a, SkippedRow, SkippedRowReport<'a>>,
+}
+
+/// Converts one item at a time, since a file may have ten million.
+struct ListReport<'a, T, R>(&'a [T], fn(&'a T) -> R);
+
+impl<T, R: Serialize> Serialize for ListReport<'_, T, R> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.iter().map(self.1))
+    }
+}
+
+#[derive(Serialize)]
+struct SkippedRowReport<'a> {
+    line: u64,
+    reason: &'static str,
+    text: &'a str,
 }
 
 #[derive(Serialize)]
@@ -37,9 +55,15 @@ struct RowReport<'a> {
 
 pub fn print_check(context: &Context, payroll: &Payroll) -> anyhow::Result<()> {
     let summary = payroll.get_summary();
-    let mut json = create_summary_json(&summary, true);
-    json["problems"] = json!([]);
-    Ok(context.print_result(&json, || format_summary(context, &summary) + "no problems")?)
+    let mut report = Report {
+        summary: create_summary_json(&summary, true),
+        results: None,
+        skipped: ListReport(payroll.get_skipped_rows(), create_skipped_row_report),
+    };
+    report.summary["problems"] = json!([]);
+    Ok(context.print_result(&report, || {
+        format_skipped_rows(payroll) + &format_summary(context, &summary) + "no problems"
+    })?)
 }
 
 pub fn print_status(context: &Context, payroll: &Payroll) -> anyhow::Result<Exit> {
@@ -69,16 +93,17 @@ fn print_results(
     let exit =
         entries.iter().map(get_row_exit).fold(Exit::from_check(problem.is_none()), Exit::max);
     let summary = payroll.get_summary();
-    let listed = if context.is_json { entries } else { &[] };
     let mut report = Report {
         summary: create_summary_json(&summary, exit == Exit::Done),
-        results: listed.iter().map(create_row_report).collect(),
+        results: Some(ListReport(entries, create_row_report)),
+        skipped: ListReport(payroll.get_skipped_rows(), create_skipped_row_report),
     };
     report.summary["problems"] = problem.iter().map(create_problem_json).collect();
     context.print_result(&report, || {
         let problem = problem.map(|problem| problem.message).unwrap_or_default();
         [
             format_rows(context, entries),
+            format_skipped_rows(payroll),
             format_summary(context, &summary),
             format_footer(&summary),
             problem,
@@ -110,6 +135,10 @@ fn create_row_report(entry: &Entry) -> RowReport<'_> {
     }
 }
 
+fn create_skipped_row_report(row: &SkippedRow) -> SkippedRowReport<'_> {
+    SkippedRowReport { line: row.line, reason: row.reason.get_name(), text: &row.text }
+}
+
 fn create_summary_json(summary: &Summary, is_ok: bool) -> Value {
     let create_tally =
         |tally: &Tally| json!({"rows": tally.row_count, "amount": tally.amount.to_string()});
@@ -135,7 +164,7 @@ fn format_rows(context: &Context, entries: &[Entry]) -> String {
         let result = entry.get_result();
         [
             entry.row.line.to_string(),
-            entry.row.reference.clone(),
+            entry.row.reference.to_string(),
             entry.account.map_or("-".into(), |account| account.to_string()),
             context.format_amount(entry.row.amount),
             result.status.into(),
@@ -150,6 +179,20 @@ fn format_rows(context: &Context, entries: &[Entry]) -> String {
     match listed.count() {
         0 => table + "\n",
         count => format!("{table}({count} more unpaid rows; use --results to list all)\n\n"),
+    }
+}
+
+fn format_skipped_rows(payroll: &Payroll) -> String {
+    let skipped_rows = payroll.get_skipped_rows();
+    if skipped_rows.is_empty() {
+        return String::new();
+    }
+    let rows = (skipped_rows.iter().take(LISTED_ROW_COUNT_MAX))
+        .map(|row| [row.line.to_string(), row.reason.get_name().into(), row.text.to_string()]);
+    let table = format_table(["line", "skipped", "text"], rows);
+    match skipped_rows.len().saturating_sub(LISTED_ROW_COUNT_MAX) {
+        0 => table + "\n",
+        count => format!("{table}({count} more skipped rows; use --json to list all)\n\n"),
     }
 }
 

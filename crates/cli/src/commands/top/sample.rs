@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use bursa_protocol::{NodeId, ShardId};
 
-use crate::overview::Overview;
+use crate::overview::{Overview, ShardLeader};
 
 pub struct Sample {
     pub overview: Overview,
@@ -20,6 +20,7 @@ pub struct Sample {
 pub struct ShardRates {
     pub saved: u64,
     pub credited: u64,
+    pub shed: u64,
 }
 
 /// Keeps each counter's last reading, so that a rate stays right across an election.
@@ -32,6 +33,8 @@ pub struct Sampler {
 enum Counter {
     Saved(ShardId),
     Credited(ShardId),
+    /// Each node counts what it has shed itself.
+    Shed(ShardId, NodeId),
     CpuMs(NodeId),
 }
 
@@ -39,11 +42,15 @@ impl Sampler {
     pub fn create_sample(&mut self, overview: Overview, time: Instant) -> Sample {
         let mut shard_rates = vec![ShardRates::default(); overview.leaders.len()];
         for ((shard, leader), rates) in overview.get_shards().zip(&mut shard_rates) {
-            let Some(summary) = leader.map(|leader| leader.summary) else { continue };
+            let Some(leader @ ShardLeader { node, summary, .. }) = leader else { continue };
             let saved_count = summary.local_count + summary.debit_count;
             let credited_count = summary.local_count + summary.credit_count;
             rates.saved = self.measure_rate(Counter::Saved(shard), saved_count, time);
             rates.credited = self.measure_rate(Counter::Credited(shard), credited_count, time);
+            if let Some(load) = &leader.replica.load {
+                let shed_count = load.admission.shed_count;
+                rates.shed = self.measure_rate(Counter::Shed(shard, *node), shed_count, time);
+            }
         }
         let mut cpu_percents = HashMap::new();
         for status in overview.nodes.iter().flat_map(|node| &node.status) {

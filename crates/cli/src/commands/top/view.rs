@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use bursa_client::Currency;
+use bursa_protocol::HealthVerdict;
 use indicatif::HumanCount;
 use ratatui::Frame;
 use ratatui::layout::{Constraint, Layout, Rect};
@@ -22,9 +23,10 @@ const TABLE_FRAME_HEIGHT: usize = 3;
 
 /// Each order has a name and a key; the highest key comes first.
 type ShardOrder = (&'static str, fn(&ShardLeader, ShardRates) -> u64);
-const SHARD_ORDERS: [ShardOrder; 4] = [
+const SHARD_ORDERS: [ShardOrder; 5] = [
     ("load", |_, rates| rates.saved + rates.credited),
     ("backlog", |leader, _| leader.get_backlog_peak()),
+    ("queueing delay", |leader, _| leader.get_admission().queueing_delay_us),
     ("outbox", |leader, _| leader.summary.outbox_receipts),
     ("index", |_, _| 0),
 ];
@@ -110,6 +112,8 @@ impl View {
                 node.to_string(),
                 HumanCount(rates.saved).to_string(),
                 HumanCount(rates.credited).to_string(),
+                HumanCount(rates.shed).to_string(),
+                leader.format_queueing_delay(),
                 HumanCount(leader.get_backlog_peak()).to_string(),
                 HumanCount(summary.outbox_receipts).to_string(),
                 congestion_fee.map_or("-".into(), |fee| self.currency.format_amount(fee)),
@@ -117,39 +121,39 @@ impl View {
             match (summary.halted_pair_count, congestion_fee) {
                 (1.., _) => row.red(),
                 (_, Some(_)) => row.yellow(),
+                _ if leader.get_admission().is_shedding => row.yellow(),
                 _ => row,
             }
         });
         let header = [
-            "shard",
-            "leader",
-            "saved/s",
-            "credited/s",
-            "peak backlog",
-            "outbox",
-            "congestion fee",
+            "shard", "leader", "saved/s", "credit/s", "shed/s", "delay", "backlog", "outbox", "fee",
         ];
         create_table(format!(" Shards by {order_name} "), header, rows)
     }
 }
 
 fn create_summary(Sample { overview, .. }: &Sample) -> Line<'static> {
-    let color = match overview.is_available() {
-        false => Color::Red,
-        true if overview.is_healthy() && overview.get_congested_shard_count() == 0 => Color::Green,
-        true => Color::Yellow,
+    let congested_count = overview.get_congested_shard_count();
+    let overloaded_count = overview.get_overloaded_shard_count();
+    let color = match overview.health.verdict {
+        HealthVerdict::Unavailable => Color::Red,
+        HealthVerdict::Healthy if congested_count + overloaded_count == 0 => Color::Green,
+        _ => Color::Yellow,
     };
     let details = format!(
-        "   nodes {}/{}   leaders {}/{}   congested {}   in flight {}   halted pairs {}",
+        "  nodes {}/{}  leaders {}/{}  halted {}  congested {congested_count}  shedding {overloaded_count}  in flight {}",
         overview.get_ready_node_count(),
         overview.nodes.len(),
         overview.get_led_shard_count(),
         overview.leaders.len(),
-        overview.get_congested_shard_count(),
-        HumanCount(overview.sum_summaries(|summary| summary.outbox_receipts)),
         overview.get_halted_pair_count(),
+        HumanCount(overview.sum_summaries(|summary| summary.outbox_receipts)),
     );
-    Line::from_iter([" ".into(), overview.get_health_name().bold().fg(color), details.into()])
+    Line::from_iter([
+        " ".into(),
+        overview.health.verdict.get_name().bold().fg(color),
+        details.into(),
+    ])
 }
 
 /// Nodes that are not ready come first, then the busiest.

@@ -10,6 +10,9 @@ pub struct DemandEstimator {
     pub count: u64,
     /// A moving average of `count`, times `RATE_SCALE`.
     rate: u64,
+    /// The sweeps that found no window in the entry being built, and at the last seal.
+    pub refused_sweep_count: u64,
+    waiting_sweep_count: u64,
 }
 
 impl DemandEstimator {
@@ -27,15 +30,16 @@ impl DemandEstimator {
         let has_ended =
             4 * (sample + RATE_SCALE) < self.rate || sample + self.rate < RATE_SCALE / 16;
         self.rate = if has_ended { sample } else { (3 * self.rate + sample) / 4 };
+        self.waiting_sweep_count = std::mem::take(&mut self.refused_sweep_count);
     }
 
     /// Returns the offers that are expected in the next `block_count` blocks.
     pub fn predict_offers(&self, block_count: u64) -> u64 {
-        self.rate * block_count / RATE_SCALE
+        self.rate * block_count / RATE_SCALE + self.waiting_sweep_count
     }
 
     pub fn is_idle(&self) -> bool {
-        self.rate == 0
+        self.rate == 0 && self.waiting_sweep_count == 0
     }
 }
 

@@ -67,7 +67,10 @@ fn create_credits(
 fn apply_entry(ledger: &mut Ledger, mut entry: Entry) -> Result {
     entry.header.previous_digest ^= ledger.get_digest();
     let transfers = RecordBatch::from_iter(entry.transfers);
-    ledger.apply(&encode_entry(&entry.header, &transfers, &entry.receipts), &mut |_, _| {})
+    ledger.apply(
+        &encode_entry(&entry.header, &transfers, &entry.receipts, &Vec::new()),
+        &mut |_, _| {},
+    )
 }
 
 /// Requires that all entries but the last apply, and that the last one fails with `expected`.
@@ -84,8 +87,9 @@ fn assert_violation<const N: usize>(entries: [Entry; N], expected: &str) {
 fn an_entry_must_be_intact_and_built_on_this_state() {
     let header = Header { previous_digest: 1, ..Header::default() };
     assert_violation([Entry { header, ..Entry::default() }], "but the leader's is");
-    let mut bytes = encode_entry(&Header::default(), &RecordBatch::default(), &[]);
-    bytes.push(0);
+    let mut bytes = encode_entry(&Header::default(), &RecordBatch::default(), &[], &Vec::new());
+    // Two empty lists of details, and one more byte.
+    bytes.extend([0; 3]);
     let error = create_ledger().apply(&bytes, &mut |_, _| {}).unwrap_err();
     assert!(error.0.contains("1 trailing bytes"), "{error}");
 }

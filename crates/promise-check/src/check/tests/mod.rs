@@ -1,7 +1,12 @@
 //! A correct record passes, and each way of falsifying it violates the expected promise.
 
 mod access;
+mod closures;
+mod holds;
+mod month_end;
+mod payments;
 mod payroll;
+mod recovery;
 mod rewind;
 
 use uuid::Uuid;
@@ -30,7 +35,21 @@ const fn build_transfer(id: u128, from: AccountId, to: AccountId, amount: Amount
 fn build_event(kind: EventKind, transfer: Transfer, sequence: Option<u64>) -> Event {
     let Transfer { id, from, to, amount, .. } = transfer;
     let height = 1 + sequence.unwrap_or(0);
-    Event { kind, height, id, from, to, amount, fee: 0, sequence, reason: None }
+    Event {
+        kind,
+        height,
+        unix_ms: 0,
+        id,
+        from,
+        to,
+        amount,
+        fee: 0,
+        sequence,
+        reason: None,
+        reference: None,
+        refund_of: None,
+        leg_index: 0,
+    }
 }
 
 fn build_rejection(transfer: Transfer, reason: Rejection) -> Event {
@@ -49,7 +68,12 @@ fn build_audit(supply: Amount, fees: Amount, in_flight: Amount) -> Audit {
 }
 
 fn build_balance_read(id: AccountId, balance: Amount, height: u64) -> Call {
-    Call::ReadAccount(Account { id, balance, frozen: false, height })
+    Call::ReadAccount(build_account(id, balance, height))
+}
+
+fn build_account(id: AccountId, balance: Amount, height: u64) -> Account {
+    let status = AccountStatus::Open;
+    Account { id, balance, held: 0, available: balance, frozen: false, status, height }
 }
 
 /// The status of either shard, with one receipt per block and a bound of 2 blocks.
@@ -85,8 +109,11 @@ fn build_record() -> Record {
     ];
     let destination_log =
         vec![build_event(Credit, FIRST, Some(0)), build_event(Credit, SECOND, Some(1))];
-    let entries =
-        [(FIRST.id, 10), (SECOND.id, 30)].map(|(id, balance)| StatementEntry { id, balance });
+    let entries = [(FIRST.id, 10), (SECOND.id, 30)].map(|(id, balance)| StatementEntry {
+        id,
+        reference: None,
+        balance,
+    });
     let calls = [
         build_send(MINT, Credited(build_acceptance(0, None, false))),
         build_send(FIRST, RetryLater { reason: Refusal::FeeTooLow }),
@@ -115,6 +142,17 @@ fn build_record() -> Record {
         rewind: None,
         has_partitions: false,
     };
+    calls.into_iter().for_each(|call| append_call(&mut record, call));
+    record
+}
+
+/// A record in which ALICE has been paid MINT, followed by `logs` and `calls`.
+fn build_funded_record(logs: [Vec<Event>; 2], calls: impl IntoIterator<Item = Call>) -> Record {
+    let mut record = Record { final_audit: build_audit(100, 0, 0), ..build_record() };
+    record.operations.truncate(1);
+    record.events[0].truncate(2);
+    record.events[1].clear();
+    record.events.iter_mut().zip(logs).for_each(|(log, events)| log.extend(events));
     calls.into_iter().for_each(|call| append_call(&mut record, call));
     record
 }
@@ -316,6 +354,39 @@ fn detects_false_refusals() {
 }
 
 #[test]
+fn detects_a_shed_transfer_that_lands_or_is_rejected() {
+    let shed = |transfer| build_send(transfer, Outcome::Overloaded);
+    assert_violation(Promise::Refusal, "no attempt can", |r| r.operations[3].call = shed(SECOND));
+    assert_violation(Promise::Api, "has no cause", |r| r.operations[6].call = shed(OVERDRAFT));
+}
+
+#[test]
+fn a_shed_attempt_says_nothing_about_earlier_ones() {
+    let mut record = build_record();
+    record.case_groups = [CaseGroup::Bursts].into();
+    for transfer in [FIRST, build_transfer(100, ALICE, BOB, 1)] {
+        append_call(&mut record, build_send(transfer, Outcome::Overloaded));
+    }
+    let report = check_record(&record);
+    assert!(report.violations.is_empty(), "{report}");
+    assert_eq!(report.coverage["id: every attempt overloaded"], 1);
+}
+
+#[test]
+fn detects_insufficient_funds_that_the_log_does_not_justify() {
+    // ALICE has 68, which covers this amount but not its `max_fee`.
+    let affordable = Transfer { amount: 68, ..OVERDRAFT };
+    let reason = Rejection::InsufficientFunds;
+    assert_violation(Promise::Api, "has no cause", |record| {
+        record.events[0][4] = build_rejection(affordable, reason);
+        record.operations[6].call = build_send(affordable, Outcome::Rejected { reason });
+    });
+    assert_violation(Promise::Api, "has no cause", |r| r.events[0][4].amount = 1);
+    let freeze = build_event(EventKind::Frozen, LOCAL, None);
+    assert_violation(Promise::Api, "has no cause", |r| r.events[0].insert(4, freeze));
+}
+
+#[test]
 fn detects_stale_reads() {
     let stale_reads = [
         build_balance_read(ALICE, 68, 2),
@@ -341,7 +412,7 @@ fn detects_reads_of_states_that_did_not_exist() {
     assert_late_call_violates(Promise::Reads, "held at no time", build_balance_read(ALICE, 64, 2));
     assert_late_call_violates(Promise::Reads, "held at no time", build_status_read(1, 2, 3, 0));
     assert_violation(Promise::Reads, "not in shard 1's log", |r| r.events[1][0].height = 0);
-    let entries = vec![StatementEntry { id: LOCAL.id, balance: 6 }];
+    let entries = vec![StatementEntry { id: LOCAL.id, reference: None, balance: 6 }];
     let statement = Call::ReadStatement { account: CAROL, entries };
     assert_late_call_violates(Promise::Reads, "for account 4", statement);
 }
@@ -378,4 +449,13 @@ fn detects_replies_that_contradict_the_api() {
     assert_violation(Promise::Api, "a frozen account paid", |r| r.events[0].insert(6, freeze));
     let conflict = build_send(OVERDRAFT, Outcome::Rejected { reason: IdConflict });
     assert_late_call_violates(Promise::Api, "no first use", conflict);
+}
+
+#[test]
+fn a_case_is_missing_until_an_operation_produces_it() {
+    let record = build_record();
+    let mut missing = super::MissingCases::new(&record.case_groups);
+    missing.remove_cases(&record.operations);
+    let names = missing.list_names();
+    assert!(names.contains(&"burn") && !names.contains(&"mint"), "{names:?}");
 }

@@ -14,13 +14,18 @@ fn append_account(record: &mut Record, external_id: u128, account: AccountId) {
 }
 
 /// Shard 0 loses everything after the mint. It gets the two cross-shard debits back, without fees.
-fn build_rewind_record() -> Record {
+pub fn build_rewind_record() -> Record {
     let mut record = build_record();
     let old_log = record.events[0].clone();
     append_call(&mut record, Call::ReadEvents { shard: 0, offset: 0, events: old_log });
     append_call(&mut record, build_creation(1, LOST_ACCOUNT));
     let lost_at = record.operations.last().unwrap().end;
-    record.rewind = Some(Rewind { intact_until: [(0, 16)].into(), lost_at, recovered_at: lost_at });
+    record.rewind = Some(Rewind {
+        intact_until: [(0, 16)].into(),
+        lost_at,
+        commanded_at: lost_at,
+        recovered_at: lost_at,
+    });
     record.events[0].truncate(4);
     record.events[0][2].fee = 0;
     record.final_audit = build_audit(100, 0, 0);
@@ -37,7 +42,11 @@ fn build_rewind_record() -> Record {
 }
 
 #[track_caller]
-fn assert_rewind_violation(promise: Promise, evidence: &str, falsify: impl FnOnce(&mut Record)) {
+pub fn assert_rewind_violation(
+    promise: Promise,
+    evidence: &str,
+    falsify: impl FnOnce(&mut Record),
+) {
     assert_violation_in(build_rewind_record(), promise, evidence, falsify);
 }
 
@@ -49,6 +58,19 @@ fn detects_a_transfer_that_one_end_lost_or_repeated() {
     assert_rewind_violation(Promise::Idempotence, "twice", |r| {
         r.events[0].extend_from_within(3..4)
     });
+}
+
+#[test]
+fn only_a_restored_debit_may_have_another_sequence_than_its_credit() {
+    let swap_credits = |record: &mut Record| {
+        record.events[1].swap(0, 1);
+        (0..).zip(&mut record.events[1]).for_each(|(index, event)| event.sequence = Some(index));
+    };
+    assert_violation(Promise::P1, "without an equal debit", swap_credits);
+
+    let mut record = build_rewind_record();
+    swap_credits(&mut record);
+    assert!(!check_record(&record).violations.contains_key(&Promise::P1));
 }
 
 #[test]
@@ -93,6 +115,14 @@ fn detects_reissued_lost_and_duplicated_accounts() {
 fn detects_a_cursor_that_skips_events() {
     assert_rewind_violation(Promise::Recovery, "past the lost event", |record| {
         record.operations[16].call = Call::ReadEvents { shard: 0, offset: 8, events: Vec::new() };
+    });
+    assert_rewind_violation(Promise::Recovery, "past the lost event", |record| {
+        for operation in &mut record.operations {
+            if let Call::ReadEvents { shard: 0, offset, events } = operation.call.clone() {
+                let offset = if operation.start == 170 { 8 } else { offset };
+                operation.call = Call::ReadFeed { shard: 0, offset, events, indexes: Vec::new() };
+            }
+        }
     });
     let refusal = Call::RefuseCursor { shard: 1 };
     assert_rewind_violation(Promise::Api, "no rewind explains", |r| append_call(r, refusal));

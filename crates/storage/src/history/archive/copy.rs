@@ -1,119 +1,101 @@
-//! Copies a whole history to another store and back, for backups.
+//! Copies a whole history to another store and back, for backups and for a move of the archive.
 
 use std::collections::BTreeMap;
+use std::io;
 
+use bursa_protocol::ObjectCheck;
+use bytes::Bytes;
+
+use super::objects::{HistoryObject, list_objects};
 use crate::history::HistoryView;
-use crate::history::manifest::{Child, SegmentManifest};
-use crate::{ObjectStore, StorageError, copy_object, get_object, write_file};
+use crate::history::manifest::SegmentManifest;
+use crate::{ObjectStore, StorageError, put_object, write_file};
 
+/// What a copy has written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CopyReport {
     pub object_count: u64,
     pub byte_count: u64,
 }
 
-/// Lists the objects of a directory that need no copy.
-type ListPresent<'a> = &'a dyn Fn(&str) -> Result<Vec<String>, StorageError>;
-
-/// By object, the problems that were found in it and below it.
-type CopyVerdicts = BTreeMap<String, Vec<String>>;
+/// By path, each segment that has been read, and its damage if it has any.
+pub type SegmentVerdicts = BTreeMap<String, Option<String>>;
 
 impl HistoryView {
-    /// Copies each segment and manifest node that `destination` lacks, under the name that it has,
-    /// or will have, in the archive. The cost follows what is new since the last copy.
+    /// [`Self::copy_objects_with_check`] with [`ObjectCheck::Digest`].
     pub fn copy_objects(&self, destination: &dyn ObjectStore) -> Result<CopyReport, StorageError> {
-        self.copy_missing_objects(destination, &|directory| list_objects(destination, directory))
+        self.copy_objects_with_check(destination, ObjectCheck::Digest)
     }
 
-    /// Like [`Self::copy_objects`], but compares every object, and replaces a damaged one.
-    pub fn copy_and_repair_objects(
+    /// Makes `destination` hold every segment and manifest node, under the name that it has, or will
+    /// have, in the archive. Writes only the objects that fail `check`, and reads each one back.
+    ///
+    /// [`StorageError::DamagedObject`] means that neither store has that object intact.
+    pub fn copy_objects_with_check(
         &self,
         destination: &dyn ObjectStore,
+        check: ObjectCheck,
     ) -> Result<CopyReport, StorageError> {
-        self.copy_missing_objects(destination, &|_| Ok(Vec::new()))
-    }
-
-    fn copy_missing_objects(
-        &self,
-        destination: &dyn ObjectStore,
-        list_present: ListPresent,
-    ) -> Result<CopyReport, StorageError> {
-        let mut report = CopyReport::default();
-        for root in self.segments.get_roots() {
-            self.copy_subtree(&Child::Node(root.clone()), destination, list_present, &mut report)?;
-        }
-        for number in self.segments.get_folded_count()..self.get_segment_count() {
-            let segment = self.describe_segment(self.get_segment(number)?);
-            if let Some(object) = self.segments.find_unfolded_object(number) {
-                let child = Child::Segment(segment.info, object);
-                self.copy_subtree(&child, destination, list_present, &mut report)?;
-            } else if list_present(&segment.info.get_directory())?.is_empty() {
-                self.upload_segment(destination, number)?;
-                report.add_object(segment.get_payload_bytes());
+        let listed_names = match check {
+            ObjectCheck::Digest => Vec::new(),
+            ObjectCheck::Presence => {
+                list_objects(destination, &format!("segments/{:04}", self.shard))?
             }
-        }
+        };
+        let is_listed = |path: String| {
+            let index = listed_names.partition_point(|name| *name < path);
+            listed_names.get(index).is_some_and(|name| name.starts_with(&path))
+        };
+        let mut report = CopyReport::default();
+        self.visit_objects(|object| {
+            if is_listed(object.get_path()) {
+                return Ok(None);
+            }
+            match self.read_object(destination, object) {
+                Err(StorageError::DamagedObject { .. }) => {}
+                result => return result.map(Some),
+            }
+            let contents = self.read_source_object(object)?;
+            report.object_count += 1;
+            report.byte_count += contents.len() as u64;
+            put_object(destination, &object.get_directory(), contents)?;
+            self.read_object(destination, object).map(Some).map_err(|error| {
+                let message = format!("it does not return what was written: {error}");
+                StorageError::StoreUnavailable(io::Error::other(message))
+            })
+        })?;
         Ok(report)
     }
 
-    /// Copies a node after its children, so that its presence stands for theirs.
-    fn copy_subtree(
-        &self,
-        child: &Child,
-        destination: &dyn ObjectStore,
-        list_present: ListPresent,
-        report: &mut CopyReport,
-    ) -> Result<(), StorageError> {
-        let name = child.get_object_name();
-        let (directory, _) = name.rsplit_once('/').expect("the name ends in a digest");
-        if list_present(directory)?.contains(&name) {
-            return Ok(());
-        }
-        match child {
-            Child::Node(info) => {
-                for child in &self.load_nodes(&[info])?[0].children {
-                    self.copy_subtree(child, destination, list_present, report)?;
-                }
-            }
-            Child::Segment(segment, _) if self.upload_local(destination, segment.get_number()) => {
-                report.add_object(self.describe_segment(segment.clone()).get_payload_bytes());
-                return Ok(());
-            }
-            Child::Segment(..) => {}
-        }
-        report.add_object(copy_object(self.get_archive()?.get_store(), destination, &name)?);
-        Ok(())
-    }
-
-    /// Returns whether the segment was local and intact, which spares a download.
-    fn upload_local(&self, destination: &dyn ObjectStore, number: u64) -> bool {
-        number >= self.segments.get_first_local()
-            && self.upload_segment(destination, number).is_ok()
-    }
-
-    /// Returns the verified payload of segment `number` from the view's archive, which may be the
-    /// destination of [`Self::copy_objects`].
-    pub fn download_segment(&self, number: u64) -> Result<bytes::Bytes, StorageError> {
-        let store = self.get_archive()?.get_store();
-        let name = match self.get_path(number)?.pop() {
-            Some(child) => child.get_object_name(),
-            None => {
-                let directory = self.get_segment(number)?.get_directory();
-                let missing = || StorageError::damaged_object(&directory, "the object is missing");
-                list_objects(store, &directory)?.pop().ok_or_else(missing)?
-            }
+    /// Prefers the local file, which spares a download. A segment that is unarchived in this view
+    /// may have been archived and evicted since the view was taken.
+    fn read_source_object(&self, object: &HistoryObject) -> Result<Bytes, StorageError> {
+        let local_segment =
+            object.as_segment().and_then(|segment| self.find_local_segment(segment.get_number()));
+        let local_error = match local_segment.map(|segment| segment.read_payload(&*self.disk)) {
+            Some(Ok(payload)) => return Ok(payload.into()),
+            result => result.and_then(Result::err),
         };
-        get_object(store, &name)
+        let archived = self.get_archive().and_then(|archive| {
+            self.read_object(archive.get_store(), object)
+                .map_err(|error| archive.classify_error(error))
+        });
+        // The replica can repair its own file from a peer.
+        archived.map_err(|error| local_error.unwrap_or(error))
     }
 
     /// Writes the file of every segment to the view's disk, and returns a view that needs no
-    /// archive.
+    /// archive. The view's archive may be the destination of [`Self::copy_objects`].
     pub fn download_segments(&self) -> Result<Self, StorageError> {
-        let mut manifest = SegmentManifest::default();
-        for number in 0..self.get_segment_count() {
-            let segment = self.get_segment(number)?;
-            write_file(&*self.disk, &segment.get_file_name(), &self.download_segment(number)?)?;
-            manifest.push(segment);
-        }
+        let (store, mut manifest) = (self.get_archive()?.get_store(), SegmentManifest::default());
+        self.visit_objects(|object| {
+            let contents = self.read_object(store, object)?;
+            if let Some(segment) = object.as_segment() {
+                write_file(&*self.disk, &segment.get_file_name(), &contents)?;
+                manifest.push(segment.clone());
+            }
+            Ok(Some(contents))
+        })?;
         Ok(Self { segments: manifest, archive: None, ..self.clone() })
     }
 
@@ -123,72 +105,35 @@ impl HistoryView {
         &self,
         archive: &dyn ObjectStore,
     ) -> Result<Self, StorageError> {
-        let view = self.without_archived_files();
+        let (store, view) = (self.get_archive()?.get_store(), self.without_archived_files());
         for segment in view.get_local_segments() {
-            let payload = view.download_segment(segment.info.get_number())?;
-            write_file(&*view.disk, &segment.info.get_file_name(), &payload)?;
+            let file_name = segment.info.get_file_name();
+            let payload = view.read_object(store, &HistoryObject::Unarchived(segment.info))?;
+            write_file(&*view.disk, &file_name, &payload)?;
         }
         view.copy_objects(archive)?;
         Ok(view)
     }
 
-    /// Reads every object of the history from the view's archive, except those in `verdicts`, and
-    /// describes the damaged or missing ones. Fails only if the store does not answer.
-    pub fn verify_copy(&self, verdicts: &mut CopyVerdicts) -> Result<Vec<String>, StorageError> {
-        let mut problems = Vec::new();
-        for root in self.segments.get_roots() {
-            problems.extend(self.verify_subtree(&Child::Node(root.clone()), verdicts)?);
-        }
-        for number in self.segments.get_folded_count()..self.get_segment_count() {
-            let directory = self.get_segment(number)?.get_directory();
-            let verify = |_: &mut _| self.download_segment(number).map(|_| Vec::new());
-            problems.extend(find_problems(directory, verdicts, verify)?);
-        }
+    /// Reads every object of the history from the view's archive, except the segments in `verdicts`,
+    /// and describes the damaged or missing ones. Fails only if the store does not answer.
+    pub fn verify_copy(&self, verdicts: &mut SegmentVerdicts) -> Result<Vec<String>, StorageError> {
+        let (store, mut problems) = (self.get_archive()?.get_store(), Vec::new());
+        self.visit_objects(|object| {
+            if let Some(verdict) = verdicts.get(&object.get_path()) {
+                problems.extend(verdict.clone());
+                return Ok(None);
+            }
+            let (contents, problem) = match self.read_object(store, object) {
+                Err(error @ StorageError::DamagedObject { .. }) => (None, Some(error.to_string())),
+                result => (Some(result?), None),
+            };
+            if object.as_segment().is_some() {
+                verdicts.insert(object.get_path(), problem.clone());
+            }
+            problems.extend(problem);
+            Ok(contents)
+        })?;
         Ok(problems)
     }
-
-    fn verify_subtree(
-        &self,
-        child: &Child,
-        verdicts: &mut CopyVerdicts,
-    ) -> Result<Vec<String>, StorageError> {
-        let name = child.get_object_name();
-        find_problems(name.clone(), verdicts, |verdicts| {
-            get_object(self.get_archive()?.get_store(), &name)?;
-            let Child::Node(info) = child else { return Ok(Vec::new()) };
-            let mut problems = Vec::new();
-            for child in &self.load_nodes(&[info])?[0].children {
-                problems.extend(self.verify_subtree(child, verdicts)?);
-            }
-            Ok(problems)
-        })
-    }
-}
-
-impl CopyReport {
-    fn add_object(&mut self, byte_count: usize) {
-        self.object_count += 1;
-        self.byte_count += byte_count as u64;
-    }
-}
-
-/// Returns the verdict on `name`, from `verify` unless there is one already.
-fn find_problems(
-    name: String,
-    verdicts: &mut CopyVerdicts,
-    verify: impl FnOnce(&mut CopyVerdicts) -> Result<Vec<String>, StorageError>,
-) -> Result<Vec<String>, StorageError> {
-    if let Some(problems) = verdicts.get(&name) {
-        return Ok(problems.clone());
-    }
-    let problems = match verify(verdicts) {
-        Err(error @ StorageError::DamagedObject { .. }) => vec![error.to_string()],
-        result => result?,
-    };
-    verdicts.insert(name, problems.clone());
-    Ok(problems)
-}
-
-fn list_objects(store: &dyn ObjectStore, directory: &str) -> Result<Vec<String>, StorageError> {
-    store.list(directory).map_err(StorageError::StoreUnavailable)
 }

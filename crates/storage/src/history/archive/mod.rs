@@ -1,6 +1,8 @@
 //! The archive: an object store that holds sealed segments and the manifest's tree.
 
+mod continuation;
 mod copy;
+mod objects;
 mod upload;
 mod verify;
 
@@ -9,6 +11,7 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use bursa_protocol::NodeId;
 use bytes::Bytes;
 use lru::LruCache;
 
@@ -46,16 +49,37 @@ impl Archive {
         &*self.store
     }
 
+    /// Returns the name of the object that identifies the store.
+    pub fn get_marker_name(&self) -> &str {
+        &self.marker
+    }
+
     pub fn write_marker(&self) -> Result<(), StorageError> {
         let contents = Bytes::from_static(b"Identifies a Bursa archive. Do not delete it.\n");
         self.store.replace(&self.marker, contents).map_err(StorageError::StoreUnavailable)
+    }
+
+    /// Checks that `node` can write. Call [`Self::check_marker`] first.
+    pub fn write_probe(&self, node: NodeId) -> Result<(), StorageError> {
+        let contents = Bytes::from_static(b"Shows that a node can write. It may be deleted.\n");
+        self.store
+            .replace(&format!("probes/{node}"), contents)
+            .map_err(StorageError::StoreUnavailable)
     }
 
     /// Fails unless the store is the one that the cluster shares. An unmounted directory, for
     /// example, would accept uploads that no other node can read.
     pub fn check_marker(&self) -> Result<(), StorageError> {
         // A ranged read has the shorter timeout, so a silent store is reported sooner.
-        let result = self.store.get_ranges(&[(&self.marker, 0..1)]).remove(0);
+        self.require_marker(self.store.get_ranges(&[(&self.marker, 0..1)]).remove(0))
+    }
+
+    /// Like [`Self::check_marker`], with the longer timeout, for a store that a copy may saturate.
+    pub fn download_marker(&self) -> Result<(), StorageError> {
+        self.require_marker(self.store.get(&self.marker))
+    }
+
+    fn require_marker(&self, result: io::Result<Bytes>) -> Result<(), StorageError> {
         result.map(drop).map_err(|error| {
             StorageError::StoreUnavailable(match error.kind() {
                 io::ErrorKind::NotFound => io::Error::other(format!(
@@ -67,18 +91,23 @@ impl Archive {
         })
     }
 
-    /// Reads `ranges` as one batch. A store that lacks the marker, such as an unmounted directory,
-    /// lacks every object, which is an outage and not damage.
+    /// Reads `ranges` as one batch.
     pub(super) fn read_ranges(
         &self,
         ranges: &[(&str, Range<u64>)],
     ) -> Result<Vec<Bytes>, StorageError> {
-        read_ranges(&*self.store, ranges).map_err(|error| match error {
+        read_ranges(&*self.store, ranges).map_err(|error| self.classify_error(error))
+    }
+
+    /// A store that lacks the marker, such as an unmounted directory, lacks every object, which is an
+    /// outage and not damage.
+    fn classify_error(&self, error: StorageError) -> StorageError {
+        match error {
             StorageError::DamagedObject { .. } if self.requires_marker => {
                 self.check_marker().err().unwrap_or(error)
             }
             error => error,
-        })
+        }
     }
 
     /// Reads the headers that are not cached as one batch.

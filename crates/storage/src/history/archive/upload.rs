@@ -10,10 +10,10 @@ use crate::{ObjectDigest, ObjectStore, StorageError, get_object, put_object};
 
 impl HistoryView {
     /// Uploads the next segments or the next node, and returns the update for the log to commit.
-    pub fn upload_next(&self) -> Result<Option<ManifestUpdate>, StorageError> {
+    pub fn upload_next(&self, now_unix_ms: u64) -> Result<Option<ManifestUpdate>, StorageError> {
         let archive = self.get_archive()?;
         archive.check_marker()?;
-        Ok(Some(match self.segments.get_next_upload() {
+        Ok(Some(match self.segments.get_next_upload(now_unix_ms) {
             None => return Ok(None),
             Some(Upload::Node(children)) => ManifestUpdate::Fold(self.upload_node(children)?),
             Some(Upload::Segments(numbers)) => {

@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use prefetch_index::prefetch_index;
 
-use super::buckets::PREFETCH_LENGTH;
-use crate::history::cache::{HistoryCache, Pool, Reservation};
+use crate::history::cache::{HistoryCache, Reservation};
 use crate::history::key::{ID_HASH_BITS, Probe};
 
 /// 16 bits per id, at which about one absent id in 750 passes.
 const IDS_PER_BLOCK: u64 = 16;
+
+/// How many probes have their cache misses overlapped.
+const PREFETCH_LENGTH: usize = 64;
 
 const GROWTH_BLOCK_COUNT: usize = 128;
 
@@ -30,7 +32,7 @@ struct Block([u32; 8]);
 impl Filter {
     /// Returns an empty filter, if `cache` has room for it.
     pub fn reserve(cache: &Arc<HistoryCache>, id_count: u64) -> Option<Self> {
-        let _reservation = cache.reserve(Pool::Filters, Self::compute_bytes(id_count))?;
+        let _reservation = cache.reserve_filter(Self::compute_bytes(id_count))?;
         let block_count = count_blocks(id_count);
         Some(Self { blocks: Vec::with_capacity(block_count), block_count, _reservation })
     }

@@ -1,15 +1,19 @@
 //! The answer to "is this id settled?", which a leader needs for every transfer.
 //!
-//! [`IdTables`] answer for the newest segments, from memory. Of the older segments, a version 7 id
-//! names the few that could hold it, and the [`MergedIndex`] names them for any other id.
+//! The [`MemoryIndex`] names the block of a version 7 id of the last minutes, and of any id in the
+//! [`RecentBlocks`]. An older version 7 id names the few segments that could hold it, and the
+//! [`MergedIndex`] names them for any other id.
 
-mod buckets;
 mod filter;
+mod memory_index;
 mod merged;
+mod partitions;
+mod recent_blocks;
 mod run;
-mod segment_table;
-mod tables;
+mod table;
+mod unpartitioned;
 
+pub use self::memory_index::MemoryIndex;
 pub use self::merged::{IdIndexJob, IdIndexOutcome, MergedIndex, MergedView};
+pub use self::recent_blocks::RecentBlocks;
 pub use self::run::parse_id_index_name;
-pub use self::tables::{IdTables, WrittenTables};

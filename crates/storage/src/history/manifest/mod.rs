@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::account_index::AccountCollector;
 pub use self::node::{Child, FAN_OUT, Node, NodeInfo};
-use super::key::IdRange;
+use super::key::{IdRange, ORDERED_SKEW_MS_MAX};
 use super::segment::IndexKind;
 use super::{Layout, SegmentInfo};
 use crate::ObjectDigest;
@@ -66,8 +66,8 @@ impl SegmentManifest {
         self.first_local
     }
 
-    pub fn has_pending_upload(&self) -> bool {
-        self.get_next_upload().is_some()
+    pub fn has_pending_upload(&self, now_unix_ms: u64) -> bool {
+        self.get_next_upload(now_unix_ms).is_some()
     }
 
     pub(super) fn get_folded_count(&self) -> u64 {
@@ -115,7 +115,7 @@ impl SegmentManifest {
     }
 
     /// Folding comes first, which keeps `objects` and each level of `roots` within [`FAN_OUT`].
-    pub(super) fn get_next_upload(&self) -> Option<Upload> {
+    pub(super) fn get_next_upload(&self, now_unix_ms: u64) -> Option<Upload> {
         let (folded_count, archived_count) = (self.get_folded_count(), self.get_archived_count());
         if let Some(roots) = self.get_foldable_roots() {
             Some(Upload::Node(roots.iter().cloned().map(Child::Node).collect()))
@@ -124,8 +124,19 @@ impl SegmentManifest {
             (children.len() == FAN_OUT).then_some(Upload::Node(children))
         } else {
             let end = self.get_segment_count().min(folded_count + FAN_OUT as u64);
+            let is_held = |&number: &u64| self.has_upcoming_id(number, now_unix_ms);
+            let end = (archived_count..end).find(is_held).unwrap_or(end);
             (archived_count < end).then_some(Upload::Segments(archived_count..end))
         }
+    }
+
+    /// Whether new ids are still in the range of the segment's ordered ids, and so could come to
+    /// need the archive. A range further ahead is from a wrong clock, and is not waited for.
+    fn has_upcoming_id(&self, number: u64, now_unix_ms: u64) -> bool {
+        let index = self.find_resident(number).map(|it| it.get_index(IndexKind::OrderedIds));
+        let last_ms = index.and_then(|index| index.id_range.get_last_ms());
+        let lead_ms = last_ms.and_then(|last_ms| last_ms.checked_sub(now_unix_ms));
+        lead_ms.is_some_and(|lead_ms| lead_ms <= 2 * ORDERED_SKEW_MS_MAX)
     }
 
     /// Ignores an update that is not the next one, since two leaders may each have proposed it.

@@ -22,6 +22,9 @@ pub struct TreeSearch<'a, F> {
     pending: VecDeque<Child>,
     is_match: F,
     account: Option<AccountId>,
+    is_reversed: bool,
+    /// The most nodes that the next batch reads at once.
+    window_length: usize,
 }
 
 impl HistoryView {
@@ -64,8 +67,15 @@ impl HistoryView {
         account: Option<AccountId>,
         is_match: F,
     ) -> TreeSearch<'_, F> {
-        let mut search =
-            TreeSearch { view: self, numbers, pending: VecDeque::new(), is_match, account };
+        let mut search = TreeSearch {
+            view: self,
+            numbers,
+            pending: VecDeque::new(),
+            is_match,
+            account,
+            is_reversed: false,
+            window_length: BATCH_LENGTH_MAX,
+        };
         let children = self.segments.get_top_level();
         search.pending = children.filter(|child| search.is_candidate(child)).collect();
         search
@@ -94,11 +104,19 @@ impl HistoryView {
 }
 
 impl<F: Fn(&Child) -> bool> TreeSearch<'_, F> {
+    /// Makes a search that has not been advanced yield the newest segments first. Its reader often
+    /// needs only those, so it starts with one node per level.
+    pub fn reverse_order(mut self) -> Self {
+        self.pending.make_contiguous().reverse();
+        Self { is_reversed: true, window_length: 1, ..self }
+    }
+
     /// Returns the next matching segments, or `None` at the end.
     pub fn read_batch(&mut self) -> Result<Option<Vec<SegmentInfo>>, StorageError> {
         while let Some(Child::Node(_)) = self.pending.front() {
             self.expand_nodes()?;
         }
+        self.window_length = BATCH_LENGTH_MAX.min(4 * self.window_length);
         let mut batch = Vec::new();
         while batch.len() < BATCH_LENGTH_MAX
             && let Some(Child::Segment(segment, _)) =
@@ -116,7 +134,7 @@ impl<F: Fn(&Child) -> bool> TreeSearch<'_, F> {
 
     /// Replaces the nodes near the front with those of their children that are candidates.
     fn expand_nodes(&mut self) -> Result<(), StorageError> {
-        let length = self.pending.len().min(BATCH_LENGTH_MAX);
+        let length = self.pending.len().min(self.window_length);
         let window: Vec<Child> = self.pending.drain(..length).collect();
         let infos: Vec<&NodeInfo> = window.iter().filter_map(Child::as_node).collect();
         let nodes = self.view.load_nodes(&infos)?;
@@ -128,7 +146,11 @@ impl<F: Fn(&Child) -> bool> TreeSearch<'_, F> {
                 continue;
             }
             let (node, mask) = nodes.next().expect("each node was loaded");
-            for (index, child) in node.children.iter().enumerate().rev() {
+            let mut children: Vec<_> = node.children.iter().enumerate().collect();
+            if !self.is_reversed {
+                children.reverse();
+            }
+            for (index, child) in children {
                 if mask >> index & 1 == 1 && self.is_candidate(child) {
                     self.pending.push_front(child.clone());
                 }

@@ -37,7 +37,7 @@ fn a_month_of_segments_fits_in_kilobytes_and_an_id_costs_one_read_per_level() {
     let mut entry_count_max = 0;
     for number in 0..SEGMENT_COUNT {
         manifest.push(create_segment(number));
-        while let Some(upload) = manifest.get_next_upload() {
+        while let Some(upload) = manifest.get_next_upload(u64::MAX) {
             manifest.apply_update(&match upload {
                 Upload::Segments(numbers) => ManifestUpdate::AddSegments {
                     first_segment: numbers.start,

@@ -12,6 +12,9 @@ use crate::history::layout::BLOCK_BITS;
 
 const PAGE_LENGTH_MEAN: usize = 256;
 
+/// This many entries are loaded before any is stored, so that no load waits for a store's address.
+const STEP_LENGTH: usize = 4;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum IndexKind {
     /// Settled version 7 ids whose time is close to that of their event.
@@ -34,11 +37,12 @@ impl IndexKind {
         hash >> shift << shift
     }
 
-    /// Returns which of the index's `page_count` pages holds `hash`.
+    /// Returns which of the index's `page_count` pages holds `hash`. An entry and its probe must
+    /// agree on that, and only the probe has the bits that are not stored.
     #[inline]
     pub fn get_page(self, hash: u64, page_count: usize) -> usize {
         let hash_bits = if self == Self::Accounts { ACCOUNT_HASH_BITS } else { ID_HASH_BITS };
-        ((hash * page_count as u64) >> hash_bits) as usize
+        ((self.truncate_hash(hash) * page_count as u64) >> hash_bits) as usize
     }
 }
 
@@ -89,22 +93,30 @@ pub fn partition_entries(
     kind: IndexKind,
     entries: &[IndexEntry],
     page_count: usize,
-    partitioned: &mut Vec<IndexEntry>,
-    mut add_page: impl FnMut(&[IndexEntry]),
+    partitioned: &mut Vec<u64>,
+    mut add_page: impl FnMut(&[u64]),
 ) {
-    let get_page = |entry: &IndexEntry| kind.get_page(entry.get_hash(), page_count);
+    let get_page = |entry: IndexEntry| kind.get_page(entry.get_hash(), page_count);
+    let (steps, remainder) = entries.as_chunks::<STEP_LENGTH>();
     let mut cursors = vec![0; page_count];
-    entries.iter().for_each(|entry| cursors[get_page(entry)] += 1);
+    for step in steps {
+        step.map(get_page).into_iter().for_each(|page| cursors[page] += 1);
+    }
+    remainder.iter().for_each(|&entry| cursors[get_page(entry)] += 1);
     cursors.iter_mut().fold(0, |start, cursor| start + std::mem::replace(cursor, start));
 
     // Filling the buffer in order also loads it into the cache, ahead of the scattered writes.
     partitioned.clear();
-    partitioned.resize(entries.len(), IndexEntry::default());
-    for entry in entries {
-        let cursor = &mut cursors[get_page(entry)];
-        partitioned[*cursor] = *entry;
-        *cursor += 1;
+    partitioned.resize(entries.len(), 0);
+    let mut take_offset = |page: usize| {
+        cursors[page] += 1;
+        cursors[page] - 1
+    };
+    for &step in steps {
+        let offsets = step.map(get_page).map(&mut take_offset);
+        offsets.into_iter().zip(step).for_each(|(offset, entry)| partitioned[offset] = entry.0);
     }
+    remainder.iter().for_each(|&entry| partitioned[take_offset(get_page(entry))] = entry.0);
     let mut start = 0;
     for end in cursors {
         add_page(&partitioned[start..end]);
@@ -112,9 +124,9 @@ pub fn partition_entries(
     }
 }
 
-pub fn encode_page(entries: &[IndexEntry], output: &mut Vec<u8>) {
+pub fn encode_page(entries: &[u64], output: &mut Vec<u8>) {
     encode_value(&entries.len(), output);
-    ColumnWriter::new(output).write_column(entries.iter().map(|entry| entry.0));
+    ColumnWriter::new(output).write_slice(entries);
 }
 
 /// Appends the entries of the page in `input` to `entries`, which may hold `length_max` in all.

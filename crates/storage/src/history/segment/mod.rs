@@ -89,7 +89,7 @@ impl SegmentInfo {
     ) -> Result<(), DecodeError> {
         // A record changes at most three accounts, and is smaller encoded than in memory.
         let is_bounded = |index: &IndexInfo| index.entry_count <= 3 * layout.segment_length;
-        let payload_bytes_max = 128 * layout.segment_length + 1024;
+        let payload_bytes_max = 256 * layout.segment_length + 1024;
         if (self.shard, self.number) != (shard, number)
             || !self.indexes.iter().all(is_bounded)
             || self.directory_offset as usize > payload_bytes_max

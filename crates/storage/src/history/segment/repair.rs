@@ -52,15 +52,27 @@ impl Segment {
             StorageError::Io(error) => StorageError::from_required_read(&name, error),
             error => error,
         })?;
-        if payload.len() != self.get_payload_bytes()
-            || !self.is_whole(&self.find_pages(&[&payload]))
-        {
+        if !self.is_intact(&payload) {
             return Err(StorageError::damaged(
                 &name,
                 "the pages do not match the segment's digest",
             ));
         }
         Ok(payload)
+    }
+
+    pub(in crate::history) fn is_intact(&self, payload: &[u8]) -> bool {
+        payload.len() == self.get_payload_bytes() && self.is_whole(&self.find_pages(&[payload]))
+    }
+
+    /// Writes the file if `copy` starts with the intact payload, and returns whether it does.
+    pub fn write_if_intact(&self, disk: &dyn Disk, copy: &[u8]) -> Result<bool, StorageError> {
+        let payload =
+            copy.get(..self.get_payload_bytes()).filter(|payload| self.is_intact(payload));
+        let Some(payload) = payload else { return Ok(false) };
+        write_file(disk, &self.info.get_file_name(), payload)?;
+        remove_marker(disk, &self.info.get_file_name())?;
+        Ok(true)
     }
 
     /// Rewrites the file with each page that it or one of `copies` has intact. The copies are not
@@ -172,7 +184,7 @@ impl Segment {
         let blocks: Vec<_> =
             (0..layout.get_block_count()).map(parse_block).collect::<Option<_>>()?;
         encode_segment(info.shard, info.number, blocks.into_iter(), |rebuilt, payload| {
-            (rebuilt == *info).then(|| payload.to_vec())
+            (rebuilt == *info).then(|| payload.get_payload().to_vec())
         })
     }
 }

@@ -9,10 +9,11 @@ use super::indexer::Indexer;
 use super::repair::remove_marker;
 use super::{IndexKind, PageEntry, SegmentInfo};
 use crate::checksum::compute_checksum;
+use crate::file::PayloadBuffer;
 use crate::history::HistoryView;
 use crate::history::block::EncodedBlock;
 use crate::history::view::SegmentBlocks;
-use crate::{Disk, StorageError, write_file};
+use crate::{Disk, StorageError};
 
 thread_local! {
     /// About 10 MB. Fresh buffers would have the kernel zero as much for every segment.
@@ -31,21 +32,24 @@ pub struct SegmentWriter {
 struct Buffers {
     pages: PageWriter,
     entries: [Vec<IndexEntry>; 3],
-    partitioned: Vec<IndexEntry>,
+    partitioned: Vec<u64>,
 }
 
 #[derive(Default)]
 struct PageWriter {
-    payload: Vec<u8>,
+    payload: PayloadBuffer,
     directory: Vec<PageEntry>,
 }
 
 impl SegmentWriter {
     /// Writes the segment durably.
     pub fn write(self) -> Result<SegmentInfo, StorageError> {
-        let blocks = self.blocks.iter().map(|block| (&block.bytes[..], block.parse()));
+        let blocks = self.blocks.iter().enumerate().map(|(index, block)| {
+            self.blocks.get(index + 1).inspect(|next| next.prefetch());
+            (&block.bytes[..], block.parse())
+        });
         encode_segment(self.shard, self.number, blocks, |info, payload| {
-            write_file(&*self.disk, &info.get_file_name(), payload)?;
+            payload.write_file(&*self.disk, &info.get_file_name())?;
             // After a restart, the log may rewrite a segment that was marked as damaged.
             remove_marker(&*self.disk, &info.get_file_name())?;
             Ok(info)
@@ -68,7 +72,7 @@ pub(super) fn encode_segment<'a, T>(
     shard: ShardId,
     number: u64,
     blocks: impl Iterator<Item = (&'a [u8], EncodedBlock<'a>)>,
-    use_payload: impl FnOnce(SegmentInfo, &[u8]) -> T,
+    use_payload: impl FnOnce(SegmentInfo, &mut PayloadBuffer) -> T,
 ) -> T {
     BUFFERS.with_borrow_mut(|Buffers { pages, entries, partitioned }| {
         pages.payload.clear();
@@ -89,20 +93,20 @@ pub(super) fn encode_segment<'a, T>(
         let info = SegmentInfo {
             shard,
             number,
-            directory_offset: pages.payload.len() as u32,
+            directory_offset: pages.payload.get_payload().len() as u32,
             digest: compute_checksum(&[pages.directory.as_bytes()]),
             indexes,
         };
         pages.add_directory(&info);
-        use_payload(info, &pages.payload)
+        use_payload(info, &mut pages.payload)
     })
 }
 
 impl PageWriter {
     fn add_page(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
-        let start = self.payload.len();
-        encode(&mut self.payload);
-        let page = &self.payload[start..];
+        let start = self.payload.get_payload().len();
+        self.payload.append_with(encode);
+        let page = &self.payload.get_payload()[start..];
         self.directory.push(PageEntry {
             start: (start as u32).into(),
             length: (page.len() as u32).into(),
@@ -114,6 +118,6 @@ impl PageWriter {
         for (page, entry) in self.directory.iter_mut().enumerate() {
             entry.checksum = info.salt_checksum(page, entry.checksum.get()).into();
         }
-        self.payload.extend_from_slice(self.directory.as_bytes());
+        self.payload.append_with(|output| output.extend_from_slice(self.directory.as_bytes()));
     }
 }

@@ -11,13 +11,16 @@ use crate::StorageError;
 use crate::checksum::compute_checksum;
 use crate::history::ids::filter::Filter;
 use crate::history::ids::run::{Run, RunFile, RunShape, RunWriter};
-use crate::history::key::{IdKey, IdRange};
+use crate::history::key::IdRange;
+use crate::history::key_columns::KeyColumns;
 use crate::history::segment::{IndexKind, SegmentReader, visit_blocks};
 use crate::history::{HistoryCache, HistoryView};
 
 /// A flush looks at this many segments, and reads up to `READ_COUNT_MAX` of them.
 const SEGMENT_COUNT_MAX: u64 = 4096;
 const READ_COUNT_MAX: usize = 8;
+
+const INDEX_ENTRY_BYTES: usize = 6;
 
 pub struct Flush {
     pub class: IdClass,
@@ -45,6 +48,11 @@ struct Ids {
 }
 
 impl Flush {
+    pub fn estimate_read_bytes(&self, view: &HistoryView) -> usize {
+        let segment_count = READ_COUNT_MAX.min((self.segments.end - self.segments.start) as usize);
+        segment_count * view.layout.segment_length * INDEX_ENTRY_BYTES
+    }
+
     pub fn run(self, view: &HistoryView) -> Flushed {
         let (mut ids, mut segments) = (Ids::default(), self.segments.start..self.segments.start);
         let mut error = self.read_segments(view, &mut ids, &mut segments.end).err();
@@ -107,14 +115,14 @@ impl Flush {
         reader: &SegmentReader,
     ) -> Result<(Vec<u64>, IdRange), StorageError> {
         let (mut hashes, mut range, mut records) = <(Vec<_>, IdRange, RecordBatch)>::default();
+        let mut keys = KeyColumns::default();
         let blocks: Vec<_> =
             (0..view.layout.get_block_count()).map(|block| (reader, block)).collect();
         visit_blocks(&blocks, |block| {
             block.decode_keys(&mut records);
             for (stamp, offsets) in block.get_runs() {
-                for record in records.get_records(offsets).filter(|record| record.kind.settles_id())
-                {
-                    let key = IdKey::new(record.from, record.id);
+                keys.load_keys(&records, offsets);
+                for key in keys.iter() {
                     if !key.is_ordered(stamp.unix_ms)
                         && IdClass::classify(key, stamp.unix_ms) == self.class
                     {

@@ -49,6 +49,14 @@ impl IdIndexJob {
         self.needs_archive
     }
 
+    /// Returns about how many bytes of segments the job reads.
+    pub fn estimate_segment_bytes(&self) -> usize {
+        match &self.task {
+            Task::Flush(flush) => flush.estimate_read_bytes(&self.view),
+            Task::Load | Task::Merge(..) | Task::Save { .. } => 0,
+        }
+    }
+
     pub fn with_archive(self, archive: Arc<Archive>) -> Self {
         Self { view: self.view.with_archive(archive), ..self }
     }

@@ -49,6 +49,8 @@ pub struct Gap {
     pub segments: Range<u64>,
     /// Its intact pages answer for the segments until they are flushed again.
     pub damaged_run: Option<Run>,
+    /// A flush found its only segment damaged, on the disk or in the archive.
+    pub is_damaged: bool,
     has_failed: bool,
 }
 
@@ -82,7 +84,7 @@ impl RunSet {
         }
         let gaps = &mut Arc::make_mut(&mut self.contents).gaps;
         let precedes = |gap: &&mut Gap| {
-            gap.segments.end == segments.start && gap.damaged_run.is_none() && !gap.has_failed
+            gap.segments.end == segments.start && gap.is_joinable() && !gap.has_failed
         };
         match gaps.iter_mut().find(precedes) {
             Some(gap) => gap.segments.end = segments.end,
@@ -98,8 +100,8 @@ impl RunSet {
             gaps.sort_by_key(|gap| gap.segments.start);
             gaps.dedup_by(|next, gap| {
                 let is_joined = gap.segments.end == next.segments.start
-                    && gap.damaged_run.is_none()
-                    && next.damaged_run.is_none();
+                    && gap.is_joinable()
+                    && next.is_joinable();
                 gap.segments.end = if is_joined { next.segments.end } else { gap.segments.end };
                 is_joined
             });
@@ -126,10 +128,16 @@ impl RunSet {
         }
     }
 
-    /// Flushes the newest gap first, since its tables are about to leave memory.
-    pub fn plan_flush(&mut self, files: &mut Files) -> Option<Task> {
+    /// Flushes the newest gap first, since its tables are about to leave memory, and damaged ones
+    /// last. The segments from `first_local` on go before the archived ones of their gap, because
+    /// their eviction waits for the index.
+    pub fn plan_flush(&mut self, files: &mut Files, first_local: u64) -> Option<Task> {
         let gaps = self.contents.gaps.iter().filter(|gap| !gap.has_failed);
-        let segments = gaps.max_by_key(|gap| gap.segments.start)?.segments.clone();
+        let gap = gaps.max_by_key(|gap| (!gap.is_damaged, gap.segments.start))?;
+        let mut segments = gap.segments.clone();
+        if segments.contains(&first_local) {
+            segments.start = first_local;
+        }
         let (serial, file) = files.create_file();
         Some(Task::Flush(Flush {
             class: self.class,
@@ -143,7 +151,10 @@ impl RunSet {
     pub fn complete_flush(&mut self, flushed: Flushed) -> Result<(), StorageError> {
         let Flushed { segments, run, error, .. } = flushed;
         self.update_runs(|runs| runs.extend(run));
-        let is_damage = error.as_ref().is_some_and(StorageError::is_damage);
+        let is_damage = matches!(
+            error,
+            Some(StorageError::Damaged { .. } | StorageError::DamagedObject { .. })
+        );
         let mut remaining = Vec::new();
         for gap in Arc::make_mut(&mut self.contents).gaps.drain(..) {
             let Range { start, end } = gap.segments;
@@ -155,12 +166,14 @@ impl RunSet {
             let rest = segments.end.min(end);
             let failed_end = if is_damage { end.min(rest + 1) } else { end };
             let parts = [
-                (start..segments.start, gap.has_failed),
-                (rest..failed_end, error.is_some()),
-                (failed_end..end, false),
+                (start..segments.start, gap.has_failed, false),
+                (rest..failed_end, error.is_some(), is_damage || gap.is_damaged),
+                (failed_end..end, false, false),
             ];
-            for (segments, has_failed) in parts.into_iter().filter(|part| !part.0.is_empty()) {
-                remaining.push(Gap { segments, has_failed, ..gap.clone() });
+            for (segments, has_failed, is_damaged) in
+                parts.into_iter().filter(|part| !part.0.is_empty())
+            {
+                remaining.push(Gap { segments, has_failed, is_damaged, ..gap.clone() });
             }
         }
         Arc::make_mut(&mut self.contents).gaps = remaining;
@@ -254,7 +267,11 @@ impl RunSet {
 
 impl Gap {
     fn new(segments: Range<u64>) -> Self {
-        Self { segments, damaged_run: None, has_failed: false }
+        Self { segments, damaged_run: None, is_damaged: false, has_failed: false }
+    }
+
+    fn is_joinable(&self) -> bool {
+        self.damaged_run.is_none() && !self.is_damaged
     }
 }
 

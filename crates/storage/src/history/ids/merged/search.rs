@@ -31,11 +31,19 @@ impl MergedView {
         })
     }
 
-    pub fn get_first_unindexed(&self) -> Option<u64> {
-        self.0.iter().flat_map(|set| &set.gaps).map(|gap| gap.segments.start).min()
+    /// Returns the first segment from `start` on that is not indexed.
+    pub fn find_first_unindexed(&self, start: u64) -> Option<u64> {
+        let gaps = self.0.iter().flat_map(|set| &set.gaps).filter(|gap| gap.segments.end > start);
+        gaps.map(|gap| gap.segments.start.max(start)).min()
     }
 
-    /// Like `get_first_unindexed`, but ignores older gaps, such as those of a rebuild.
+    /// Whether a lookup has to read a segment that is damaged, or is below `first_local`.
+    pub fn has_unreadable_gap(&self, first_local: u64) -> bool {
+        let mut gaps = self.0.iter().flat_map(|set| &set.gaps);
+        gaps.any(|gap| gap.is_damaged || gap.segments.start < first_local)
+    }
+
+    /// Returns the first segment that is not indexed, but ignores older gaps, such as a rebuild's.
     pub fn get_newest_gap_start(&self) -> Option<u64> {
         self.0.iter().filter_map(|set| set.gaps.iter().map(|gap| gap.segments.start).max()).min()
     }
@@ -49,6 +57,26 @@ impl MergedView {
     /// Whether each id costs a page read of its own. The indexes of gaps are read once per batch.
     pub fn is_disk_bound(&self) -> bool {
         !self.is_behind() && self.0.iter().flat_map(|set| &set.runs).any(|run| run.filter.is_none())
+    }
+
+    /// Returns the `probes` that the segments below `end` may have as unordered ids, as far as
+    /// memory tells. Their times are plausible.
+    pub fn filter_probes(&self, probes: &[Probe], end: u64) -> Vec<Probe> {
+        if self.0.iter().flat_map(|set| &set.gaps).any(|gap| gap.segments.start < end) {
+            return probes.to_vec();
+        }
+        let mut selected = Vec::new();
+        let runs = self.0.iter().flat_map(|set| &set.runs);
+        for run in runs.filter(|run| run.info.segments.start < end) {
+            let in_range = run.info.id_range.select(probes);
+            match &run.filter {
+                Some(filter) => selected.extend(filter.select(&in_range)),
+                None => selected.extend(&*in_range),
+            }
+        }
+        selected.sort_unstable_by_key(|probe| probe.index);
+        selected.dedup_by_key(|probe| probe.index);
+        selected
     }
 
     pub fn find_candidates(&self, probes: &[Probe], search: &mut Search) {

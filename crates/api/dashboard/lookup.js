@@ -1,0 +1,179 @@
+// One search: the accounts and transfers that a text may name.
+
+import { fetchJson } from "./api.js";
+import { createButton, createElement } from "./dom.js";
+import { formatCount, formatInteger, formatMoney, formatTime } from "./format.js";
+import { createStatement, findCredit } from "./statement.js";
+
+const ACCOUNT_PATTERN = /^(\d+|issuer|recovery|fees:\d+)$/;
+const UUID_PATTERN = /(?:^|\s)([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})(?=\s|$)/gi;
+
+const STAGE_DESCRIPTIONS = {
+  in_outbox: "Saved, and on its way to the payee's shard",
+  queued: "Saved, and queued at the payee's shard",
+  credited: "Credited",
+  destination_unavailable: "Saved, and waiting for the payee's shard to have a leader",
+  pair_halted: "Saved, and waiting for the halted pair of shards",
+  rejected: "Rejected",
+  incomplete: "A recovery has lost some legs, and a resend pays them",
+};
+
+/**
+ * Each reading of the text may be on another shard. So each is shown as soon as it is found, and
+ * one whose shard is down fails alone.
+ */
+export class Search {
+  /** It was stopped before every reading had an answer. */
+  isInterrupted = false;
+  #isComplete = false;
+  #controller = new AbortController();
+  #shownKeys = new Set();
+  #getCluster;
+  #followLink;
+
+  constructor(query, element, getCluster, followLink) {
+    [this.#getCluster, this.#followLink] = [getCluster, followLink];
+    this.#run(query, element);
+  }
+
+  /** A browser has six connections to a node, which lookups on a dead shard would use up. */
+  interrupt() {
+    if (this.#isComplete) return;
+    this.isInterrupted = true;
+    this.#controller.abort();
+  }
+
+  formatAmount(minorUnits) {
+    return formatMoney(minorUnits, this.#getCluster().currency_decimals);
+  }
+
+  createAccountLink(account) {
+    return createButton(account, () => this.#followLink({ text: `${account}`, account }));
+  }
+
+  createTransferLink(account, transferId) {
+    return createButton(transferId, () => this.#followLink({ text: `${account} ${transferId}`, account, transferId }));
+  }
+
+  async #run(query, element) {
+    const readings = listReadings(query);
+    const slots = readings.map(() => createElement("div"));
+    const [note, failures] = [createElement("p", "note", "Searching…"), createElement("div")];
+    element.append(...slots, note, failures);
+    const showReading = async (reading, index) => {
+      try {
+        slots[index].append(...(await this.#createSections(reading)));
+      } catch (error) {
+        failures.append(createElement("p", "critical", `The lookup of ${reading.description} failed: ${error.message}`));
+      }
+    };
+    await Promise.all(readings.map(showReading));
+    this.#isComplete = true;
+    if (element.querySelector("article, .critical")) return note.remove();
+    const advice = query.text.match(UUID_PATTERN) ? "A transfer id needs its payer or payee, as in: @alice UUID, or issuer UUID for a mint." : "";
+    note.replaceWith(createElement("p", null, `No account matches “${query.text}”. ${advice}`));
+  }
+
+  /** Returns nothing for a 404, and for a 400, which a text that is too long for an id gets. */
+  async #fetchOptional(path) {
+    try {
+      return await fetchJson(path, this.#controller.signal);
+    } catch (error) {
+      if (![400, 404].includes(error.status)) throw error;
+    }
+  }
+
+  async #createSections({ path, transferId }) {
+    const account = await this.#fetchOptional(path);
+    if (!account) return [];
+    // `JSON.parse` rounds the id of a system account, so its name is used.
+    const reference = account.name ?? account.id;
+    const key = `${reference} ${transferId}`;
+    if (this.#shownKeys.has(key)) return [];
+    this.#shownKeys.add(key);
+    return [transferId ? await this.#createTransferSection(reference, transferId) : this.#createAccountSection(reference, account)];
+  }
+
+  #createAccountSection(reference, account) {
+    const fields = [["Balance", this.formatAmount(account.balance) + (account.frozen ? " (frozen)" : "")]];
+    if (account.status !== "open") fields.push(["Status", account.status]);
+    if (account.external_id != null) fields.push(["External id", createElement("bdi", null, account.external_id)]);
+    const statement =
+      reference === "recovery"
+        ? [createElement("p", "note", "It has no statement. `bursa cluster recovery-report` lists its payments.")]
+        : createStatement(reference, this);
+    return createSection(`Account ${reference}`, fields, ...statement);
+  }
+
+  /** An id is unique per payer, so only the statement of a payee can lead to the transfer. */
+  async #createTransferSection(account, id) {
+    const fetchTrace = (payer) => this.#fetchOptional(`v1/accounts/${payer}/transfers/${id}/trace`);
+    let trace = await fetchTrace(account);
+    if (trace) return createSection(`Transfer ${id}`, this.#listTraceFields(trace));
+    const { line, searchedCount, isWhole } = await findCredit(account, id, this.#controller.signal);
+    trace = line && (await fetchTrace(line.from_name ?? line.from));
+    if (trace) return createSection(`Transfer ${id}`, this.#listTraceFields(trace));
+    const extent = isWhole ? "" : ` in its newest ${formatCount(searchedCount, "line")}`;
+    return createSection(`Transfer ${id}`, [
+      ["Account", this.createAccountLink(account)],
+      ["As payer", "No outcome. If it sent this id, an attempt may still be in progress."],
+      ["As payee", `No credit${extent}. Search with the payer to see the outcome.`],
+    ]);
+  }
+
+  #listTraceFields(trace) {
+    const { result, stage } = trace;
+    const fields = [["Payer", this.createAccountLink(trace.from_name ?? trace.from)]];
+    // A cancelled id has no payee and no amount.
+    if (trace.legs) {
+      fields.push(["Amount", this.formatAmount(trace.amount)]);
+      for (const leg of trace.legs) {
+        const payee = this.createAccountLink(leg.to_name ?? leg.to);
+        fields.push([`Leg ${leg.leg_index}`, createElement("span", null, `${this.formatAmount(leg.amount)} to `, payee, `: ${STAGE_DESCRIPTIONS[leg.stage] ?? leg.stage}`)]);
+      }
+    } else if (result.reason !== "cancelled") {
+      fields.push(["Payee", this.createAccountLink(trace.to_name ?? trace.to)], ["Amount", this.formatAmount(trace.amount)]);
+    }
+    if (trace.refund_of) fields.push(["Refund of", this.createTransferLink(trace.to_name ?? trace.to, trace.refund_of)]);
+    if (trace.reference != null) fields.push(["Reference", createElement("bdi", null, trace.reference)]);
+    if (result.fee != null) fields.push(["Fee", this.formatAmount(result.fee)], ["Shards", `${trace.source_shard} → ${trace.destination_shard}`]);
+    fields.push(["Recorded", `${formatTime(trace.unix_ms)}, block ${formatInteger(trace.height)}`]);
+    fields.push(["Stage", (STAGE_DESCRIPTIONS[stage] ?? stage) + (result.reason ? `: ${result.reason}` : "")]);
+    if (trace.receipts_ahead != null) {
+      fields.push(["Receipts ahead", formatInteger(trace.receipts_ahead)]);
+      fields.push(["Blocks left", `at most ${formatInteger(trace.blocks_left_max)} after its save`]);
+    }
+    return fields;
+  }
+}
+
+/** Returns `{path, description, transferId}` items. Each `path` looks up an account. */
+function listReadings({ text, account, transferId }) {
+  if (account != null) return [{ ...createIdReading(account), transferId }];
+  // An external id may be a UUID too, so each one is tried as the transfer's id.
+  const transferReadings = [...text.matchAll(UUID_PATTERN)].flatMap(({ 0: match, 1: id, index }) => {
+    const accountText = (text.slice(0, index) + text.slice(index + match.length)).trim();
+    return listAccountReadings(accountText).map((reading) => ({ ...reading, transferId: id.toLowerCase() }));
+  });
+  return [...listAccountReadings(text), ...transferReadings];
+}
+
+/** `123` may be one account's id and another's external id. */
+function listAccountReadings(text) {
+  const externalIds = (text.startsWith("@") ? [text.slice(1), text] : [text]).filter(Boolean);
+  const readings = externalIds.map((id) => ({
+    path: `v1/accounts?${new URLSearchParams({ external_id: id })}`,
+    description: `external id “${id}”`,
+  }));
+  return ACCOUNT_PATTERN.test(text) ? [createIdReading(text), ...readings] : readings;
+}
+
+function createIdReading(account) {
+  return { path: `v1/accounts/${account}`, description: `account ${account}` };
+}
+
+function createSection(title, fields, ...children) {
+  const items = fields.flatMap(([name, value]) => [createElement("dt", null, name), createElement("dd", null, value)]);
+  const heading = createElement("h2", null, title, createElement("span", "legend", `read at ${formatTime(Date.now())}`));
+  return createElement("article", null, heading, createElement("dl", null, ...items), ...children);
+}

@@ -1,0 +1,70 @@
+//! Limits the requests that wait for events, so that one token cannot take all of a node's.
+
+use std::collections::HashMap;
+
+use parking_lot::Mutex;
+
+use crate::Problem;
+
+const NODE_POLL_COUNT_MAX: usize = 4096;
+const TOKEN_POLL_COUNT_MAX: usize = 1024;
+
+type TokenDigest = [u8; 32];
+
+#[derive(Default)]
+pub(crate) struct LongPolls(Mutex<PollCounts>);
+
+#[derive(Default)]
+struct PollCounts {
+    total: usize,
+    by_token: HashMap<TokenDigest, usize>,
+}
+
+pub(crate) struct LongPollPermit<'a> {
+    polls: &'a LongPolls,
+    token: TokenDigest,
+}
+
+impl LongPolls {
+    pub fn acquire_permit(&self, token: TokenDigest) -> Result<LongPollPermit<'_>, Problem> {
+        let mut counts = self.0.lock();
+        if counts.total == NODE_POLL_COUNT_MAX
+            || counts.by_token.get(&token) == Some(&TOKEN_POLL_COUNT_MAX)
+        {
+            return Err(Problem::unavailable(format!(
+                "a node holds at most {NODE_POLL_COUNT_MAX} requests with wait_ms, and \
+                 {TOKEN_POLL_COUNT_MAX} per token"
+            )));
+        }
+        counts.total += 1;
+        *counts.by_token.entry(token).or_default() += 1;
+        Ok(LongPollPermit { polls: self, token })
+    }
+}
+
+impl Drop for LongPollPermit<'_> {
+    fn drop(&mut self) {
+        let mut counts = self.polls.0.lock();
+        counts.total -= 1;
+        if let Some(count @ 2..) = counts.by_token.remove(&self.token) {
+            counts.by_token.insert(self.token, count - 1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn permits_are_limited_per_token_and_per_node_until_dropped() {
+        let polls = LongPolls::default();
+        let acquire_all =
+            |token| Vec::from_iter(std::iter::from_fn(|| polls.acquire_permit([token; 32]).ok()));
+        let permits = [0, 1, 2, 3, 4].map(acquire_all);
+        assert_eq!(permits.each_ref().map(Vec::len), [1024, 1024, 1024, 1024, 0]);
+        drop(permits);
+        assert_eq!(acquire_all(4).len(), TOKEN_POLL_COUNT_MAX);
+        assert!(polls.0.lock().by_token.is_empty());
+    }
+}

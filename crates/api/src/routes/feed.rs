@@ -1,0 +1,99 @@
+//! All shards' events as one feed, with long polling.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::response::Response;
+use bursa_client::{FEED_WAIT_MAX, FeedPage};
+use bursa_protocol::{Event, Scope, ShardId};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::events::{EventView, create_views};
+use super::validate_limit;
+use crate::auth::ReadAccess;
+use crate::budget::read_planned_page;
+use crate::extract::Query;
+use crate::{Gateway, Problem};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct FeedQuery {
+    /// The `next_cursor` of the previous page. Absent or empty starts at the first event, and
+    /// `latest` after the newest. Any other text is refused.
+    #[serde(default)]
+    cursor: String,
+    /// The most records in the page. Defaults to 1000.
+    #[param(minimum = 1, maximum = 65536)]
+    limit: Option<u32>,
+    /// How long to wait for an event if there is none. Defaults to 0.
+    #[serde(default)]
+    #[param(maximum = 60000)]
+    wait_ms: u32,
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = FeedPage)]
+pub struct FeedView {
+    /// Each shard's events are in apply order. Those of different shards have no order.
+    pub events: Vec<FeedEvent>,
+    pub next_cursor: String,
+    /// The shards that did not answer. Later pages have their events. A page without events and
+    /// without such shards means caught up.
+    pub unavailable_shards: Vec<u32>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct FeedEvent {
+    pub shard: u32,
+    /// The record's position in the shard's history. The halves of a local transfer share it.
+    pub index: u64,
+    #[serde(flatten)]
+    #[schema(inline)]
+    pub event: EventView,
+}
+
+impl From<FeedPage> for FeedView {
+    fn from(FeedPage { events, next_cursor, unavailable_shards }: FeedPage) -> Self {
+        let events = events.into_iter().flat_map(|(shard, event)| create_feed_events(shard, event));
+        Self { events: events.collect(), next_cursor, unavailable_shards }
+    }
+}
+
+/// Returns what every interface shows for one record of `shard`.
+pub fn create_feed_events(shard: ShardId, event: Event) -> impl Iterator<Item = FeedEvent> {
+    let index = event.index;
+    create_views(event).map(move |event| FeedEvent { shard, index, event })
+}
+
+/// Get a page of all shards' events, and wait for one if there is none
+#[utoipa::path(get, path = "/v1/events", tag = "shards",
+    security(("token" = ["read"])), params(FeedQuery),
+    responses((status = OK, description = "One page of events.", body = FeedView)))]
+pub(super) async fn get_feed(
+    access: ReadAccess,
+    State(gateway): State<Gateway>,
+    Query(query): Query<FeedQuery>,
+) -> Result<Response, Problem> {
+    // An empty page reaches no shard on behalf of the token.
+    let token = access.get_token();
+    token.require_whole_cluster(Scope::Read)?;
+    gateway.token_lease.check_token(token)?;
+
+    let (limit, wait) = (validate_limit(query.limit)?, Duration::from_millis(query.wait_ms.into()));
+    if wait > FEED_WAIT_MAX {
+        let detail = format!("{} is not from 0 to {}", query.wait_ms, FEED_WAIT_MAX.as_millis());
+        return Err(Problem::invalid("wait_ms", detail));
+    }
+    let to_problem = |error| Problem::from_client_error("cursor", error);
+    let plan = {
+        let permit = (!wait.is_zero()).then(|| gateway.long_polls.acquire_permit(token.digest));
+        let _permit = permit.transpose()?;
+        access.client.plan_feed_page(&query.cursor, limit, wait).await.map_err(to_problem)?
+    };
+    let length = plan.get_length();
+    let read = async { access.client.read_feed_page(plan).await.map_err(to_problem) };
+    let page = read_planned_page(&access.memory, length, read).await?;
+    Ok(page.encode_json(&gateway.encoders, FeedView::from).await)
+}

@@ -1,0 +1,274 @@
+//! Creating, capturing, voiding and reading holds.
+
+use axum::body::HttpBody;
+use axum::extract::{FromRequest, Request, State};
+use axum::response::Response;
+use bursa_protocol::{
+    Capture, HOLD_LIFETIME_MS_MAX, Hold, HoldAction, HoldStatus, Transfer, Wait, create_void_row,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use uuid::Uuid;
+
+use super::transfers::{
+    ResultView, TransferResults, WaitQuery, submit_batch, validate_ordinary_account,
+};
+use crate::account_input::{AccountField, AccountParameter};
+use crate::auth::{ReadAccess, TransferAccess};
+use crate::extract::{Json, Path, Query};
+use crate::json::{AmountInput, Batch, Decimal, Object};
+use crate::schemas::{HoldState, MinorUnits, OrdinaryAccount};
+use crate::{Gateway, Problem};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct HoldBatch {
+    #[schema(value_type = Vec<NewHold>, max_items = 16384)]
+    holds: Batch<Object<NewHold>>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewHold {
+    /// Chosen by the caller. It must differ from the ids of the payer's transfers.
+    id: Uuid,
+    #[schema(value_type = OrdinaryAccount)]
+    from: AccountField,
+    #[schema(value_type = OrdinaryAccount)]
+    to: AccountField,
+    #[schema(value_type = MinorUnits)]
+    amount: AmountInput,
+    /// At most 30 days.
+    #[schema(minimum = 1, maximum = 2592000000_u64)]
+    expires_in_ms: u64,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct CaptureBatch {
+    #[schema(value_type = Vec<BatchCapture>, max_items = 16384)]
+    captures: Batch<Object<BatchCapture>>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct BatchCapture {
+    id: Uuid,
+    #[schema(value_type = OrdinaryAccount)]
+    from: AccountField,
+    /// Defaults to the whole hold.
+    // A caller's missing value must not capture everything.
+    #[serde(default, deserialize_with = "crate::json::deserialize_present")]
+    #[schema(value_type = MinorUnits)]
+    amount: Option<AmountInput>,
+    #[serde(default)]
+    #[schema(value_type = MinorUnits)]
+    max_fee: AmountInput,
+}
+
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(as = Capture)]
+pub(super) struct SingleCapture {
+    /// Defaults to the whole hold.
+    #[serde(default, deserialize_with = "crate::json::deserialize_present")]
+    #[schema(value_type = MinorUnits)]
+    amount: Option<AmountInput>,
+    /// The highest congestion fee that the payer accepts. Defaults to 0.
+    #[serde(default)]
+    #[schema(value_type = MinorUnits)]
+    max_fee: AmountInput,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct VoidBatch {
+    #[schema(value_type = Vec<BatchVoid>, max_items = 16384)]
+    voids: Batch<Object<BatchVoid>>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct BatchVoid {
+    id: Uuid,
+    #[schema(value_type = OrdinaryAccount)]
+    from: AccountField,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct HoldPath {
+    /// The payer's account.
+    #[param(value_type = OrdinaryAccount)]
+    id: AccountParameter,
+    /// The hold's id.
+    uuid: Uuid,
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = Hold)]
+pub(super) struct HoldView {
+    id: Uuid,
+    from: u64,
+    to: u64,
+    /// What was reserved.
+    amount: Decimal,
+    #[schema(value_type = HoldState)]
+    state: &'static str,
+    /// Unix time, while the state is `held`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_at_ms: Option<u64>,
+    /// For `captured`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    captured_amount: Option<Decimal>,
+    /// For `captured`: the current result of the payment.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    capture: Option<ResultView>,
+}
+
+/// Reserve funds
+///
+/// The batch is not atomic and may span shards. Resending an id never reserves twice.
+#[utoipa::path(post, path = "/v1/holds", tag = "holds", security(("token" = ["transfer"])),
+    params(WaitQuery), request_body = HoldBatch,
+    responses((status = OK, description = "One result per hold.", body = TransferResults)))]
+pub(super) async fn create_holds(
+    access: TransferAccess,
+    State(gateway): State<Gateway>,
+    Query(WaitQuery { wait }): Query<WaitQuery>,
+    request: Request,
+) -> Result<Response, Problem> {
+    submit_batch(&access, &gateway, Some(HoldAction::Create), wait, request, validate_holds).await
+}
+
+fn validate_holds(batch: HoldBatch) -> Result<Vec<Transfer>, Problem> {
+    let holds = batch.holds.0.into_iter().enumerate();
+    holds
+        .map(|(index, Object(NewHold { id, from, to, amount, expires_in_ms }))| {
+            let from = validate_ordinary_account(format_args!("holds[{index}].from"), from.0)?;
+            let to = validate_ordinary_account(format_args!("holds[{index}].to"), to.0)?;
+            if !(1..=HOLD_LIFETIME_MS_MAX).contains(&expires_in_ms) {
+                return Err(Problem::invalid(
+                    format_args!("holds[{index}].expires_in_ms"),
+                    format!("{expires_in_ms} is not from 1 to {HOLD_LIFETIME_MS_MAX} (30 days)"),
+                ));
+            }
+            Ok(Hold { id, from, to, amount: amount.0, expires_in_ms }.to_row())
+        })
+        .collect()
+}
+
+/// Capture a batch of holds
+#[utoipa::path(post, path = "/v1/holds/capture", tag = "holds", security(("token" = ["transfer"])),
+    params(WaitQuery), request_body = CaptureBatch,
+    responses((status = OK, description = "One result per capture.", body = TransferResults)))]
+pub(super) async fn capture_holds(
+    access: TransferAccess,
+    State(gateway): State<Gateway>,
+    Query(WaitQuery { wait }): Query<WaitQuery>,
+    request: Request,
+) -> Result<Response, Problem> {
+    let create_row = |(index, Object(BatchCapture { id, from, amount, max_fee }))| {
+        let from = validate_ordinary_account(format_args!("captures[{index}].from"), from.0)?;
+        Ok(Capture { id, from, amount: amount.map(|it| it.0), max_fee: max_fee.0 }.to_row())
+    };
+    let validate = |batch: CaptureBatch| {
+        batch.captures.0.into_iter().enumerate().map(create_row).collect::<Result<Vec<_>, _>>()
+    };
+    submit_batch(&access, &gateway, Some(HoldAction::Capture), wait, request, validate).await
+}
+
+/// Void a batch of holds
+#[utoipa::path(post, path = "/v1/holds/void", tag = "holds", security(("token" = ["transfer"])),
+    params(WaitQuery), request_body = VoidBatch,
+    responses((status = OK, description = "One result per hold.", body = TransferResults)))]
+pub(super) async fn void_holds(
+    access: TransferAccess,
+    State(gateway): State<Gateway>,
+    Query(WaitQuery { wait }): Query<WaitQuery>,
+    request: Request,
+) -> Result<Response, Problem> {
+    let create_row = |(index, Object(BatchVoid { id, from }))| {
+        let from = validate_ordinary_account(format_args!("voids[{index}].from"), from.0)?;
+        Ok(create_void_row(from, id))
+    };
+    let validate = |batch: VoidBatch| {
+        batch.voids.0.into_iter().enumerate().map(create_row).collect::<Result<Vec<_>, _>>()
+    };
+    submit_batch(&access, &gateway, Some(HoldAction::Void), wait, request, validate).await
+}
+
+/// Capture a hold
+///
+/// Pays up to the held amount to the hold's payee, and releases the rest. Unless the status is
+/// `saved`, `credited` or `unknown`, the hold stays as it was.
+#[utoipa::path(post, path = "/v1/accounts/{id}/holds/{uuid}/capture", tag = "holds",
+    security(("token" = ["transfer"])), params(HoldPath, WaitQuery),
+    request_body = Option<SingleCapture>,
+    responses((status = OK, description = "The payment's result.", body = ResultView)))]
+pub(super) async fn capture_hold(
+    access: TransferAccess,
+    Path(HoldPath { id: payer, uuid: id }): Path<HoldPath>,
+    Query(WaitQuery { wait }): Query<WaitQuery>,
+    request: Request,
+) -> Result<axum::Json<ResultView>, Problem> {
+    let from = validate_ordinary_account("id", payer.0)?;
+    let SingleCapture { amount, max_fee } = match request.body().is_end_stream() {
+        true => SingleCapture::default(),
+        false => Json::from_request(request, &()).await?.0,
+    };
+    let capture = Capture { id, from, amount: amount.map(|it| it.0), max_fee: max_fee.0 };
+    submit_row(&access, HoldAction::Capture, capture.to_row(), wait).await
+}
+
+/// Void a hold
+///
+/// Releases the held amount. If the hold does not exist yet, it never will.
+#[utoipa::path(post, path = "/v1/accounts/{id}/holds/{uuid}/void", tag = "holds",
+    security(("token" = ["transfer"])), params(HoldPath, WaitQuery),
+    responses((status = OK, description = "`voided`, or why not.", body = ResultView)))]
+pub(super) async fn void_hold(
+    access: TransferAccess,
+    Path(HoldPath { id: payer, uuid: id }): Path<HoldPath>,
+    Query(WaitQuery { wait }): Query<WaitQuery>,
+) -> Result<axum::Json<ResultView>, Problem> {
+    let row = create_void_row(validate_ordinary_account("id", payer.0)?, id);
+    submit_row(&access, HoldAction::Void, row, wait).await
+}
+
+async fn submit_row(
+    access: &TransferAccess,
+    action: HoldAction,
+    row: Transfer,
+    wait: Wait,
+) -> Result<axum::Json<ResultView>, Problem> {
+    let outcomes = access.client.submit_hold_rows(action, vec![row], wait).await?;
+    Ok(axum::Json(ResultView::from_row_outcomes(row.id, Some(action), &outcomes, 0)))
+}
+
+/// Get a hold
+///
+/// A 404 is not final: an attempt in progress may still create the hold.
+#[utoipa::path(get, path = "/v1/accounts/{id}/holds/{uuid}", tag = "holds",
+    security(("token" = ["read"])), params(HoldPath),
+    responses((status = OK, description = "The hold and its state.", body = HoldView)))]
+pub(super) async fn get_hold(
+    access: ReadAccess,
+    Path(HoldPath { id: payer, uuid: id }): Path<HoldPath>,
+) -> Result<axum::Json<HoldView>, Problem> {
+    let from = validate_ordinary_account("id", payer.0)?;
+    let HoldStatus { to, amount, state, expires_at_ms, capture } =
+        (access.client.get_hold(from, id).await?).ok_or_else(|| {
+            Problem::not_found("uuid", format!("account {from} has no hold {id}"))
+        })?;
+    Ok(axum::Json(HoldView {
+        id,
+        from,
+        to,
+        amount: amount.into(),
+        state: state.get_name(),
+        expires_at_ms,
+        captured_amount: capture.map(|(amount, _)| amount.into()),
+        capture: capture.map(|(_, result)| ResultView::new(id, result)),
+    }))
+}

@@ -1,0 +1,146 @@
+//! Has one replica of every shard upload its state at one consistent cut.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use bursa_client::{Client, ClientError};
+use bursa_protocol::{
+    BackupProgress, BackupRequest, BackupStep, LedgerOperation, NodeId, ObjectCheck, Operation,
+    Request, Response, Role, ShardId, UploadTarget,
+};
+use futures::future::try_join_all;
+use uuid::Uuid;
+
+/// Each takes a new cut, and keeps the history that the earlier ones have written.
+const ATTEMPT_COUNT_MAX: usize = 3;
+
+/// Leaves room for the audits that run while the replicas are being armed.
+const AUDIT_EPOCH_MARGIN: u64 = 1024;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// One replica could not write its part.
+#[derive(Debug, thiserror::Error)]
+#[error("node {node} could not copy shard {shard}: {reason}")]
+pub struct UploadFailure {
+    shard: ShardId,
+    node: NodeId,
+    reason: String,
+}
+
+pub(crate) struct UploadedCut {
+    /// Just before the cut.
+    pub time: SystemTime,
+    /// Indexed by shard. None is pending or has failed.
+    pub results: Vec<BackupProgress>,
+}
+
+struct Attempt<'a> {
+    client: &'a Client,
+    backup: Uuid,
+    audit_epoch: u64,
+}
+
+pub(crate) async fn upload_cut(
+    client: &Client,
+    target: UploadTarget,
+    check: ObjectCheck,
+) -> anyhow::Result<UploadedCut> {
+    let (upload, mut failed_nodes) = (BackupStep::Upload { target, check }, Vec::new());
+    loop {
+        match run_attempt(client, &upload, &failed_nodes).await {
+            Err(error) if failed_nodes.len() + 1 < ATTEMPT_COUNT_MAX => {
+                failed_nodes.push(error.downcast::<UploadFailure>()?.node);
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn run_attempt(
+    client: &Client,
+    upload: &BackupStep,
+    avoided_nodes: &[NodeId],
+) -> anyhow::Result<UploadedCut> {
+    // This waits for a silent node, and another backup could raise the epoch meanwhile.
+    let nodes = choose_nodes(client, avoided_nodes).await;
+    // No shard reaches the cut before it has told its epoch.
+    let (time, shards) = (SystemTime::now(), 0..client.get_shard_count());
+    let epochs =
+        try_join_all(shards.clone().map(|shard| raise_audit_epoch(client, shard, 0))).await?;
+    let audit_epoch = epochs.into_iter().fold(0, u64::max) + AUDIT_EPOCH_MARGIN;
+    let (attempt, nodes) = (&Attempt { client, backup: Uuid::new_v4(), audit_epoch }, nodes?);
+    let replicas = || shards.clone().zip(nodes.iter().copied());
+    try_join_all(replicas().map(|(shard, node)| attempt.run_step(shard, node, BackupStep::Arm)))
+        .await?;
+    try_join_all(shards.clone().map(|shard| raise_audit_epoch(client, shard, audit_epoch))).await?;
+    let uploads = replicas().map(|(shard, node)| async move {
+        loop {
+            match attempt.run_step(shard, node, upload.clone()).await? {
+                BackupProgress::Pending => tokio::time::sleep(POLL_INTERVAL).await,
+                result => return anyhow::Ok(result),
+            }
+        }
+    });
+    Ok(UploadedCut { time, results: try_join_all(uploads).await? })
+}
+
+impl Attempt<'_> {
+    async fn run_step(
+        &self,
+        shard: ShardId,
+        node: NodeId,
+        step: BackupStep,
+    ) -> anyhow::Result<BackupProgress> {
+        let request =
+            Box::new(BackupRequest { backup: self.backup, audit_epoch: self.audit_epoch, step });
+        let reason = match self.client.request_node(node, Request::Backup { shard, request }).await
+        {
+            Ok(Response::Backup(BackupProgress::Failed(reason))) => reason,
+            Ok(Response::Backup(progress)) => return Ok(progress),
+            Ok(response) => anyhow::bail!("node {node} answered with {response:?}"),
+            Err(error @ ClientError::NodeUnreachable { .. }) => error.to_string(),
+            Err(error) => return Err(error.into()),
+        };
+        Err(UploadFailure { shard, node, reason }.into())
+    }
+}
+
+/// Returns the shard's epoch afterwards.
+async fn raise_audit_epoch(client: &Client, shard: ShardId, epoch: u64) -> anyhow::Result<u64> {
+    match client.execute(shard, Operation::Ledger(LedgerOperation::Audit { epoch })).await? {
+        Response::Audit { current_epoch, .. } => Ok(current_epoch),
+        response => anyhow::bail!("shard {shard} answered with {response:?}"),
+    }
+}
+
+/// Returns a node for each shard. Followers come first, and the work is spread evenly.
+async fn choose_nodes(client: &Client, avoided_nodes: &[NodeId]) -> anyhow::Result<Vec<NodeId>> {
+    let mut candidates = vec![Vec::new(); client.get_shard_count() as usize];
+    for status in client.get_node_statuses().await.into_iter().flat_map(|(_, status)| status) {
+        for replica in status.replicas.iter().filter(|replica| replica.leader.is_some()) {
+            if let Role::Leader | Role::Follower = replica.role {
+                let is_avoided = avoided_nodes.contains(&status.node) || !status.ready;
+                candidates[replica.shard as usize].push((
+                    is_avoided,
+                    replica.role == Role::Leader,
+                    status.node,
+                ));
+            }
+        }
+    }
+    let mut shard_counts: BTreeMap<NodeId, u32> = BTreeMap::new();
+    let choose_node = |(shard, candidates): (ShardId, Vec<(bool, bool, NodeId)>)| {
+        let get_rank = |&(is_avoided, is_leader, node): &_| {
+            (is_avoided, is_leader, shard_counts.get(&node).copied())
+        };
+        let Some((.., node)) = candidates.into_iter().min_by_key(get_rank) else {
+            let (node, reason) =
+                (client.get_map().get_replica_nodes(shard)[0], "no replica is ready".into());
+            return Err(UploadFailure { shard, node, reason }.into());
+        };
+        *shard_counts.entry(node).or_default() += 1;
+        Ok(node)
+    };
+    (0..).zip(candidates).map(choose_node).collect()
+}

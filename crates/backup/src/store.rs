@@ -1,0 +1,135 @@
+//! The store that holds backups, and the choice among them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use bursa_protocol::ShardId;
+use bursa_replica::Checkpoint;
+use bursa_storage::{Archive, Disk, MemoryDisk, ObjectStore, StorageError, get_object, put_object};
+use rayon::prelude::*;
+use uuid::Uuid;
+
+use crate::manifest::Manifest;
+
+const DIRECTORY: &str = "backups";
+
+/// Every call blocks.
+#[derive(Clone)]
+pub struct BackupStore {
+    pub(crate) url: String,
+    store: Arc<dyn ObjectStore>,
+    /// Reads the history's objects.
+    archive: Arc<Archive>,
+}
+
+impl BackupStore {
+    pub fn open(url: &str) -> anyhow::Result<Self> {
+        let store = bursa_archive::open_store(url)?;
+        Ok(Self { url: url.into(), archive: Arc::new(Archive::for_backup(store.clone())), store })
+    }
+
+    /// Returns the ids of the backups, oldest first. A mistyped URL is an empty store, which must not
+    /// look like a success, so that is an error.
+    pub fn list_ids(&self) -> anyhow::Result<Vec<String>> {
+        let get_id = |name: &String| Some(name.split_once('/')?.1.split_once('/')?.0.to_owned());
+        let mut ids: Vec<_> = self.list_objects(DIRECTORY)?.iter().filter_map(get_id).collect();
+        ids.dedup();
+        ensure!(!ids.is_empty(), "{} holds no backup", self.url);
+        Ok(ids)
+    }
+
+    /// Fails unless the store has the backup `id`.
+    pub fn require_id(&self, id: &str) -> anyhow::Result<()> {
+        ensure!(self.list_ids()?.iter().any(|it| it == id), "{} holds no backup {id}", self.url);
+        Ok(())
+    }
+
+    pub fn read_manifest(&self, id: &str) -> anyhow::Result<Manifest> {
+        let name = self.list_objects(&format!("{DIRECTORY}/{id}"))?.pop();
+        let name = name.with_context(|| format!("{} holds no backup {id}", self.url))?;
+        let read = || Manifest::decode(&get_object(&*self.store, &name)?);
+        read().with_context(|| format!("cannot read backup {id}"))
+    }
+
+    /// Returns the newest backup, and fails if any other could be the one that the operator means.
+    pub fn find_newest_manifest(&self) -> anyhow::Result<Manifest> {
+        let ids = self.list_ids()?;
+        let manifests = crate::create_reader_pool()?.install(|| {
+            ids.par_iter().map(|id| self.read_manifest(id)).collect::<anyhow::Result<Vec<_>>>()
+        });
+        let mut manifests =
+            manifests.context("the newest backup is unknown, so pass --backup ID")?;
+        let newest_ids = BTreeMap::from_iter(manifests.iter().map(|it| (it.cluster_id, &it.id)));
+        if newest_ids.len() > 1 {
+            let lines =
+                newest_ids.iter().map(|(cluster, id)| format!("\n  cluster {cluster}: {id}"));
+            bail!(
+                "{} holds backups of {} clusters, so pass --backup ID. The newest of each is:{}",
+                self.url,
+                newest_ids.len(),
+                String::from_iter(lines)
+            );
+        }
+        let newest = manifests.pop().expect("the store has a backup");
+        if let Some(Manifest { id, .. }) =
+            manifests.iter().rfind(|other| other.recovery_count != newest.recovery_count)
+        {
+            bail!(
+                "backup {} has the latest time, but a recovery separates it from {id}, so pass \
+                 --backup ID. The cluster was moved or recovered, or a copy of its files made one \
+                 of them",
+                newest.id
+            );
+        }
+        if let Some(Manifest { id, .. }) = manifests.iter().rfind(|other| newest.is_behind(other)) {
+            bail!(
+                "backup {} has the latest time, but a shard has more events in {id}, so pass \
+                 --backup ID. A clock was wrong, or a copy of the cluster made one of them",
+                newest.id
+            );
+        }
+        Ok(newest)
+    }
+
+    pub(crate) fn write_manifest(&self, manifest: &Manifest) -> anyhow::Result<()> {
+        let contents = serde_json::to_vec_pretty(manifest)?;
+        put_object(&*self.store, &format!("{DIRECTORY}/{}", manifest.id), contents.into())?;
+        self.read_manifest(&manifest.id).map(drop)
+    }
+
+    pub(crate) fn has_marker(&self, id: Uuid) -> anyhow::Result<bool> {
+        let archive = Archive::new(self.store.clone(), id.as_u128());
+        Ok(self.list_objects("markers")?.iter().any(|name| name == archive.get_marker_name()))
+    }
+
+    /// Lets each node check that it sees this store, and not a directory of its own.
+    pub(crate) fn write_marker(&self, cluster_id: Uuid) -> anyhow::Result<()> {
+        let result = Archive::new(self.store.clone(), cluster_id.as_u128()).write_marker();
+        result.with_context(|| format!("cannot write to {}", self.url))
+    }
+
+    /// The history's files, once they are downloaded, belong on `disk`.
+    pub(crate) fn read_checkpoint(
+        &self,
+        manifest: &Manifest,
+        shard: ShardId,
+        disk: Arc<dyn Disk>,
+    ) -> Result<Checkpoint, StorageError> {
+        let name = &manifest.shards[shard as usize].checkpoint;
+        Checkpoint::download(&self.archive, name, (manifest.ledger, shard), disk)
+    }
+
+    /// Returns a checkpoint whose history is only read, from this store.
+    pub(crate) fn inspect_checkpoint(
+        &self,
+        manifest: &Manifest,
+        shard: ShardId,
+    ) -> Result<Checkpoint, StorageError> {
+        self.read_checkpoint(manifest, shard, Arc::new(MemoryDisk::default()))
+    }
+
+    fn list_objects(&self, directory: &str) -> anyhow::Result<Vec<String>> {
+        self.store.list(directory).with_context(|| format!("cannot list {}", self.url))
+    }
+}

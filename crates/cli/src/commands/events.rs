@@ -1,0 +1,74 @@
+use std::time::Duration;
+
+use bursa_api::{FeedEvent, FeedView};
+use bursa_client::{FEED_WAIT_MAX, format_time};
+use bursa_protocol::PAGE_LENGTH_MAX;
+
+use crate::account_argument::format_account;
+use crate::context::{ClientOptions, Context, parse_duration};
+use crate::exit::Exit;
+use crate::table::{format_fields, format_table};
+
+const COLUMNS: [&str; 9] =
+    ["time", "shard", "kind", "id", "from", "to", "amount", "fee", "reference"];
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Continue after an earlier page, or with "latest" after the newest event
+    #[arg(long)]
+    cursor: Option<String>,
+    /// The most records in a page
+    #[arg(long, value_name = "COUNT", default_value_t = 100)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=PAGE_LENGTH_MAX.into()))]
+    limit: u32,
+    /// How long to wait for an event if there is none (up to 60 seconds)
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    wait: Option<Duration>,
+    /// Print page after page until interrupted; with --json, one line each
+    #[arg(long, conflicts_with = "wait")]
+    follow: bool,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    let context = arguments.client.connect().await?;
+    let mut cursor = arguments.cursor.unwrap_or_default();
+    let wait = if arguments.follow { FEED_WAIT_MAX } else { arguments.wait.unwrap_or_default() };
+    loop {
+        let page = context.client.get_feed_page(&cursor, arguments.limit, wait).await?;
+        let is_stalled = page.events.is_empty() && !page.is_caught_up();
+        let page = FeedView::from(page);
+        context.print_result(&page, || format_page(&context, &page))?;
+        if !arguments.follow {
+            return Ok(if is_stalled { Exit::RetryLater } else { Exit::Done });
+        }
+        cursor = page.next_cursor;
+    }
+}
+
+fn format_page(context: &Context, page: &FeedView) -> String {
+    let table = format_table(COLUMNS, page.events.iter().map(|event| format_event(context, event)));
+    let mut fields = vec![("next page", format!("--cursor {}", page.next_cursor))];
+    if !page.unavailable_shards.is_empty() {
+        let shards = Vec::from_iter(page.unavailable_shards.iter().map(u32::to_string));
+        fields.push(("unavailable shards", shards.join(", ")));
+    }
+    format!("{table}\n{}", format_fields(fields))
+}
+
+fn format_event(context: &Context, event: &FeedEvent) -> [String; COLUMNS.len()] {
+    let FeedEvent { shard, event, .. } = event;
+    let kind: &str = event.kind.into();
+    [
+        format_time(event.unix_ms),
+        shard.to_string(),
+        event.reason.map_or(kind.into(), |reason| format!("{kind} ({reason})")),
+        event.id.to_string(),
+        format_account(event.from),
+        format_account(event.to),
+        context.format_amount(event.amount.0.unsigned_abs()),
+        context.format_amount(event.fee.0.unsigned_abs()),
+        event.details.reference.map_or_else(String::new, |reference| reference.as_str().into()),
+    ]
+}

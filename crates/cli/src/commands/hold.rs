@@ -1,0 +1,197 @@
+use std::time::Duration;
+
+use anyhow::ensure;
+use bursa_client::create_transfer_id;
+use bursa_protocol::{
+    AccountId, Amount, Capture, HOLD_LIFETIME_MS_MAX, Hold, HoldResult, HoldStatus, RetryReason,
+    TransferId, TransferResult, Wait,
+};
+use serde_json::json;
+
+use crate::account_argument::AccountArgument;
+use crate::context::{ClientOptions, Context, format_time, parse_duration, print_line};
+use crate::exit::{Exit, NotFound};
+use crate::submission::{create_result_json, format_result, report_result};
+use crate::table::format_fields;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Reserve funds for a payee
+    Create(Creation),
+    /// Pay a hold in full or in part, and release the rest
+    Capture {
+        #[command(flatten)]
+        hold: HoldName,
+        /// The amount in major units [default: the whole hold]
+        #[arg(long, allow_negative_numbers = true)]
+        amount: Option<String>,
+        /// The highest congestion fee to pay, in major units
+        #[arg(long, value_name = "AMOUNT", default_value = "0")]
+        max_fee: String,
+        /// The stage to wait for
+        #[arg(long, default_value = "credited", value_parser = ["saved", "credited"])]
+        wait: String,
+    },
+    /// Release a hold
+    Void(HoldName),
+    /// Show a hold and its state
+    Show(HoldName),
+}
+
+#[derive(clap::Args)]
+struct Creation {
+    /// The payer: an account id or @EXTERNAL_ID
+    #[arg(long, value_name = "ACCOUNT")]
+    from: AccountArgument,
+    /// The payee: an account id or @EXTERNAL_ID
+    #[arg(long, value_name = "ACCOUNT")]
+    to: AccountArgument,
+    /// The amount in major units, such as 12.50
+    #[arg(long, allow_negative_numbers = true)]
+    amount: String,
+    /// When the hold is released unless it has ended (seconds, or a duration of up to 30d)
+    #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_lifetime_ms)]
+    expires_in: u64,
+    /// The hold's id. Repeating a command with the same id never reserves twice [default: new]
+    #[arg(long, value_name = "UUID")]
+    id: Option<TransferId>,
+}
+
+#[derive(clap::Args)]
+struct HoldName {
+    /// The payer: an account id or @EXTERNAL_ID
+    account: AccountArgument,
+    #[arg(value_name = "UUID")]
+    id: TransferId,
+}
+
+pub async fn run(Arguments { action, client }: Arguments) -> anyhow::Result<Exit> {
+    let context = &client.connect().await?;
+    let client = &context.client;
+    match action {
+        Action::Create(creation) => create_hold(context, creation).await,
+        Action::Capture { hold: HoldName { account, id }, amount, max_fee, wait } => {
+            let amount = amount.map(|text| parse_positive_amount(context, &text)).transpose()?;
+            let max_fee = context.parse_amount("--max-fee", &max_fee)?;
+            let capture = Capture { id, from: account.resolve_id(client).await?, amount, max_fee };
+            let wait = if wait == "saved" { Wait::Saved } else { Wait::Credited };
+            let result = client.capture_holds(vec![capture], wait).await?[0];
+            report_hold_result(context, id, HoldResult::Other(result))
+        }
+        Action::Void(HoldName { account, id }) => {
+            let from = account.resolve_id(client).await?;
+            report_hold_result(context, id, client.void_holds(vec![(from, id)]).await?[0])
+        }
+        Action::Show(HoldName { account, id }) => {
+            show_hold(context, account.resolve_id(client).await?, id).await
+        }
+    }
+}
+
+async fn create_hold(context: &Context, creation: Creation) -> anyhow::Result<Exit> {
+    let Creation { from, to, amount, expires_in: expires_in_ms, id } = creation;
+    let (client, amount) = (&context.client, parse_positive_amount(context, &amount)?);
+    let (from, to) = tokio::try_join!(from.resolve_id(client), to.resolve_id(client))?;
+    // If the process dies from here on, the id is the only way to end the hold early.
+    let id = id.unwrap_or_else(create_transfer_id);
+    match context.is_json {
+        true => eprintln!("id {id}"),
+        false => print_line(&format!("id {id}"))?,
+    }
+    let results = client.create_holds(vec![Hold { id, from, to, amount, expires_in_ms }]).await?;
+    match results[0] {
+        HoldResult::Other(result) => report_result(context, from, id, &result),
+        result => report_hold_result(context, id, result),
+    }
+}
+
+fn report_hold_result(
+    context: &Context,
+    id: TransferId,
+    result: HoldResult,
+) -> anyhow::Result<Exit> {
+    let status = result.get_status_name();
+    let (mut json, mut details) = (json!({"id": id, "status": status}), Vec::new());
+    let replayed = match result {
+        HoldResult::Held { state, expires_at_ms, replayed } => {
+            json["state"] = json!(state.get_name());
+            match expires_at_ms {
+                Some(unix_ms) => {
+                    json["expires_at_ms"] = json!(unix_ms);
+                    details.push(format!("expires {}", format_time(unix_ms)));
+                }
+                None => details.push(format!("now {}", state.get_name())),
+            }
+            replayed
+        }
+        HoldResult::Voided { replayed } => replayed,
+        HoldResult::Other(result) => {
+            let exit = Exit::from_result(&result);
+            let advice = match result {
+                TransferResult::RetryLater { reason: RetryReason::AccountFrozen, .. } => {
+                    "\nUnfreeze the payer and repeat the command, or void the hold"
+                }
+                _ if exit >= Exit::RetryLater => "\nRepeat the command",
+                _ => "",
+            };
+            let format_text = || format_result(context, &result) + advice;
+            context.print_result(&create_result_json(id, &result), format_text)?;
+            return Ok(exit);
+        }
+    };
+    json["replayed"] = json!(replayed);
+    details.extend(replayed.then(|| "replayed".into()));
+    context.print_result(&json, || match details.is_empty() {
+        true => status.into(),
+        false => format!("{status} ({})", details.join(", ")),
+    })?;
+    Ok(Exit::Done)
+}
+
+async fn show_hold(context: &Context, from: AccountId, id: TransferId) -> anyhow::Result<Exit> {
+    let status = context.client.get_hold(from, id).await?;
+    let HoldStatus { to, amount, state, expires_at_ms, capture } =
+        status.ok_or_else(|| NotFound(format!("hold {id} of account {from}")))?;
+    let mut json = json!({"id": id, "from": from, "to": to, "amount": amount.to_string(),
+        "state": state.get_name()});
+    let mut fields = vec![
+        ("from", from.to_string()),
+        ("to", to.to_string()),
+        ("amount", context.format_amount(amount)),
+        ("state", state.get_name().into()),
+    ];
+    if let Some(unix_ms) = expires_at_ms {
+        json["expires_at_ms"] = json!(unix_ms);
+        fields.push(("expires", format_time(unix_ms)));
+    }
+    if let Some((amount, result)) = capture {
+        json["captured_amount"] = json!(amount.to_string());
+        json["capture"] = create_result_json(id, &result);
+        fields.push(("captured", context.format_amount(amount)));
+        fields.push(("payment", format_result(context, &result)));
+    }
+    context.print_result(&json, || format_fields(fields))?;
+    Ok(Exit::Done)
+}
+
+fn parse_positive_amount(context: &Context, text: &str) -> anyhow::Result<Amount> {
+    let amount = context.parse_amount("--amount", text)?;
+    ensure!(amount > 0, "--amount {text:?} must be greater than zero");
+    Ok(amount)
+}
+
+fn parse_lifetime_ms(text: &str) -> Result<u64, String> {
+    let (lifetime, limit) = (parse_duration(text)?, Duration::from_millis(HOLD_LIFETIME_MS_MAX));
+    match (Duration::from_millis(1)..=limit).contains(&lifetime) {
+        true => Ok(lifetime.as_millis() as u64),
+        false => Err("a hold lasts from 1ms to 30d".into()),
+    }
+}

@@ -1,0 +1,196 @@
+//! The CSV files that `resend` reads.
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, ensure};
+use bursa_payroll::spreadsheet::unescape_cell;
+use bursa_protocol::{
+    AccountId, Amount, DetailedTransfer, Details, LEG_COUNT_MAX, Leg, LegPosition, Transfer,
+    TransferId, parse_account,
+};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::context::Context;
+
+#[derive(Deserialize)]
+struct TransferRow {
+    /// Only an export of `restore` has it.
+    kind: Option<String>,
+    id: String,
+    from: String,
+    to: String,
+    amount: String,
+    reference: Option<String>,
+    refund_of: Option<TransferId>,
+    leg_index: Option<u8>,
+    leg_count: Option<u8>,
+}
+
+#[derive(Default)]
+pub struct ListedTransfers {
+    pub complete: Vec<DetailedTransfer>,
+    /// The payer and the id of each split of which the files lack a leg.
+    pub incomplete_splits: Vec<(AccountId, TransferId)>,
+}
+
+/// The rows of one id: one per leg of a split, or else one.
+type TransferRows = Vec<(Transfer, Details)>;
+
+#[derive(Deserialize)]
+struct AccountRow {
+    external_id: String,
+    account: String,
+}
+
+/// The events of an export that moved no money between customers.
+const IGNORED_KINDS: &[&str] = &[
+    "hold_created",
+    "hold_captured",
+    "hold_voided",
+    "hold_expired",
+    "rejected",
+    "account_created",
+    "frozen",
+    "unfrozen",
+    "pair_resumed",
+    "shortfall",
+    "recovered",
+];
+
+/// Returns each transfer once, in the order of the files and their rows. The credits of an export
+/// come last: one without its debit was paid after every exported debit of its payer.
+pub fn read_transfers(
+    context: &Context,
+    paths: &[PathBuf],
+    max_fee: Amount,
+) -> anyhow::Result<ListedTransfers> {
+    let (mut transfers, mut credits) = (Vec::new(), Vec::new());
+    for path in paths {
+        visit_rows(path, &["id", "from", "to", "amount"], |row: TransferRow| {
+            let list = match row.kind.as_deref() {
+                None | Some("transfer") => &mut transfers,
+                Some("credit") => &mut credits,
+                Some(kind) if IGNORED_KINDS.contains(&kind) => return Ok(()),
+                Some(kind) => anyhow::bail!("kind is {kind:?}, but must be transfer or an event's"),
+            };
+            let id =
+                TransferId::parse_str(&row.id).with_context(|| format!("id is {:?}", row.id))?;
+            let (from, to) = (parse_cell("from", &row.from)?, parse_cell("to", &row.to)?);
+            let amount = context.parse_amount("amount", &row.amount)?;
+            ensure!(amount > 0, "amount must be greater than zero");
+            ensure!(from != to, "from and to are the same account");
+            list.push((Transfer { id, from, to, amount, max_fee }, parse_details(&row)?));
+            Ok(())
+        })?;
+    }
+    let mut listed = ListedTransfers::default();
+    for rows in group_rows(transfers.into_iter().chain(credits))? {
+        let (Transfer { id, from, .. }, _) = rows[0];
+        match join_rows(rows) {
+            Some(transfer) => listed.complete.push(transfer),
+            None => listed.incomplete_splits.push((from, id)),
+        }
+    }
+    Ok(listed)
+}
+
+fn parse_details(row: &TransferRow) -> anyhow::Result<Details> {
+    let reference = row.reference.as_deref().map(|cell| unescape_cell(cell).parse()).transpose()?;
+    let leg = match (row.leg_index, row.leg_count) {
+        (None, None) => None,
+        (Some(index), Some(count)) if index < count && usize::from(count) <= LEG_COUNT_MAX => {
+            Some(LegPosition { index, count })
+        }
+        _ => anyhow::bail!("a leg needs leg_index < leg_count <= {LEG_COUNT_MAX}"),
+    };
+    ensure!(leg.is_none() || row.refund_of.is_none(), "a leg cannot have refund_of");
+    Ok(Details { reference, refund_of: row.refund_of, leg })
+}
+
+/// Groups `rows` by payer and id, in order of appearance and without repetitions.
+fn group_rows(
+    rows: impl Iterator<Item = (Transfer, Details)>,
+) -> anyhow::Result<Vec<TransferRows>> {
+    let (mut indexes, mut groups) = (HashMap::new(), Vec::<TransferRows>::new());
+    for row @ (Transfer { id, from, .. }, details) in rows {
+        let index = *indexes.entry((from, id)).or_insert(groups.len());
+        let Some(group) = groups.get_mut(index) else {
+            groups.push(vec![row]);
+            continue;
+        };
+        let is_other_leg = |(_, other): &(Transfer, Details)| {
+            other.reference == details.reference
+                && other.leg.zip(details.leg).is_some_and(|(left, right)| {
+                    left.count == right.count && left.index != right.index
+                })
+        };
+        if !group.contains(&row) {
+            ensure!(
+                group.iter().all(is_other_leg),
+                "two rows give transfer {id} of account {from} another payee or amount, or other details"
+            );
+            group.push(row);
+        }
+    }
+    Ok(groups)
+}
+
+/// Returns `None` for a split that lacks a leg.
+fn join_rows(mut rows: TransferRows) -> Option<DetailedTransfer> {
+    let (first @ Transfer { id, from, max_fee, .. }, Details { reference, refund_of, leg }) =
+        rows[0];
+    let transfer = match leg {
+        None => DetailedTransfer::from(first).with_refund_of(refund_of),
+        Some(leg) if rows.len() < leg.count.into() => return None,
+        Some(_) => {
+            rows.sort_by_key(|(_, details)| details.leg.map(|leg| leg.index));
+            let legs = rows.iter().map(|&(Transfer { to, amount, .. }, _)| Leg { to, amount });
+            DetailedTransfer::from_legs(id, from, legs.collect(), max_fee)?
+        }
+    };
+    Some(transfer.with_reference(reference))
+}
+
+/// Returns the external id of each former account id.
+pub fn read_accounts(path: &Path) -> anyhow::Result<BTreeMap<AccountId, String>> {
+    let (mut external_ids, mut accounts) = (BTreeMap::new(), HashMap::new());
+    visit_rows(path, &["external_id", "account"], |row: AccountRow| {
+        let account = parse_cell("account", &row.account)?;
+        let external_id = unescape_cell(&row.external_id).to_owned();
+        ensure!(
+            *accounts.entry(external_id.clone()).or_insert(account) == account
+                && *external_ids.entry(account).or_insert(external_id.clone()) == external_id,
+            "an earlier row pairs account {account} or external_id {external_id:?} with another"
+        );
+        Ok(())
+    })?;
+    Ok(external_ids)
+}
+
+fn parse_cell(column: &str, text: &str) -> anyhow::Result<AccountId> {
+    parse_account(text).with_context(|| {
+        format!("{column} is {text:?}, but must be an account id, issuer or fees:SHARD")
+    })
+}
+
+fn visit_rows<T: DeserializeOwned>(
+    path: &Path,
+    required_columns: &[&str],
+    mut visit: impl FnMut(T) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut read = || {
+        let mut reader = csv::Reader::from_path(path)?;
+        let header = reader.headers()?.clone();
+        for column in required_columns {
+            ensure!(header.iter().any(|it| it == *column), "the header has no column {column:?}");
+        }
+        reader.records().try_for_each(|record| {
+            let record = record?;
+            let line = record.position().map_or(0, csv::Position::line);
+            visit(record.deserialize(Some(&header))?).with_context(|| format!("line {line}"))
+        })
+    };
+    read().with_context(|| format!("nothing was sent, because of {}", path.display()))
+}

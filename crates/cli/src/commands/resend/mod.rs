@@ -1,0 +1,196 @@
+mod files;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::bail;
+use bursa_backup::{ResendOutcome, resend_transfers};
+use bursa_client::Client;
+use bursa_protocol::{
+    AccountId, DetailedTransfer, Transfer, TransferId, TransferResult, format_account,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+
+use crate::context::{ClientOptions, Context};
+use crate::exit::Exit;
+use crate::table::format_table;
+
+/// Accounts per call, so that the client's timeout does not limit the size of a file.
+const CALL_ACCOUNT_COUNT: usize = 1 << 15;
+
+const CONCURRENT_LOOKUPS_MAX: usize = 256;
+
+/// Longer lists are only in the JSON.
+const PRINTED_ROWS_MAX: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// CSV files with the columns id, from, to and amount (in major units), oldest row first.
+    /// The columns reference, refund_of, leg_index and leg_count are optional
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+    /// A CSV file with the columns external_id and account. Each lost account is created again, and
+    /// its new id replaces the former one in the transfers
+    #[arg(long, value_name = "FILE")]
+    accounts: Option<PathBuf>,
+    /// The highest congestion fee to pay per transfer, in major units
+    #[arg(long, value_name = "AMOUNT", default_value = "0")]
+    max_fee: String,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    paid_count: usize,
+    /// The ledger had these already.
+    replayed_count: usize,
+    unpaid: Vec<UnpaidTransfer>,
+    renumbered_accounts: Vec<RenumberedAccount>,
+}
+
+#[derive(Serialize)]
+struct UnpaidTransfer {
+    id: TransferId,
+    from: AccountId,
+    status: &'static str,
+    reason: Option<&'static str>,
+}
+
+#[derive(Serialize)]
+struct RenumberedAccount {
+    external_id: String,
+    former_id: AccountId,
+    id: AccountId,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    let context = arguments.client.connect().await?;
+    let max_fee = context.parse_amount("--max-fee", &arguments.max_fee)?;
+    let files::ListedTransfers { complete: mut transfers, incomplete_splits } =
+        files::read_transfers(&context, &arguments.files, max_fee)?;
+    let external_ids = arguments.accounts.as_deref().map(files::read_accounts).transpose()?;
+    let renumbered_accounts =
+        recreate_accounts(&context.client, external_ids.unwrap_or_default()).await?;
+    let new_ids = BTreeMap::from_iter(renumbered_accounts.iter().map(|it| (it.former_id, it.id)));
+    let get_new_id = |account| new_ids.get(&account).copied().unwrap_or(account);
+    for DetailedTransfer { transfer, details } in &mut transfers {
+        let payees = details.legs.iter_mut().map(|leg| &mut leg.to);
+        payees.chain([&mut transfer.from, &mut transfer.to]).for_each(|it| *it = get_new_id(*it));
+    }
+
+    let outcomes = resend_transfers(&context.client, &transfers).await?;
+    let mut report = Report { renumbered_accounts, ..Report::default() };
+    let exits = transfers
+        .iter()
+        .zip(outcomes)
+        .map(|(it, outcome)| report.add_outcome(&it.transfer, outcome));
+    let mut exit = exits.max().unwrap_or(Exit::Done);
+    // An export has only some credits of a split that was in flight at the cut.
+    let find_split = async |(from, id)| {
+        let (from, client) = (get_new_id(from), &context.client);
+        anyhow::Ok((from, id, client.get_legs(from, id).await?))
+    };
+    let mut splits =
+        stream::iter(incomplete_splits).map(find_split).buffered(CONCURRENT_LOOKUPS_MAX);
+    while let Some((from, id, legs)) = splits.try_next().await? {
+        if !legs.is_empty() && legs.iter().all(Option::is_some) {
+            report.replayed_count += 1;
+        } else {
+            report.unpaid.push(UnpaidTransfer {
+                id,
+                from,
+                status: "withheld",
+                reason: Some("missing_leg"),
+            });
+            exit = exit.max(Exit::Failed);
+        }
+    }
+    report.print_summary(&context)?;
+    Ok(exit)
+}
+
+/// Creates the accounts whose former ids the ledger lacks. A repetition gets the same new ids.
+async fn recreate_accounts(
+    client: &Client,
+    external_ids: BTreeMap<AccountId, String>,
+) -> anyhow::Result<Vec<RenumberedAccount>> {
+    let (rows, mut lost_rows) = (Vec::from_iter(external_ids), Vec::new());
+    for rows in rows.chunks(CALL_ACCOUNT_COUNT) {
+        let accounts = client.get_accounts(rows.iter().map(|row| row.0).collect()).await?;
+        for (row @ (id, external_id), account) in rows.iter().zip(accounts) {
+            match account.map(|account| account.external_id) {
+                None => lost_rows.push(row),
+                Some(Some(actual)) if actual != *external_id => bail!(
+                    "--accounts gives account {id} the external_id {external_id:?}, but it has \
+                     {actual:?}; nothing was sent"
+                ),
+                Some(_) => {}
+            }
+        }
+    }
+    let mut renumbered = Vec::new();
+    for rows in lost_rows.chunks(CALL_ACCOUNT_COUNT) {
+        let created =
+            client.create_accounts(rows.iter().map(|row| row.1.clone()).collect()).await?;
+        renumbered.extend(rows.iter().zip(created).map(|((former_id, external_id), account)| {
+            RenumberedAccount {
+                external_id: external_id.clone(),
+                former_id: *former_id,
+                id: account.id,
+            }
+        }));
+    }
+    Ok(renumbered)
+}
+
+impl Report {
+    fn add_outcome(&mut self, transfer: &Transfer, outcome: ResendOutcome) -> Exit {
+        use TransferResult::{Credited, Saved};
+        let (status, reason, exit) = match outcome {
+            ResendOutcome::Sent(Saved { replayed, .. } | Credited { replayed, .. }) => {
+                *if replayed { &mut self.replayed_count } else { &mut self.paid_count } += 1;
+                return Exit::Done;
+            }
+            ResendOutcome::Sent(result) => {
+                (result.get_status_name(), result.get_reason_name(), Exit::from_result(&result))
+            }
+            ResendOutcome::Withheld(reason) => ("withheld", Some(reason.get_name()), Exit::Failed),
+            ResendOutcome::Postponed => ("postponed", None, Exit::RetryLater),
+        };
+        self.unpaid.push(UnpaidTransfer { id: transfer.id, from: transfer.from, status, reason });
+        exit
+    }
+
+    fn print_summary(&self, context: &Context) -> std::io::Result<()> {
+        let Self { paid_count, replayed_count, unpaid, renumbered_accounts } = self;
+        context.print_result(self, || {
+            let accounts = renumbered_accounts.iter().map(|it| {
+                [it.external_id.escape_debug().to_string(), it.former_id.to_string(), it.id.to_string()]
+            });
+            let transfers = unpaid.iter().map(|it| {
+                let reason = it.reason.unwrap_or_default().into();
+                [it.id.to_string(), format_account(it.from), it.status.into(), reason]
+            });
+            format!(
+                "{}{}Paid {paid_count} transfers. {replayed_count} were paid already, and {} are unpaid.",
+                format_rows(["external_id", "former id", "new id"], accounts),
+                format_rows(["id", "from", "status", "reason"], transfers),
+                unpaid.len()
+            )
+        })
+    }
+}
+
+fn format_rows<const N: usize>(
+    header: [&str; N],
+    rows: impl ExactSizeIterator<Item = [String; N]>,
+) -> String {
+    let ending = match rows.len().saturating_sub(PRINTED_ROWS_MAX) {
+        _ if rows.len() == 0 => return String::new(),
+        0 => String::new(),
+        count => format!("({count} more; --json lists all)\n"),
+    };
+    format!("{}{ending}\n", format_table(header, rows.take(PRINTED_ROWS_MAX)))
+}

@@ -1,0 +1,121 @@
+//! Reports and exports the history that the old cluster archived after the backup's cut.
+
+use std::path::Path;
+
+use anyhow::Context as _;
+use bursa_backup::{LaterHistory, LaterSummary};
+use bursa_client::Currency;
+use bursa_client::escape_cell;
+use bursa_protocol::{Event, Record, RecordKind, format_account};
+use serde::Serialize;
+use tempfile::NamedTempFile;
+
+use crate::context::format_time;
+
+#[derive(Serialize)]
+pub struct ArchiveReport {
+    url: String,
+    /// Why the archive could not be read. That does not stop a restore.
+    error: Option<String>,
+    /// Absent after an error.
+    later_event_count: Option<u64>,
+    shards: Vec<LaterSummary>,
+}
+
+impl ArchiveReport {
+    pub fn new(url: &str, history: &anyhow::Result<LaterHistory>) -> Self {
+        let shards = history.as_ref().map(LaterHistory::list_summaries).unwrap_or_default();
+        let event_count = shards.iter().map(|shard| shard.event_count).sum();
+        Self {
+            url: url.into(),
+            error: history.as_ref().err().map(|error| format!("{error:#}")),
+            later_event_count: history.is_ok().then_some(event_count),
+            shards,
+        }
+    }
+
+    pub fn format_text(&self) -> String {
+        let Self { url, error, later_event_count, shards } = self;
+        if let Some(error) = error {
+            return format!("The archive {url} may hold later events, but cannot be read: {error}");
+        }
+        let event_count = later_event_count.unwrap_or_default();
+        let mut text = format!("The archive {url} holds {event_count} events after the cut.");
+        if let Some(unix_ms) = shards.iter().filter_map(|shard| shard.last_unix_ms).max() {
+            let shard_count = shards.iter().filter(|shard| shard.event_count > 0).count();
+            text += &format!(
+                " They are of {shard_count} shards, and the last is from {}. A restore leaves them \
+                 out, and --export FILE lists them.",
+                format_time(unix_ms)
+            );
+        }
+        if let count @ 1.. = shards.iter().map(|it| it.unattributed_segment_count).sum::<usize>() {
+            text += &format!(
+                " {count} further segments are not counted: they follow a gap, or another cluster \
+                 may have written them."
+            );
+        }
+        text
+    }
+}
+
+/// Writes the events to a private temporary file beside `path`, in the form that `resend` reads.
+pub fn export_events(
+    history: &LaterHistory,
+    currency: Currency,
+    path: &Path,
+) -> anyhow::Result<NamedTempFile> {
+    let directory =
+        path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
+    let file = NamedTempFile::new_in(directory)
+        .with_context(|| format!("cannot create --export {}", path.display()))?;
+    let mut writer = csv::Writer::from_writer(file.as_file());
+    writer.write_record([
+        "shard",
+        "event",
+        "time",
+        "kind",
+        "id",
+        "from",
+        "to",
+        "amount",
+        "fee",
+        "reason",
+        "refund_of",
+        "leg_index",
+        "leg_count",
+        "reference",
+    ])?;
+    history.visit_events(|shard, Event { index, stamp, record, details }| {
+        let (time, kind) = (format_time(stamp.unix_ms), get_kind_name(record));
+        let [from, to] = [record.from, record.to].map(format_account);
+        let [amount, fee] = [record.amount, record.fee].map(|it| currency.format_amount(it));
+        let reason = match record.kind {
+            RecordKind::Rejected(reason) => reason.get_name(),
+            _ => "",
+        };
+        let (leg, leg_count) = details.leg.map(|leg| (leg.index, leg.count)).unzip();
+        let reference = details.reference.as_ref().map(|reference| escape_cell(reference.as_str()));
+        let fields = (shard, index, time, kind, record.id, from, to, amount, fee, reason);
+        Ok(writer.serialize((fields, details.refund_of, leg, leg_count, reference))?)
+    })?;
+    writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
+    Ok(file)
+}
+
+fn get_kind_name(record: &Record) -> &'static str {
+    match record.kind {
+        RecordKind::Local | RecordKind::Debit => "transfer",
+        RecordKind::Credit => "credit",
+        RecordKind::AccountCreated => "account_created",
+        RecordKind::Frozen => "frozen",
+        RecordKind::Unfrozen => "unfrozen",
+        RecordKind::AccountClosing => "account_closing",
+        RecordKind::AccountClosed => "account_closed",
+        RecordKind::PairResumed => "pair_resumed",
+        RecordKind::Rejected(_) => "rejected",
+        RecordKind::Shortfall => "shortfall",
+        RecordKind::Recovered => "recovered",
+        RecordKind::Hold(state) => state.get_event_name(),
+    }
+}

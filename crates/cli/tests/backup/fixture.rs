@@ -1,0 +1,56 @@
+//! The backup and the archive that version 0.2.0 wrote, with ../fixtures/create_backup_fixture.py.
+
+use std::process::Command;
+
+use bursa_protocol::TransferId;
+
+use crate::*;
+
+/// Never regenerate it: a failure here means that existing backups no longer restore.
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/backup-format-1.tar.gz");
+
+const BACKUP_TRANSFER_COUNT: u64 = 132_000;
+const ARCHIVED_TRANSFER_COUNT: u64 = 2 * 131_072;
+
+fn create_transfer(index: u64) -> Transfer {
+    let version = if index < 100 { 4 } else { 7 };
+    let id = TransferId::from_u64_pair(1_799_351_209_000 << 16 | version << 12, 1 << 63 | index);
+    Transfer { id, from: 0, to: if index < 200 { 1 } else { 2 }, amount: 1, max_fee: 0 }
+}
+
+fn unpack_store(name: &str) -> Store {
+    let (store, mut command) = (Store::create(), Command::new("tar"));
+    command.args(["-xzf", FIXTURE, "--strip-components=1", "-C"]).arg(store.0.path()).arg(name);
+    assert!(command.status().unwrap().success());
+    store
+}
+
+#[test]
+fn a_format_1_backup_verifies_and_restores_with_and_without_its_archive() {
+    let [store, archive] = ["backup", "archive"].map(unpack_store);
+    let verify = format!("backup verify {}", store.get_url());
+    TestDirectory::create().run_command(&verify).assert_code(0);
+    let transfers = Vec::from_iter((0..BACKUP_TRANSFER_COUNT).map(create_transfer));
+    let restore = |flags: &str| {
+        let (cluster, report) = restore_cluster(&store, 3, flags);
+        let results = cluster.block_on(cluster.client.transfer(transfers.clone(), Wait::Credited));
+        let is_replayed = |it| matches!(it, TransferResult::Credited { replayed: true, .. });
+        assert!(results.unwrap().into_iter().all(is_replayed));
+        assert_eq!(
+            [0, 1].map(|id| cluster.get_balance(id)),
+            [BALANCE - BACKUP_TRANSFER_COUNT, BALANCE + 200]
+        );
+        cluster.run_command("balance @ann").assert_code(0);
+        cluster.assert_audit(4 * BALANCE);
+        (cluster, report)
+    };
+    assert_eq!(restore("--keep-tokens shop").1["valid_tokens"], Value::from(["shop"]));
+
+    let (cluster, report) = restore(&format!("--archive {} --export later.csv", archive.get_url()));
+    let later_count = ARCHIVED_TRANSFER_COUNT - BACKUP_TRANSFER_COUNT;
+    assert_eq!(report["old_archive"]["later_event_count"], later_count);
+    assert_eq!(cluster.run_json("resend later.csv", 0)["paid_count"], later_count);
+    assert_eq!(cluster.get_balance(0), BALANCE - ARCHIVED_TRANSFER_COUNT);
+    create_backup(&cluster, &store);
+    cluster.run_command(&verify).assert_code(0);
+}

@@ -1,0 +1,147 @@
+//! What `restore` chooses, and what it keeps.
+
+use std::fs;
+
+use bursa_client::{ClientConfig, ClientError};
+use bursa_protocol::RequestError;
+
+use crate::*;
+
+#[track_caller]
+fn assert_restore_refused(store: &Store, flags: &str, expected_texts: &[&str]) {
+    let directory = TestDirectory::create();
+    let output = directory.run_command(&format!("restore {} {flags}", store.get_url()));
+    expected_texts.iter().fold(output.assert_code(2), |output, text| output.assert_contains(text));
+    assert!(!directory.get_data_directory().exists());
+}
+
+#[test]
+fn restore_does_not_choose_among_clusters() {
+    let (production, store) = (start_cluster(""), Store::create());
+    let transfers = send_credited_transfers(&production, 1000);
+    let production_id = create_backup(&production, &store);
+    let (test_copy, _) = restore_cluster(&store, 1, "");
+    send_credited_transfers(&test_copy, 1000);
+    let test_copy_id = create_backup(&test_copy, &store);
+    assert_restore_refused(&store, "", &["2 clusters", &production_id, &test_copy_id]);
+
+    // Nothing says whose backup a damaged manifest was.
+    flip_bit(&store.list_objects("backups")[1]);
+    assert_restore_refused(&store, "", &["--backup", &test_copy_id]);
+    assert_ledger(&restore_cluster(&store, 1, &format!("--backup {production_id}")).0, &transfers);
+}
+
+#[test]
+fn restore_does_not_choose_between_a_cluster_and_a_copy_of_its_files() {
+    let (mut cluster, store) = (start_cluster(""), Store::create());
+    let production_id = create_backup(&cluster, &store);
+    (0..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+    let script = "for node in bursa-data/node-?; do \
+        cp -r $node/state copy; rm -r $node/state; mv copy $node/state; done";
+    run_script(cluster.directory.get_path(), script);
+    (0..3).for_each(|node| cluster.nodes.start_node(node).unwrap());
+    let command = "cluster resume-shard --all --timeout 60s";
+    wait_until("the shards are resumed", || cluster.run_command(command).code == 0);
+    cluster.run_command("status --wait 60s").assert_code(0);
+    send_credited_transfers(&cluster, 100);
+    let copy_ids = [(); 2].map(|()| create_backup(&cluster, &store));
+    assert_restore_refused(&store, "", &["a copy of its files", &production_id, &copy_ids[1]]);
+}
+
+#[test]
+fn restore_finishes_the_renames_of_an_interrupted_one() {
+    let (cluster, store) = (start_cluster(""), Store::create());
+    let transfers = send_credited_transfers(&cluster, 100);
+    create_backup(&cluster, &store);
+    let (directory, port) = (TestDirectory::create(), find_free_base_port(3).unwrap());
+    let command = format!("restore {} --base-port {port}", store.get_url());
+    directory.run_command(&command).assert_code(0);
+    let script = "cd bursa-data; mkdir .complete; mv node-1 client.toml .complete";
+    run_script(directory.get_path(), script);
+    directory.run_command(&command).assert_code(2).assert_contains("which is now complete");
+    assert_ledger(&TestCluster::launch(directory), &transfers);
+}
+
+#[test]
+fn restore_does_not_choose_a_later_backup_with_less_history() {
+    let (directory, store) = (
+        TestDirectory::init_cluster(1, "--shards 1 --accounts 16 --initial-balance 1000"),
+        Store::create(),
+    );
+    let cluster = TestCluster::launch(directory);
+    let first_id = create_backup(&cluster, &store);
+    send_credited_transfers(&cluster, 100);
+    let second_id = create_backup(&cluster, &store);
+    // As if the clock had been a century ahead for the first.
+    let future_id = first_id.replacen("20", "21", 1);
+    let backups = store.0.path().join("backups");
+    fs::rename(backups.join(&first_id), backups.join(future_id)).unwrap();
+    assert_restore_refused(&store, "", &["more events", &second_id]);
+}
+
+#[test]
+fn restore_revives_only_the_tokens_that_it_is_told_to_keep() {
+    let (cluster, store) = (start_cluster(""), Store::create());
+    let [leaked, shop] = ["leaked", "shop"].map(|name| {
+        cluster.block_on(cluster.client.create_token(name, bursa_protocol::Scope::Admin)).unwrap()
+    });
+    let admin = cluster.nodes.get_client_config().token.clone();
+    create_backup(&cluster, &store);
+    cluster.run_command("token revoke leaked").assert_code(0);
+    assert_restore_refused(&store, "--keep-tokens shop,shpo", &["\"shpo\""]);
+
+    for (flags, expected, dropped_names) in [
+        ("", [false, false, false], &["leaked", "shop"][..]),
+        ("--keep-tokens shop", [false, true, false], &["leaked"]),
+    ] {
+        let (restored, report) = restore_cluster(&store, 1, flags);
+        let is_valid = |token: &String| {
+            let config =
+                ClientConfig { token: token.clone(), ..restored.nodes.get_client_config().clone() };
+            match restored.block_on(async { Client::connect(&config).await?.get_account(0).await })
+            {
+                Err(ClientError::Request(RequestError::Unauthorized)) => false,
+                result => result.unwrap().is_some(),
+            }
+        };
+        assert_eq!([&leaked, &shop, &admin].map(is_valid), expected);
+        assert_eq!(report["dropped_tokens"], Value::from(dropped_names));
+    }
+}
+
+#[test]
+fn restore_reports_later_history_only_of_the_same_cluster() {
+    let [archive, store] = [(); 2].map(|()| Store::create());
+    let (cluster, _) = start_archived_cluster(&archive, 1, 1000, 0);
+    create_backup(&cluster, &store);
+    let directory = TestDirectory::create();
+    let inspect_archive = || {
+        let output =
+            directory.run_command(&format!("restore {} --dry-run --json", store.get_url()));
+        serde_json::from_str::<Value>(&output.assert_code(0).stdout).unwrap()["old_archive"].clone()
+    };
+    let wait_for_segments = |count| {
+        wait_until("the segments are archived", || archive.list_objects("segments").len() == count)
+    };
+
+    // A test copy and an unrelated cluster write their own segment 0 to the same store.
+    let (test_copy, _) = restore_cluster(&store, 1, &format!("--archive {}", archive.get_url()));
+    send_credited_transfers(&test_copy, 140_000);
+    start_archived_cluster(&archive, 1, 140_000, 1);
+    wait_for_segments(2);
+    let report = inspect_archive();
+    assert_eq!(report["later_event_count"], 0, "{report}");
+    assert_eq!(report["shards"][0]["unattributed_segment_count"], 2, "{report}");
+
+    send_credited_transfers(&cluster, 140_000);
+    wait_for_segments(3);
+    assert_eq!(inspect_archive()["later_event_count"], 131_072 - 1000);
+
+    drop((cluster, test_copy));
+    fs::remove_dir_all(archive.0.path()).unwrap();
+    let report = inspect_archive();
+    assert!(report["error"].is_string() && report["later_event_count"].is_null(), "{report}");
+    let command = format!("restore {} --export later.csv", store.get_url());
+    directory.run_command(&command).assert_code(2).assert_contains("cannot export");
+    assert_eq!(fs::read_dir(directory.get_path()).unwrap().count(), 0);
+}

@@ -1,0 +1,324 @@
+//! Only an operator with a key rewinds a shard, and nothing that was committed is deleted.
+
+use std::time::SystemTime;
+
+use bursa_client::{Client, ClientConfig, ClientError};
+use bursa_protocol::{Request, RequestError};
+use serde_json::Value;
+
+use super::*;
+
+const ALL_NODES: [NodeId; 3] = [0, 1, 2];
+
+fn wait_for_status_note(cluster: &TestCluster, note: &str) {
+    wait_until(note, || cluster.run_command("status").stdout.contains(note));
+}
+
+/// Returns the leader of shard 1, followed by its followers.
+fn order_by_leadership(cluster: &TestCluster, mut nodes: [NodeId; 3]) -> [NodeId; 3] {
+    let leader = cluster.get_leader(1);
+    nodes.sort_by_key(|&node| node != leader);
+    nodes
+}
+
+fn list_ids(transfers: &[Transfer]) -> Value {
+    json!(Vec::from_iter(transfers.iter().map(|transfer| transfer.id)))
+}
+
+#[test]
+fn files_from_before_a_membership_change_do_not_fork_the_ledger() {
+    for should_drain in [true, false] {
+        let (mut cluster, _) = start_cluster(3);
+        settle_new_transfer(&cluster, 1, 0, 1);
+        stop_nodes(&mut cluster, &ALL_NODES);
+        ALL_NODES.into_iter().for_each(|node| copy_state(&cluster, node));
+        start_nodes(&mut cluster, &ALL_NODES);
+        for node in 3..6 {
+            cluster.run_json("cluster add-node", 0);
+            cluster.nodes.start_node(node).unwrap();
+        }
+        let drained_nodes = if should_drain { &ALL_NODES[..] } else { &ALL_NODES[..2] };
+        for node in drained_nodes {
+            // It refuses while the new nodes are taking over replicas.
+            let command = format!("cluster drain-node {node} --timeout 60s");
+            wait_until("the node is drained", || cluster.run_command(&command).code == 0);
+        }
+        wait_until_healthy(&cluster);
+        let transfers = [
+            settle_new_transfer(&cluster, 1, 3, BALANCE - 11),
+            settle_new_transfer(&cluster, 1, 0, 10),
+        ]
+        .concat();
+
+        // At first the copies reach only each other.
+        (3..6).for_each(|node| cluster.nodes.pause_node(node).unwrap());
+        restore_copies(&mut cluster, &ALL_NODES);
+        wait_for_status_note(&cluster, "run on copied files");
+        let refusal = cluster.run_command("cluster resume-shard --all").assert_code(1);
+        refusal.assert_contains("not reached: node 5");
+        for node in ALL_NODES {
+            assert_eq!(get_role(&cluster, node, 1), Some(Role::Recovering));
+        }
+
+        (3..6).for_each(|node| cluster.nodes.resume_node(node).unwrap());
+        wait_until("the copies know their place", || {
+            let status = |&node| cluster.block_on(cluster.client.get_node_status(node));
+            drained_nodes.iter().map(status).all(|it| it.is_ok_and(|it| it.replicas.is_empty()))
+        });
+        wait_until_healthy(&cluster);
+        assert_replayed(&cluster, &transfers);
+        assert_eq!(cluster.get_balance(1), 0);
+        assert_eq!(cluster.run_json("cluster recovery-report", 0)["recovered"], json!([]));
+        assert_eq!(cluster.run_json("cluster retained list", 0)["retained"], json!([]));
+    }
+}
+
+#[test]
+fn a_recovery_is_refused_while_a_follower_has_a_leader_that_the_command_cannot_reach() {
+    let (mut cluster, nodes) = start_cluster(6);
+    let [leader, follower, lagging] = order_by_leadership(&cluster, nodes);
+    cluster.nodes.kill_node(lagging).unwrap();
+    let transfers = create_transfers(1, 3, 1, 50);
+    settle_transfers(&cluster, &transfers);
+    cluster.nodes.pause_node(leader).unwrap();
+    cluster.nodes.start_node(lagging).unwrap();
+
+    // The follower either still has its leader, or may elect another, or has done so.
+    let command = "cluster recover-shard 1 --accept-data-loss --timeout 200ms";
+    let refusal = cluster.run_command(command).assert_code(1);
+    let refusal = refusal.assert_contains(&format!("shard 1 on node {follower}: "));
+    refusal.assert_contains(&format!("not reached: node {leader}"));
+    cluster.nodes.resume_node(leader).unwrap();
+    wait_until_healthy(&cluster);
+    assert_replayed(&cluster, &transfers);
+    assert_eq!(cluster.run_json("cluster recovery-report", 0)["recovered"], json!([]));
+}
+
+#[test]
+fn a_recovery_needs_a_key_and_rewinds_no_revocation_and_deletes_no_commit() {
+    let (mut cluster, _) = start_cluster(3);
+    let token = cluster.run_json("token create leaked --scope admin", 0)["token"].clone();
+    let mut config =
+        ClientConfig::load(cluster.directory.get_data_directory().join("client.toml")).unwrap();
+    config.token = token.as_str().unwrap().into();
+    cluster.directory.write_file("leaked.toml", toml::to_string(&config).unwrap());
+    settle_new_transfer(&cluster, 1, 3, 1);
+    // Without a leader, node 2 will know only the tokens of the map that it has stored.
+    let map_path = cluster.directory.get_data_directory().join("node-2/state/cluster-map");
+    wait_until("node 2 has stored the token and has the payment", || {
+        let status = cluster.block_on(cluster.client.get_node_status(2)).unwrap();
+        let map_bytes = std::fs::read(&map_path).unwrap_or_default();
+        String::from_utf8_lossy(&map_bytes).contains("leaked")
+            && status.replicas[1].event_count == 1
+    });
+    cluster.nodes.kill_node(2).unwrap();
+    cluster.run_command("token revoke leaked").assert_code(0);
+    let lost_transfers = create_transfers(1, 3, 7, 3);
+    settle_transfers(&cluster, &lost_transfers);
+    (0..2).for_each(|node| cluster.nodes.pause_node(node).unwrap());
+    start_candidate(&mut cluster, 2);
+
+    let command = "cluster recover-shard --all --accept-data-loss --config leaked.toml";
+    cluster.run_command(command).assert_code(2).assert_contains("ca.key");
+    let token_client = cluster.block_on(Client::connect(&config)).unwrap();
+    let request = Request::RecoverShard { shard: 1, plan: Box::default() };
+    let result = cluster.block_on(token_client.request_node(2, request));
+    assert_eq!(result, Err(ClientError::Request(RequestError::Unauthorized)));
+    let recovery = cluster.run_command(&format!("{command} --data-dir bursa-data/node-2"));
+    recovery
+        .assert_code(0)
+        .assert_contains("not reached: node 0")
+        .assert_contains("not reached: node 1");
+
+    (0..2).for_each(|node| cluster.nodes.resume_node(node).unwrap());
+    wait_until_healthy(&cluster);
+    cluster
+        .run_command("mint --to 1 --amount 1 --config leaked.toml")
+        .assert_code(2)
+        .assert_contains("revoked");
+    assert_eq!(cluster.run_json("token list", 0)["tokens"].as_array().unwrap().len(), 1);
+
+    // The retained histories outlast a restart, and go only when the operator deletes them.
+    stop_nodes(&mut cluster, &ALL_NODES);
+    start_nodes(&mut cluster, &ALL_NODES);
+    wait_until_healthy(&cluster);
+    cluster.run_command("status").assert_contains("bursa cluster retained show");
+    let histories = cluster.run_json("cluster retained list", 0)["retained"].clone();
+    let ids =
+        Vec::from_iter(histories.as_array().unwrap().iter().map(|it| it["id"].as_str().unwrap()));
+    assert_eq!(ids.len(), 2, "{histories}");
+    settle_transfers(&cluster, &lost_transfers[..1]);
+    for id in ids {
+        let shown = cluster.run_json(&format!("cluster retained show {id}"), 0);
+        let get_column = |name: &str| {
+            json!(Vec::from_iter(shown["transfers"].as_array().unwrap().iter().map(|it| &it[name])))
+        };
+        assert_eq!(get_column("id"), list_ids(&lost_transfers));
+        assert_eq!(get_column("status"), json!(["paid", "missing", "missing"]));
+        cluster.run_command(&format!("cluster retained delete {id}")).assert_code(1);
+        cluster.run_json(&format!("cluster retained delete {id} --accept-data-loss"), 0);
+    }
+    assert_eq!(cluster.run_json("cluster retained list", 0)["retained"], json!([]));
+}
+
+#[test]
+fn the_report_of_a_paused_leader_precedes_every_lost_transfer() {
+    let (mut cluster, nodes) = start_cluster(6);
+    let kept_transfers = settle_new_transfer(&cluster, 1, 3, 1);
+    let [leader, first, second] = order_by_leadership(&cluster, nodes);
+    cluster.nodes.pause_node(leader).unwrap();
+    wait_until("another node leads", || {
+        [first, second].into_iter().any(|node| get_role(&cluster, node, 1) == Some(Role::Leader))
+    });
+    // This waits in the paused leader's socket, and may end up in an entry that never commits.
+    let operation = Operation::Ledger(LedgerOperation::Transfer {
+        transfers: create_transfers(1, 3, 1, 1),
+        wait: Wait::Saved,
+    });
+    let client = cluster.client.with_timeout(Duration::from_millis(100));
+    cluster
+        .block_on(client.request_node(leader, Request::Shard { shard: 1, operation }))
+        .unwrap_err();
+    let loss_time = SystemTime::now();
+    settle_transfers(&cluster, &create_transfers(1, 3, 1, 30));
+    [first, second].into_iter().for_each(|node| cluster.nodes.wipe_node(node).unwrap());
+    cluster.nodes.resume_node(leader).unwrap();
+    wait_until("the leader has stepped down", || {
+        get_role(&cluster, leader, 1) == Some(Role::Candidate)
+    });
+
+    let report = &cluster.run_json(RECOVER, 0)["recovered"][0];
+    let intact_until = humantime::parse_rfc3339(report["intact_until"].as_str().unwrap()).unwrap();
+    assert!(intact_until < loss_time, "{report}");
+    assert_eq!(report["intact_event_count"], kept_transfers.len());
+    let cursor = report["intact_cursor"].as_str().unwrap();
+    let page = cluster.block_on(cluster.client.get_event_page(1, cursor, 1)).unwrap();
+    assert_eq!(page.content[0].index, 1);
+}
+
+#[test]
+fn a_rolled_back_shard_serves_nothing_before_its_running_peer_has_answered() {
+    // The second image is of height 0.
+    for is_started_first in [true, false] {
+        let directory = TestDirectory::init_cluster(6, &get_init_flags());
+        let take_images =
+            |directory: &TestDirectory| (0..6).for_each(|node| take_image(directory, node));
+        take_images(&directory);
+        let mut cluster = TestCluster::launch(directory);
+        let nodes = cluster.client.get_map().get_replica_nodes(1).to_vec();
+        if is_started_first {
+            settle_new_transfer(&cluster, 1, 0, 1);
+            stop_nodes(&mut cluster, &nodes);
+            nodes.iter().for_each(|&node| take_image(&cluster.directory, node));
+            start_nodes(&mut cluster, &nodes);
+        }
+        let paid = settle_new_transfer(&cluster, 1, 0, 5)[0];
+        restore_images(&mut cluster, &nodes);
+
+        let reused = Transfer { amount: 9, ..paid };
+        let client = cluster.client.with_timeout(Duration::from_secs(1));
+        wait_until("status shows the rewind", || {
+            let results = cluster.block_on(client.transfer(vec![reused], Wait::Saved)).unwrap();
+            assert!(matches!(results[..], [TransferResult::Unknown { .. }]), "{results:?}");
+            cluster.run_command("status").stdout.contains("shard 0 has seen it further ahead")
+        });
+        let refusal = cluster.run_command("cluster resume-pair 1 --all --timeout 1s");
+        assert_ne!(refusal.code, 0);
+        assert_eq!(cluster.run_json("status", 1)["shards"][1]["state"], "rewound");
+
+        cluster.run_json(RECOVER, 0);
+        let results = cluster.block_on(cluster.client.transfer(vec![reused], Wait::Saved)).unwrap();
+        let reason = RejectReason::IdConflict;
+        assert_eq!(results, [TransferResult::Rejected { reason, replayed: false }]);
+        assert_eq!(cluster.get_balance(1), BALANCE - 5 - u64::from(is_started_first));
+    }
+}
+
+#[test]
+fn moved_copies_wait_for_one_command_and_keep_an_acknowledged_sign_up() {
+    for command in ["resume-shard --all", "recover-shard --all --accept-data-loss"] {
+        let (mut cluster, _) = start_cluster(3);
+        let transfers = settle_new_transfer(&cluster, 1, 0, 5);
+        let account = create_account(&cluster, "alice");
+        stop_nodes(&mut cluster, &ALL_NODES);
+        ALL_NODES.into_iter().for_each(|node| copy_state(&cluster, node));
+        restore_copies(&mut cluster, &ALL_NODES[..2]);
+        wait_for_status_note(&cluster, "No majority of the replicas");
+        cluster
+            .run_command("cluster resume-shard 1")
+            .assert_code(1)
+            .assert_contains("not reached: node 2");
+
+        restore_copies(&mut cluster, &[2]);
+        wait_for_status_note(&cluster, "shard 0, shard 1 run on copied files");
+        cluster
+            .run_command("status")
+            .assert_code(1)
+            .assert_contains("bursa cluster resume-shard --all");
+        wait_until("the command succeeds", || {
+            cluster.run_command(&format!("cluster {command} --timeout 60s")).code == 0
+        });
+        assert_eq!(create_account(&cluster, "alice"), account);
+        assert_replayed(&cluster, &transfers);
+        wait_until_healthy(&cluster);
+        assert_eq!(cluster.run_json("cluster retained list", 0)["retained"], json!([]));
+    }
+}
+
+#[test]
+fn copies_of_what_init_wrote_start_without_an_operator() {
+    let directory = TestDirectory::init_cluster(3, &get_init_flags());
+    for node in ALL_NODES {
+        let [state, original] =
+            ["state", "original"].map(|name| get_node_path(&directory, node, name));
+        fs::rename(&state, &original).unwrap();
+        copy_files(&original, &state);
+    }
+    settle_new_transfer(&TestCluster::launch(directory), 1, 0, 5);
+}
+
+#[test]
+fn a_client_ignores_the_map_of_a_removed_node_that_runs_on_restored_files() {
+    let (mut cluster, _) = start_cluster(3);
+    take_copies(&mut cluster, &ALL_NODES);
+    for node in ALL_NODES {
+        cluster.run_json("cluster add-node", 0);
+        cluster.nodes.start_node(node + 3).unwrap();
+        let command = format!("cluster drain-node {node} --timeout 60s");
+        wait_until("the node is drained", || cluster.run_command(&command).code == 0);
+        cluster.run_json(&format!("cluster remove-node {node}"), 0);
+    }
+    restore_copies(&mut cluster, &ALL_NODES);
+    wait_until_healthy(&cluster);
+    // Each command starts at a random endpoint.
+    for _ in 0..12 {
+        cluster.run_json("transfer --from 1 --to 0 --amount 0.01", 0);
+    }
+    assert_eq!(cluster.run_json("status", 0)["health"], "healthy");
+}
+
+#[test]
+fn status_names_a_command_that_works_when_only_some_shards_were_moved() {
+    let (mut cluster, nodes) = start_cluster(6);
+    let transfers = settle_new_transfer(&cluster, 0, 1, 5);
+    let moved_nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
+    stop_nodes(&mut cluster, &[&moved_nodes, &nodes[1..]].concat());
+    moved_nodes.iter().for_each(|&node| copy_state(&cluster, node));
+    restore_copies(&mut cluster, &moved_nodes);
+    wait_until("both shards wait", || {
+        let status = cluster.run_command("status").stdout;
+        status.contains("shard 0 run on copied files")
+            && status.contains("shard 1 is up and intact")
+    });
+    assert!(!cluster.run_command("status").stdout.contains("resume-shard"));
+    cluster.run_json("cluster recover-shard --all --accept-data-loss --timeout 60s", 0);
+    assert_replayed(&cluster, &transfers);
+}
+
+#[test]
+fn status_names_the_restore_when_a_shard_has_no_state_left() {
+    let (mut cluster, nodes) = start_cluster(6);
+    nodes.into_iter().for_each(|node| cluster.nodes.wipe_node(node).unwrap());
+    start_nodes(&mut cluster, &nodes);
+    wait_for_status_note(&cluster, "`bursa restore`");
+}

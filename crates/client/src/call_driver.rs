@@ -1,0 +1,155 @@
+//! Runs the attempts of one [`Call`] over the client's connections.
+
+use bursa_client_core::{
+    Attempt, AttemptEnd, Call, CallOptions, CallUpdates, Contradiction, Verdict,
+};
+use bursa_protocol::{LedgerOperation, Operation, RequestError, Response, ShardId, Transfer, Wait};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::attempts::{Attempts, RequestEnd};
+use crate::error::match_response;
+use crate::flow::{Flow, TicketGuard};
+use crate::{Client, ClientError, Submission};
+
+/// Wraps the transfers of one request, given with their indexes in the call.
+pub type OperationFactory<'a> = &'a (dyn Fn(Vec<Transfer>, &[u32], Wait) -> LedgerOperation + Sync);
+
+struct CallDriver<'a, OnUpdates> {
+    client: &'a Client,
+    flow: &'a Flow,
+    shard: ShardId,
+    wait: Wait,
+    deadline: Instant,
+    create_operation: OperationFactory<'a>,
+    /// Only this task locks it, but its attempts run concurrently.
+    state: Mutex<(Call, OnUpdates)>,
+    /// Signals that the call has deferred transfers.
+    deferral: Notify,
+}
+
+/// Returns once every transfer of `submission` has had its last update.
+pub async fn run_call(
+    client: &Client,
+    Submission { shard, transfers, wait, resend_count }: Submission,
+    create_operation: OperationFactory<'_>,
+    deadline: Instant,
+    on_updates: impl FnMut(CallUpdates),
+) -> Result<(), ClientError> {
+    let flow = client.get_flow(shard)?;
+    let options = CallOptions {
+        wait,
+        resend_count,
+        deadline: flow.convert_to_time(deadline),
+        overload_deadline: flow.get_time() + client.overload_timeout,
+    };
+    let (call, _guard) = flow.open_call(transfers, options);
+    let (state, deferral) = (Mutex::new((call, on_updates)), Notify::new());
+    CallDriver { client, flow, shard, wait, deadline, create_operation, state, deferral }
+        .run()
+        .await
+}
+
+impl<OnUpdates: FnMut(CallUpdates)> CallDriver<'_, OnUpdates> {
+    async fn run(&self) -> Result<(), ClientError> {
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            let (started, next_due) =
+                self.update_call(|call| (self.flow.start_attempt(call), call.get_next_due()));
+            attempts.extend(started.map(|(attempt, ticket)| self.run_attempt(attempt, ticket)));
+            if attempts.is_empty() && next_due.is_none() {
+                return Ok(());
+            }
+            let wait_until_due = async {
+                match next_due {
+                    Some(due) => sleep_until(self.flow.convert_to_instant(due)).await,
+                    None => self.deferral.notified().await,
+                }
+            };
+            tokio::select! {
+                biased;
+                Some(result) = attempts.next() => match result {
+                    Err(error) if !self.update_call(|call| call.is_done()) => return Err(error),
+                    _ => {}
+                },
+                () = wait_until_due => {}
+            }
+        }
+    }
+
+    async fn run_attempt(
+        &self,
+        mut attempt: Attempt,
+        mut ticket: TicketGuard<'_>,
+    ) -> Result<(), ClientError> {
+        let end = match timeout_at(self.deadline, ticket.wait_for_verdict()).await {
+            Ok(Verdict::Send) => self.send_to_leader(&mut attempt, &ticket).await?,
+            Ok(Verdict::Expired) | Err(_) => AttemptEnd::Expired,
+        };
+        self.update_call(|call| call.finish_attempt(attempt, end, self.flow.get_time()));
+        Ok(())
+    }
+
+    async fn send_to_leader(
+        &self,
+        attempt: &mut Attempt,
+        ticket: &TicketGuard<'_>,
+    ) -> Result<AttemptEnd, ClientError> {
+        let mut requests = Attempts::new(self.client, self.shard, self.deadline)?;
+        loop {
+            let transfers = self.update_call(|call| call.create_request(attempt));
+            if transfers.is_empty() {
+                return Ok(AttemptEnd::Answered);
+            }
+            let operation = Operation::Ledger((self.create_operation)(
+                transfers,
+                attempt.get_indexes(),
+                self.wait,
+            ));
+            let on_response = |response| {
+                ticket.record_response(&response);
+                self.record_response(attempt, response)
+            };
+            let is_abandoned = match requests.run_attempt(operation, on_response).await {
+                Ok(RequestEnd::Answered) => return Ok(AttemptEnd::Answered),
+                Ok(RequestEnd::Shed { retry_after_ms }) => {
+                    ticket
+                        .record_response(&Response::Failed(RequestError::Shed { retry_after_ms }));
+                    return Ok(AttemptEnd::Shed { retry_after_ms });
+                }
+                Ok(end) => end == RequestEnd::Abandoned,
+                Err(ClientError::Timeout { reason, .. }) => {
+                    return Ok(AttemptEnd::TimedOut(reason));
+                }
+                Err(error) => return Err(error),
+            };
+            self.update_call(|call| call.record_redirect(attempt, is_abandoned));
+        }
+    }
+
+    fn record_response(
+        &self,
+        attempt: &mut Attempt,
+        response: Response,
+    ) -> Result<(), ClientError> {
+        let updates = match_response!(response, Response::Transfers(updates) => updates)?;
+        self.update_call(|call| {
+            let result = call.record_updates(attempt, updates, self.flow.get_time());
+            if call.get_next_due().is_some() {
+                self.deferral.notify_one();
+            }
+            result.map_err(|Contradiction(evidence)| ClientError::Protocol(evidence))
+        })
+    }
+
+    /// Runs `update`, and passes what it yields on to the caller.
+    fn update_call<T>(&self, update: impl FnOnce(&mut Call) -> T) -> T {
+        let (call, on_updates) = &mut *self.state.lock();
+        let output = update(call);
+        std::iter::from_fn(|| call.poll_updates()).for_each(on_updates);
+        output
+    }
+}

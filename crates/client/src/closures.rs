@@ -1,0 +1,75 @@
+//! Closing accounts.
+
+use std::time::Duration;
+
+use bursa_protocol::{
+    AccountId, AccountStatus, CloseError, CloseRequest, Closure, LedgerOperation, RequestError,
+    Response,
+};
+use tokio::time::{sleep, timeout_at};
+
+use crate::error::match_response;
+use crate::{Client, ClientError};
+
+const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
+
+impl Client {
+    /// Starts closing `account`, and waits until it is closed, or waits for a hold or an operator.
+    /// At the timeout it returns the progress so far. The closure continues by itself in any case.
+    pub async fn close_account(
+        &self,
+        account: AccountId,
+        sweep_to: AccountId,
+    ) -> Result<Closure, ClientError> {
+        let deadline = self.get_deadline();
+        let interval = (self.get_map().ledger.get_block_interval() / 4).min(POLL_INTERVAL_MAX);
+        let mut closure = self.start_closure(account, sweep_to).await?;
+        while is_advancing(&closure) {
+            let poll = async {
+                sleep(interval).await;
+                self.get_closure(account).await
+            };
+            let Ok(Ok(Some(progress))) = timeout_at(deadline, poll).await else { break };
+            closure = progress;
+        }
+        Ok(closure)
+    }
+
+    /// Returns once the account's shard has committed the closure. Safe to repeat.
+    pub async fn start_closure(
+        &self,
+        account: AccountId,
+        sweep_to: AccountId,
+    ) -> Result<Closure, ClientError> {
+        let send_request = async |may_sweep_frozen| {
+            let request = CloseRequest { account, sweep_to, may_sweep_frozen };
+            let operation = LedgerOperation::CloseAccount(request);
+            let response = self.execute_ledger(self.get_shard(account), operation).await?;
+            match_response!(response, Response::Closure(Some(closure)) => *closure)
+        };
+        // A freeze that comes after an admin's request must still stop the sweep, so the permission
+        // is requested only for an account that is frozen now.
+        let frozen_error = ClientError::Request(CloseError::AccountFrozen(account).into());
+        match send_request(false).await {
+            Err(error) if error == frozen_error => match send_request(true).await {
+                Err(ClientError::Request(RequestError::Forbidden { .. })) => Err(error),
+                result => result,
+            },
+            result => result,
+        }
+    }
+
+    /// Returns `None` if the account is open or does not exist.
+    pub async fn get_closure(&self, account: AccountId) -> Result<Option<Closure>, ClientError> {
+        let operation = LedgerOperation::GetClosure { account };
+        let response = self.execute_ledger(self.get_shard(account), operation).await?;
+        match_response!(response, Response::Closure(closure) => closure.map(|closure| *closure))
+    }
+}
+
+/// Whether the closure's next step needs nobody but the shards.
+fn is_advancing(closure: &Closure) -> bool {
+    let Closure { status, balance, held, ref pending_shards, blocked_by, .. } = *closure;
+    let has_only_holds = held > 0 && balance == held && pending_shards.is_empty();
+    status == AccountStatus::Closing && blocked_by.is_none() && !has_only_holds
+}

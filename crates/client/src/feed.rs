@@ -1,0 +1,177 @@
+//! One feed of all shards' events.
+//!
+//! The cursor holds the reader's position in every shard, so the feed keeps no state per reader,
+//! and a failover changes nothing. A page reads only the shards whose heads are past the cursor.
+
+mod cursor;
+mod heads;
+mod shares;
+mod survey;
+
+use std::time::Duration;
+
+use bursa_protocol::{Event, FeedHead, PAGE_LENGTH_MAX, RequestError, ShardId, UnknownReason};
+use futures::future::try_join_all;
+use tokio::time::Instant;
+
+use self::cursor::FeedCursor;
+pub(crate) use self::heads::FeedHeads;
+use self::heads::{SHARD_TIMEOUT, is_denial};
+use self::survey::Surveyor;
+use crate::{Client, ClientError};
+
+/// The cursor that skips every event from before the call.
+pub const LATEST_FEED_CURSOR: &str = "latest";
+
+pub const FEED_WAIT_MAX: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FeedPage {
+    /// Each shard's events are in apply order. Those of different shards have no order.
+    pub events: Vec<(ShardId, Event)>,
+    pub next_cursor: String,
+    /// Ascending. Later pages have the events of these shards, once they answer.
+    pub unavailable_shards: Vec<ShardId>,
+}
+
+/// The reads that make up one page.
+pub struct FeedPlan {
+    cursor: FeedCursor,
+    shares: Vec<(ShardId, u32)>,
+    unavailable_shards: Vec<ShardId>,
+}
+
+impl FeedPage {
+    /// Whether the reader has seen every event that was committed before its call.
+    pub fn is_caught_up(&self) -> bool {
+        self.events.is_empty() && self.unavailable_shards.is_empty()
+    }
+}
+
+impl FeedPlan {
+    /// Returns the most events that the page will have.
+    pub fn get_length(&self) -> u32 {
+        self.shares.iter().map(|&(_, length)| length).sum()
+    }
+}
+
+impl Client {
+    /// Returns up to `limit` events after `cursor`, which is empty for the first page, or
+    /// [`LATEST_FEED_CURSOR`]. If there are none, waits for one for up to `wait`. A cursor that is
+    /// not of this cluster's history is an invalid argument.
+    pub async fn get_feed_page(
+        &self,
+        cursor: &str,
+        limit: u32,
+        wait: Duration,
+    ) -> Result<FeedPage, ClientError> {
+        self.read_feed_page(self.plan_feed_page(cursor, limit, wait).await?).await
+    }
+
+    /// The part of [`Self::get_feed_page`] that waits, and that holds no events in memory.
+    pub async fn plan_feed_page(
+        &self,
+        cursor: &str,
+        limit: u32,
+        wait: Duration,
+    ) -> Result<FeedPlan, ClientError> {
+        if !(1..=PAGE_LENGTH_MAX).contains(&limit) || wait > FEED_WAIT_MAX {
+            return Err(ClientError::from_invalid_argument(format!(
+                "limit is {limit} and wait is {wait:?}, but limit must be from 1 to \
+                 {PAGE_LENGTH_MAX} and wait at most {FEED_WAIT_MAX:?}"
+            )));
+        }
+        let (called_at, shard_count) = (Instant::now(), self.get_shard_count());
+        let cursor = match cursor {
+            "" => FeedCursor::at_start(shard_count),
+            LATEST_FEED_CURSOR => self.get_latest_cursor().await?,
+            text => FeedCursor::decode(text, shard_count).ok_or_else(|| {
+                let message = "the cursor is not a next_cursor of this cluster's event feed";
+                ClientError::from_invalid_argument(message.into())
+            })?,
+        };
+        let surveyor = Surveyor { client: self, cursor: &cursor, called_at };
+        let survey = surveyor.wait_for_backlog(limit, wait).await?;
+        // Each read has room for the event before the position, too.
+        let shares = shares::divide_page(&survey.backlogs, limit.min(PAGE_LENGTH_MAX - 1));
+        Ok(FeedPlan { cursor, shares, unavailable_shards: survey.unavailable_shards })
+    }
+
+    /// Fails if no shard is available, since another node may be better connected.
+    pub async fn read_feed_page(&self, plan: FeedPlan) -> Result<FeedPage, ClientError> {
+        let FeedPlan { mut cursor, shares, mut unavailable_shards } = plan;
+        let client = self.with_timeout(SHARD_TIMEOUT);
+        let reads = shares.iter().map(|&(shard, length)| client.read_share(&cursor, shard, length));
+        let pages = try_join_all(reads).await?;
+
+        let mut events = Vec::with_capacity(pages.iter().map(Vec::len).sum());
+        for (&(shard, _), page) in shares.iter().zip(pages) {
+            match page.last() {
+                Some(last) => cursor.move_to(shard, FeedHead::after_event(last)),
+                None => unavailable_shards.push(shard),
+            }
+            cursor.next_shard = (shard + 1) % self.get_shard_count();
+            events.extend(page.into_iter().map(|event| (shard, event)));
+        }
+        unavailable_shards.sort_unstable();
+        unavailable_shards.dedup();
+        if unavailable_shards.len() == self.get_shard_count() as usize {
+            return Err(create_unavailable_error(0));
+        }
+        Ok(FeedPage { events, next_cursor: cursor.encode(), unavailable_shards })
+    }
+
+    /// Returns no events if the shard is unavailable.
+    async fn read_share(
+        &self,
+        cursor: &FeedCursor,
+        shard: ShardId,
+        length: u32,
+    ) -> Result<Vec<Event>, ClientError> {
+        // One read covers the anchor and the share, so no rewind can come between them.
+        let position = cursor.get_event_count(shard);
+        let overlap = u32::from(position > 0);
+        let result = self.get_events(shard, position - u64::from(overlap), length + overlap).await;
+        let mut events = match result {
+            Ok(events) => events,
+            Err(error) if is_denial(&error) => return Err(error),
+            Err(_) => {
+                let entry = &mut self.feed_heads.lock_table().shards[shard as usize];
+                (entry.observation, entry.failed_read) = (None, Some((position, Instant::now())));
+                return Ok(Vec::new());
+            }
+        };
+        if events.len() < (length + overlap) as usize {
+            // The head was observed before a recovery.
+            self.feed_heads.lock_table().shards[shard as usize].observation = None;
+        }
+        let previous = events.first().filter(|_| overlap > 0).map(FeedHead::after_event);
+        if !cursor.is_at(shard, previous.unwrap_or_default()) {
+            return Err(create_mismatch_error(shard));
+        }
+        events.drain(..overlap as usize);
+        Ok(events)
+    }
+
+    async fn get_latest_cursor(&self) -> Result<FeedCursor, ClientError> {
+        let (mut cursor, called_at) =
+            (FeedCursor::at_start(self.get_shard_count()), Instant::now());
+        Surveyor { client: self, cursor: &cursor, called_at }.confirm_heads(|_| false).await?;
+        for (shard, entry) in (0..).zip(&self.feed_heads.lock_table().shards) {
+            let observation = entry.observation.filter(|it| it.sent_at >= called_at);
+            cursor.move_to(shard, observation.ok_or_else(|| create_unavailable_error(shard))?.head);
+        }
+        Ok(cursor)
+    }
+}
+
+fn create_unavailable_error(shard: ShardId) -> ClientError {
+    ClientError::Timeout { shard, reason: UnknownReason::Timeout }
+}
+
+fn create_mismatch_error(shard: ShardId) -> ClientError {
+    ClientError::Request(RequestError::Invalid(format!(
+        "the cursor does not match the history of shard {shard}: it is of another cluster, or a \
+         recovery or restore removed events before it. Read again from an earlier cursor"
+    )))
+}

@@ -1,0 +1,180 @@
+//! Tracks where each shard's history ends, for all feed readers of one client.
+//!
+//! A shard has at most two requests open, however many readers there are. A watch is held by the
+//! leader until the head moves. A confirmation is answered at once, and proves that a reader has
+//! missed nothing from before its call.
+
+use std::time::Duration;
+
+use bursa_protocol::{
+    FEED_HEAD_WAIT_MS_MAX, FeedHead, HistoryQuery, Operation, RequestError, Response, ShardId,
+};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::error::match_response;
+use crate::{Client, ClientError};
+
+/// A shard that gives no answer for this long is reported as unavailable. An election is shorter.
+pub const SHARD_TIMEOUT: Duration = Duration::from_secs(3);
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// An unavailable shard is tried for this long after the last reader, so that the next one
+/// neither waits for it nor gets an outdated verdict.
+const CONFIRMATION_LINGER: Duration = Duration::from_secs(30);
+
+pub struct FeedHeads {
+    state: Mutex<HeadTable>,
+    /// Signals that a head has moved, a watch has ended, or the token was refused.
+    pub changes: watch::Sender<()>,
+    /// Apart from `changes`, so that other readers' confirmations wake no idle reader.
+    pub confirmations: watch::Sender<()>,
+}
+
+pub struct HeadTable {
+    pub shards: Vec<ShardHead>,
+    /// When and why a shard last refused the token.
+    pub denial: Option<(Instant, ClientError)>,
+    /// When a reader last looked.
+    pub used_at: Instant,
+}
+
+#[derive(Clone, Default)]
+pub struct ShardHead {
+    pub observation: Option<Observation>,
+    /// When the open confirmation began.
+    pub confirming_since: Option<Instant>,
+    is_watched: bool,
+    /// The position and time of the last read that failed.
+    pub failed_read: Option<(u64, Instant)>,
+}
+
+/// The shard had `head` at some time from `sent_at` to `received_at`.
+#[derive(Clone, Copy)]
+pub struct Observation {
+    pub head: FeedHead,
+    pub sent_at: Instant,
+    received_at: Instant,
+}
+
+impl FeedHeads {
+    pub fn new(shard_count: usize) -> Self {
+        let shards = vec![ShardHead::default(); shard_count];
+        Self {
+            state: Mutex::new(HeadTable { shards, denial: None, used_at: Instant::now() }),
+            changes: watch::Sender::new(()),
+            confirmations: watch::Sender::new(()),
+        }
+    }
+
+    pub fn lock_table(&self) -> MutexGuard<'_, HeadTable> {
+        self.state.lock()
+    }
+}
+
+impl ShardHead {
+    pub fn start_watch(&mut self, client: &Client, shard: ShardId) {
+        if self.confirming_since.is_none() && !std::mem::replace(&mut self.is_watched, true) {
+            tokio::spawn(run_watch(client.without_caller(), shard));
+        }
+    }
+
+    pub fn start_confirmation(&mut self, client: &Client, shard: ShardId) {
+        if self.confirming_since.is_none() {
+            self.confirming_since = Some(Instant::now());
+            tokio::spawn(run_confirmation(client.without_caller(), shard));
+        }
+    }
+
+    fn get_head(&self) -> Option<FeedHead> {
+        self.observation.map(|observation| observation.head)
+    }
+
+    /// Returns whether the head has moved. Of two requests that overlap in time, the one with
+    /// more events is the later. Otherwise fewer events mean a recovery.
+    fn merge_observation(&mut self, mut new: Observation) -> bool {
+        let previous_head = self.get_head();
+        if let Some(old) = self.observation.filter(|old| new.sent_at < old.received_at) {
+            new.sent_at = new.sent_at.max(old.sent_at);
+            new.head = std::cmp::max_by_key(old.head, new.head, |head| head.event_count);
+        }
+        self.observation = Some(new);
+        previous_head != Some(new.head)
+    }
+}
+
+/// Whether `error` would recur on any attempt.
+pub fn is_denial(error: &ClientError) -> bool {
+    use RequestError::{AccountForbidden, Forbidden, Unauthorized};
+    matches!(error, ClientError::Request(Unauthorized | Forbidden { .. } | AccountForbidden(_)))
+}
+
+/// Ends once the head has moved, or no reader waits.
+async fn run_watch(client: Client, shard: ShardId) {
+    let heads = &*client.feed_heads;
+    let known_head = heads.lock_table().shards[shard as usize].get_head();
+    let result = loop {
+        match observe_head(&client, shard, known_head).await {
+            Ok(head) if Some(head) == known_head && heads.changes.receiver_count() > 0 => {}
+            result => break result,
+        }
+    };
+    let entry = &mut heads.lock_table().shards[shard as usize];
+    entry.is_watched = false;
+    if result.is_err_and(|error| !is_denial(&error)) {
+        entry.start_confirmation(&client, shard);
+    }
+    heads.changes.send_replace(());
+}
+
+async fn run_confirmation(client: Client, shard: ShardId) {
+    let heads = &*client.feed_heads;
+    while observe_head(&client, shard, None).await.is_err_and(|error| !is_denial(&error))
+        && heads.lock_table().used_at.elapsed() < CONFIRMATION_LINGER
+    {
+        sleep(RETRY_DELAY).await;
+    }
+    let entry = &mut heads.lock_table().shards[shard as usize];
+    entry.confirming_since = None;
+    heads.confirmations.send_replace(());
+    // A waiting reader may have started no watch because of this confirmation.
+    if !entry.is_watched {
+        heads.changes.send_replace(());
+    }
+}
+
+/// Records and returns the shard's head. The leader waits for it to differ from `known_head`.
+async fn observe_head(
+    client: &Client,
+    shard: ShardId,
+    known_head: Option<FeedHead>,
+) -> Result<FeedHead, ClientError> {
+    let (heads, sent_at) = (&*client.feed_heads, Instant::now());
+    let (known_event_count, wait_ms) =
+        known_head.map_or((0, 0), |head| (head.event_count, FEED_HEAD_WAIT_MS_MAX));
+    let operation = Operation::History(HistoryQuery::GetFeedHead { known_event_count, wait_ms });
+    let hold_time = Duration::from_millis(wait_ms.into());
+    let client = client.with_timeout(hold_time + SHARD_TIMEOUT);
+    let result = client.execute_with_hold(shard, operation, hold_time).await;
+    let result =
+        result.and_then(|response| match_response!(response, Response::FeedHead(head) => head));
+
+    let mut table = heads.lock_table();
+    let has_changed = match &result {
+        &Ok(head) => {
+            let observation = Observation { head, sent_at, received_at: Instant::now() };
+            table.shards[shard as usize].merge_observation(observation)
+        }
+        Err(error) if is_denial(error) => {
+            table.denial = Some((Instant::now(), error.clone()));
+            true
+        }
+        Err(_) => false,
+    };
+    if has_changed {
+        heads.changes.send_replace(());
+    }
+    result
+}

@@ -1,0 +1,160 @@
+//! Compares one reader's cursor with the shards' heads, and waits until they allow a page.
+
+use std::time::Duration;
+
+use bursa_protocol::ShardId;
+use tokio::time::{Instant, timeout_at};
+
+use super::create_mismatch_error;
+use super::cursor::FeedCursor;
+use super::heads::SHARD_TIMEOUT;
+use crate::{Client, ClientError};
+
+/// How long a page that has events waits for the heads of further shards, and the least that an
+/// empty one does.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// After a read has failed, as in an archive's outage, pages do without it for this long.
+const FAILED_READ_DELAY: Duration = Duration::from_secs(3);
+
+/// What is known of the shards, relative to a cursor. Each list is in turn order.
+#[derive(Default)]
+pub struct Survey {
+    /// The shards that have unread events, and how many.
+    pub backlogs: Vec<(ShardId, u64)>,
+    pub unavailable_shards: Vec<ShardId>,
+    /// The shards whose head was not observed since the reader's call began.
+    unconfirmed_shards: Vec<ShardId>,
+    /// When the newest of their confirmations began.
+    confirming_since: Option<Instant>,
+    /// When a shard whose read has failed may be read again.
+    retry_time: Option<Instant>,
+    /// A head that is not confirmed yet contradicts the cursor.
+    has_mismatch: bool,
+}
+
+/// One call of a reader.
+pub struct Surveyor<'a> {
+    pub client: &'a Client,
+    pub cursor: &'a FeedCursor,
+    pub called_at: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Action {
+    /// Watches the shards that have no backlog.
+    Watch,
+    /// Confirms the heads that are older than the call.
+    Confirm,
+    None,
+}
+
+impl Surveyor<'_> {
+    /// Returns once there are events, or after `wait`. Without a backlog, the result names every
+    /// shard that may have unread events from before the call.
+    pub async fn wait_for_backlog(
+        &self,
+        limit: u32,
+        wait: Duration,
+    ) -> Result<Survey, ClientError> {
+        let heads = &self.client.feed_heads;
+        let (mut changes, mut confirmations) =
+            (heads.changes.subscribe(), heads.confirmations.subscribe());
+        if wait.is_zero() {
+            let backlogs = self.survey_shards(Action::None)?.backlogs;
+            if backlogs.iter().map(|&(_, backlog)| backlog).sum::<u64>() >= limit.into() {
+                // The watches bring the other shards' new events into the next pages.
+                let survey = self.survey_shards(Action::Watch)?;
+                if !survey.backlogs.is_empty() {
+                    return Ok(survey);
+                }
+            }
+        }
+        let deadline = self.called_at + wait;
+        while Instant::now() < deadline {
+            let survey = self.survey_shards(Action::Watch)?;
+            if !survey.backlogs.is_empty() {
+                return Ok(survey);
+            }
+            let next_signal = async {
+                tokio::select! {
+                    _ = changes.changed() => {}
+                    _ = confirmations.changed(), if survey.has_mismatch => {}
+                }
+            };
+            let _ =
+                timeout_at(survey.retry_time.unwrap_or(deadline).min(deadline), next_signal).await;
+        }
+        self.confirm_heads(|survey| !survey.backlogs.is_empty()).await
+    }
+
+    /// Waits until every head is confirmed or overdue. If `is_useful` holds without the missing
+    /// ones, they have less time.
+    pub async fn confirm_heads(
+        &self,
+        is_useful: impl Fn(&Survey) -> bool,
+    ) -> Result<Survey, ClientError> {
+        let mut confirmations = self.client.feed_heads.confirmations.subscribe();
+        let earliest_end = Instant::now() + STRAGGLER_TIMEOUT;
+        loop {
+            let mut survey = self.survey_shards(Action::Confirm)?;
+            let Some(confirming_since) = survey.confirming_since else { return Ok(survey) };
+            let is_useful = is_useful(&survey);
+            let deadline = match is_useful {
+                true => earliest_end.min(confirming_since + STRAGGLER_TIMEOUT),
+                false => earliest_end.max(confirming_since + SHARD_TIMEOUT),
+            };
+            if Instant::now() >= deadline {
+                if !is_useful {
+                    survey.unavailable_shards.append(&mut survey.unconfirmed_shards);
+                }
+                return Ok(survey);
+            }
+            let _ = timeout_at(deadline, confirmations.changed()).await;
+        }
+    }
+
+    fn survey_shards(&self, action: Action) -> Result<Survey, ClientError> {
+        let Self { client, cursor, called_at } = *self;
+        let (mut table, mut survey, now) =
+            (client.feed_heads.lock_table(), Survey::default(), Instant::now());
+        table.used_at = now;
+        if let Some((_, error)) = table.denial.as_ref().filter(|(time, _)| *time >= called_at) {
+            return Err(error.clone());
+        }
+        for shard in cursor.get_turn_order() {
+            let (entry, position) =
+                (&mut table.shards[shard as usize], cursor.get_event_count(shard));
+            let head = entry.observation.map(|observation| observation.head);
+            let is_confirmed = entry.observation.is_some_and(|it| it.sent_at >= called_at);
+            let backlog = head.map_or(0, |head| head.event_count.saturating_sub(position));
+            let is_mismatch = backlog == 0 && head.is_some_and(|head| !cursor.is_at(shard, head));
+            if is_mismatch && is_confirmed {
+                return Err(create_mismatch_error(shard));
+            }
+            survey.has_mismatch |= is_mismatch;
+            if is_mismatch || action == Action::Confirm && !is_confirmed {
+                entry.start_confirmation(client, shard);
+            } else if action == Action::Watch && backlog == 0 {
+                entry.start_watch(client, shard);
+            }
+            if !is_confirmed {
+                survey.unconfirmed_shards.push(shard);
+                survey.confirming_since = survey.confirming_since.max(entry.confirming_since);
+            }
+
+            let retry_time = (entry.failed_read)
+                .filter(|&(failed_position, _)| backlog > 0 && position <= failed_position)
+                .map(|(_, time)| time + FAILED_READ_DELAY)
+                .filter(|&time| time > now);
+            let is_overdue = entry.confirming_since.is_some_and(|time| now - time >= SHARD_TIMEOUT);
+            if retry_time.is_some() || is_overdue && !is_confirmed {
+                survey.unavailable_shards.push(shard);
+                survey.retry_time = survey.retry_time.max(retry_time);
+            } else if backlog > 0 {
+                survey.backlogs.push((shard, backlog));
+            }
+        }
+        Ok(survey)
+    }
+}

@@ -1,0 +1,88 @@
+//! Creating, ending and reading holds. Each call is batched and resent like [`Client::transfer`].
+
+use bursa_protocol::{
+    AccountId, Capture, HistoryQuery, Hold, HoldAction, HoldResult, HoldStatus, LedgerOperation,
+    Operation, Response, ShardId, Transfer, TransferId, TransferResult, TransferUpdates, Wait,
+    create_void_row, validate_hold_rows,
+};
+
+use crate::call_driver::run_call;
+use crate::error::match_response;
+use crate::{Client, ClientError, Submission, TransferOutcomes};
+
+impl Client {
+    /// Reserves funds. Returns one result for each hold, in order: `Held` if it was created.
+    pub async fn create_holds(&self, holds: Vec<Hold>) -> Result<Vec<HoldResult>, ClientError> {
+        let rows = holds.into_iter().map(Hold::to_row).collect();
+        self.collect_hold_results(HoldAction::Create, rows).await
+    }
+
+    /// Pays holds and releases their rest. Returns the result of each payment, in order. A capture
+    /// that is refused or rejected leaves its hold as it was.
+    pub async fn capture_holds(
+        &self,
+        captures: Vec<Capture>,
+        wait: Wait,
+    ) -> Result<Vec<TransferResult>, ClientError> {
+        let rows = captures.into_iter().map(Capture::to_row).collect();
+        Ok(self.submit_hold_rows(HoldAction::Capture, rows, wait).await?.results)
+    }
+
+    /// Releases the holds of these payers and ids. Returns one result for each, in order.
+    pub async fn void_holds(
+        &self,
+        holds: Vec<(AccountId, TransferId)>,
+    ) -> Result<Vec<HoldResult>, ClientError> {
+        let rows = holds.into_iter().map(|(from, id)| create_void_row(from, id)).collect();
+        self.collect_hold_results(HoldAction::Void, rows).await
+    }
+
+    async fn collect_hold_results(
+        &self,
+        action: HoldAction,
+        rows: Vec<Transfer>,
+    ) -> Result<Vec<HoldResult>, ClientError> {
+        let results = self.submit_hold_rows(action, rows, Wait::Saved).await?.results;
+        Ok(results.into_iter().map(|result| HoldResult::from_row_result(action, result)).collect())
+    }
+
+    /// The form of the three calls above that also says when to resend the rows that were shed.
+    /// [`HoldResult::from_row_result`] reads its results.
+    pub async fn submit_hold_rows(
+        &self,
+        action: HoldAction,
+        rows: Vec<Transfer>,
+        wait: Wait,
+    ) -> Result<TransferOutcomes, ClientError> {
+        // Each shard checks this too, but only for its part of the batch.
+        validate_hold_rows(action, &rows).map_err(ClientError::from_invalid_argument)?;
+        let create_operation = |rows, _: &[u32], wait| LedgerOperation::Hold { action, rows, wait };
+        self.collect_outcomes(rows, wait, &create_operation).await
+    }
+
+    /// Like [`Self::stream_transfers`], for the rows of holds.
+    pub async fn stream_hold_rows(
+        &self,
+        action: HoldAction,
+        shard: ShardId,
+        rows: Vec<Transfer>,
+        wait: Wait,
+        mut on_updates: impl FnMut(TransferUpdates) + Send,
+    ) -> Result<(), ClientError> {
+        let submission = Submission { shard, transfers: rows, wait, resend_count: 0 };
+        let create_operation = |rows, _: &[u32], wait| LedgerOperation::Hold { action, rows, wait };
+        let deadline = self.get_deadline();
+        run_call(self, submission, &create_operation, deadline, |it| on_updates(it.updates)).await
+    }
+
+    /// Returns `None` if the payer has no hold with this id yet.
+    pub async fn get_hold(
+        &self,
+        from: AccountId,
+        id: TransferId,
+    ) -> Result<Option<HoldStatus>, ClientError> {
+        let operation = Operation::History(HistoryQuery::GetHold { from, id });
+        let response = self.execute(self.get_shard(from), operation).await?;
+        match_response!(response, Response::HoldStatus(status) => status)
+    }
+}

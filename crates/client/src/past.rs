@@ -1,0 +1,109 @@
+//! The state of a shard at a past time.
+
+use std::time::Duration;
+
+use bursa_protocol::{
+    AccountId, AccountPage, Amount, HistoryQuery, Operation, PastState, RECOVERY_ACCOUNT, Response,
+    ShardId,
+};
+use tokio::time::Instant;
+
+use crate::backoff::Backoff;
+use crate::error::match_response;
+use crate::{Client, ClientError, format_time};
+
+/// A time that is at most this far ahead of a shard's clock is waited for, so that a caller may
+/// ask for its own present.
+const CLOCK_SKEW_MAX: Duration = Duration::from_secs(5);
+
+/// A shard's time stands still after a clock has jumped ahead.
+const POLL_DELAY_MAX: Duration = Duration::from_millis(250);
+
+impl Client {
+    /// Returns the balance after every event at or before `unix_ms`, or `None` for an unknown
+    /// account. The answer never changes, so a time in the future is an invalid argument.
+    pub async fn get_balance_as_of(
+        &self,
+        account: AccountId,
+        unix_ms: u64,
+    ) -> Result<Option<Amount>, ClientError> {
+        if account == RECOVERY_ACCOUNT {
+            let message = "the recovery account has no statement, and so no past balance";
+            return Err(ClientError::from_invalid_argument(message.into()));
+        }
+        let (shard, end_unix_ms) = (self.get_shard(account), unix_ms.saturating_add(1));
+        let read_state = || async move {
+            let query = HistoryQuery::GetBalanceBefore { account, unix_ms: end_unix_ms };
+            let response = self.execute(shard, Operation::History(query)).await?;
+            Ok(match match_response!(response, Response::PastBalance(state) => state)? {
+                None => PastState::Final(None),
+                Some(PastState::Final(balance)) => PastState::Final(Some(balance)),
+                Some(PastState::NotReached { clock_unix_ms }) => {
+                    PastState::NotReached { clock_unix_ms }
+                }
+            })
+        };
+        require_final(shard, unix_ms, wait_for_clock(end_unix_ms, read_state).await?)
+    }
+
+    /// Returns how many events `shard` recorded before `unix_ms`.
+    pub async fn count_events_before(
+        &self,
+        shard: ShardId,
+        unix_ms: u64,
+    ) -> Result<PastState<u64>, ClientError> {
+        let read_state = || async move {
+            let query = HistoryQuery::CountEventsBefore { unix_ms };
+            let response = self.execute(shard, Operation::History(query)).await?;
+            match_response!(response, Response::EventCount(state) => state)
+        };
+        wait_for_clock(unix_ms, read_state).await
+    }
+
+    /// Returns up to `limit` accounts of `shard`, after its `skipped_count` oldest.
+    pub async fn get_account_page(
+        &self,
+        shard: ShardId,
+        skipped_count: u64,
+        limit: u32,
+    ) -> Result<AccountPage, ClientError> {
+        let operation = Operation::History(HistoryQuery::GetAccountPage { skipped_count, limit });
+        let response = self.execute(shard, operation).await?;
+        match_response!(response, Response::AccountPage(page) => *page)
+    }
+}
+
+/// Fails unless `shard` has reached `unix_ms`, which `state` is about.
+pub fn require_final<T>(
+    shard: ShardId,
+    unix_ms: u64,
+    state: PastState<T>,
+) -> Result<T, ClientError> {
+    match state {
+        PastState::Final(value) => Ok(value),
+        PastState::NotReached { clock_unix_ms } => {
+            Err(ClientError::from_invalid_argument(format!(
+                "{} is in the future; the time of shard {shard} is {}",
+                format_time(unix_ms),
+                format_time(clock_unix_ms)
+            )))
+        }
+    }
+}
+
+/// Repeats `read_state` until the shard has reached `unix_ms`, unless that would take too long.
+async fn wait_for_clock<T, Read: Future<Output = Result<PastState<T>, ClientError>>>(
+    unix_ms: u64,
+    read_state: impl Fn() -> Read,
+) -> Result<PastState<T>, ClientError> {
+    let (deadline, mut backoff) = (Instant::now() + CLOCK_SKEW_MAX, Backoff::new(POLL_DELAY_MAX));
+    loop {
+        let state = read_state().await?;
+        let PastState::NotReached { clock_unix_ms } = state else { return Ok(state) };
+        let delay = Duration::from_millis(unix_ms.saturating_sub(clock_unix_ms));
+        if delay >= deadline.saturating_duration_since(Instant::now()) {
+            return Ok(state);
+        }
+        tokio::time::sleep(delay.max(backoff.take_delay())).await;
+    }
+}

@@ -1,0 +1,192 @@
+//! The open holds of one shard. An ended hold is only in the history.
+
+use std::hash::{Hash, Hasher};
+
+use bursa_protocol::wire::{DecodeError, encode_value, take_value};
+use bursa_protocol::{
+    AccountId, Amount, HoldState, Record, RecordBatch, RecordKind, Transfer, TransferId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::accounts::PRELOAD_LENGTH;
+use crate::dense_map::DenseMap;
+
+/// The payer, and the halves of the id.
+type HoldKey = (AccountId, (u64, u64));
+
+/// A table is not shrunk below this, or a busy shard would rebuild it in every block.
+const TRIMMED_LENGTH_MIN: usize = 1 << 14;
+
+#[derive(Clone, Debug, Default)]
+pub struct Holds {
+    /// Its order follows from the log alone, so all replicas have the same.
+    open: DenseMap<HoldKey, OpenHold>,
+    /// Derived from `open`.
+    totals: DenseMap<AccountId, HoldTotal>,
+    created_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OpenHold {
+    pub to: AccountId,
+    pub amount: Amount,
+    pub expires_at_ms: u64,
+    /// The first height by which the lifetime has passed in blocks.
+    pub expiry_height: u64,
+}
+
+/// The open holds of one payer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HoldTotal {
+    pub amount: Amount,
+    pub count: usize,
+}
+
+/// What the records of one id say about its hold.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HoldRecords {
+    /// The hold's ending, or else its creation. Each has the payee and the held amount.
+    pub latest: Option<Record>,
+    /// The capture's payment if the id has a hold, and otherwise a transfer.
+    pub payment: Option<Record>,
+}
+
+impl HoldRecords {
+    /// Records may come in any order, and more than once.
+    #[inline]
+    pub fn add_record(&mut self, record: Record) {
+        match record.kind {
+            RecordKind::Hold(HoldState::Held) => _ = self.latest.get_or_insert(record),
+            RecordKind::Hold(_) => self.latest = Some(record),
+            kind if kind.debits_payer() => _ = self.payment.get_or_insert(record),
+            _ => {}
+        }
+    }
+
+    /// A payment decides, since a recovery can restore the capture of a hold that the shard has
+    /// meanwhile voided or let expire.
+    #[inline]
+    pub fn get_state(&self) -> Option<HoldState> {
+        let RecordKind::Hold(state) = self.latest?.kind else { return None };
+        Some(if self.payment.is_some() { HoldState::Captured } else { state })
+    }
+}
+
+impl OpenHold {
+    pub fn to_record(self, state: HoldState, from: AccountId, id: TransferId) -> Record {
+        Record { id, amount: self.amount, ..Record::new(RecordKind::Hold(state), from, self.to) }
+    }
+}
+
+impl Holds {
+    pub fn get_count(&self) -> usize {
+        self.open.as_slice().len()
+    }
+
+    /// Whether the shard has ever created a hold.
+    pub fn has_history(&self) -> bool {
+        self.created_count > 0
+    }
+
+    pub fn get_total(&self, account: AccountId) -> HoldTotal {
+        self.totals.get(account).copied().unwrap_or_default()
+    }
+
+    #[inline]
+    pub fn find_hold(&self, from: AccountId, id: TransferId) -> Option<OpenHold> {
+        self.open.get((from, id.as_u64_pair())).copied()
+    }
+
+    /// Loads what applying the holds among `records` will touch into the CPU cache.
+    pub fn prefetch_records(&self, records: &RecordBatch) {
+        let ids = records.id_high.iter().copied().zip(records.id_low.iter().copied());
+        let keys = records.from.iter().copied().zip(ids).zip(&records.kind);
+        let keys = keys.filter(|(_, kind)| kind.is_hold()).map(|(key, _)| key);
+        let is_ending = |kind: &&RecordKind| matches!(kind, RecordKind::Hold(state) if *state != HoldState::Held);
+        let ending_count = records.kind.iter().filter(is_ending).count();
+        self.open.prefetch_moves(ending_count);
+        self.totals.prefetch_moves(ending_count);
+        self.totals.prefetch_keys(keys.clone().map(|(from, _)| from));
+        self.open.prefetch_keys(keys);
+    }
+
+    /// Loads the totals of the payers of `rows` into the CPU cache.
+    pub fn prefetch_totals(&self, rows: &[Transfer]) {
+        self.totals.prefetch_keys(rows.iter().map(|row| row.from));
+    }
+
+    /// Returns the open hold that each of `rows` names.
+    pub fn find_holds(&self, rows: &[Transfer]) -> Vec<Option<OpenHold>> {
+        let mut holds = Vec::with_capacity(rows.len());
+        for rows in rows.chunks(PRELOAD_LENGTH) {
+            self.open.prefetch_keys(rows.iter().map(|row| (row.from, row.id.as_u64_pair())));
+            holds.extend(rows.iter().map(|row| self.find_hold(row.from, row.id)));
+        }
+        holds
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (AccountId, TransferId, &OpenHold)> {
+        let holds = self.open.as_slice().iter();
+        holds.map(|&((from, (high, low)), ref hold)| {
+            (from, TransferId::from_u64_pair(high, low), hold)
+        })
+    }
+
+    /// Returns whether the id was free.
+    pub fn insert_hold(&mut self, from: AccountId, id: TransferId, hold: OpenHold) -> bool {
+        let (total, count) =
+            (self.totals.get_or_insert(from, HoldTotal::default()), self.open.as_slice().len());
+        (total.amount, total.count) = (total.amount.wrapping_add(hold.amount), total.count + 1);
+        self.created_count += 1;
+        self.open.get_or_insert((from, id.as_u64_pair()), hold);
+        self.get_count() > count
+    }
+
+    pub fn remove_hold(&mut self, from: AccountId, id: TransferId) -> Option<OpenHold> {
+        let hold = self.open.remove((from, id.as_u64_pair()))?;
+        let total = self.totals.get_or_insert(from, HoldTotal::default());
+        (total.amount, total.count) = (total.amount.wrapping_sub(hold.amount), total.count - 1);
+        if total.count == 0 {
+            self.totals.remove(from);
+        }
+        Some(hold)
+    }
+
+    /// Returns the memory that a past peak has left unused.
+    pub fn trim_capacity(&mut self) {
+        self.open.trim_capacity(TRIMMED_LENGTH_MIN);
+        self.totals.trim_capacity(TRIMMED_LENGTH_MIN);
+    }
+
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        encode_value(&(self.created_count, self.get_count()), output);
+        self.open.as_slice().iter().for_each(|entry| encode_value(entry, output));
+    }
+
+    pub fn decode(input: &mut &[u8]) -> Result<Self, DecodeError> {
+        let (created_count, length): (u64, usize) = take_value(input)?;
+        let mut holds = Self::default();
+        for _ in 0..length {
+            let ((from, (high, low)), hold): (HoldKey, OpenHold) = take_value(input)?;
+            let id = TransferId::from_u64_pair(high, low);
+            if !holds.insert_hold(from, id, hold) {
+                return Err(DecodeError(format!("hold {id} of account {from} is repeated")));
+            }
+        }
+        Ok(Self { created_count, ..holds })
+    }
+}
+
+impl PartialEq for Holds {
+    fn eq(&self, other: &Self) -> bool {
+        (self.open.as_slice(), self.created_count) == (other.open.as_slice(), other.created_count)
+    }
+}
+
+impl Eq for Holds {}
+
+impl Hash for Holds {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.open.as_slice(), self.created_count).hash(state);
+    }
+}

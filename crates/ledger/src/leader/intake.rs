@@ -1,0 +1,124 @@
+//! The requests that wait for an entry. Transfers have their own limit, so reads cannot displace
+//! them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bursa_protocol::{
+    HoldAction, LedgerOperation, PayrollAction, RequestError, Transfer, TransferDetails, Wait,
+};
+
+use super::RequestId;
+use super::claims::BatchTag;
+use super::ids::PrefetchedIds;
+
+#[derive(Clone, Debug, Default)]
+pub struct Intake {
+    pub batches: VecDeque<TransferRequest>,
+    pub transfer_count: usize,
+    pub operations: Vec<(RequestId, LedgerOperation, PrefetchedIds)>,
+    operation_weight: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct TransferRequest {
+    pub id: RequestId,
+    pub transfers: Vec<Transfer>,
+    /// Empty, or one per transfer.
+    pub details: Vec<TransferDetails>,
+    /// Its part of `Intake::transfer_count`, in which each leg of a split counts.
+    weight: usize,
+    pub wait: Wait,
+    pub prefetched: PrefetchedIds,
+    pub tag: Option<Arc<BatchTag>>,
+    /// Present if `transfers` are the rows of holds.
+    pub hold_action: Option<HoldAction>,
+}
+
+/// A request beyond its limit fails with `Overloaded`, unless it is the only one of its kind.
+#[derive(Clone, Copy)]
+pub struct IntakeLimits {
+    pub transfer_count: usize,
+    pub operation_weight: usize,
+}
+
+impl Intake {
+    pub fn is_empty(&self) -> bool {
+        self.transfer_count + self.operation_weight == 0
+    }
+
+    pub fn push_request(
+        &mut self,
+        id: RequestId,
+        operation: LedgerOperation,
+        prefetched: PrefetchedIds,
+        weight: usize,
+        limits: IntakeLimits,
+    ) -> Result<(), RequestError> {
+        let reserve = |used: &mut usize, limit| {
+            if *used > 0 && *used + weight > limit {
+                return Err(RequestError::Overloaded);
+            }
+            *used += weight;
+            Ok(())
+        };
+        let mut details = Vec::new();
+        let mut hold_action = None;
+        let (transfers, wait, tag) = match operation {
+            LedgerOperation::Hold { action, rows, wait } => {
+                hold_action = Some(action);
+                (rows, wait, None)
+            }
+            LedgerOperation::Transfer { transfers, wait } => (transfers, wait, None),
+            LedgerOperation::DetailedTransfer { transfers, details: own_details, wait } => {
+                details = own_details;
+                (transfers, wait, None)
+            }
+            LedgerOperation::Payroll(payroll)
+                if matches!(payroll.action, PayrollAction::Pay { .. }) =>
+            {
+                let (transfers, wait, tag) = BatchTag::split_payment(*payroll);
+                (transfers, wait, Some(tag))
+            }
+            operation => {
+                reserve(&mut self.operation_weight, limits.operation_weight)?;
+                self.operations.push((id, operation, prefetched));
+                return Ok(());
+            }
+        };
+        reserve(&mut self.transfer_count, limits.transfer_count)?;
+        self.batches.push_back(TransferRequest {
+            id,
+            transfers,
+            details,
+            weight,
+            wait,
+            prefetched,
+            tag,
+            hold_action,
+        });
+        Ok(())
+    }
+
+    /// Takes every operation, and the oldest batches up to about `transfer_count` transfers.
+    pub fn take_prefix(&mut self, transfer_count: usize) -> Self {
+        let mut prefix =
+            Self { operations: std::mem::take(&mut self.operations), ..Self::default() };
+        self.operation_weight = 0;
+        while prefix.transfer_count < transfer_count
+            && let Some(batch) = self.batches.pop_front()
+        {
+            prefix.transfer_count += batch.weight;
+            prefix.batches.push_back(batch);
+        }
+        self.transfer_count -= prefix.transfer_count;
+        prefix
+    }
+
+    /// Returns the first event that the id index may still be asked to search.
+    pub fn get_first_pinned_event(&self) -> Option<u64> {
+        let batches = self.batches.iter().map(|batch| &batch.prefetched);
+        let operations = self.operations.iter().map(|(.., prefetched)| prefetched);
+        batches.chain(operations).map(|prefetched| prefetched.first_event).min()
+    }
+}

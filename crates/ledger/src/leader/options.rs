@@ -1,0 +1,43 @@
+//! The limits and the policy of a leader.
+
+use bursa_protocol::limits::{ENTRY_TRANSFERS_MAX, SHARD_TRANSFERS_MAX};
+
+use crate::policy::{CongestionPolicy, WindowAndPrice};
+
+#[derive(Clone, Copy, Debug)]
+pub struct LeaderOptions {
+    /// Builds one entry per block. That saves messages and disk syncs, but is off because every
+    /// transfer then waits for block boundaries. Turn it on where syncs are very expensive. See
+    /// journal/sub-block-entries.md.
+    pub seal_only: bool,
+    pub policy: &'static dyn CongestionPolicy,
+    /// The most transfers between two entries. A request beyond it fails with `Overloaded`, unless
+    /// it is the only one.
+    pub intake_transfers_max: usize,
+    /// The most transfers that wait, unsaved, for their destinations.
+    pub waiting_transfers_max: usize,
+    /// An entry takes no further request once it has this many transfers. Larger entries overflow
+    /// the CPU's caches, which slows a shard down just when it has fallen behind.
+    pub entry_transfers_max: usize,
+    /// The most credits in one entry.
+    pub entry_credits_max: usize,
+    pub entries_in_flight_max: usize,
+    /// An entry follows one in flight only once this many transfers and receipts are pending. For
+    /// fewer, a second entry costs more than it saves. See journal/pipeline.md.
+    pub pipelined_records_min: usize,
+}
+
+impl Default for LeaderOptions {
+    fn default() -> Self {
+        Self {
+            seal_only: false,
+            policy: &WindowAndPrice,
+            intake_transfers_max: SHARD_TRANSFERS_MAX,
+            waiting_transfers_max: 1 << 19,
+            entry_transfers_max: ENTRY_TRANSFERS_MAX,
+            entry_credits_max: ENTRY_TRANSFERS_MAX,
+            entries_in_flight_max: 8,
+            pipelined_records_min: 1 << 14,
+        }
+    }
+}

@@ -1,0 +1,289 @@
+//! Admission of splits, which take the windows of all their destinations at once.
+//!
+//! A split holds no window while it waits, so it can block neither another split nor a transfer.
+//! It enters no auction, but pays each destination's current fee. See journal/splits.md.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use bursa_protocol::*;
+
+use super::Sender;
+use crate::leader::admission::AUCTION_COUNT_MAX;
+use crate::leader::decisions::{Attempt, Decisions, UnpaidLeg};
+use crate::ledger::Ledger;
+
+pub const WAITING_SPLITS_MAX: usize = 1 << 14;
+
+/// The most legs that wait for one destination, so that a congested one leaves room for the others.
+const DESTINATION_LEGS_MAX: u64 = WAITING_SPLITS_MAX as u64 / 4;
+
+#[derive(Clone, Debug)]
+pub struct WaitingSplit {
+    attempt: Attempt,
+    /// Empty unless a recovery has restored only those.
+    paid_legs: Vec<DetailedRecord>,
+    arrival_height: u64,
+    /// The number of legs to each other shard. Empty until the split has been found funded.
+    leg_counts: BTreeMap<ShardId, u64>,
+    /// By destination, the probe whose feedback has an account count from after the arrival.
+    probes: BTreeMap<ShardId, u64>,
+    /// The destination that it waits for.
+    blocker: Option<(ShardId, Blocker)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Blocker {
+    Probe,
+    Window,
+    /// The destination is congested, so its window is allocated only at a seal.
+    Seal,
+}
+
+/// Why a split is not saved now.
+enum Obstacle {
+    Reject(RejectReason),
+    Refuse(RetryReason, Amount),
+    Wait(ShardId, Blocker),
+}
+
+/// The windows that one pass over the waiting splits leaves to the waiting transfers.
+struct Turn {
+    is_seal: bool,
+    reserved_windows: BTreeMap<ShardId, u64>,
+}
+
+impl Sender {
+    /// Decides a new split, or makes it wait.
+    #[inline(never)]
+    pub fn offer_split(&mut self, decisions: &mut Decisions, attempt: &Attempt) {
+        let (leg_counts, probes) = Default::default();
+        let arrival_height = decisions.ledger.get_height();
+        let paid_legs = decisions.get_paid_legs().to_vec();
+        let split = WaitingSplit {
+            attempt: *attempt,
+            paid_legs,
+            arrival_height,
+            leg_counts,
+            probes,
+            blocker: None,
+        };
+        self.decide_split(decisions, split, None);
+    }
+
+    /// Decides the waiting splits that can be decided in this entry, by their bids per leg.
+    pub(super) fn serve_splits(
+        &mut self,
+        decisions: &mut Decisions,
+        is_seal: bool,
+        is_disk_full: bool,
+    ) {
+        let mut waiting = std::mem::take(&mut self.splits);
+        let is_due = |split: &mut WaitingSplit| is_seal || is_disk_full || self.is_unblocked(split);
+        let mut due = Vec::from_iter(waiting.extract_if(.., is_due));
+        self.splits = waiting;
+        due.sort_by_key(|split| {
+            Reverse(split.attempt.transfer.max_fee / split.leg_counts.values().sum::<u64>().max(1))
+        });
+        for (&peer, count) in due.iter().flat_map(|split| &split.leg_counts) {
+            self.links[peer as usize].waiting_leg_count -= count;
+        }
+        let mut turn = Turn { is_seal, reserved_windows: BTreeMap::new() };
+        let splits = Vec::from_iter(due.iter().map(|split| (split.attempt, &split.paid_legs[..])));
+        decisions.deduplicate_splits(&splits, |decisions, index| match is_disk_full {
+            true => decisions.refuse(&due[index].attempt, RetryReason::DiskFull, 0),
+            false => self.decide_split(decisions, due[index].clone(), Some(&mut turn)),
+        });
+    }
+
+    fn is_unblocked(&self, split: &WaitingSplit) -> bool {
+        split.blocker.is_none_or(|(peer, blocker)| {
+            let link = &self.links[peer as usize];
+            link.is_halted
+                || match blocker {
+                    Blocker::Probe => self.is_confirmed(peer, split.probes[&peer]),
+                    Blocker::Window => link.get_remaining_window() >= split.leg_counts[&peer],
+                    Blocker::Seal => false,
+                }
+        })
+    }
+
+    /// `turn` is absent for a new split.
+    fn decide_split(
+        &mut self,
+        decisions: &mut Decisions,
+        mut split: WaitingSplit,
+        mut turn: Option<&mut Turn>,
+    ) {
+        let (attempt, mut legs) = (split.attempt, decisions.get_unpaid_legs(&split.attempt));
+        match self.admit_legs(decisions, &mut split, &mut legs, turn.as_deref_mut()) {
+            Ok(()) => decisions.save_split(&attempt, &legs),
+            Err(Obstacle::Reject(reason)) => decisions.reject(&attempt, reason),
+            Err(Obstacle::Refuse(reason, fee)) => decisions.refuse(&attempt, reason, fee),
+            Err(Obstacle::Wait(peer, blocker)) => {
+                split.blocker = Some((peer, blocker));
+                let is_seal = turn.is_some_and(|turn| turn.is_seal);
+                match self.find_refusal(decisions.ledger, &split, peer, is_seal) {
+                    Some(reason) => {
+                        let fee = self.get_split_fee(decisions.ledger, &split);
+                        decisions.refuse(&attempt, reason, fee);
+                    }
+                    None => self.push_split(split),
+                }
+            }
+        }
+    }
+
+    /// Gives each cross-shard leg its fee and its sequence, or else changes no window.
+    fn admit_legs(
+        &mut self,
+        decisions: &mut Decisions,
+        split: &mut WaitingSplit,
+        legs: &mut [UnpaidLeg],
+        turn: Option<&mut Turn>,
+    ) -> Result<(), Obstacle> {
+        let (ledger, transfer) = (decisions.ledger, split.attempt.transfer);
+        let transfers = legs.iter().map(|leg| &leg.transfer).chain([&transfer]);
+        if let Some(reason) = transfers.filter_map(|it| decisions.validate(it).err()).min() {
+            return Err(Obstacle::Reject(reason));
+        }
+        self.verify_payees(ledger, split, legs)?;
+        let amount = legs.iter().map(|leg| leg.transfer.amount).sum();
+        let checks =
+            legs.iter().map(|leg| decisions.check_funds(&Transfer { amount, ..leg.transfer }));
+        let funds =
+            checks.min_by_key(|funds| (funds.is_ok(), funds.err())).expect("a leg is unpaid");
+        let fee_max = funds.map_err(Obstacle::Reject)?.remaining_balance.min(transfer.max_fee);
+        let is_remote = |leg: &&mut UnpaidLeg| leg.destination != ledger.shard;
+        let height = ledger.get_height();
+        if split.leg_counts.is_empty() {
+            for leg in legs.iter_mut().filter(is_remote) {
+                *split.leg_counts.entry(leg.destination).or_default() += 1;
+                self.links[leg.destination as usize].demand.count_offer(height);
+            }
+        }
+        self.changed.extend(split.leg_counts.keys().copied());
+        let fee = self.get_split_fee(ledger, split);
+        if fee > fee_max {
+            return Err(Obstacle::Refuse(RetryReason::FeeTooLow, fee));
+        }
+        self.check_windows(height, split, turn)?;
+        for leg in legs.iter_mut().filter(is_remote) {
+            let link = &mut self.links[leg.destination as usize];
+            (leg.fee, leg.sequence) = (link.get_current_fee(height), link.next_send);
+            link.next_send += 1;
+        }
+        Ok(())
+    }
+
+    /// Rejects a payee only on an account count that was read after the split arrived.
+    fn verify_payees(
+        &mut self,
+        ledger: &Ledger,
+        split: &mut WaitingSplit,
+        legs: &[UnpaidLeg],
+    ) -> Result<(), Obstacle> {
+        let mut result = Ok(());
+        for &UnpaidLeg { destination: peer, transfer: Transfer { to, .. }, .. } in legs {
+            let link = &self.links[peer as usize];
+            if peer == ledger.shard {
+                ledger
+                    .accounts
+                    .get_balance(to)
+                    .ok_or(Obstacle::Reject(RejectReason::UnknownAccount))?;
+            } else if link.is_halted {
+                return Err(Obstacle::Refuse(RetryReason::DestinationUnavailable, 0));
+            } else if !link.is_known_payee(ledger, peer, to) {
+                let probe_number =
+                    *split.probes.entry(peer).or_insert_with(|| self.send_probe(peer));
+                if to >= ACCOUNT_ID_END || self.is_confirmed(peer, probe_number) {
+                    return Err(Obstacle::Reject(RejectReason::UnknownAccount));
+                }
+                result = Err(Obstacle::Wait(peer, Blocker::Probe));
+            }
+        }
+        result
+    }
+
+    fn get_split_fee(&self, ledger: &Ledger, split: &WaitingSplit) -> Amount {
+        let get_fee = |(&peer, count): (&ShardId, &u64)| {
+            self.links[peer as usize].get_current_fee(ledger.get_height()).saturating_mul(*count)
+        };
+        split.leg_counts.iter().map(get_fee).fold(0, Amount::saturating_add)
+    }
+
+    /// A new split overtakes no waiting transfer. One that has waited leaves them half of the
+    /// window, except in every other block, since a small window may have no room for both.
+    fn check_windows(
+        &self,
+        height: u64,
+        split: &WaitingSplit,
+        mut turn: Option<&mut Turn>,
+    ) -> Result<(), Obstacle> {
+        let mut result = Ok(());
+        for (&peer, &leg_count) in &split.leg_counts {
+            let link = &self.links[peer as usize];
+            let (window, waiting_count) =
+                (link.get_remaining_window(), link.queue.get_waiting_count() as u64);
+            let reserved_window = match &mut turn {
+                None if waiting_count > 0 => window,
+                None => 0,
+                Some(turn) => *turn.reserved_windows.entry(peer).or_insert_with(|| {
+                    let limit = if height.is_multiple_of(2) {
+                        window.saturating_sub(leg_count)
+                    } else {
+                        window
+                    };
+                    waiting_count.min(window.div_ceil(2)).min(limit)
+                }),
+            };
+            let is_congested = link.get_base_fee(height).is_some();
+            let is_blocked = window < reserved_window + leg_count;
+            if is_congested && (is_blocked || !turn.as_ref().is_some_and(|turn| turn.is_seal)) {
+                return Err(Obstacle::Wait(peer, Blocker::Seal));
+            } else if is_blocked {
+                result = Err(Obstacle::Wait(peer, Blocker::Window));
+            }
+        }
+        result
+    }
+
+    /// Returns why `split` may not wait for `peer`, or no longer.
+    fn find_refusal(
+        &self,
+        ledger: &Ledger,
+        split: &WaitingSplit,
+        peer: ShardId,
+        is_seal: bool,
+    ) -> Option<RetryReason> {
+        let (link, height, limits) =
+            (&self.links[peer as usize], ledger.get_height(), &ledger.limits);
+        let timeout_blocks = match split.blocker {
+            Some((_, Blocker::Seal)) => AUCTION_COUNT_MAX - 1,
+            _ => limits.wait_timeout_blocks,
+        };
+        let silence_blocks = link.retransmitter.get_silence_blocks(height);
+        let is_refused = is_seal && height - split.arrival_height >= timeout_blocks
+            || silence_blocks >= limits.wait_timeout_blocks
+            || self.splits.len() >= WAITING_SPLITS_MAX
+            || link.waiting_leg_count >= DESTINATION_LEGS_MAX;
+        is_refused.then_some(match silence_blocks > limits.round_trip_blocks {
+            true => RetryReason::DestinationUnavailable,
+            false => RetryReason::Congested,
+        })
+    }
+
+    fn push_split(&mut self, split: WaitingSplit) {
+        for (&peer, &count) in &split.leg_counts {
+            let link = &mut self.links[peer as usize];
+            link.waiting_leg_count += count;
+            // A congested destination hears of the demand at the seal.
+            if link.get_remaining_window() < count
+                && link.get_base_fee(split.arrival_height).is_none()
+            {
+                self.due.insert(peer);
+            }
+        }
+        self.splits.push(split);
+    }
+}

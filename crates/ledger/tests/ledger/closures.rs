@@ -1,0 +1,436 @@
+//! Closing accounts: refusals, sweeps, and what a closure waits for.
+
+use bursa_protocol::*;
+
+use crate::harness::*;
+
+fn create_cluster(shard_count: u32) -> Cluster {
+    let mut cluster = Cluster::new(shard_count, 100);
+    cluster.run_blocks(2);
+    cluster
+}
+
+fn submit_close(cluster: &mut Cluster, request: CloseRequest) -> u64 {
+    let shard = get_shard(request.account, cluster.config.shard_count);
+    cluster.submit(shard, LedgerOperation::CloseAccount(request))
+}
+
+fn create_request(account: AccountId, sweep_to: AccountId) -> CloseRequest {
+    CloseRequest { account, sweep_to, may_sweep_frozen: false }
+}
+
+fn execute_close(cluster: &mut Cluster, request: CloseRequest) -> Result<Closure, RequestError> {
+    let request = submit_close(cluster, request);
+    match cluster.wait_for_request(request) {
+        Response::Closure(Some(closure)) => Ok(*closure),
+        Response::Failed(error) => Err(error),
+        response => panic!("{response:?}"),
+    }
+}
+
+#[track_caller]
+fn start_closure(cluster: &mut Cluster, account: AccountId, sweep_to: AccountId) -> Closure {
+    execute_close(cluster, create_request(account, sweep_to)).unwrap()
+}
+
+fn get_closure(cluster: &mut Cluster, account: AccountId) -> Closure {
+    let shard = get_shard(account, cluster.config.shard_count);
+    match cluster.execute(shard, LedgerOperation::GetClosure { account }) {
+        Response::Closure(Some(closure)) => *closure,
+        response => panic!("{response:?}"),
+    }
+}
+
+fn get_status(cluster: &Cluster, account: AccountId) -> AccountStatus {
+    let ledger = cluster.get_ledger(get_shard(account, cluster.config.shard_count));
+    ledger.get_account(account).unwrap().status
+}
+
+#[track_caller]
+fn wait_until_closed(cluster: &mut Cluster, account: AccountId) {
+    for _ in 0..40 * TICKS_PER_BLOCK {
+        if get_status(cluster, account) == AccountStatus::Closed {
+            return assert_eq!(cluster.get_balance(account), 0);
+        }
+        cluster.run_tick();
+    }
+    panic!("{:?}", get_closure(cluster, account));
+}
+
+fn pay_account(cluster: &mut Cluster, id: u64, from: AccountId, to: AccountId) -> &'static str {
+    let results = cluster.execute_transfers(&[create_transfer(id, from, to, 5)], Wait::Saved);
+    get_outcomes(&results).first().unwrap_or(&"unavailable")
+}
+
+fn set_frozen(cluster: &mut Cluster, account: AccountId) {
+    let shard = get_shard(account, cluster.config.shard_count);
+    cluster.execute(shard, LedgerOperation::SetFrozen { account, frozen: true });
+}
+
+#[test]
+fn a_closed_account_is_swept_and_neither_pays_nor_is_paid() {
+    for (shard_count, sweep_to) in [(1, 1), (3, 3), (3, 1)] {
+        let mut cluster = create_cluster(shard_count);
+        assert_eq!(pay_account(&mut cluster, 1, 0, 6), "credited");
+        assert_eq!(start_closure(&mut cluster, 0, sweep_to).status, AccountStatus::Closing);
+        assert_eq!(pay_account(&mut cluster, 2, 0, 6), "account_closed");
+        wait_until_closed(&mut cluster, 0);
+        assert_eq!(cluster.get_balance(sweep_to), 2 * BALANCE - 5);
+        for payer in [3, 4, 5] {
+            assert_eq!(pay_account(&mut cluster, 1, payer, 0), "account_closed");
+        }
+        assert_eq!(pay_account(&mut cluster, 1, 0, 6), "credited", "a resend keeps its result");
+
+        let closure = start_closure(&mut cluster, 0, sweep_to);
+        assert_eq!((closure.status, closure.swept), (AccountStatus::Closed, BALANCE - 5));
+        cluster.assert_settled();
+        assert!(cluster.run_audit(1).is_ok());
+    }
+}
+
+#[test]
+fn a_closure_waits_for_a_source_that_is_down_and_sweeps_its_receipt() {
+    let mut cluster = create_cluster(3);
+    cluster.network.blocked.insert((2, 0));
+    assert_eq!(pay_account(&mut cluster, 1, 2, 0), "saved");
+    start_closure(&mut cluster, 0, 1);
+    for shard in [0, 1, 2, 0] {
+        cluster.start_leader(shard);
+        cluster.run_blocks(4);
+    }
+    let closure = get_closure(&mut cluster, 0);
+    assert_eq!((closure.status, closure.swept), (AccountStatus::Closing, BALANCE));
+    assert_eq!(closure.pending_shards, [2]);
+    assert_eq!(pay_account(&mut cluster, 2, 2, 0), "account_closed");
+
+    cluster.network.blocked.clear();
+    wait_until_closed(&mut cluster, 0);
+    assert_eq!(cluster.get_balance(1), 2 * BALANCE + 5);
+}
+
+#[test]
+fn a_closure_completes_without_a_fee_while_both_shards_are_flooded() {
+    let mut cluster = Cluster::new(3, 4);
+    for block in 0..60_u64 {
+        for (from, to) in [(3, 1), (2, 0), (5, 6)] {
+            let create =
+                |id| Transfer { max_fee: 70, ..create_transfer(100 * block + id, from, to, 1) };
+            cluster.submit_transfers(&Vec::from_iter((0..50).map(create)), Wait::Saved);
+        }
+        if block == 8 {
+            submit_close(&mut cluster, create_request(0, 4));
+        }
+        cluster.run_blocks(1);
+    }
+    assert_eq!((get_status(&cluster, 0), cluster.get_balance(0)), (AccountStatus::Closed, 0));
+    let records = &cluster.shards[0].history.records;
+    let credit_count =
+        records.iter().filter(|it| it.kind == RecordKind::Credit && it.to == 0).count();
+    assert_eq!(cluster.get_balance(4), 2 * BALANCE + credit_count as u64);
+    assert!(records.iter().any(|record| record.fee > 0));
+}
+
+#[test]
+fn a_sweep_obtains_window_from_a_destination_that_reserves_none() {
+    let mut cluster = Cluster::new(4, 1);
+    start_closure(&mut cluster, 0, 1);
+    wait_until_closed(&mut cluster, 0);
+}
+
+#[test]
+fn a_bad_request_changes_nothing() {
+    use CloseError::*;
+    let mut cluster = create_cluster(2);
+    start_closure(&mut cluster, 2, 3);
+    start_closure(&mut cluster, 5, 3);
+    set_frozen(&mut cluster, 4);
+    cluster.run_blocks(3);
+    for (account, sweep_to, expected) in [
+        (1000, 1, RequestError::UnknownAccount(1000)),
+        (0, 1000, SweepTargetUnknown(1000).into()),
+        (0, 1001, SweepTargetUnknown(1001).into()),
+        (0, u64::MAX, SweepTargetUnknown(u64::MAX).into()),
+        (0, 2, SweepTargetClosed(2).into()),
+        (0, 5, SweepTargetClosed(5).into()),
+        (2, 1, SweepTargetConflict { account: 2, sweep_to: 3 }.into()),
+        (4, 1, AccountFrozen(4).into()),
+        (0, 0, RequestError::Invalid("sweep_to is account 0 itself".into())),
+        (0, ISSUER_ACCOUNT, RequestError::Invalid("sweep_to is the system account issuer".into())),
+        (ISSUER_ACCOUNT, 0, RequestError::Invalid("account is the system account issuer".into())),
+    ] {
+        assert_eq!(execute_close(&mut cluster, create_request(account, sweep_to)), Err(expected));
+    }
+    assert_eq!([0, 4].map(|id| get_status(&cluster, id)), [AccountStatus::Open; 2]);
+}
+
+#[test]
+fn a_sweep_target_may_be_newer_than_what_the_shard_knows() {
+    let mut cluster = create_cluster(2);
+    let keys = (0..).map(|index: u32| index.to_string());
+    let external_ids = keys.filter(|key| get_external_id_shard(key, 2) == 1).take(1).collect();
+    cluster.execute(1, LedgerOperation::CreateAccounts { external_ids });
+    start_closure(&mut cluster, 0, 201);
+    wait_until_closed(&mut cluster, 0);
+    assert_eq!(cluster.get_balance(201), BALANCE);
+}
+
+#[test]
+fn a_freeze_stops_the_sweep_until_an_admin_repeats_the_request() {
+    let mut cluster = create_cluster(2);
+    submit_close(&mut cluster, create_request(0, 1));
+    set_frozen(&mut cluster, 0);
+    cluster.run_blocks(6);
+    let closure = get_closure(&mut cluster, 0);
+    assert_eq!((closure.balance, closure.blocked_by), (BALANCE, Some(SweepBlocker::AccountFrozen)));
+
+    execute_close(&mut cluster, CloseRequest { may_sweep_frozen: true, ..create_request(0, 1) })
+        .unwrap();
+    wait_until_closed(&mut cluster, 0);
+}
+
+#[test]
+fn only_an_admin_redirects_the_sweep_of_a_frozen_account() {
+    let mut cluster = create_cluster(2);
+    let create_admin_request =
+        |sweep_to| CloseRequest { may_sweep_frozen: true, ..create_request(0, sweep_to) };
+    set_frozen(&mut cluster, 0);
+    submit_close(&mut cluster, create_admin_request(2));
+    start_closure(&mut cluster, 2, 4);
+    cluster.run_blocks(6);
+    assert_eq!(get_closure(&mut cluster, 0).blocked_by, Some(SweepBlocker::SweepTargetClosed));
+
+    let expected = Err(CloseError::AccountFrozen(0).into());
+    assert_eq!(execute_close(&mut cluster, create_request(0, 6)), expected);
+    execute_close(&mut cluster, create_admin_request(4)).unwrap();
+    wait_until_closed(&mut cluster, 0);
+}
+
+#[test]
+fn accounts_that_sweep_to_each_other_stop_until_they_get_another_target() {
+    let mut cluster = create_cluster(2);
+    submit_close(&mut cluster, create_request(1, 0));
+    start_closure(&mut cluster, 0, 1);
+    cluster.run_blocks(8);
+    let closures = [0, 1].map(|account| get_closure(&mut cluster, account));
+    assert_eq!(closures[0].balance + closures[1].balance, 2 * BALANCE);
+    for closure in closures.into_iter().filter(|closure| closure.balance > 0) {
+        assert_eq!(closure.blocked_by, Some(SweepBlocker::SweepTargetClosed));
+        start_closure(&mut cluster, closure.account, 2);
+        let late_resend = create_request(closure.account, closure.sweep_to);
+        assert!(execute_close(&mut cluster, late_resend).is_err());
+    }
+    (0..2).for_each(|account| wait_until_closed(&mut cluster, account));
+    assert_eq!(cluster.get_balance(2), 3 * BALANCE);
+    let closures = [0, 1].map(|account| get_closure(&mut cluster, account));
+    let redirected = closures.iter().filter(|closure| closure.sweep_to == 2);
+    assert_eq!(redirected.map(|closure| closure.swept).sum::<Amount>(), 2 * BALANCE);
+}
+
+#[test]
+fn a_rewound_source_copies_the_closure_again_before_it_serves() {
+    for is_recovered in [false, true] {
+        let mut cluster = create_cluster(2);
+        let backup = cluster.shards[1].clone();
+        start_closure(&mut cluster, 0, 2);
+        wait_until_closed(&mut cluster, 0);
+        cluster.shards[1] = backup;
+        if is_recovered {
+            cluster.recover_shard(1)
+        } else {
+            cluster.start_leader(1)
+        }
+        let is_serving = |Shard { ledger, leader, .. }: &Shard| match is_recovered {
+            true => ledger.get_recovery_phase() == RecoveryPhase::Open,
+            false => leader.as_ref().unwrap().have_peers_confirmed(ledger),
+        };
+        let tick_count = (0..20 * TICKS_PER_BLOCK).position(|_| {
+            cluster.run_tick();
+            is_serving(&cluster.shards[1])
+        });
+        assert!(tick_count.is_some());
+        assert_eq!(pay_account(&mut cluster, 1, 1, 0), "account_closed");
+    }
+}
+
+#[test]
+fn what_a_source_without_a_witness_has_paid_fails_the_audit_until_it_is_swept() {
+    let mut cluster = create_cluster(2);
+    let backup = cluster.shards[1].clone();
+    start_closure(&mut cluster, 0, 2);
+    wait_until_closed(&mut cluster, 0);
+    cluster.shards[1] = backup;
+    cluster.start_leader(1);
+    assert_eq!(pay_account(&mut cluster, 1, 1, 0), "saved");
+    while cluster.get_balance(0) == 0 {
+        cluster.run_tick();
+    }
+    let audit = cluster.run_audit(1);
+    assert_eq!((audit.is_ok(), audit.is_balanced(), audit.closed_balances), (false, true, 5));
+    cluster.run_blocks(2);
+    wait_until_closed(&mut cluster, 0);
+    assert!(cluster.run_audit(2).is_ok());
+    assert_eq!(cluster.get_balance(2), 2 * BALANCE + 5);
+}
+
+#[test]
+fn an_unfreeze_reports_a_state_that_its_account_has_had() {
+    let mut cluster = create_cluster(1);
+    cluster.submit(0, LedgerOperation::SetFrozen { account: 0, frozen: true });
+    submit_close(&mut cluster, create_request(0, 1));
+    let response = cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen: false });
+    let Response::Accounts(accounts) = response else { panic!("{response:?}") };
+    let states = [accounts[0].clone(), cluster.get_ledger(0).get_account(0)];
+    let states = states.map(|account| account.map(|it| (it.frozen, it.status)).unwrap());
+    assert_eq!(states, [(false, AccountStatus::Open), (true, AccountStatus::Closing)]);
+}
+
+#[test]
+fn a_shard_that_lost_closures_closes_other_accounts_and_sweeps_none_twice() {
+    for is_announced in [false, true] {
+        let mut cluster = create_cluster(2);
+        start_closure(&mut cluster, 0, 1);
+        let backup = cluster.shards[0].clone();
+        start_closure(&mut cluster, 2, 8);
+        wait_until_closed(&mut cluster, 0);
+        wait_until_closed(&mut cluster, 2);
+        cluster.shards[0] = backup;
+        if !is_announced {
+            cluster.network.blocked.insert((1, 0));
+            cluster.start_leader(0);
+            cluster.run_blocks(4);
+            cluster.network.blocked.clear();
+        }
+        cluster.recover_shard(0);
+        cluster.run_blocks(8);
+
+        start_closure(&mut cluster, 4, 8);
+        [0, 4].into_iter().for_each(|account| wait_until_closed(&mut cluster, account));
+        assert_eq!(
+            (get_status(&cluster, 2), cluster.get_balance(1)),
+            (AccountStatus::Open, 2 * BALANCE)
+        );
+        for payee in [0, 2, 4] {
+            assert_eq!(pay_account(&mut cluster, payee, 1, payee), "account_closed");
+        }
+        assert_eq!(cluster.run_audit(1).recovery_adjustment, 0);
+    }
+}
+
+#[test]
+fn closures_complete_through_lost_and_repeated_messages() {
+    let mut cluster = create_cluster(4);
+    let network = &mut cluster.network;
+    (network.loss_rate, network.duplicate_rate, network.delay_ticks_max) = (0.3, 0.3, 15);
+    for account in 0..40 {
+        submit_close(&mut cluster, create_request(account, 100 + account % 7));
+        let create = |payee| create_transfer(payee, 200 + account, payee, 1);
+        cluster.submit_transfers(&Vec::from_iter((0..40).map(create)), Wait::Saved);
+        (0..3).for_each(|_| cluster.run_tick());
+    }
+    (0..40).for_each(|account| wait_until_closed(&mut cluster, account));
+    (0..cluster.network.sent.len()).for_each(|index| cluster.deliver_message(index));
+    cluster.run_blocks(20);
+    assert!((0..40).all(|account| cluster.get_balance(account) == 0));
+    cluster.assert_settled();
+}
+
+fn execute_hold(cluster: &mut Cluster, action: HoldAction, row: Transfer) -> &'static str {
+    let shard = get_shard(row.from, cluster.config.shard_count);
+    let request = cluster
+        .submit(shard, LedgerOperation::Hold { action, rows: vec![row], wait: Wait::Credited });
+    let result = cluster.wait_for_results(request)[0];
+    result
+        .get_reason_name()
+        .unwrap_or(HoldResult::from_row_result(action, result).get_status_name())
+}
+
+#[test]
+fn a_closure_waits_for_the_holds_of_its_account_and_refuses_those_of_others() {
+    use HoldAction::{Capture, Create, Void};
+    let mut cluster = create_cluster(2);
+    let create_hold = |id, from, to, lifetime_ms| Transfer {
+        max_fee: lifetime_ms,
+        ..create_transfer(id, from, to, 100)
+    };
+    for hold in [
+        create_hold(1, 0, 3, 60_000),
+        create_hold(2, 0, 3, 60_000),
+        create_hold(3, 0, 3, 10_000),
+        create_hold(4, 3, 0, 60_000),
+    ] {
+        assert_eq!(execute_hold(&mut cluster, Create, hold), "held");
+    }
+    start_closure(&mut cluster, 0, 1);
+    cluster.run_blocks(6);
+    let closure = get_closure(&mut cluster, 0);
+    assert_eq!((closure.status, closure.balance, closure.held), (AccountStatus::Closing, 300, 300));
+
+    for (action, row, expected) in [
+        (Create, create_hold(5, 0, 3, 60_000), "account_closed"),
+        (Create, create_hold(6, 3, 0, 60_000), "account_closed"),
+        (Create, create_hold(7, 2, 0, 60_000), "account_closed"),
+        (Capture, create_transfer(4, 3, 0, 100), "account_closed"),
+        (Void, create_transfer(4, 3, 0, 0), "voided"),
+        (Capture, create_transfer(1, 0, 0, 60), "credited"),
+        (Void, create_transfer(2, 0, 0, 0), "voided"),
+    ] {
+        assert_eq!(execute_hold(&mut cluster, action, row), expected, "{row:?}");
+    }
+    wait_until_closed(&mut cluster, 0);
+    assert_eq!([1, 3].map(|id| cluster.get_balance(id)), [2 * BALANCE - 60, BALANCE + 60]);
+}
+
+#[test]
+fn a_refund_or_a_split_with_a_closed_account_moves_nothing() {
+    let mut cluster = create_cluster(3);
+    let (purchase, sale) = (create_transfer(1, 0, 1, 5), create_transfer(1, 2, 0, 5));
+    for transfer in [purchase, sale] {
+        cluster.execute_transfers(&[transfer], Wait::Credited);
+    }
+    start_closure(&mut cluster, 0, 3);
+    wait_until_closed(&mut cluster, 0);
+
+    let create_refund = |Transfer { id, from, to, amount, .. }| {
+        DetailedTransfer::from(create_transfer(2, to, from, amount)).with_refund_of(Some(id))
+    };
+    let create_split = |from, payees: [AccountId; 3]| {
+        let legs = payees.map(|to| Leg { to, amount: 1 }).to_vec();
+        DetailedTransfer::from_legs(TransferId::from_u128(3), from, legs, 0).unwrap()
+    };
+    let get_balances = |cluster: &Cluster| Vec::from_iter((0..9).map(|id| cluster.get_balance(id)));
+    let expected_balances = get_balances(&cluster);
+    for DetailedTransfer { transfer, details } in [
+        create_refund(purchase),
+        create_refund(sale),
+        create_split(4, [7, 5, 0]),
+        create_split(6, [3, 0, 5]),
+        create_split(0, [3, 4, 5]),
+    ] {
+        let (transfers, details) = (vec![transfer], vec![details]);
+        let operation = LedgerOperation::DetailedTransfer { transfers, details, wait: Wait::Saved };
+        let request = cluster.submit(get_shard(transfer.from, 3), operation);
+        assert_eq!(
+            get_outcomes(&cluster.wait_for_results(request)),
+            ["account_closed"],
+            "{transfer:?}"
+        );
+    }
+    assert_eq!(get_balances(&cluster), expected_balances);
+}
+
+#[test]
+fn a_source_that_lacks_several_pages_copies_them_all() {
+    let config = LedgerConfig { account_count: 80_000, ..LedgerConfig::new(2, 500) };
+    let mut cluster = Cluster::with_options(config, Default::default());
+    cluster.network.blocked.insert((0, 1));
+    let accounts = Vec::from_iter((2..80_000).step_by(2));
+    for accounts in accounts.chunks(4000) {
+        for &account in accounts {
+            submit_close(&mut cluster, create_request(account, 0));
+        }
+        cluster.run_blocks(1);
+    }
+    cluster.network.blocked.clear();
+    accounts.into_iter().for_each(|account| wait_until_closed(&mut cluster, account));
+    assert_eq!(pay_account(&mut cluster, 1, 1, 79_998), "account_closed");
+}

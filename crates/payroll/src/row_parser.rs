@@ -1,0 +1,216 @@
+//! Reads each row of a payroll file as a payment, a skipped row or a problem.
+
+use bursa_protocol::{AccountId, Amount, is_system_account};
+
+use crate::amount::AmountParser;
+use crate::columns::{ACCOUNT, AMOUNT, EXTERNAL_ID, REFERENCE};
+use crate::control_totals::ControlTotals;
+use crate::currency_check::CurrencyCheck;
+use crate::joined_rows::JoinedRowDetector;
+use crate::reference::create_row_key;
+use crate::sheet::{Sheet, SheetRow};
+use crate::skipped_rows::UsedCells;
+use crate::split_amount::SplitDetector;
+use crate::spreadsheet::{
+    check_identifier, has_digit, has_nonzero_digit, is_total_label, parse_external_id,
+    unescape_cell,
+};
+use crate::{
+    DecimalSeparator, FileOptions, Payee, PayrollFile, Problem, Row, SkipReason, SkippedRow,
+};
+
+pub struct RowParser<'a> {
+    sheet: &'a Sheet<'a>,
+    reference_column: usize,
+    account_column: Option<usize>,
+    external_id_column: Option<usize>,
+    amount_column: usize,
+    amounts: AmountParser,
+    currency_check: CurrencyCheck,
+    split_detector: Option<SplitDetector>,
+    pub file: PayrollFile,
+    pub control_totals: ControlTotals,
+    pub possible_splits: Vec<Problem>,
+    pub joined_row_detector: JoinedRowDetector,
+}
+
+impl<'a> RowParser<'a> {
+    pub fn new(sheet: &'a Sheet, options: &FileOptions) -> Self {
+        // With three decimals, most amounts look ambiguous. Commas between cells imply a point.
+        let is_point_implied = options.currency.decimals >= 3 && sheet.is_comma_separated();
+        let separator =
+            options.decimal_separator.or(is_point_implied.then_some(DecimalSeparator::Point));
+        let columns = [REFERENCE, ACCOUNT, EXTERNAL_ID, AMOUNT].map(|name| sheet.find_column(name));
+        let used_columns = Vec::from_iter(columns.into_iter().flatten());
+        let [Some(reference_column), account_column, external_id_column, Some(amount_column)] =
+            columns
+        else {
+            unreachable!("the header has the required columns")
+        };
+        let mut payee_columns =
+            Vec::from_iter(account_column.into_iter().chain(external_id_column));
+        payee_columns.sort_unstable();
+        // A vector that grows is copied, which briefly doubles it. If this fails, it grows anyway.
+        let mut file = PayrollFile::default();
+        _ = file.rows.try_reserve_exact(sheet.estimate_row_count());
+        Self {
+            sheet,
+            reference_column,
+            account_column,
+            external_id_column,
+            amount_column,
+            amounts: AmountParser::new(options.currency, separator),
+            currency_check: CurrencyCheck::new(sheet, amount_column, &used_columns),
+            split_detector: SplitDetector::new(sheet, amount_column, &used_columns, options),
+            file,
+            control_totals: ControlTotals::default(),
+            possible_splits: Vec::new(),
+            joined_row_detector: JoinedRowDetector::new(
+                sheet,
+                reference_column,
+                payee_columns,
+                amount_column,
+            ),
+        }
+    }
+
+    pub fn parse_row(&mut self, row: &SheetRow, problems: &mut Vec<Problem>) {
+        let amount = self.parse_amount(row);
+        let skip_reason = self.find_skip_reason(row, amount.as_ref().ok().copied());
+        // A hidden row may be skipped too, but a control total must be visible.
+        let is_amount_used = matches!(skip_reason, None | Some(SkipReason::ControlTotal));
+        if let Some(problem) = row.find_defect(|defect| is_amount_used || defect.prevents_skip()) {
+            return problems.push(problem);
+        }
+        match (skip_reason, amount) {
+            (None, amount) => self.parse_payment(row, amount, problems),
+            (Some(SkipReason::ControlTotal), Ok(total)) => {
+                self.control_totals.add_total(row.line, total);
+            }
+            (Some(SkipReason::ZeroAmount), _) => self.detect_damage(row),
+            (Some(_), _) => {}
+        }
+        self.file.skipped_rows.extend(skip_reason.map(|reason| SkippedRow::new(row, reason)));
+    }
+
+    /// `amount` is `None` if the cell does not parse.
+    fn find_skip_reason(&self, row: &SheetRow, amount: Option<Amount>) -> Option<SkipReason> {
+        let get_cell = |column: Option<usize>| column.map_or("", |column| row.get_cell(column));
+        let (reference, account) =
+            (row.get_cell(self.reference_column), get_cell(self.account_column));
+        let payee = if account.is_empty() { get_cell(self.external_id_column) } else { account };
+        let Some(amount) = amount else {
+            let cells = UsedCells {
+                reference,
+                payee,
+                is_account: !account.is_empty(),
+                amount: row.get_cell(self.amount_column),
+                amount_column: self.amount_column,
+            };
+            return cells.is_annotation(self.sheet, row).then_some(SkipReason::NoAmount);
+        };
+        if amount == 0 {
+            return Some(SkipReason::ZeroAmount);
+        }
+        let is_total = if payee.is_empty() {
+            // Otherwise the row is a payment that lacks its payee.
+            row.get_values().any(|(_, value)| is_total_label(value))
+                || row.get_values().count() == 1
+                || !((has_digit(reference) && !reference.contains(' '))
+                    || self.control_totals.repeats_single_payment(amount))
+        } else {
+            (reference.is_empty() || reference == payee) && is_total_label(payee)
+        };
+        is_total.then_some(SkipReason::ControlTotal)
+    }
+
+    fn parse_payment(
+        &mut self,
+        row: &SheetRow,
+        amount: Result<Amount, Problem>,
+        problems: &mut Vec<Problem>,
+    ) {
+        let get_cell = |column: Option<usize>| column.map_or(Ok(""), |it| row.get_identifier(it));
+        let line = row.line;
+        let payee = get_cell(self.account_column)
+            .and_then(|account| parse_payee(line, account, get_cell(self.external_id_column)?));
+        match (self.parse_reference(row), payee, amount) {
+            (Ok(reference), Ok(payee), Ok(amount)) => {
+                problems.extend(self.currency_check.check_row(row));
+                self.detect_damage(row);
+                self.control_totals.add_payment(amount);
+                self.file.rows.push(Row { line, reference: reference.into(), payee, amount });
+            }
+            (reference, payee, amount) => {
+                problems.extend([reference.err(), payee.err(), amount.err()].into_iter().flatten());
+            }
+        }
+    }
+
+    fn detect_damage(&mut self, row: &SheetRow) {
+        self.joined_row_detector.add_row(row);
+        let detector = self.split_detector.as_ref();
+        self.possible_splits.extend(detector.and_then(|detector| detector.check_row(row)));
+    }
+
+    /// A format must not change the key: a CSV export holds the shown text, and would get other ids.
+    fn parse_reference<'r>(&self, row: &'r SheetRow) -> Result<&'r str, Problem> {
+        let column = self.reference_column;
+        let (stored, shown) = (row.get_cell(column), row.get_shown_cell(column));
+        let key = create_row_key(stored)
+            .map_err(|cause| Problem::for_cell(row.line, REFERENCE, stored, cause))?;
+        if shown != stored && create_row_key(shown) != Ok(key) {
+            return Err(row.create_format_problem(column, "enter the reference as text"));
+        }
+        Ok(unescape_cell(stored))
+    }
+
+    /// The stored value must be a valid amount, and its format must show that amount.
+    fn parse_amount(&self, row: &SheetRow) -> Result<Amount, Problem> {
+        let column = self.amount_column;
+        let parse_text = |text| match row.is_numeric(column) {
+            true => self.amounts.parse_number(text),
+            false => self.amounts.parse_cell(text),
+        };
+        let (stored, shown) = (row.get_cell(column), row.get_shown_cell(column));
+        let amount = parse_text(stored)
+            .map_err(|cause| Problem::for_cell(row.line, AMOUNT, stored, cause))?;
+        // Formats show zero as a dash, a word or nothing.
+        if shown == stored
+            || (amount == 0 && !has_nonzero_digit(shown))
+            || parse_text(shown) == Ok(amount)
+        {
+            return Ok(amount);
+        }
+        Err(row.create_format_problem(column, "use a number format that shows the exact amount"))
+    }
+}
+
+fn parse_payee(line: u64, account: &str, external_id: &str) -> Result<Payee, Problem> {
+    let get_account =
+        || parse_account(account).map_err(|cause| Problem::for_cell(line, ACCOUNT, account, cause));
+    let get_external_id = || {
+        parse_external_id(external_id)
+            .map_err(|cause| Problem::for_cell(line, EXTERNAL_ID, external_id, cause))
+    };
+    match (account, external_id) {
+        ("", "") => Err(Problem::for_line(line, "the row has no account or external_id".into())),
+        (_, "") => Ok(Payee::Account(get_account()?)),
+        ("", _) => Ok(Payee::ExternalId(get_external_id()?)),
+        _ => Ok(Payee::Both(get_account()?, get_external_id()?)),
+    }
+}
+
+fn parse_account(cell: &str) -> Result<AccountId, &'static str> {
+    check_identifier(cell)?;
+    // A numeric column may be saved with decimals. Three zeros could be a thousands group.
+    let digits = match cell.split_once(['.', ',']) {
+        Some((digits, "0" | "00")) => digits,
+        _ => cell,
+    };
+    match digits.strip_prefix('\'').unwrap_or(digits).parse() {
+        Ok(account) if is_system_account(account) => Err("is a system account"),
+        Ok(account) => Ok(account),
+        Err(_) => Err("is not an account id, which has only digits"),
+    }
+}

@@ -1,0 +1,157 @@
+//! Resolves each used cell to what a person who opens the workbook sees.
+
+use std::borrow::Cow;
+use std::ops::ControlFlow;
+
+use csv::StringRecord;
+
+use super::number_format::{NumberFormat, format_date, format_stored_number};
+use super::parser::{Grid, StoredCell, StoredRow, Value};
+use super::{Defect, SharedParts};
+use crate::sheet::{Origin, SheetRow};
+use crate::spreadsheet::trim_cell;
+
+pub struct Worksheet {
+    pub name: String,
+    pub is_hidden: bool,
+    pub grid: Grid,
+}
+
+#[derive(Clone, Copy)]
+pub struct UsedColumn {
+    pub index: usize,
+    pub role: ColumnRole,
+}
+
+#[derive(Clone, Copy)]
+pub enum ColumnRole {
+    /// Its values must be known and visible.
+    Payment,
+    /// Its values must be known.
+    Currency,
+    /// It is not read, but a person who strikes a name through may mean the whole row.
+    PayeeName,
+}
+
+pub struct ResolvedCell {
+    pub column_index: usize,
+    pub is_number: bool,
+    /// The text that the number format gives, unless that is the stored value.
+    pub shown_text: Option<String>,
+    pub currency_locale: Option<u32>,
+    pub defect: Option<Defect>,
+}
+
+impl Worksheet {
+    /// Each row has the stored values as text, and a [`ResolvedCell`] for each of `used_columns`.
+    pub fn visit_rows<T>(
+        &self,
+        shared: &SharedParts,
+        used_columns: &[UsedColumn],
+        mut visit_row: impl FnMut(SheetRow) -> ControlFlow<T>,
+    ) -> ControlFlow<T> {
+        let select_column = |&column: &UsedColumn| {
+            (column, self.grid.regions.select_column(column.index as u32 + 1))
+        };
+        let mut columns = Vec::from_iter(used_columns.iter().map(select_column));
+        let (mut cells, mut resolved_cells) = (StringRecord::new(), Vec::new());
+        for row in &self.grid.rows {
+            cells.clear();
+            for cell in &row.cells {
+                let gap_length = usize::from(cell.column_index).saturating_sub(cells.len());
+                cells.extend(std::iter::repeat_n("", gap_length));
+                cells.push_field(&format_stored_value(cell, shared));
+            }
+            resolved_cells.clear();
+            resolved_cells.extend(columns.iter_mut().map(|(column, regions)| {
+                let stored_text = trim_cell(cells.get(column.index).unwrap_or_default());
+                self.resolve_cell(
+                    shared,
+                    row,
+                    *column,
+                    stored_text,
+                    regions.find_defect(row.number),
+                )
+            }));
+            let origin = Origin::Workbook { resolved_cells: &resolved_cells };
+            visit_row(SheetRow { line: row.number.into(), cells: &cells, origin })?;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn resolve_cell(
+        &self,
+        shared: &SharedParts,
+        row: &StoredRow,
+        UsedColumn { index: column_index, role }: UsedColumn,
+        stored_text: &str,
+        region_defect: Option<Defect>,
+    ) -> ResolvedCell {
+        let cell = row.cells.iter().find(|cell| usize::from(cell.column_index) == column_index);
+        let cell = cell.copied().unwrap_or_default();
+        let style = shared.styles.get_cell_style(cell.style_index);
+        let format = style.map_or(&NumberFormat::General, |style| &style.number_format);
+        let (shown_text, value_defect) = match (cell.value, format) {
+            (Value::Missing, _) => (None, cell.is_formula.then_some(Defect::MissingResult)),
+            (_, NumberFormat::Unsupported) => (None, Some(Defect::UnsupportedFormat)),
+            (Value::Number(_), NumberFormat::Date) => (None, Some(Defect::Date)),
+            // Spreadsheets disagree on whether a format such as `"EMP"@` applies to a number.
+            (Value::Number(_), NumberFormat::Custom(format)) if format.is_text_format() => {
+                (None, Some(Defect::UnsupportedFormat))
+            }
+            (Value::Number(number), _) => {
+                let shown_text = format.format_number(number, stored_text);
+                (shown_text.filter(|text| !is_plain_spelling(text.trim(), stored_text)), None)
+            }
+            (Value::Text(text), _) => (format.format_text(stored_text), text.defect),
+        };
+        let shown_text = shown_text.map(|text| String::from(trim_cell(&text)));
+        let defects = [
+            value_defect,
+            region_defect,
+            style.and_then(|style| style.defect),
+            (cell.is_formula && self.grid.has_stale_results).then_some(Defect::StaleResult),
+            row.is_hidden.then_some(Defect::HiddenRow),
+            shown_text.as_ref().is_some_and(String::is_empty).then_some(Defect::Invisible),
+        ];
+        // An empty cell hides nothing.
+        let is_relevant = |defect: &Defect| match role {
+            ColumnRole::Payment => !stored_text.is_empty() || defect.is_value_unknown(),
+            ColumnRole::Currency => defect.is_value_unknown(),
+            ColumnRole::PayeeName => {
+                !stored_text.is_empty()
+                    && matches!(defect, Defect::StruckThrough | Defect::ConditionalFormat)
+            }
+        };
+        ResolvedCell {
+            column_index,
+            is_number: matches!(cell.value, Value::Number(_)),
+            shown_text: shown_text.filter(|text| !stored_text.is_empty() && text != stored_text),
+            currency_locale: format.get_currency_locale(),
+            defect: defects.into_iter().flatten().filter(is_relevant).min(),
+        }
+    }
+}
+
+fn format_stored_value<'a>(cell: &StoredCell, shared: &'a SharedParts) -> Cow<'a, str> {
+    let style = shared.styles.get_cell_style(cell.style_index);
+    match (cell.value, style.map(|style| &*style.number_format)) {
+        (Value::Missing, _) => "".into(),
+        (Value::Text(text), _) => shared.strings.decode_text(text),
+        (Value::Number(number), Some(NumberFormat::Date)) => {
+            format_date(number, shared.date_system).into()
+        }
+        (Value::Number(number), _) => format_stored_number(number).into(),
+    }
+}
+
+/// Whether `shown_text` only adds thousands separators and trailing zeros to `stored_text`.
+fn is_plain_spelling(shown_text: &str, stored_text: &str) -> bool {
+    let text = shown_text.replace(',', "");
+    let text = if text.contains('.') { text.trim_end_matches('0') } else { &text };
+    let has_groups_of_three = shown_text
+        .split('.')
+        .take(1)
+        .all(|integer| integer.split(',').skip(1).all(|group| group.len() == 3));
+    has_groups_of_three && text.trim_end_matches('.') == stored_text
+}

@@ -1,0 +1,132 @@
+//! The requests and replies of holds, refunds, splits, closures and month-end reads.
+
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+use uuid::Uuid;
+
+use super::{AccountId, Amount, Event, StatementEntry, TransferKey};
+
+/// Milliseconds since 1970, on a shard's clock.
+pub type UnixMs = i64;
+
+/// A transfer with a reference, a refund, or a split if it has several legs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payment {
+    pub key: TransferKey,
+    pub legs: Vec<Leg>,
+    pub max_fee: Amount,
+    pub reference: Option<Box<str>>,
+    pub refund_of: Option<Uuid>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leg {
+    pub to: AccountId,
+    pub amount: Amount,
+}
+
+pub fn compute_total(legs: &[Leg]) -> Amount {
+    legs.iter().map(|leg| leg.amount).sum()
+}
+
+impl Payment {
+    /// Whether `event` has the payee and the amount of the leg whose index it names.
+    pub fn has_leg(&self, event: &Event) -> bool {
+        self.legs.get(usize::from(event.leg_index)) == Some(&event.get_leg())
+    }
+
+    pub fn has_details(&self, event: &Event) -> bool {
+        (&self.reference, self.refund_of) == (&event.reference, event.refund_of)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    pub id: Uuid,
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: Amount,
+    pub expires_in_ms: i64,
+}
+
+impl Hold {
+    pub fn key(&self) -> TransferKey {
+        TransferKey { account: self.from, id: self.id }
+    }
+
+    pub fn get_leg(&self) -> Leg {
+        Leg { to: self.to, amount: self.amount }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HoldAction {
+    /// Without `amount`, it pays the whole hold.
+    Capture {
+        amount: Option<Amount>,
+        max_fee: Amount,
+    },
+    Void,
+    /// The cancel of a transfer, with the hold's id.
+    Cancel,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldState {
+    Held,
+    Captured,
+    Voided,
+    Expired,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AccountStatus {
+    #[default]
+    Open,
+    Closing,
+    Closed,
+}
+
+#[serde_as]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Closure {
+    pub status: AccountStatus,
+    #[serde_as(as = "DisplayFromStr")]
+    pub swept: Amount,
+}
+
+/// The times from `from` up to `to`, which is excluded.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Period {
+    pub from: UnixMs,
+    pub to: UnixMs,
+}
+
+impl Period {
+    pub fn contains_time(self, time: UnixMs) -> bool {
+        (self.from..self.to).contains(&time)
+    }
+}
+
+/// All pages of a statement for a period, with the oldest line first whatever the pages' order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeriodStatement {
+    pub account: AccountId,
+    pub period: Period,
+    pub opening_balance: Amount,
+    pub entries: Vec<StatementEntry>,
+}
+
+/// The files of one complete `bursa export`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Export {
+    pub period: Period,
+    pub event_count: usize,
+    pub balances: Vec<(AccountId, Amount)>,
+    /// The sum of the rows of receipts in flight.
+    pub in_flight: Amount,
+    /// The summary's `supply` plus its `recovery_adjustment`.
+    pub total: Amount,
+}

@@ -1,0 +1,113 @@
+//! The calls for holds, refunds, splits and closures.
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Session, TransferResult};
+use crate::http::ApiRequest;
+use crate::record::{
+    AccountId, Call, Closure, Hold, HoldAction, HoldState, Outcome, Payment, TransferKey,
+};
+
+#[derive(Deserialize)]
+struct HoldReply {
+    state: HoldState,
+}
+
+impl Session<'_> {
+    pub fn send_payments(&mut self, payments: &[Payment], wait: &str) -> Vec<Outcome> {
+        let transfers: Vec<_> = payments.iter().map(format_payment).collect();
+        let (start, body) = (self.get_time(), json!({ "transfers": transfers }).to_string());
+        let ids = payments.iter().map(|payment| payment.key.id);
+        let outcomes = self.request_batch(&format!("/v1/transfers?wait={wait}"), &body, ids);
+        let calls = payments.iter().zip(&outcomes).map(|(payment, &outcome)| Call::SendPayment {
+            payment: payment.clone().into(),
+            outcome,
+        });
+        self.record_calls(start, calls);
+        outcomes
+    }
+
+    pub fn create_holds(&mut self, holds: &[Hold]) -> Vec<Outcome> {
+        let (start, body) = (self.get_time(), json!({ "holds": holds }).to_string());
+        let outcomes = self.request_batch("/v1/holds", &body, holds.iter().map(|hold| hold.id));
+        let calls = holds.iter().zip(&outcomes);
+        self.record_calls(start, calls.map(|(&hold, &outcome)| Call::CreateHold { hold, outcome }));
+        outcomes
+    }
+
+    pub fn end_hold(&mut self, key: TransferKey, action: HoldAction) -> Outcome {
+        let (collection, verb, body) = match action {
+            HoldAction::Capture { amount: Some(amount), max_fee } => {
+                ("holds", "capture", json!({ "amount": amount, "max_fee": max_fee }))
+            }
+            HoldAction::Capture { amount: None, max_fee } => {
+                ("holds", "capture?wait=credited", json!({ "max_fee": max_fee }))
+            }
+            HoldAction::Void => ("holds", "void", json!({})),
+            HoldAction::Cancel => ("transfers", "cancel", json!({})),
+        };
+        let path = format!("/v1/accounts/{}/{collection}/{}/{verb}", key.account, key.id);
+        let start = self.get_time();
+        let reply: Option<TransferResult> = self.request(&path, Some(&body.to_string()));
+        let outcome = reply.map_or(Outcome::Unknown, |result| result.get_outcome());
+        self.record_calls(start, [Call::EndHold { key, action, outcome }]);
+        outcome
+    }
+
+    pub fn void_holds(&mut self, keys: &[TransferKey]) -> Vec<Outcome> {
+        let voids: Vec<_> =
+            keys.iter().map(|key| json!({ "id": key.id, "from": key.account })).collect();
+        let (start, body) = (self.get_time(), json!({ "voids": voids }).to_string());
+        let outcomes = self.request_batch("/v1/holds/void", &body, keys.iter().map(|key| key.id));
+        let build_call =
+            |(&key, &outcome)| Call::EndHold { key, action: HoldAction::Void, outcome };
+        self.record_calls(start, keys.iter().zip(&outcomes).map(build_call));
+        outcomes
+    }
+
+    pub fn read_hold(&mut self, key: TransferKey) {
+        let start = self.get_time();
+        let path = format!("/v1/accounts/{}/holds/{}", key.account, key.id);
+        if let Some(reply) = self.request_optional::<HoldReply>(ApiRequest::new(&path, None)) {
+            self.record_calls(start, [Call::ReadHold { key, state: reply.map(|hold| hold.state) }]);
+        }
+    }
+
+    pub fn close_account(
+        &mut self,
+        account: AccountId,
+        sweep_to: AccountId,
+        wait: &str,
+    ) -> Option<Closure> {
+        let (start, body) = (self.get_time(), json!({ "sweep_to": sweep_to }).to_string());
+        let path = format!("/v1/accounts/{account}/close?wait={wait}");
+        let closure = self.request(&path, Some(&body));
+        self.record_calls(start, [Call::CloseAccount { account, sweep_to, closure }]);
+        closure
+    }
+
+    pub fn read_closure(&mut self, account: AccountId) -> Option<Closure> {
+        let start = self.get_time();
+        let closure = self.request(&format!("/v1/accounts/{account}/closure"), None)?;
+        self.record_calls(start, [Call::ReadClosure { account, closure }]);
+        Some(closure)
+    }
+}
+
+fn format_payment(Payment { key, legs, max_fee, reference, refund_of }: &Payment) -> Value {
+    let mut body = match legs[..] {
+        [leg] => json!(leg),
+        _ => json!({ "legs": legs }),
+    };
+    body["id"] = json!(key.id);
+    body["from"] = json!(key.account);
+    body["max_fee"] = json!(max_fee);
+    if let Some(reference) = reference {
+        body["reference"] = json!(reference);
+    }
+    if let Some(original) = refund_of {
+        body["refund_of"] = json!(original);
+    }
+    body
+}

@@ -1,0 +1,55 @@
+//! Ends every wallet operation after the faults, so that the final logs are complete.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+
+use crate::record::{AccountStatus, Call, HoldAction, Payment};
+use crate::run::{RESEND_BATCH_SIZE, repeat_until_final};
+use crate::session::Session;
+use crate::workload::HIGH_MAX_FEE;
+
+const MAX_CAPTURE_RESENDS: usize = 200;
+
+/// Resends captures and payments, which also completes the splits that a recovery left without some legs. Then
+/// voids every hold, and waits for each closure.
+pub(crate) fn settle_wallet(session: &mut Session) -> Result<()> {
+    let (mut payments, mut captures, mut hold_keys) = (Vec::new(), Vec::new(), BTreeSet::new());
+    // For each account, its sweep target and whether a reply has confirmed its closure.
+    let mut closures = BTreeMap::new();
+    for operation in &session.operations {
+        match &operation.call {
+            Call::SendPayment { payment, outcome } if outcome.may_add_event() => {
+                payments.push(Payment { max_fee: HIGH_MAX_FEE, ..Payment::clone(payment) });
+            }
+            Call::CreateHold { hold, .. } => _ = hold_keys.insert(hold.key()),
+            &Call::EndHold { key, action: HoldAction::Capture { amount, .. }, outcome }
+                if outcome.acceptance().is_some() =>
+            {
+                captures.push((key, HoldAction::Capture { amount, max_fee: HIGH_MAX_FEE }));
+            }
+            Call::CloseAccount { account, sweep_to, closure } => {
+                closures.entry(*account).or_insert((*sweep_to, false)).1 |= closure.is_some();
+            }
+            _ => {}
+        }
+    }
+    for batch in payments.chunks(RESEND_BATCH_SIZE) {
+        repeat_until_final(session, batch.to_vec(), |s, batch| s.send_payments(batch, "saved"))?;
+    }
+    for &(key, action) in captures.iter().step_by(captures.len() / MAX_CAPTURE_RESENDS + 1) {
+        session.retry_until("a capture", |s| s.end_hold(key, action).is_final().then_some(()))?;
+    }
+    for batch in Vec::from_iter(hold_keys).chunks(RESEND_BATCH_SIZE) {
+        repeat_until_final(session, batch.to_vec(), Session::void_holds)?;
+    }
+    for (account, (sweep_to, is_confirmed)) in closures {
+        if !is_confirmed {
+            session.retry_until("a closure", |s| s.close_account(account, sweep_to, "closing"))?;
+        }
+        session.retry_until(&format!("the closure of account {account} completes"), |session| {
+            session.read_closure(account).filter(|c| c.status == AccountStatus::Closed)
+        })?;
+    }
+    Ok(())
+}

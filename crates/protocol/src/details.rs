@@ -1,0 +1,181 @@
+//! What few transfers have: a reference, the transfer that they refund, or a position in a split.
+//!
+//! Details are kept in sparse lists beside the records, so a plain transfer stores and sends none.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use arrayvec::ArrayString;
+use serde::{Deserialize, Serialize};
+
+use crate::{Event, Record, TransferId};
+
+pub const REFERENCE_BYTES_MAX: usize = 64;
+
+/// Its encoding is part of the formats of log entries, snapshots and segments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Details {
+    pub reference: Option<Reference>,
+    /// The id of a transfer that the record's payee has paid to its payer.
+    pub refund_of: Option<TransferId>,
+    pub leg: Option<LegPosition>,
+}
+
+/// The legs of a split are records with the same payer and id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LegPosition {
+    /// From 0.
+    pub index: u8,
+    pub count: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DetailedRecord {
+    pub record: Record,
+    pub details: Details,
+}
+
+/// A client's text. It can hold any character, so it has no `Display`: each output must escape it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reference(ArrayString<REFERENCE_BYTES_MAX>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a reference must have 1 to {REFERENCE_BYTES_MAX} bytes of UTF-8, but this one has {0}")]
+pub struct ReferenceLengthError(usize);
+
+/// The details of some items of a list, by ascending index. None of them is empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DetailList(Vec<(usize, Details)>);
+
+impl Details {
+    pub const NONE: Self = Self { reference: None, refund_of: None, leg: None };
+
+    #[inline]
+    pub const fn is_empty(&self) -> bool {
+        self.reference.is_none() && self.refund_of.is_none() && self.leg.is_none()
+    }
+}
+
+impl From<Record> for DetailedRecord {
+    fn from(record: Record) -> Self {
+        Self { record, details: Details::NONE }
+    }
+}
+
+impl From<&Event> for DetailedRecord {
+    fn from(&Event { record, details, .. }: &Event) -> Self {
+        Self { record, details }
+    }
+}
+
+impl Reference {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for Reference {
+    type Err = ReferenceLengthError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let stored = ArrayString::from(text).ok().filter(|stored| !stored.is_empty());
+        stored.map(Self).ok_or(ReferenceLengthError(text.len()))
+    }
+}
+
+impl fmt::Debug for Reference {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.as_str().fmt(formatter)
+    }
+}
+
+impl DetailList {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    /// Whether a decoded list can belong to `length` items.
+    pub fn is_valid_for(&self, length: usize) -> bool {
+        self.0.is_sorted_by(|left, right| left.0 < right.0)
+            && self.0.iter().all(|(index, details)| *index < length && !details.is_empty())
+    }
+
+    /// `index` must exceed all earlier ones. Ignores empty `details`.
+    #[inline]
+    pub fn push(&mut self, index: usize, details: &Details) {
+        if !details.is_empty() {
+            debug_assert!(self.0.last().is_none_or(|(last_index, _)| *last_index < index));
+            self.0.push((index, *details));
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> &Details {
+        let position = self.0.binary_search_by_key(&index, |(index, _)| *index);
+        position.map_or(&Details::NONE, |position| &self.0[position].1)
+    }
+
+    #[inline]
+    pub fn as_slice(&self) -> &[(usize, Details)] {
+        &self.0
+    }
+
+    #[inline]
+    pub fn get_range(&self, indexes: Range<usize>) -> &[(usize, Details)] {
+        let count_before = |end| self.0.partition_point(|(index, _)| *index < end);
+        &self.0[count_before(indexes.start)..count_before(indexes.end)]
+    }
+
+    /// Appends the details of the items of `source` at `indexes`, which move to `first_index`.
+    #[inline]
+    pub fn append_range(&mut self, source: &Self, indexes: Range<usize>, first_index: usize) {
+        for (index, details) in source.get_range(indexes.clone()) {
+            self.push(index - indexes.start + first_index, details);
+        }
+    }
+}
+
+impl<'a> FromIterator<&'a Details> for DetailList {
+    /// Takes the details of every item.
+    fn from_iter<I: IntoIterator<Item = &'a Details>>(items: I) -> Self {
+        let mut list = Self::default();
+        items.into_iter().enumerate().for_each(|(index, details)| list.push(index, details));
+        list
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::{decode_value, encode_value};
+
+    #[test]
+    fn a_reference_is_limited_in_bytes() {
+        assert_eq!("é".repeat(32).parse::<Reference>().unwrap().as_str(), "é".repeat(32));
+        assert_eq!("é".repeat(33).parse::<Reference>(), Err(ReferenceLengthError(66)));
+        assert_eq!("".parse::<Reference>(), Err(ReferenceLengthError(0)));
+        let mut encoded = Vec::new();
+        encode_value(&"x".repeat(REFERENCE_BYTES_MAX + 1), &mut encoded);
+        assert!(decode_value::<Reference>(&encoded).is_err());
+    }
+
+    #[test]
+    fn the_encoding_is_pinned() {
+        let details = Details {
+            reference: "ab".parse().ok(),
+            refund_of: Some(TransferId::from_u128(7)),
+            leg: Some(LegPosition { index: 2, count: 3 }),
+        };
+        let mut encoded = Vec::new();
+        encode_value(&DetailList::from_iter([&Details::NONE, &details]), &mut encoded);
+        let expected = [&[1, 1, 1, 2, b'a', b'b', 1, 16][..], &7_u128.to_be_bytes(), &[1, 2, 3]];
+        assert_eq!(encoded, expected.concat());
+    }
+}

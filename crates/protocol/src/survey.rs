@@ -1,0 +1,151 @@
+//! What the replicas of one shard report, and which recovery that allows. `bursa status`, the
+//! recovery commands and the simulator's operator all decide by it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use crate::*;
+
+pub struct ShardSurvey<'a> {
+    pub shard: ShardId,
+    /// Every replica that was reached, best first. Those without a `log_end` come last.
+    pub replicas: Vec<(NodeId, &'a ReplicaStatus)>,
+    /// The placed nodes and the voters' nodes that did not answer.
+    pub unreached_nodes: Vec<NodeId>,
+    /// The highest term of the shard that any reached node knows of, with or without a replica.
+    highest_term: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShardCondition {
+    /// A replica follows `leader`, which steps down unless it has a quorum.
+    Open { leader: NodeId },
+    /// It was recovered, and opens by itself.
+    Reconciling { leader: NodeId },
+    /// A majority is intact, and may yet elect a leader.
+    Electing,
+    /// Every voter was reached, a majority runs on copied files, and none is known to lack anything.
+    Moved,
+    /// Only a recovery that may lose commits, or the return of a node, reopens it.
+    Stopped,
+    /// No replica that was reached has any state.
+    Stateless,
+}
+
+impl<'a> ShardSurvey<'a> {
+    /// `statuses` are those of the nodes that answered.
+    pub fn new(
+        map: &ClusterMap,
+        shard: ShardId,
+        statuses: impl IntoIterator<Item = &'a NodeStatus>,
+    ) -> Self {
+        let (mut replicas, mut reached_nodes) = (Vec::new(), BTreeSet::new());
+        let mut highest_term = 0;
+        for status in statuses {
+            reached_nodes.insert(status.node);
+            let replica = status.replicas.iter().find(|replica| replica.shard == shard);
+            replicas.extend(replica.map(|replica| (status.node, replica)));
+            let announced_term = status.announced_terms.get(shard as usize).copied();
+            let terms = announced_term.into_iter().chain(replica.map(|replica| replica.term));
+            highest_term = terms.fold(highest_term, u64::max);
+        }
+        // The leader of a rewound shard has lost least, and otherwise the one that Raft would elect.
+        replicas.sort_by_key(|(_, replica)| {
+            Reverse(replica.log_end.map(|end| (replica.role == Role::Leader, end.last_entry)))
+        });
+        let voters = replicas.iter().flat_map(|(_, replica)| &replica.voter_ids);
+        let placed_nodes = map.get_replica_nodes(shard).iter().copied();
+        let nodes: BTreeSet<_> =
+            voters.map(|&id| get_replica_node(id)).chain(placed_nodes).collect();
+        Self {
+            shard,
+            replicas,
+            unreached_nodes: nodes.difference(&reached_nodes).copied().collect(),
+            highest_term,
+        }
+    }
+
+    pub fn get_condition(&self) -> ShardCondition {
+        if let Some(condition) = self.find_working_leader() {
+            return condition;
+        }
+        let Some((_, best, _)) = self.get_logs().next() else { return ShardCondition::Stateless };
+        let voter_count = Some(best.voter_ids.len()).filter(|&count| count > 0);
+        let is_majority = |count: usize| count > voter_count.unwrap_or(REPLICA_COUNT) / 2;
+        let can_vote = |&(_, replica, end): &(_, &ReplicaStatus, LogEnd)| {
+            end.condition == LogCondition::Intact
+                && matches!(replica.role, Role::Follower | Role::Candidate)
+        };
+        let conditions = Vec::from_iter(self.get_voter_logs(best).map(|end| end.condition));
+        let count_voters = |expected| conditions.iter().filter(|&&it| it == expected).count();
+        if is_rewound(best) {
+            ShardCondition::Stopped
+        } else if is_majority(self.get_logs().filter(can_vote).count()) {
+            ShardCondition::Electing
+        } else if self.unreached_nodes.is_empty()
+            && voter_count == Some(conditions.len())
+            && count_voters(LogCondition::Incomplete) == 0
+            && is_majority(count_voters(LogCondition::Copied))
+        {
+            ShardCondition::Moved
+        } else {
+            ShardCondition::Stopped
+        }
+    }
+
+    /// Returns the node to recover from, which is `chosen_node` or else the best, and its request.
+    /// The caller judges [`Self::get_condition`].
+    pub fn plan_recovery(&self, chosen_node: Option<NodeId>) -> Option<(NodeId, RecoveryPlan)> {
+        let is_chosen = |node| chosen_node.is_none_or(|chosen| chosen == node);
+        let (node, replica, end) = self.get_logs().find(|&(node, ..)| is_chosen(node))?;
+        let is_best = self.get_logs().all(|(.., other)| other.last_entry <= end.last_entry);
+        let commits = self.get_logs().map(|(.., end)| end.last_commit);
+        let plan = RecoveryPlan {
+            last_entry: end.last_entry,
+            commits: commits.chain(self.find_majority_entry(replica, end)).collect(),
+            is_lossless: is_best && self.get_condition() == ShardCondition::Moved,
+            is_forked: self.replicas.iter().any(|(_, replica)| replica.role == Role::Diverged),
+            highest_term: self.highest_term,
+            unix_ms: end.observed_unix_ms,
+        };
+        Some((node, plan))
+    }
+
+    /// A follower counts as much as the leader, which the survey may not have reached.
+    fn find_working_leader(&self) -> Option<ShardCondition> {
+        let followers = || self.replicas.iter().filter_map(|&(_, it)| Some((it.leader?, it)));
+        let is_term_rewound = |term| followers().any(|(_, it)| it.term == term && is_rewound(it));
+        let (leader, replica) = followers()
+            .filter(|(_, replica)| !is_term_rewound(replica.term))
+            .max_by_key(|(_, replica)| (replica.term, replica.applied_index))?;
+        Some(match replica.summary.is_some_and(|it| it.recovery.phase.is_reconciling()) {
+            true => ShardCondition::Reconciling { leader },
+            false => ShardCondition::Open { leader },
+        })
+    }
+
+    /// Returns the last entry that a majority stored in the term of `end`, which commits it
+    /// although no replica may have learned that.
+    fn find_majority_entry(&self, replica: &ReplicaStatus, end: LogEnd) -> Option<LogPosition> {
+        let entries = self.get_voter_logs(replica).map(|other| other.last_entry);
+        let mut entries = Vec::from_iter(entries.filter(|it| it.term == end.last_entry.term));
+        entries.sort_by_key(|&entry| Reverse(entry));
+        entries.get(replica.voter_ids.len() / 2).map(|&entry| entry.min(end.last_entry))
+    }
+
+    fn get_logs(&self) -> impl Iterator<Item = (NodeId, &'a ReplicaStatus, LogEnd)> {
+        self.replicas.iter().filter_map(|&(node, replica)| Some((node, replica, replica.log_end?)))
+    }
+
+    /// Returns the logs of the voters of `replica` that agree with it on who the voters are.
+    fn get_voter_logs(&self, replica: &ReplicaStatus) -> impl Iterator<Item = LogEnd> {
+        self.get_logs().filter_map(|(_, other, end)| {
+            (other.voter_ids == replica.voter_ids && other.voter_ids.contains(&end.replica_id))
+                .then_some(end)
+        })
+    }
+}
+
+fn is_rewound(replica: &ReplicaStatus) -> bool {
+    replica.summary.is_some_and(|it| matches!(it.recovery.phase, RecoveryPhase::Rewound { .. }))
+}

@@ -1,0 +1,202 @@
+//! When a replica campaigns.
+
+use std::time::Duration;
+
+use bursa_protocol::{IdIndexState, NodeId};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use super::ConsensusReplica;
+use crate::context::NodeContext;
+use crate::raft_group::{ELECTION_TICKS_MIN, RaftRole};
+use crate::raft_types::{ReplicaId, get_node};
+
+/// Early campaigns are staggered by this much per rank in the placement, to avoid split votes.
+const EARLY_CAMPAIGN_STAGGER: Duration = Duration::from_millis(40);
+const EARLY_CAMPAIGN_ATTEMPTS: u32 = 6;
+
+/// An election takes a sync on the candidate and then one on a voter, each of which may queue
+/// behind another.
+const APPENDS_PER_ELECTION: u32 = 4;
+
+/// Each term that passes without a leader doubles the extra time that the next election gets,
+/// since the voters' disks may be slower than this node's.
+const BACKOFF_MIN: Duration = Duration::from_millis(400);
+const BACKOFF_DOUBLINGS_MAX: u32 = 4;
+
+#[derive(Default)]
+pub struct Election {
+    /// Present when the leader is known to be gone, so that there is no timeout to wait for.
+    early_campaign: Option<EarlyCampaign>,
+    /// The term of the latest election, and when this replica entered it.
+    term: u64,
+    started_at: Duration,
+    /// Terms entered since a leader was last known, the current one included.
+    leaderless_term_count: u32,
+    /// Ranks can tie, since nodes differ on which peers are down, and then every vote is split.
+    jitter: Duration,
+}
+
+struct EarlyCampaign {
+    next_attempt: Duration,
+    attempts_left: u32,
+}
+
+impl Election {
+    pub fn new(term: u64) -> Self {
+        Self { term, ..Self::default() }
+    }
+
+    /// Returns until when the current election must be left undisturbed.
+    fn get_grace_end(&self, append_latency: Duration) -> Duration {
+        let Some(failure_count) = self.leaderless_term_count.checked_sub(1) else {
+            return Duration::ZERO;
+        };
+        let backoff = BACKOFF_MIN * ((1 << failure_count.min(BACKOFF_DOUBLINGS_MAX)) - 1);
+        let jitter = self.jitter * failure_count.min(1);
+        self.started_at + backoff.max(append_latency * APPENDS_PER_ELECTION) + jitter
+    }
+}
+
+impl ConsensusReplica {
+    pub fn get_next_campaign(&self) -> Option<Duration> {
+        self.election.early_campaign.as_ref().map(|campaign| campaign.next_attempt)
+    }
+
+    /// Notes a change of term or leader.
+    pub(super) fn observe_election(&mut self, rng: &mut SmallRng, context: &NodeContext) {
+        let (term, election) = (self.raft.get_term(), &mut self.election);
+        if election.term != term {
+            (election.term, election.started_at) = (term, context.get_time());
+            election.leaderless_term_count += 1;
+            election.jitter = rng.random_range(Duration::ZERO..BACKOFF_MIN * 2);
+        }
+        if self.raft.get_leader().is_some() {
+            election.leaderless_term_count = 0;
+        }
+    }
+
+    fn is_election_in_grace(&self, context: &NodeContext) -> bool {
+        context.get_time() < self.election.get_grace_end(context.wal.last_latency)
+    }
+
+    /// Returns whether the role may have changed.
+    #[must_use]
+    pub fn tick_raft(&mut self, id_index: IdIndexState, context: &NodeContext) -> bool {
+        if self.raft.is_leader() {
+            self.last_leader_contact = context.get_time();
+            self.raft.tick_leader();
+        } else if self.is_election_in_grace(context) {
+            return false;
+        } else if self.can_campaign() {
+            // One or two ticks per rank. The term varies the order between rounds.
+            let stagger_ticks =
+                2 * self.get_rank(id_index, context) + self.raft.get_term() as usize % 2;
+            self.raft.tick_follower(ELECTION_TICKS_MIN + stagger_ticks);
+        } else {
+            self.raft.tick_lease();
+            return false;
+        }
+        true
+    }
+
+    fn can_campaign(&self) -> bool {
+        self.raft.can_campaign() && self.state.is_complete()
+    }
+
+    /// Returns the state of the id index of `member`, as it last reported it.
+    pub(super) fn get_member_id_index(
+        &self,
+        member: ReplicaId,
+        own_id_index: IdIndexState,
+        context: &NodeContext,
+    ) -> IdIndexState {
+        match member == self.raft.get_id() {
+            true => own_id_index,
+            false => context.peers.get_id_index_state(get_node(member), self.shard),
+        }
+    }
+
+    /// Returns how many live voters precede this one: those with an id index first, then by
+    /// placement, and then by id. Two voters of equal rank would split the vote in every term.
+    fn get_rank(&self, id_index: IdIndexState, context: &NodeContext) -> usize {
+        let placement = context.map.get_replica_nodes(self.shard);
+        let get_order = |voter: ReplicaId| {
+            let index = placement.iter().position(|&node| node == get_node(voter));
+            let lacks_id_index =
+                self.get_member_id_index(voter, id_index, context) == IdIndexState::Missing;
+            (lacks_id_index, index.unwrap_or(placement.len()), voter)
+        };
+        let voters = self
+            .raft
+            .get_membership()
+            .get_members()
+            .filter(|&id| self.raft.get_membership().is_voter(id));
+        voters
+            .filter(|&voter| get_order(voter) < get_order(self.raft.get_id()))
+            .filter(|&voter| !context.peers.get(get_node(voter)).is_down)
+            .count()
+    }
+
+    /// Lets the preferred leader campaign without waiting for an election timeout.
+    pub fn start(&mut self, id_index: IdIndexState, context: &NodeContext) {
+        self.last_leader_contact = context.get_time();
+        if self.get_rank(id_index, context) == 0 {
+            self.schedule_early_campaign(id_index, context);
+        }
+    }
+
+    pub fn handle_peer_down(
+        &mut self,
+        peer: NodeId,
+        id_index: IdIndexState,
+        context: &NodeContext,
+    ) {
+        if self.get_leader_node() == Some(peer) {
+            self.schedule_early_campaign(id_index, context);
+        } else if self.raft.is_leader() {
+            let members = self.raft.get_membership().get_members();
+            for member in members.filter(|&id| get_node(id) == peer).collect::<Vec<_>>() {
+                self.raft.report_unreachable(member);
+            }
+        }
+    }
+
+    fn schedule_early_campaign(&mut self, id_index: IdIndexState, context: &NodeContext) {
+        // The initial delay lets the other follower notice the failure too.
+        let delay = EARLY_CAMPAIGN_STAGGER / 8
+            + EARLY_CAMPAIGN_STAGGER * self.get_rank(id_index, context) as u32;
+        self.election.early_campaign = Some(EarlyCampaign {
+            next_attempt: context.get_time() + delay,
+            attempts_left: EARLY_CAMPAIGN_ATTEMPTS,
+        });
+    }
+
+    /// Returns whether it campaigned.
+    #[must_use]
+    pub fn poll_early_campaign(&mut self, id_index: IdIndexState, context: &NodeContext) -> bool {
+        let Some(mut campaign) = self.election.early_campaign.take() else { return false };
+        match self.get_leader_node() {
+            Some(leader) if !context.peers.get(leader).is_down => return false,
+            Some(_) => self.raft.step_down(),
+            None => {}
+        }
+        let mut is_campaigning = false;
+        if context.get_time() >= campaign.next_attempt {
+            campaign.next_attempt = context.get_time() + EARLY_CAMPAIGN_STAGGER * 3;
+            campaign.attempts_left -= 1;
+            // A replica that has voted in this term leaves the candidate time to win.
+            let is_election_open = self.raft.get_role() == RaftRole::Candidate
+                || context.router.get_leader(self.shard).term < self.raft.get_term()
+                    && self.raft.get_recent_vote().is_some();
+            // Without its id index it waits for the timeout, so it wins only if no other voter can.
+            let is_fit = self.can_campaign() && id_index != IdIndexState::Missing;
+            is_campaigning = is_fit && !is_election_open && !self.is_election_in_grace(context);
+            if is_campaigning {
+                self.raft.campaign();
+            }
+        }
+        self.election.early_campaign = Some(campaign).filter(|campaign| campaign.attempts_left > 0);
+        is_campaigning
+    }
+}

@@ -1,0 +1,272 @@
+//! Fills the gaps of a damaged log from the other replicas, while the shard has no leader to do so.
+//!
+//! Every replica answers, whatever its own state, since an entry is identified by its index and
+//! term. A replica without a gap takes part too: it may be the only one whose snapshot covers the
+//! others' gaps, and they vote for it only once it has their later entries.
+
+use std::collections::BTreeMap;
+
+use bursa_protocol::NodeId;
+
+use super::ConsensusReplica;
+use crate::context::NodeContext;
+use crate::log_fragments::{LinkedEntry, LogFragments, LogGap};
+use crate::message::{GapQuery, GapReply, ShardMessage};
+use crate::output::ReplicaOutput;
+use crate::raft_group::LogPromise;
+use crate::raft_types::{LogEntry, LogPosition, ReplicaId, get_recovery_epoch};
+
+const GAPS_PER_QUERY_MAX: usize = 1024;
+
+/// A reply ends with the entry that reaches this size.
+const REPLY_BYTES_MAX: usize = 2 << 20;
+
+#[derive(Default)]
+pub struct LogRepair {
+    /// The readable entries of a damaged WAL, and those that peers have sent.
+    fragments: LogFragments,
+    /// Present while fragments from this replica's own WAL are kept: a lower bound on where.
+    wal_position: Option<u64>,
+    /// The log that each damaged peer requires of a candidate.
+    peer_promises: BTreeMap<NodeId, LogPromise>,
+    /// Where the logs of valid peers have ended since this replica started.
+    peer_ends: BTreeMap<ReplicaId, LogPosition>,
+}
+
+impl LogRepair {
+    /// The WAL is kept from `wal_position` on, damaged files included, while `fragments` are needed.
+    pub fn new(fragments: LogFragments, wal_position: u64) -> Self {
+        Self { fragments, wal_position: Some(wal_position), ..Self::default() }
+    }
+}
+
+impl ConsensusReplica {
+    /// Returns from where the WAL must be kept for the fragments.
+    pub fn get_fragments_wal_position(&self) -> u64 {
+        self.log_repair.wal_position.unwrap_or(u64::MAX)
+    }
+
+    pub fn discard_fragments(&mut self) {
+        self.log_repair = LogRepair::default();
+    }
+
+    pub fn tick_log_repair(
+        &mut self,
+        has_snapshot: bool,
+        context: &NodeContext,
+        output: &mut ReplicaOutput,
+    ) {
+        let last_entry = self.raft.get_last_position();
+        let is_repairing = self.can_repair_log();
+        // Only a valid log proves that the entries which it lacks were superseded.
+        let is_own_damage_repaired = self.log_repair.wal_position.is_none()
+            || self.state.is_complete() && !self.raft.has_gap();
+        let repair = &mut self.log_repair;
+        repair.peer_promises.retain(|_, promise| is_repairing && promise.last_entry > last_entry);
+        if is_own_damage_repaired && repair.peer_promises.is_empty() {
+            *repair = LogRepair::default();
+            return;
+        }
+        self.move_fragments(context, output);
+        let peers = self.get_distinct_peer_nodes(context);
+        if is_repairing && !peers.is_empty() && self.get_promises().next().is_some() {
+            self.adopt_fragments(context, output);
+            self.send_gap_query(&peers, has_snapshot, output);
+        }
+    }
+
+    /// Whether damage has left entries missing from the log, or detached from it.
+    pub fn has_damaged_log(&self) -> bool {
+        self.raft.has_gap() || self.get_detached_entries().next().is_some()
+    }
+
+    /// Returns the entries from this replica's damaged WAL that its state and its log both lack.
+    pub fn get_detached_entries(&self) -> impl Iterator<Item = &LogEntry> {
+        let LogRepair { fragments, wal_position, .. } = &self.log_repair;
+        let entries = fragments.get_entries().filter(|_| wal_position.is_some());
+        entries.map(|linked| &linked.entry).filter(|entry| {
+            entry.position.index > self.raft.get_applied_index()
+                && !self.raft.contains_entry(entry.position)
+        })
+    }
+
+    /// Returns the index that the replica has applied, or would have without damage.
+    pub fn get_known_commit_index(&self) -> u64 {
+        let promise = self.raft.get_unmet_promise().unwrap_or_default();
+        self.raft.get_applied_index().max(promise.commit_index)
+    }
+
+    fn can_repair_log(&self) -> bool {
+        self.state.can_apply() && !self.state.is_diverged() && self.get_leader_node().is_none()
+    }
+
+    /// Copies the fragments to the end of the WAL once they keep too much of it alive.
+    fn move_fragments(&mut self, context: &NodeContext, output: &mut ReplicaOutput) {
+        let LogRepair { fragments, wal_position: Some(position), .. } = &mut self.log_repair else {
+            return;
+        };
+        // Otherwise a large copy would at once call for the next.
+        let age_bytes = context.get_wal_bytes_max() + 2 * fragments.get_size_bytes() as u64;
+        if *position + age_bytes < context.wal.position {
+            *position = context.wal.position;
+            for linked in fragments.get_entries() {
+                output.wal.push_entry(&linked.entry, linked.previous_term);
+            }
+            self.write_state(&mut output.wal);
+        }
+    }
+
+    fn get_promises(&self) -> impl Iterator<Item = LogPromise> {
+        let peer_promises = self.log_repair.peer_promises.values().copied();
+        self.raft.get_unmet_promise().into_iter().chain(peer_promises)
+    }
+
+    /// Sends the unmet promise to a `peer` that the periodic gap queries omit. The membership is lost
+    /// with the snapshot, and the placement may no longer name a voter that was down.
+    pub fn send_promise_if_unlisted(
+        &self,
+        peer: NodeId,
+        context: &NodeContext,
+        output: &mut ReplicaOutput,
+    ) {
+        if let Some(promise) = self.raft.get_unmet_promise()
+            && self.can_repair_log()
+            && self.get_peer_nodes(context).all(|node| node != peer)
+        {
+            let query =
+                GapQuery { nonce: self.query_nonce, promise: Some(promise), gaps: Vec::new() };
+            output.send(peer, ShardMessage::GapQuery(query));
+        }
+    }
+
+    fn send_gap_query(&self, peers: &[NodeId], has_snapshot: bool, output: &mut ReplicaOutput) {
+        let mut query = GapQuery {
+            nonce: self.query_nonce,
+            promise: self.raft.get_unmet_promise(),
+            gaps: Vec::new(),
+        };
+        // Without a snapshot, entries are of no use.
+        if has_snapshot && self.get_promises().next().is_some() {
+            query.gaps = self.log_repair.fragments.find_gaps(
+                self.get_promises().map(|promise| promise.last_entry),
+                self.raft.get_commit_index(),
+                |position| self.raft.contains_entry(position),
+            );
+            query.gaps.truncate(GAPS_PER_QUERY_MAX);
+        }
+        if query.promise.is_some() || !query.gaps.is_empty() {
+            for &peer in peers {
+                output.send(peer, ShardMessage::GapQuery(query.clone()));
+            }
+        }
+    }
+
+    pub fn answer_gap_query(
+        &mut self,
+        peer: NodeId,
+        query: GapQuery,
+        context: &NodeContext,
+        output: &mut ReplicaOutput,
+    ) {
+        let (mut entries, mut size_bytes) = (Vec::new(), 0);
+        for LogGap { after_index, mut last } in query.gaps {
+            while last.index > after_index
+                && size_bytes < REPLY_BYTES_MAX
+                && let Some(linked) = self.find_linked_entry(last)
+            {
+                (last, size_bytes) = (linked.get_previous(), size_bytes + linked.get_size());
+                entries.push(linked);
+            }
+        }
+        let log_end = (self.raft.get_id(), self.raft.get_promised_position());
+        let log_end = self.state.is_complete().then_some(log_end);
+        let reply = GapReply { nonce: query.nonce, log_end, entries };
+        output.send(peer, ShardMessage::GapReply(reply));
+        let is_better = |promise: &LogPromise| {
+            promise.last_entry > self.raft.get_last_position()
+                && get_recovery_epoch(promise.last_entry.term) == self.get_recovery_epoch()
+        };
+        if let Some(promise) = query.promise.filter(is_better)
+            && self.can_repair_log()
+            && self.log_repair.peer_promises.insert(peer, promise) != Some(promise)
+        {
+            self.adopt_fragments(context, output);
+        }
+    }
+
+    fn find_linked_entry(&self, position: LogPosition) -> Option<LinkedEntry> {
+        let fragment = || self.log_repair.fragments.get(position).cloned();
+        self.raft.get_log().find_linked_entry(position).or_else(fragment)
+    }
+
+    pub fn receive_gap_reply(
+        &mut self,
+        peer: NodeId,
+        GapReply { nonce, log_end, mut entries }: GapReply,
+        has_snapshot: bool,
+        context: &NodeContext,
+        output: &mut ReplicaOutput,
+    ) {
+        entries.retain(|linked| self.find_linked_entry(linked.entry.position).is_none());
+        if self.can_repair_log() && self.get_promises().next().is_some() && !entries.is_empty() {
+            entries.into_iter().for_each(|linked| self.log_repair.fragments.insert(linked));
+            self.adopt_fragments(context, output);
+            self.send_gap_query(&[peer], has_snapshot, output);
+        }
+        if nonce == self.query_nonce && self.raft.has_gap() {
+            self.log_repair.peer_ends.extend(log_end);
+            self.drop_uncommitted_promise(output);
+        }
+    }
+
+    /// Gives up the lost end of the log if no other voter ever had it, since it was not committed.
+    fn drop_uncommitted_promise(&mut self, output: &mut ReplicaOutput) {
+        let (id, last_entry) = (self.raft.get_id(), self.raft.get_last_position());
+        let voters = &self.raft.get_membership().voters;
+        let is_not_ahead = |voter: &ReplicaId| {
+            *voter == id
+                || self.log_repair.peer_ends.get(voter).is_some_and(|&end| end <= last_entry)
+        };
+        if voters.len() > 1
+            && voters.iter().all(is_not_ahead)
+            && self.is_membership_stable()
+            && self.state.is_complete()
+            && self
+                .raft
+                .get_unmet_promise()
+                .is_some_and(|promise| promise.commit_index <= last_entry.index)
+        {
+            tracing::info!(shard = self.shard, "the lost entries were never committed");
+            self.raft.drop_promise();
+            self.write_state(&mut output.wal);
+        }
+    }
+
+    /// Continues the log to the best promised position that the fragments connect to it. Short of
+    /// its own promise, a replica takes any progress, which is what a recovery would start from.
+    fn adopt_fragments(&mut self, context: &NodeContext, output: &mut ReplicaOutput) {
+        let (fragments, raft) = (&self.log_repair.fragments, &self.raft);
+        let connected = fragments.find_connected(|position| raft.contains_entry(position));
+        let partial = raft.get_unmet_promise().and_then(|promise| {
+            let &last_entry = connected.range(..promise.last_entry).next_back()?;
+            Some(LogPromise { last_entry, commit_index: 0 })
+        });
+        let reachable = self.get_promises().filter(|goal| connected.contains(&goal.last_entry));
+        let Some(goal) = (reachable.chain(partial))
+            .filter(|goal| goal.last_entry > raft.get_last_position())
+            .max_by_key(|goal| goal.last_entry)
+        else {
+            return;
+        };
+        let (base, entries) =
+            fragments.trace_chain(goal.last_entry, |position| raft.contains_entry(position));
+        let entry_count = entries.len();
+        if self.raft.adopt_entries(base, entries, goal.commit_index) {
+            // Only a leader has a snapshot to offer.
+            self.process_ready(context, output, |_, _, _| {});
+            let is_complete = !self.raft.has_gap();
+            tracing::info!(shard = self.shard, entry_count, is_complete, "repaired the log");
+            output.add_count(|counters| &mut counters.entries_repaired, entry_count as u64);
+        }
+    }
+}

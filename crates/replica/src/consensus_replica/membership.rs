@@ -1,0 +1,291 @@
+//! Moves the group's voters and its leadership toward the cluster map's placement.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bursa_protocol::{IdIndexState, MemberStatus, NodeId};
+
+use super::ConsensusReplica;
+use crate::context::NodeContext;
+use crate::message::LeaderHint;
+use crate::output::{Action, ReplicaOutput};
+use crate::raft_types::{MembershipChange, ReplicaId, get_node};
+
+/// A member that has not answered for this long is not live.
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A learner that stops asking for promotion has restarted under another id, or has died.
+const JOIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// A live member whose log is within this many entries of the leader's is caught up.
+const CAUGHT_UP_LAG_ENTRIES: u64 = 16;
+
+/// How long a node must have been fit before it is handed a leadership. Otherwise leaderships
+/// would circle for as long as every disk is slow.
+const SUCCESSOR_FITNESS_DURATION: Duration = Duration::from_secs(3);
+
+/// The same for taking over from an unfit leader. A node whose every append stalls seems fit only
+/// for the stall timeout at a time, which is shorter.
+const URGENT_FITNESS_DURATION: Duration = Duration::from_millis(1500);
+
+/// A handover that fails blocks proposals for an election timeout, so attempts are spaced.
+const HANDOVER_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What a leader knows of the members during one term.
+pub struct Leadership {
+    term: u64,
+    since: Duration,
+    last_heard: BTreeMap<ReplicaId, Duration>,
+    /// When each replica last asked to be admitted.
+    join_requests: BTreeMap<ReplicaId, Duration>,
+    next_handover: Duration,
+}
+
+impl ConsensusReplica {
+    pub fn begin_leadership(
+        &mut self,
+        term: u64,
+        context: &NodeContext,
+        output: &mut ReplicaOutput,
+    ) {
+        tracing::debug!(shard = self.shard, term, "became leader");
+        output.count(|counters| counters.elections_won += 1);
+        self.leadership = Some(Leadership {
+            term,
+            since: context.get_time(),
+            last_heard: BTreeMap::new(),
+            join_requests: BTreeMap::new(),
+            next_handover: Duration::ZERO,
+        });
+
+        let hint = LeaderHint { node: context.node, term };
+        output.push(Action::LearnLeader(hint));
+        // Every node starts out expecting the preferred leader, so a new cluster stays quiet.
+        let is_expected = self.raft.get_log().get_last().index <= 1
+            && context.map.get_replica_nodes(self.shard)[0] == context.node;
+        if !is_expected {
+            output.push(Action::AnnounceLeader(hint));
+        }
+    }
+
+    pub fn end_leadership(&mut self) {
+        self.leadership = None;
+    }
+
+    pub fn get_leadership_start(&self) -> Option<Duration> {
+        self.leadership.as_ref().map(|leadership| leadership.since)
+    }
+
+    pub fn record_contact(&mut self, member: ReplicaId, now: Duration) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.last_heard.insert(member, now);
+        }
+    }
+
+    pub fn record_join_request(&mut self, peer: NodeId, id: ReplicaId, now: Duration) {
+        if let Some(leadership) = &mut self.leadership
+            && get_node(id) == peer
+            // Such a request would outlive the voter's replacement, and admit the old id again.
+            && !self.raft.get_membership().is_voter(id)
+        {
+            leadership.join_requests.insert(id, now);
+        }
+    }
+
+    /// Returns when a leader that needs followers last heard from one.
+    pub fn get_last_follower_contact(&self) -> Option<Duration> {
+        let leadership = self.leadership.as_ref().filter(|_| self.can_hand_over())?;
+        Some(leadership.last_heard.values().copied().fold(leadership.since, Duration::max))
+    }
+
+    /// Tells the placed nodes that do not follow yet whom to ask for admission, since the
+    /// placement may no longer name the leader.
+    pub fn invite_placed_nodes(&self, context: &NodeContext, output: &mut ReplicaOutput) {
+        let Some(leadership) = &self.leadership else { return };
+        let hint = LeaderHint { node: context.node, term: leadership.term };
+        for &node in context.map.get_replica_nodes(self.shard) {
+            let is_following = leadership.last_heard.keys().any(|&id| get_node(id) == node);
+            if node != context.node && !is_following {
+                output.push(Action::Invite { node, hint });
+            }
+        }
+    }
+
+    pub fn tick_membership(
+        &mut self,
+        id_index: IdIndexState,
+        context: &NodeContext,
+        output: &mut ReplicaOutput,
+    ) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let now = context.get_time();
+        leadership.join_requests.retain(|_, time| now < *time + JOIN_REQUEST_TIMEOUT);
+        leadership.last_heard.retain(|_, time| now < *time + MEMBER_TIMEOUT);
+        self.hand_over_if_needed(id_index, context, output);
+
+        let is_changing = self.raft.is_changing_membership() || self.raft.is_handing_over();
+        if !is_changing && let Some(change) = self.plan_membership_change(context) {
+            tracing::info!(shard = self.shard, ?change, "changing membership");
+            self.raft.propose_membership_change(change);
+        }
+    }
+
+    fn plan_membership_change(&self, context: &NodeContext) -> Option<MembershipChange> {
+        let leadership = self.leadership.as_ref()?;
+        let placement = context.map.get_replica_nodes(self.shard);
+        let is_placed = |replica: ReplicaId| placement.contains(&get_node(replica));
+        let (voters, learners) =
+            (&self.raft.get_membership().voters, &self.raft.get_membership().learners);
+
+        let has_heard_all = context.get_time() >= leadership.since + JOIN_REQUEST_TIMEOUT;
+        let is_abandoned = |id: &ReplicaId| {
+            !is_placed(*id) || has_heard_all && !leadership.join_requests.contains_key(id)
+        };
+        if let Some(learner) = learners.iter().copied().find(is_abandoned) {
+            return Some(MembershipChange::Remove(learner));
+        }
+        if let Some(&id) = leadership
+            .join_requests
+            .keys()
+            .find(|&&id| is_placed(id) && !self.raft.get_membership().contains(id))
+        {
+            return Some(MembershipChange::AddLearner(id));
+        }
+
+        // A voter that is not live goes first. The leader hands over instead of removing itself.
+        let surplus_voter = (voters.iter().copied())
+            .filter(|&voter| !is_placed(voter) && voter != self.raft.get_id())
+            .min_by_key(|&voter| self.is_caught_up(voter));
+        let has_voter = |node| voters.iter().any(|&voter| get_node(voter) == node);
+        // An id can be admitted twice. Responses from its first membership may still arrive, and
+        // until it has applied its admission, it may yet conclude that it was removed.
+        let is_promotable =
+            |&id: &ReplicaId| self.is_caught_up(id) && self.raft.is_membership_known_to(id);
+        match learners.iter().copied().find(is_promotable) {
+            Some(learner) => {
+                let predecessor =
+                    voters.iter().copied().find(|&voter| get_node(voter) == get_node(learner));
+                let is_full = voters.len() >= placement.len();
+                let replaces = predecessor.or(surplus_voter.filter(|_| is_full));
+                // The only voter needs a second one to hand over to.
+                (replaces.is_some() || !is_full || voters.len() == 1)
+                    .then_some(MembershipChange::Promote { learner, replaces })
+            }
+            None if placement.iter().copied().all(has_voter) => {
+                surplus_voter.map(MembershipChange::Remove)
+            }
+            None => None,
+        }
+    }
+
+    fn hand_over_if_needed(
+        &mut self,
+        own_id_index: IdIndexState,
+        context: &NodeContext,
+        output: &mut ReplicaOutput,
+    ) {
+        let now = context.get_time();
+        if self.leadership.as_ref().is_none_or(|leadership| now < leadership.next_handover) {
+            return;
+        }
+        let placement = context.map.get_replica_nodes(self.shard);
+        let get_rank =
+            |node| placement.iter().position(|&placed| placed == node).unwrap_or(placement.len());
+        let must_leave = !context.can_lead();
+        let get_id_index = |voter| self.get_member_id_index(voter, own_id_index, context);
+        let is_better = |voter: ReplicaId| {
+            let peer = context.peers.get(get_node(voter));
+            if context.is_shutting_down {
+                peer.can_lead_for(Duration::ZERO, now)
+            } else if must_leave
+                || own_id_index == IdIndexState::Missing && get_id_index(voter) < own_id_index
+            {
+                peer.can_lead_for(URGENT_FITNESS_DURATION, now)
+            } else {
+                get_rank(get_node(voter)) < get_rank(context.node)
+                    && (get_rank(get_node(voter)) == 0 || !context.is_assigned(self.shard))
+                    && get_id_index(voter) <= own_id_index
+                    && peer.can_lead_for(SUCCESSOR_FITNESS_DURATION, now)
+                    && self.can_take_over_smoothly(voter, context)
+            }
+        };
+        let successor = (self.raft.get_membership().voters.iter().copied())
+            .filter(|&voter| {
+                voter != self.raft.get_id() && is_better(voter) && self.is_caught_up(voter)
+            })
+            .min_by_key(|&voter| (get_id_index(voter), get_rank(get_node(voter))));
+        if let (Some(successor), Some(leadership)) = (successor, &mut self.leadership) {
+            tracing::debug!(
+                shard = self.shard,
+                node = get_node(successor),
+                must_leave,
+                "handing leadership over"
+            );
+            leadership.next_handover = now + HANDOVER_INTERVAL;
+            output.count(|counters| counters.leader_handovers += 1);
+            self.raft.hand_over(successor);
+        }
+    }
+
+    pub(super) fn is_live(&self, member: ReplicaId) -> bool {
+        self.leadership
+            .as_ref()
+            .is_some_and(|leadership| leadership.last_heard.contains_key(&member))
+    }
+
+    fn is_caught_up(&self, member: ReplicaId) -> bool {
+        member == self.raft.get_id()
+            || self.is_live(member)
+                && self.raft.get_progress(member).is_some_and(|progress| {
+                    progress.is_replicating
+                        && progress.matched_index + CAUGHT_UP_LAG_ENTRIES
+                            >= self.raft.get_commit_index()
+                })
+    }
+
+    /// Whether every voter knows that the current membership is committed. Until then, a removed
+    /// replica's vote may still be needed.
+    pub fn is_membership_final(&self) -> bool {
+        self.is_leading()
+            && !self.raft.is_changing_membership()
+            && self
+                .raft
+                .get_membership()
+                .voters
+                .iter()
+                .all(|&voter| self.raft.is_membership_known_to(voter))
+    }
+
+    /// Whether the voters are the placement's, and all caught up.
+    pub fn is_converged(&self, context: &NodeContext) -> bool {
+        let (voters, placement) =
+            (&self.raft.get_membership().voters, context.map.get_replica_nodes(self.shard));
+        self.is_membership_final()
+            && voters.len() == placement.len()
+            && voters
+                .iter()
+                .all(|&voter| placement.contains(&get_node(voter)) && self.is_caught_up(voter))
+    }
+
+    pub fn get_member_statuses(&self) -> Vec<MemberStatus> {
+        let members = self.raft.get_membership().get_members().filter(|_| self.is_leading());
+        members
+            .map(|member| MemberStatus {
+                node: get_node(member),
+                voter: self.raft.get_membership().is_voter(member),
+                // Until it knows the membership, it cannot elect without the replaced replica.
+                caught_up: self.is_caught_up(member) && self.raft.is_membership_known_to(member),
+            })
+            .collect()
+    }
+
+    /// Returns the index after which the log must be kept for live followers.
+    pub fn get_oldest_needed_index(&self) -> u64 {
+        let base_index = self.raft.get_log().get_base().index;
+        let followers = self.raft.get_membership().get_members().filter(|&id| self.is_live(id));
+        let matched = followers
+            .filter_map(|id| Some(self.raft.get_progress(id)?.matched_index))
+            .filter(|&matched| matched >= base_index);
+        matched.min().unwrap_or(u64::MAX)
+    }
+}

@@ -1,0 +1,224 @@
+//! Carries out the steps of a [`crate::recovery::Disposal`], on the replica and on its successor.
+
+use bursa_ledger::{Ledger, PlantedBug, is_planted};
+use bursa_protocol::wire::encode_value;
+use bursa_protocol::{Event, NodeId, RecordBatch, RetainedId, Stamp};
+use bursa_storage::{HistoryView, StorageError};
+use rand::Rng;
+
+use super::{FileOutcome, ShardExecutor, ShardOutcome};
+use crate::JobClass;
+use crate::context::NodeContext;
+use crate::event_tail::EventTail;
+use crate::history_maintainer::read_view;
+use crate::message::ShardMessage;
+use crate::raft_types::{EntryKind, LogEntry, get_recovery_epoch};
+use crate::recovery::{Containment, DisposalStep, StateLossEvidence, Successor};
+use crate::retained::write_retained_history;
+use crate::state_machine::StateMachine;
+
+pub enum DisposalOutcome {
+    Tail {
+        nonce: u64,
+        result: Result<EventTail, StorageError>,
+    },
+    /// On the successor, for `peer`.
+    Comparison {
+        peer: NodeId,
+        nonce: u64,
+        containment: Containment,
+    },
+}
+
+impl ShardExecutor {
+    /// Follows proof that the leader of `term`, on `node`, has replaced this replica. Returns whether
+    /// the state may be discarded. If not yet, the leader's next message continues the check.
+    pub(super) fn advance_disposal(
+        &mut self,
+        node: NodeId,
+        term: u64,
+        context: &NodeContext,
+    ) -> bool {
+        if self.is_empty() {
+            return true;
+        }
+        let is_same_epoch = self.check_recovery_epoch(term, context);
+        self.record_evidence(StateLossEvidence::Replaced, context);
+        let successor = Successor { node, recovery_epoch: get_recovery_epoch(term), is_same_epoch };
+        let Some(disposal) = self.consensus.state.get_disposal_mut() else {
+            // A state with a broken invariant cannot be compared, so only Raft vouches for it.
+            return is_same_epoch && self.consensus.state.is_stopped();
+        };
+        let nonce = self.rng.random();
+        let step = disposal.advance(successor, nonce, context.get_time());
+        if step == DisposalStep::ReadTail {
+            self.start_tail_read(nonce, is_same_epoch, context);
+        }
+        self.send_containment_query(step);
+        step == DisposalStep::Discard
+    }
+
+    /// Whether the shard's files on this node only await their deletion or replacement.
+    pub fn has_released_state(&self) -> bool {
+        self.is_empty() || self.consensus.state.is_disposable()
+    }
+
+    /// Within one epoch, Raft guarantees that the successor has every entry that was committed.
+    fn start_tail_read(&mut self, nonce: u64, is_same_epoch: bool, context: &NodeContext) {
+        if !is_same_epoch && self.consensus.get_detached_entries().next().is_some() {
+            return self.receive_containment(nonce, Containment::Unknown, context);
+        }
+        let Some(machine) = &self.machine else {
+            return self.receive_containment(nonce, Containment::Contained, context);
+        };
+        let entry_count =
+            if is_same_epoch { self.consensus.raft.get_applicable_count() } else { u64::MAX };
+        let entries = self.consensus.raft.get_unapplied_entries().take(entry_count as usize);
+        let (ledger, entries) = (machine.ledger.clone(), Vec::from_iter(entries.cloned()));
+        let read = read_view(machine.history.get_view(), move |view| {
+            read_tail(view, ledger.clone(), &entries)
+        });
+        self.output.run_history_job(JobClass::Read, None, read, move |result| {
+            ShardOutcome::Disposal(DisposalOutcome::Tail { nonce, result })
+        });
+    }
+
+    fn send_containment_query(&mut self, step: DisposalStep) {
+        if let DisposalStep::Query { node, nonce, tail } = step {
+            self.output.send(node, ShardMessage::ContainmentQuery { nonce, tail });
+        }
+    }
+
+    /// Only a leader that has applied every commit can tell that an event is missing.
+    pub(super) fn answer_containment_query(
+        &mut self,
+        peer: NodeId,
+        nonce: u64,
+        expected: EventTail,
+    ) {
+        let is_serving = self.get_leader().is_some();
+        let Some(machine) = self.machine.as_ref().filter(|_| is_serving) else { return };
+        if machine.history.get_event_count() < expected.event_count
+            && self.consensus.raft.get_applicable_count() > 0
+        {
+            return;
+        }
+        let view = machine.history.get_view();
+        let read = read_view(view, move |view| EventTail::read(view, expected.event_count));
+        self.output.run_history_job(JobClass::Read, None, read, move |result| {
+            let containment = match result {
+                Ok(tail) if tail == expected => Containment::Contained,
+                Ok(_) if is_planted(PlantedBug::HistoryNotRetained) => Containment::Contained,
+                Ok(_) => Containment::Missing,
+                Err(_) => Containment::Unknown,
+            };
+            ShardOutcome::Disposal(DisposalOutcome::Comparison { peer, nonce, containment })
+        });
+    }
+
+    pub(super) fn complete_disposal_job(
+        &mut self,
+        outcome: DisposalOutcome,
+        context: &NodeContext,
+    ) {
+        match outcome {
+            DisposalOutcome::Comparison { peer, nonce, containment } => {
+                self.output.send(peer, ShardMessage::ContainmentReply { nonce, containment })
+            }
+            DisposalOutcome::Tail { nonce, result: Ok(EventTail { event_count: 0, .. }) } => {
+                self.receive_containment(nonce, Containment::Contained, context)
+            }
+            DisposalOutcome::Tail { nonce, result: Ok(tail) } => {
+                if let Some(disposal) = self.consensus.state.get_disposal_mut() {
+                    let step = disposal.record_tail(nonce, tail, context.get_time());
+                    self.send_containment_query(step);
+                }
+            }
+            DisposalOutcome::Tail { nonce, result: Err(_) } => {
+                self.receive_containment(nonce, Containment::Unknown, context)
+            }
+        }
+    }
+
+    pub(super) fn receive_containment(
+        &mut self,
+        nonce: u64,
+        containment: Containment,
+        context: &NodeContext,
+    ) {
+        if self.consensus.state.record_containment(nonce, containment) {
+            self.leave_consensus(StateLossEvidence::ConflictingCommits, context);
+        }
+    }
+
+    /// Returns whether a job was started.
+    pub(super) fn start_retention(&mut self, context: &NodeContext) -> bool {
+        // A recovery from this replica continues its log, and leaves out what lies beyond a gap.
+        let is_due =
+            self.consensus.state.get_disposal_mut().is_some_and(|it| it.is_retention_due())
+                || self.files.recovery_request.is_some()
+                    && self.consensus.get_detached_entries().next().is_some();
+        if !is_due {
+            return false;
+        }
+        let base = self.consensus.raft.get_applied_position();
+        let state = self.machine.as_ref().map(StateMachine::copy_state);
+        let entries = self
+            .consensus
+            .raft
+            .get_unapplied_entries()
+            .chain(self.consensus.get_detached_entries());
+        let entries = Vec::from_iter(entries.cloned());
+        let digest = state.as_ref().map_or(0, |state| state.ledger.get_digest());
+        // The same state gets the same id, so a crash does not make the node retain it twice.
+        let mut identity = Vec::new();
+        encode_value(
+            &(self.consensus.raft.get_id(), digest, self.consensus.raft.get_promised_position()),
+            &mut identity,
+        );
+        let id = RetainedId { shard: self.shard, checksum: crc32fast::hash(&identity) };
+        let disk = context.store.disk.clone();
+        self.run_file_job(move || {
+            let result = write_retained_history(&*disk, id, (base, state.as_ref()), &entries);
+            FileOutcome::Retention(result.map(|()| id))
+        });
+        true
+    }
+
+    pub(super) fn complete_retention(&mut self, id: RetainedId) {
+        tracing::warn!(
+            shard = self.shard,
+            %id,
+            "the shard may lack commits of this replica, which `bursa cluster retained show` lists"
+        );
+        self.output.count(|counters| counters.histories_retained += 1);
+        self.consensus.discard_fragments();
+        if let Some(disposal) = self.consensus.state.get_disposal_mut() {
+            disposal.record_retention();
+        }
+    }
+}
+
+/// Returns the tail of `view` after `entries`, which continue `ledger`.
+fn read_tail(
+    view: &HistoryView,
+    mut ledger: Ledger,
+    entries: &[LogEntry],
+) -> Result<EventTail, StorageError> {
+    let (mut event_count, mut events) = (view.get_event_count(), Vec::<Event>::new());
+    let mut record_events = |stamp: Stamp, records: &RecordBatch| {
+        for index in 0..records.get_length() {
+            if events.last().is_some_and(|last| last.stamp.unix_ms != stamp.unix_ms) {
+                // One event of an earlier time is enough to end the tail.
+                events.drain(..events.len() - 1);
+            }
+            let (record, details) = (records.get_record(index), *records.details.get(index));
+            events.push(Event { index: event_count, stamp, record, details });
+            event_count += 1;
+        }
+    };
+    for entry in entries.iter().filter(|it| it.kind == EntryKind::Ledger && !it.data.is_empty()) {
+        ledger.apply(&entry.data, &mut record_events).map_err(std::io::Error::other)?;
+    }
+    EventTail::read_with(view, event_count, events)
+}

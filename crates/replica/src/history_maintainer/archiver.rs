@@ -1,0 +1,407 @@
+//! A replica's work on the archive. The leader uploads and scrubs. Every replica deletes its own
+//! files, each after the log has committed its upload and the replica has read the object back.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bursa_protocol::ShardId;
+use bursa_storage::{
+    Archive, Disk, History, HistoryView, ManifestUpdate, StorageError, parse_object_name,
+    split_segment_or_marker_name,
+};
+use rand::seq::IteratorRandom;
+
+use super::output::{MaintenanceAction, MaintenanceOutcome, MaintenanceOutput};
+use super::replica_view::{LeaderPhase, ReplicaView};
+use super::scrubber::{JOB_SEGMENTS_MAX, ScrubCursor};
+use crate::JobClass;
+use crate::bulk::Priority;
+use crate::context::NodeContext;
+use crate::raft_types::ReplicaId;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// An error that does not recur for this long is no longer reported.
+const ERROR_LIFETIME: Duration = Duration::from_secs(10);
+
+/// By one job. Another leader has uploaded any further ones.
+const UPLOADED_SEGMENTS_MAX: usize = 16;
+
+const EVICTED_SEGMENTS_MAX: usize = 16;
+const SCRUBBED_BYTES_MAX: usize = 1 << 20;
+const DAMAGED_OBJECTS_MAX: usize = 64;
+
+#[derive(Default)]
+pub struct Archiver {
+    /// Indexed by [`Task`].
+    tasks: [TaskState; 3],
+    /// When the store last failed a request, and how.
+    last_outage: Option<(Duration, String)>,
+    /// The term and log index of an update that is not applied yet.
+    proposal: Option<(u64, u64)>,
+    /// The segments that were not archived when the last upload started.
+    backlog_length: u64,
+    scrub_cursor: ScrubCursor,
+    /// The segment that the store failed to return, and the error. It is tried until it is returned.
+    unreadable_segment: Option<(u64, String)>,
+    next_recheck: Duration,
+    /// Whether the disk was searched for files that the history no longer reads.
+    has_no_orphans: bool,
+    /// Files that were missing at start. Those that turn out to be archived had been evicted.
+    missing_segments: Vec<u64>,
+    /// Segments that were read back, and whose files wait for deletion.
+    evicted_segments: Vec<u64>,
+    damaged_objects: BTreeSet<String>,
+}
+
+#[derive(Clone, Copy)]
+enum Task {
+    Upload,
+    Evict,
+    Scrub,
+}
+
+#[derive(Default)]
+struct TaskState {
+    is_running: bool,
+    retry_at: Duration,
+    error: Option<String>,
+}
+
+pub struct TaskOutcome {
+    replica: ReplicaId,
+    archive: Weak<Archive>,
+    task: Task,
+    report: Box<TaskReport>,
+}
+
+#[derive(Default)]
+struct TaskReport {
+    update: Option<ManifestUpdate>,
+    verified_segments: Vec<u64>,
+    unreadable_segment: Option<(u64, String)>,
+    verified_bytes: usize,
+    repaired_count: usize,
+    errors: Vec<StorageError>,
+}
+
+impl Archiver {
+    pub fn get_error(&self, now: Duration) -> Option<&String> {
+        let is_recent = |task: &&TaskState| task.is_running || now < task.retry_at + ERROR_LIFETIME;
+        let outage = self.last_outage.as_ref().filter(|(time, _)| now < *time + ERROR_LIFETIME / 2);
+        let task_error = self.tasks.iter().filter(is_recent).find_map(|task| task.error.as_ref());
+        let read_error = self.unreadable_segment.as_ref().map(|(_, error)| error);
+        task_error.or(read_error).or(outage.map(|(_, error)| error))
+    }
+
+    pub fn record_outage(&mut self, error: &StorageError, now: Duration) {
+        self.last_outage = Some((now, error.to_string()));
+    }
+
+    pub fn get_damaged_objects(&self) -> impl Iterator<Item = &String> {
+        self.damaged_objects.iter()
+    }
+
+    /// Returns whether `object` was added to the damaged ones.
+    pub fn record_damaged_object(&mut self, object: &str) -> bool {
+        self.damaged_objects.len() < DAMAGED_OBJECTS_MAX
+            && self.damaged_objects.insert(object.into())
+    }
+
+    pub fn record_proposal(&mut self, term: u64, index: u64) {
+        self.proposal = Some((term, index));
+    }
+
+    pub fn record_missing_segment(&mut self, number: u64) {
+        self.missing_segments.push(number);
+    }
+
+    pub fn forget_missing_segment(&mut self, number: u64) {
+        self.missing_segments.retain(|&missing| missing != number);
+    }
+
+    /// Has the next eviction search the disk for files that the history no longer reads.
+    pub fn suspect_orphans(&mut self) {
+        self.has_no_orphans = false;
+    }
+
+    pub fn tick(
+        &mut self,
+        replica: &mut ReplicaView,
+        context: &NodeContext,
+        output: &mut MaintenanceOutput,
+    ) {
+        let Some(machine) = &mut replica.machine else { return };
+        let archived_count = machine.history.get_manifest().get_archived_count();
+        let missing_segments = &mut self.missing_segments;
+        if let Some(last) = missing_segments.extract_if(.., |number| *number < archived_count).max()
+        {
+            machine.history.release_local_segments(last + 1);
+            self.has_no_orphans = false;
+        }
+        let (term, applied_index) = (replica.term, replica.applied_index);
+        self.proposal.take_if(|proposal| proposal.0 != term || proposal.1 <= applied_index);
+        let now_unix_ms = context.now.unix_ms;
+        let segment_count = machine.history.get_manifest().get_segment_count();
+        if context.archive.is_some()
+            && self.proposal.is_none()
+            && machine.history.get_manifest().has_pending_upload(now_unix_ms)
+            && replica.leader_phase == LeaderPhase::Serving
+            && self.can_start(Task::Upload, context.get_time())
+            && context.limits.bulk_budget.is_available(Priority::High)
+        {
+            self.charge_uploads(segment_count.saturating_sub(archived_count), context);
+            self.start_task(Task::Upload, replica, context, output, move |view, report| match view
+                .upload_next(now_unix_ms)
+            {
+                Ok(update) => report.update = update,
+                Err(error) => report.errors.push(error),
+            });
+        }
+    }
+
+    pub fn get_eviction_priority(&self, history: &History, now: Duration) -> Option<(bool, usize)> {
+        let first_local = history.get_manifest().get_first_local();
+        let has_orphans = first_local > 0 && !self.has_no_orphans;
+        let can_evict = (has_orphans || first_local < get_evictable_end(history))
+            && self.can_start(Task::Evict, now)
+            && self.evicted_segments.is_empty();
+        can_evict.then_some((has_orphans, history.get_local_bytes()))
+    }
+
+    /// Reads back the oldest local files: the orphans, and about `size_bytes` of the others.
+    pub fn start_eviction(
+        &mut self,
+        size_bytes: usize,
+        replica: &ReplicaView,
+        context: &NodeContext,
+        output: &mut MaintenanceOutput,
+    ) {
+        let (disk, shard) = (context.store.disk.clone(), replica.shard);
+        let end = replica.get_history().map_or(0, get_evictable_end);
+        self.start_task(Task::Evict, replica, context, output, move |view, report| {
+            let numbers = match list_evictable_segments(&*disk, shard, view, end, size_bytes) {
+                Ok(numbers) => numbers,
+                Err(error) => return report.errors.push(error),
+            };
+            for number in numbers {
+                // The local segments must stay consecutive, but an orphan can be passed over.
+                let is_orphan = number < view.get_manifest().get_first_local();
+                if !report.verify_segment(view, number) && !is_orphan
+                    || report.is_store_unavailable()
+                    || report.verified_segments.len() == EVICTED_SEGMENTS_MAX
+                {
+                    break;
+                }
+            }
+        });
+    }
+
+    /// Returns the segments whose files can be deleted now.
+    pub fn take_evicted_segments(&mut self, history: &History) -> Vec<u64> {
+        let first_local = history.get_manifest().get_first_local();
+        self.evicted_segments.drain(..).filter(|&number| number < first_local).collect()
+    }
+
+    /// Checks an unreadable or damaged object again, or continues the leader's pass over the archive.
+    pub fn start_scrub(
+        &mut self,
+        replica: &mut ReplicaView,
+        context: &NodeContext,
+        output: &mut MaintenanceOutput,
+    ) {
+        let (now, permits) = (context.get_time(), &context.limits.archive_scrubs);
+        let Some(history) = replica.get_history() else { return };
+        if !self.can_start(Task::Scrub, now) || permits.try_acquire().is_none() {
+            return;
+        }
+        let manifest = history.get_manifest();
+        let end = manifest.get_archived_count().min(manifest.get_segment_count());
+        let Self { damaged_objects, unreadable_segment, scrub_cursor, next_recheck, .. } = self;
+        damaged_objects.retain(|name| parse_object_name(name).is_some_and(|number| number < end));
+        unreadable_segment.take_if(|(number, _)| *number >= end);
+        let mut numbers = Vec::from_iter(unreadable_segment.as_ref().map(|(number, _)| *number));
+        if now >= *next_recheck {
+            *next_recheck = now + 2 * RETRY_DELAY;
+            let name = damaged_objects.iter().choose(replica.rng);
+            numbers.extend(name.and_then(|name| parse_object_name(name)));
+        }
+        if numbers.is_empty() && replica.leader_phase != LeaderPhase::NotLeading {
+            scrub_cursor.start_pass(0..end, replica.rng, context);
+            let count = SCRUBBED_BYTES_MAX / estimate_segment_bytes(context);
+            let remaining = std::iter::from_fn(|| scrub_cursor.take_number());
+            numbers.extend(remaining.take(count.clamp(1, JOB_SEGMENTS_MAX)).filter(|&n| n < end));
+        }
+        if !numbers.is_empty() {
+            self.start_task(Task::Scrub, replica, context, output, move |view, report| {
+                for number in numbers {
+                    if !report.verify_segment(view, number) && report.is_store_unavailable() {
+                        break;
+                    }
+                }
+            });
+        }
+    }
+
+    fn start_task(
+        &mut self,
+        task: Task,
+        replica: &ReplicaView,
+        context: &NodeContext,
+        output: &mut MaintenanceOutput,
+        work: impl FnOnce(&HistoryView, &mut TaskReport) + Send + 'static,
+    ) {
+        let permits = match task {
+            Task::Upload => &context.limits.uploads,
+            Task::Evict => &context.limits.evictions,
+            Task::Scrub => &context.limits.archive_scrubs,
+        };
+        if let Some((history, archive)) = replica.get_history().zip(context.archive.as_ref())
+            && self.can_start(task, context.get_time())
+            && let Some(permit) = permits.try_acquire()
+        {
+            self.tasks[task as usize].is_running = true;
+            let view = history.get_view().with_archive(archive.clone());
+            let (replica, archive) = (replica.id, Arc::downgrade(archive));
+            output.run_job(JobClass::Archive, move || {
+                let (_permit, mut report) = (permit, Box::<TaskReport>::default());
+                work(&view, &mut report);
+                MaintenanceOutcome::ArchiveTask(TaskOutcome { replica, archive, task, report })
+            });
+        }
+    }
+
+    /// Returns the task's read errors.
+    pub fn complete_task(
+        &mut self,
+        outcome: TaskOutcome,
+        replica: &mut ReplicaView,
+        context: &NodeContext,
+        output: &mut MaintenanceOutput,
+    ) -> Vec<StorageError> {
+        if outcome.replica != replica.id {
+            return Vec::new();
+        }
+        let (task, report) = (outcome.task, *outcome.report);
+        // What was written to a former archive, or read from it, proves nothing now.
+        if context.archive.as_ref().map(Arc::as_ptr) != Some(outcome.archive.as_ptr()) {
+            self.tasks[task as usize] = TaskState::default();
+            return Vec::new();
+        }
+        // A scrub starts with the unreadable segment.
+        if matches!(task, Task::Scrub) || report.unreadable_segment.is_some() {
+            self.unreadable_segment = report.unreadable_segment;
+        }
+        let TaskReport {
+            update, verified_segments, verified_bytes, repaired_count, errors, ..
+        } = report;
+        let is_intact = |number| verified_segments.contains(&number);
+        self.damaged_objects.retain(|name| !parse_object_name(name).is_some_and(is_intact));
+        output.add_count(|counters| &mut counters.objects_repaired, repaired_count as u64);
+
+        let outage = errors.iter().find(|error| matches!(error, StorageError::StoreUnavailable(_)));
+        let state = &mut self.tasks[task as usize];
+        if let Some(error) = outage.filter(|_| state.error.is_none()) {
+            tracing::warn!(shard = replica.shard, %error, "work on the archive failed and will be retried");
+        }
+        let delay = if errors.is_empty() { Duration::ZERO } else { RETRY_DELAY };
+        let (retry_at, error) = (context.get_time() + delay, outage.map(ToString::to_string));
+        *state = TaskState { is_running: false, retry_at, error };
+
+        match task {
+            Task::Upload => update
+                .into_iter()
+                .for_each(|update| output.push(MaintenanceAction::ProposeUpdate(update))),
+            Task::Scrub => output
+                .add_count(|counters| &mut counters.archive_scrubbed_bytes, verified_bytes as u64),
+            Task::Evict => {
+                let is_complete = verified_segments.len() < EVICTED_SEGMENTS_MAX;
+                self.has_no_orphans |= is_complete && errors.is_empty();
+                if let Some((history, last)) =
+                    replica.get_history_mut().zip(verified_segments.last())
+                {
+                    history.release_local_segments(last + 1);
+                }
+                let count = verified_segments.len() as u64;
+                output.add_count(|counters| &mut counters.segments_evicted, count);
+                self.evicted_segments = verified_segments;
+            }
+        }
+        errors
+    }
+
+    /// Charges what the backlog has shrunk by, so that uploads always keep up with the shard.
+    fn charge_uploads(&mut self, backlog_length: u64, context: &NodeContext) {
+        let previous_length = std::mem::replace(&mut self.backlog_length, backlog_length);
+        let segment_count = previous_length.saturating_sub(backlog_length) as usize;
+        context.limits.bulk_budget.charge_bytes(
+            segment_count.min(UPLOADED_SEGMENTS_MAX) * estimate_segment_bytes(context),
+        );
+    }
+
+    fn can_start(&self, task: Task, now: Duration) -> bool {
+        let state = &self.tasks[task as usize];
+        !state.is_running && now >= state.retry_at
+    }
+}
+
+impl TaskReport {
+    /// Returns whether the objects of segment `number` are intact.
+    fn verify_segment(&mut self, view: &HistoryView, number: u64) -> bool {
+        let result = view.verify_archived(number).map(|(byte_count, repaired_objects)| {
+            self.verified_segments.push(number);
+            self.verified_bytes += byte_count;
+            self.repaired_count += repaired_objects.len();
+        });
+        if let Err(error @ StorageError::StoreUnavailable(_)) = &result {
+            self.unreadable_segment = Some((number, error.to_string()));
+        }
+        result.map_err(|error| self.errors.push(error)).is_ok()
+    }
+
+    fn is_store_unavailable(&self) -> bool {
+        matches!(self.errors.last(), Some(StorageError::StoreUnavailable(_)))
+    }
+}
+
+/// Segments are encoded in about 32 bytes per event.
+fn estimate_segment_bytes(context: &NodeContext) -> usize {
+    32 * context.options.history.segment_length
+}
+
+/// The id index reads a segment first, so that new ids do not come to depend on the archive.
+fn get_evictable_end(history: &History) -> u64 {
+    let manifest = history.get_manifest();
+    manifest
+        .get_archived_count()
+        .min(manifest.get_segment_count())
+        .min(history.get_first_unindexed())
+}
+
+/// Returns the orphans on `disk`, and then local segments below `end` of at least `size_bytes`.
+fn list_evictable_segments(
+    disk: &dyn Disk,
+    shard: ShardId,
+    view: &HistoryView,
+    end: u64,
+    mut size_bytes: usize,
+) -> Result<Vec<u64>, StorageError> {
+    let manifest = view.get_manifest();
+    let files = disk.list_files()?;
+    let mut numbers: Vec<u64> =
+        (files.iter().filter_map(|file| split_segment_or_marker_name(file)))
+            .filter(|&(owner, number)| owner == shard && number < manifest.get_first_local())
+            .map(|(_, number)| number)
+            .collect();
+    numbers.sort_unstable();
+    numbers.dedup();
+    for segment in view.get_local_segments() {
+        if size_bytes == 0 || segment.info.get_number() >= end {
+            break;
+        }
+        size_bytes = size_bytes.saturating_sub(segment.get_payload_bytes());
+        numbers.push(segment.info.get_number());
+    }
+    Ok(numbers)
+}

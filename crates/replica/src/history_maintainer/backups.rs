@@ -1,0 +1,182 @@
+//! Keeps the replica's state at a backup's cut, and uploads it. A follower can, so the leader's
+//! node need not. Backups do not exclude each other, so an interrupted one blocks no other.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::{
+    BackupProgress, BackupRequest, BackupStep, ObjectCheck, ShardId, UploadTarget,
+};
+use bursa_storage::{Archive, StorageError};
+use uuid::Uuid;
+
+use super::output::{MaintenanceOutcome, MaintenanceOutput};
+use super::replica_view::ReplicaView;
+use crate::checkpoint::Checkpoint;
+use crate::context::NodeContext;
+use crate::state_machine::{BackupKey, Cut};
+use crate::{JobClass, OpenStore};
+
+/// A backup whose client has been silent for this long is dropped, with the state that it holds.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Each may hold a copy of the ledger. A further one replaces the one whose client is most overdue.
+const BACKUP_COUNT_MAX: usize = 4;
+
+pub type BackupResult = Result<BackupProgress, StorageError>;
+
+#[derive(Default)]
+pub struct Backups {
+    backups: BTreeMap<BackupKey, Backup>,
+}
+
+struct Backup {
+    deadline: Duration,
+    /// Present once the upload has started.
+    progress: Option<BackupProgress>,
+}
+
+/// What an upload job needs.
+struct Upload {
+    shard: ShardId,
+    checkpoint: Box<Checkpoint>,
+    target: UploadTarget,
+    check: ObjectCheck,
+    cluster_id: Uuid,
+    open_store: OpenStore,
+}
+
+impl Backups {
+    pub fn handle_request(
+        &mut self,
+        request: BackupRequest,
+        replica: &mut ReplicaView,
+        context: &NodeContext,
+        output: &mut MaintenanceOutput,
+    ) -> BackupProgress {
+        let key = BackupKey { backup: request.backup, audit_epoch: request.audit_epoch };
+        match request.step {
+            BackupStep::Arm => self.arm_backup(key, replica, context.get_time()),
+            BackupStep::Upload { target, check } => {
+                self.poll_upload(key, target, check, replica, context, output)
+            }
+        }
+    }
+
+    fn arm_backup(
+        &mut self,
+        key: BackupKey,
+        replica: &mut ReplicaView,
+        now: Duration,
+    ) -> BackupProgress {
+        let Some(machine) = replica.machine.as_mut().filter(|machine| {
+            replica.is_active && machine.ledger.get_audit_epoch() < key.audit_epoch
+        }) else {
+            return BackupProgress::Failed("the replica has no state before the cut".into());
+        };
+        if self.backups.len() == BACKUP_COUNT_MAX
+            && let Some((&oldest, _)) = self.backups.iter().min_by_key(|(_, it)| it.deadline)
+        {
+            self.backups.remove(&oldest);
+            machine.cuts.remove(&oldest);
+        }
+        machine.cuts.insert(key, Cut::Armed);
+        let deadline = now + CLIENT_TIMEOUT;
+        self.backups.insert(key, Backup { deadline, progress: None });
+        BackupProgress::Pending
+    }
+
+    fn poll_upload(
+        &mut self,
+        key: BackupKey,
+        target: UploadTarget,
+        check: ObjectCheck,
+        replica: &mut ReplicaView,
+        context: &NodeContext,
+        output: &mut MaintenanceOutput,
+    ) -> BackupProgress {
+        let lost = || BackupProgress::Failed("the replica has lost its state at the cut".into());
+        let Some(backup) = self.backups.get_mut(&key) else { return lost() };
+        backup.deadline = context.get_time() + CLIENT_TIMEOUT;
+        if let Some(progress) = &backup.progress {
+            return progress.clone();
+        }
+        let Some(machine) = replica.machine.as_mut().filter(|it| it.cuts.contains_key(&key)) else {
+            return lost();
+        };
+        if let Cut::Taken(_) = machine.cuts[&key]
+            && let Some(permit) = context.limits.backups.try_acquire()
+            && let Some(Cut::Taken(mut checkpoint)) = machine.cuts.remove(&key)
+        {
+            if let Some(archive) = &context.archive {
+                checkpoint.history = checkpoint.history.with_archive(archive.clone());
+            }
+            backup.progress = Some(BackupProgress::Pending);
+            let (shard, cluster_id) = (replica.shard, context.map.cluster_id);
+            let open_store = context.options.open_store.clone();
+            let upload = Upload { shard, checkpoint, target, check, cluster_id, open_store };
+            output.run_job(JobClass::Archive, move || {
+                let _permit = permit;
+                MaintenanceOutcome::Backup { key, result: upload.run() }
+            });
+        }
+        BackupProgress::Pending
+    }
+
+    /// Returns the error if it names damage, which starts a repair or shows in the status.
+    pub fn complete_upload(
+        &mut self,
+        key: BackupKey,
+        result: BackupResult,
+    ) -> Option<StorageError> {
+        let (progress, error) = match result {
+            Ok(progress) => (progress, None),
+            Err(error) => (BackupProgress::Failed(error.to_string()), Some(error)),
+        };
+        if let Some(backup) = self.backups.get_mut(&key) {
+            backup.progress = Some(progress);
+        }
+        error.filter(|error| {
+            matches!(error, StorageError::Damaged { .. } | StorageError::DamagedObject { .. })
+        })
+    }
+
+    pub fn expire_backups(&mut self, replica: &mut ReplicaView, now: Duration) {
+        self.backups.retain(|_, backup| now < backup.deadline);
+        if let Some(machine) = &mut replica.machine {
+            machine.cuts.retain(|key, _| self.backups.contains_key(key));
+        }
+    }
+}
+
+impl Upload {
+    fn run(&self) -> BackupResult {
+        match &self.target {
+            UploadTarget::Backup { .. } if self.checkpoint.ledger.capture_audit().is_none() => {
+                Ok(BackupProgress::Failed("a pair was halted at the cut".into()))
+            }
+            UploadTarget::Backup { url } => {
+                let destination = self.open_archive(url, self.cluster_id)?;
+                destination.download_marker()?;
+                let result =
+                    self.checkpoint.upload(self.shard, destination.get_store(), self.check);
+                result.map(BackupProgress::Done)
+            }
+            UploadTarget::Archive { url, source } => {
+                let destination = self.open_archive(url, source.id)?;
+                destination.download_marker()?;
+                let source = Arc::new(self.open_archive(&source.url, source.id)?);
+                let history = self.checkpoint.history.with_archive(source);
+                let report =
+                    history.copy_objects_with_check(destination.get_store(), self.check)?;
+                Ok(BackupProgress::HistoryCopied { written_bytes: report.byte_count })
+            }
+        }
+    }
+
+    fn open_archive(&self, url: &str, marker_id: Uuid) -> Result<Archive, StorageError> {
+        let store = self.open_store.0(url).map_err(StorageError::StoreUnavailable)?;
+        Ok(Archive::new(store, marker_id.as_u128()))
+    }
+}

@@ -1,0 +1,144 @@
+//! The only path on which a replica's state is discarded: the history that succeeds it holds its
+//! last events, and so all of them, or else it is retained first.
+
+use std::time::Duration;
+
+use bursa_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::event_tail::EventTail;
+
+const QUERY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Disposal {
+    /// It was a working member until a leader replaced it, so that leader must hold its commits.
+    was_active: bool,
+    check: Option<Check>,
+}
+
+/// The leader that has no further use for the replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Successor {
+    pub node: NodeId,
+    pub recovery_epoch: u64,
+    /// Otherwise a recovery has come between them, and any entry of the replica may be committed.
+    pub is_same_epoch: bool,
+}
+
+struct Check {
+    nonce: u64,
+    successor: Successor,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    ReadingTail,
+    Querying { tail: EventTail, next_query: Duration },
+    Contained,
+    Retaining,
+    Retained,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Containment {
+    Contained,
+    Missing,
+    /// One side cannot read the events.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DisposalStep {
+    Wait,
+    /// For [`Disposal::record_tail`].
+    ReadTail,
+    /// Ask `node` whether its history holds `tail`.
+    Query {
+        node: NodeId,
+        nonce: u64,
+        tail: EventTail,
+    },
+    Discard,
+}
+
+impl Disposal {
+    pub(super) fn new(was_active: bool) -> Self {
+        Self { was_active, check: None }
+    }
+
+    /// Call it for each message of `successor`. A new check gets `unused_nonce`.
+    pub fn advance(
+        &mut self,
+        successor: Successor,
+        unused_nonce: u64,
+        now: Duration,
+    ) -> DisposalStep {
+        // A history of another epoch may lack what the last one contained.
+        let is_current = |check: &&mut Check| {
+            check.successor.recovery_epoch == successor.recovery_epoch
+                || matches!(check.stage, Stage::Retaining | Stage::Retained)
+        };
+        let Some(check) = self.check.as_mut().filter(is_current) else {
+            self.check = Some(Check { nonce: unused_nonce, successor, stage: Stage::ReadingTail });
+            return DisposalStep::ReadTail;
+        };
+        check.successor = successor;
+        match check.stage {
+            Stage::Contained | Stage::Retained => DisposalStep::Discard,
+            _ => check.take_query(now),
+        }
+    }
+
+    pub fn record_tail(&mut self, nonce: u64, tail: EventTail, now: Duration) -> DisposalStep {
+        let Some(check) = self.find_pending_check(nonce) else { return DisposalStep::Wait };
+        check.stage = Stage::Querying { tail, next_query: now };
+        check.take_query(now)
+    }
+
+    /// Returns whether the verdict shows two conflicting histories of one epoch.
+    pub(super) fn record_containment(&mut self, nonce: u64, containment: Containment) -> bool {
+        let was_active = self.was_active;
+        let Some(check) = self.find_pending_check(nonce) else { return false };
+        check.stage = match containment {
+            Containment::Contained => Stage::Contained,
+            Containment::Missing | Containment::Unknown => Stage::Retaining,
+        };
+        containment == Containment::Missing && was_active && check.successor.is_same_epoch
+    }
+
+    /// Whether the successor's next message discards the state.
+    pub fn is_discard_allowed(&self) -> bool {
+        matches!(self.check, Some(Check { stage: Stage::Contained | Stage::Retained, .. }))
+    }
+
+    pub fn is_retention_due(&self) -> bool {
+        matches!(self.check, Some(Check { stage: Stage::Retaining, .. }))
+    }
+
+    pub fn record_retention(&mut self) {
+        if let Some(check) = &mut self.check {
+            check.stage = Stage::Retained;
+        }
+    }
+
+    fn find_pending_check(&mut self, nonce: u64) -> Option<&mut Check> {
+        self.check.as_mut().filter(|check| {
+            check.nonce == nonce
+                && matches!(check.stage, Stage::ReadingTail | Stage::Querying { .. })
+        })
+    }
+}
+
+impl Check {
+    fn take_query(&mut self, now: Duration) -> DisposalStep {
+        match &mut self.stage {
+            Stage::Querying { tail, next_query } if now >= *next_query => {
+                *next_query = now + QUERY_INTERVAL;
+                let (node, nonce) = (self.successor.node, self.nonce);
+                DisposalStep::Query { node, nonce, tail: *tail }
+            }
+            _ => DisposalStep::Wait,
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! Every reason to doubt a replica's state.
+
+use crate::wal_record::ReplicaValidity;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StateLossEvidence {
+    /// Its files were copied into place, so they may be old.
+    CopiedFiles,
+    /// The node was started with `--recover`.
+    OperatorRequest,
+    /// Damage hides how far its log had come.
+    WalEndUnknown,
+    /// A peer has seen the node's disk further ahead.
+    DiskRollback,
+    /// The leader counts on entries that the log lacks.
+    MissingEntries,
+    /// The shard was recovered from another replica, and has reached `term`.
+    LaterEpoch { term: u64 },
+    /// A leader has committed a membership without it, or with its new id.
+    Replaced,
+    /// It is a learner, and the leader lacks its commits.
+    LeaderBehindLearner,
+    /// A leader lacks the commits of a voter.
+    ConflictingCommits,
+}
+
+impl StateLossEvidence {
+    /// Returns the best validity that a replica with this evidence can have.
+    pub fn get_validity(self) -> ReplicaValidity {
+        match self {
+            Self::CopiedFiles => ReplicaValidity::Suspect,
+            Self::ConflictingCommits => ReplicaValidity::Diverged,
+            _ => ReplicaValidity::Lost,
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! The leader's work during one term: taking requests, proposing ledger entries, and answering.
+//!
+//! Every answer waits for an entry that was built after its request arrived. That entry's commit
+//! proves that the replica still led, which makes reads and refusals linearizable.
+
+mod cluster_map;
+mod entries;
+mod feed_waits;
+mod id_prefetch;
+mod ids;
+mod reads;
+mod refund_reads;
+mod statements;
+#[cfg(test)]
+mod tests;
+mod tokens;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use bursa_ledger::{Leader, Ledger, Output, PairMessage, RequestId, StreamPage, StreamRead};
+use bursa_protocol::{
+    CLUSTER_MAP_SHARD, LedgerOperation, Operation, RequestError, Response, ShardId,
+};
+use bursa_storage::StorageError;
+
+use self::entries::EntryInFlight;
+pub use self::entries::RECORD_BYTES;
+use self::feed_waits::FeedWait;
+use self::id_prefetch::{IdPrefetch, PrefetchOutcome};
+use self::reads::HistoryAnswer;
+pub use self::reads::Read;
+use self::refund_reads::{ReadSource, RefundReadOutcome};
+use self::tokens::TokenState;
+use crate::context::NodeContext;
+use crate::controller::Controller;
+use crate::output::{Action, ReplicaOutput, TransferSample};
+use crate::raft_group::RaftGroup;
+use crate::state_machine::StateMachine;
+
+const WAITING_READS_MAX: usize = 16_384;
+
+/// What a new leader holds until its first entry is applied.
+const EARLY_OPERATIONS_MAX: usize = 1024;
+const EARLY_MESSAGES_MAX: usize = 4096;
+
+pub struct ShardPipeline {
+    shard: ShardId,
+    term: u64,
+    /// Absent until the entries of earlier terms are applied.
+    leader: Option<Box<Leader>>,
+    early_input: EarlyInput,
+    in_flight: VecDeque<EntryInFlight>,
+    /// Ledger requests that are not finished, with their times of arrival.
+    open_requests: BTreeMap<RequestId, Duration>,
+    tokens: TokenState,
+    id_prefetch: IdPrefetch,
+    waiting_reads: Vec<(RequestId, Read)>,
+    feed_waits: Vec<FeedWait>,
+    /// The index of a proposed cluster map, and who asked for it.
+    map_proposal: Option<(u64, Option<RequestId>)>,
+    controller: Option<Controller>,
+}
+
+/// What arrived before the leader could serve.
+#[derive(Default)]
+struct EarlyInput {
+    operations: Vec<(RequestId, LedgerOperation)>,
+    messages: Vec<(ShardId, PairMessage)>,
+}
+
+/// What the pipeline may use of its replica during one call.
+pub struct PipelineContext<'a> {
+    pub node: &'a NodeContext,
+    /// Only for proposals and the applied index.
+    pub raft: &'a mut RaftGroup,
+    pub machine: &'a mut StateMachine,
+    pub output: &'a mut ReplicaOutput,
+}
+
+/// The result of one of the pipeline's jobs, which may outlast its term.
+pub enum PipelineOutcome {
+    Prefetch(PrefetchOutcome),
+    RefundRead(RefundReadOutcome),
+    HistoryRead { request: RequestId, result: Result<HistoryAnswer, StorageError> },
+    StreamRead { read: StreamRead, result: Result<StreamPage, StorageError> },
+}
+
+impl ShardPipeline {
+    pub fn new(shard: ShardId, term: u64, context: &NodeContext) -> Self {
+        Self {
+            shard,
+            term,
+            leader: None,
+            early_input: EarlyInput::default(),
+            in_flight: VecDeque::new(),
+            open_requests: BTreeMap::new(),
+            tokens: TokenState::default(),
+            id_prefetch: IdPrefetch::default(),
+            waiting_reads: Vec::new(),
+            feed_waits: Vec::new(),
+            map_proposal: None,
+            controller: (shard == CLUSTER_MAP_SHARD).then(|| Controller::new(&context.map)),
+        }
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn get_leader(&self) -> Option<&Leader> {
+        self.leader.as_deref()
+    }
+
+    pub fn get_leader_mut(&mut self) -> Option<&mut Leader> {
+        self.leader.as_deref_mut()
+    }
+
+    /// Requires that the entries of earlier terms are applied.
+    pub fn start_serving(&mut self, context: &mut PipelineContext) {
+        let NodeContext { options, now, .. } = context.node;
+        let leader = Leader::new(&context.machine.ledger, options.leader, self.term, *now);
+        assert!(self.leader.replace(Box::new(leader)).is_none(), "a term is prepared once");
+    }
+
+    /// Must follow [`Self::start_serving`].
+    pub fn submit_early_input(&mut self, context: &mut PipelineContext) {
+        let EarlyInput { operations, messages } = mem::take(&mut self.early_input);
+        for (id, operation) in operations {
+            self.submit_operation(id, Operation::Ledger(operation), context);
+        }
+        for (source, message) in messages {
+            self.receive_pair_message(source, message, context);
+        }
+    }
+
+    /// Ends the term, and returns the requests that have no last response yet.
+    pub fn into_unfinished_requests(self) -> impl Iterator<Item = RequestId> {
+        (self.open_requests.into_keys())
+            .chain(self.early_input.operations.into_iter().map(|(id, _)| id))
+            .chain(self.in_flight.into_iter().flat_map(|entry| entry.reads).map(|(id, _)| id))
+            .chain(self.tokens.into_held_requests())
+            .chain(self.waiting_reads.into_iter().map(|(id, _)| id))
+            .chain(self.feed_waits.into_iter().map(|wait| wait.request))
+            .chain(self.map_proposal.and_then(|(_, id)| id))
+    }
+
+    pub fn submit_operation(
+        &mut self,
+        id: RequestId,
+        operation: Operation,
+        context: &mut PipelineContext,
+    ) {
+        let now = context.node.get_time();
+        let result = match operation {
+            Operation::Ledger(operation) if self.leader.is_some() => {
+                self.open_requests.insert(id, now);
+                return self.submit_to_leader(id, operation, context);
+            }
+            Operation::Ledger(operation) => push_bounded(
+                &mut self.early_input.operations,
+                (id, operation),
+                EARLY_OPERATIONS_MAX,
+            ),
+            Operation::GetClusterMap | Operation::UpdateClusterMap(_)
+                if self.shard != CLUSTER_MAP_SHARD =>
+            {
+                let message =
+                    format!("the cluster map is on shard {CLUSTER_MAP_SHARD}, not {}", self.shard);
+                Err(RequestError::Invalid(message))
+            }
+            Operation::CommitTokens { map_version } => {
+                self.tokens.add_confirmation(id, map_version, now)
+            }
+            Operation::UpdateClusterMap(map) => self.queue_read(id, Read::MapUpdate(map)),
+            Operation::GetClusterMap => self.queue_read(id, Read::ClusterMap),
+            Operation::GetShardStatus => self.queue_read(id, Read::ShardStatus),
+            Operation::History(query) => self.queue_read(id, Read::History(query)),
+        };
+        if let Err(error) = result {
+            context.output.fail_request(id, error);
+        }
+    }
+
+    pub fn receive_pair_message(
+        &mut self,
+        source: ShardId,
+        message: PairMessage,
+        context: &mut PipelineContext,
+    ) {
+        if self.leader.is_some() {
+            self.run_leader(context, |leader, ledger, output| {
+                leader.receive(ledger, source, message, output);
+            });
+        } else if self.early_input.messages.len() < EARLY_MESSAGES_MAX {
+            self.early_input.messages.push((source, message));
+        }
+    }
+
+    pub fn handle_peer_leader_change(&mut self, peer: ShardId, context: &mut PipelineContext) {
+        self.run_leader(context, |leader, ledger, output| {
+            leader.handle_peer_leader_change(ledger, peer, output);
+        });
+    }
+
+    fn queue_read(&mut self, id: RequestId, read: Read) -> Result<(), RequestError> {
+        push_bounded(&mut self.waiting_reads, (id, read), WAITING_READS_MAX)
+    }
+
+    /// Calls `step` if the leader serves, and acts on its output.
+    fn run_leader(
+        &mut self,
+        context: &mut PipelineContext,
+        step: impl FnOnce(&mut Leader, &Ledger, &mut Output),
+    ) {
+        let Some(leader) = &mut self.leader else { return };
+        let mut output = Output::default();
+        step(leader, &context.machine.ledger, &mut output);
+        for (id, response) in output.responses {
+            let arrival = match response.is_last() {
+                true => self.open_requests.remove(&id),
+                false => self.open_requests.get(&id).copied(),
+            };
+            if let (Response::Transfers(updates), Some(arrival)) = (&response, arrival) {
+                let sample = TransferSample::new(updates, context.node.get_time() - arrival);
+                context.output.push(Action::RecordTransfers(sample));
+            }
+            context.output.respond(id, response);
+        }
+        for (destination, message) in output.messages {
+            context.output.push(Action::SendPairMessage { term: self.term, destination, message });
+        }
+        for read in output.refund_reads {
+            refund_reads::start_refund_read(read, ReadSource::Disk, context);
+        }
+        for read in output.stream_reads {
+            reads::start_stream_read(read, context);
+        }
+    }
+}
+
+fn push_bounded<T>(queue: &mut Vec<T>, item: T, length_max: usize) -> Result<(), RequestError> {
+    if queue.len() >= length_max {
+        return Err(RequestError::Overloaded);
+    }
+    queue.push(item);
+    Ok(())
+}

@@ -1,0 +1,61 @@
+//! Orders the changes to the cluster map, from clients and from the placement controller.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_ledger::RequestId;
+use bursa_protocol::wire::encode_value;
+use bursa_protocol::{ClusterMap, RequestError};
+
+use super::{PipelineContext, ShardPipeline};
+use crate::message::Report;
+
+impl PipelineContext<'_> {
+    pub(super) fn get_map(&self) -> &Arc<ClusterMap> {
+        self.machine.get_newer_map(&self.node.map)
+    }
+
+    /// Returns the entry's index. A leader that is handing over proposes nothing.
+    pub(super) fn propose_map(&mut self, map: &Arc<ClusterMap>) -> Option<u64> {
+        let mut data = Vec::new();
+        encode_value(map, &mut data);
+        self.raft.propose_cluster_map(data)
+    }
+}
+
+impl ShardPipeline {
+    pub fn record_report(&mut self, report: &Report, now: Duration) {
+        if let Some(controller) = &mut self.controller {
+            controller.record_report(report, now);
+        }
+    }
+
+    pub fn plan_placement(&mut self, context: &mut PipelineContext) {
+        if let Some(controller) = &mut self.controller
+            && let Some(map) = controller.plan_map(context.node)
+            && let Err(error) = self.propose_next_map(&Arc::new(map), None, context)
+        {
+            tracing::debug!(%error, "a placement change was not proposed");
+        }
+    }
+
+    /// Proposes `map` as the successor of the current one, for `request` or for the controller.
+    pub(super) fn propose_next_map(
+        &mut self,
+        map: &Arc<ClusterMap>,
+        request: Option<RequestId>,
+        context: &mut PipelineContext,
+    ) -> Result<(), RequestError> {
+        let not_serving = RequestError::NotLeader { leader: Some(context.node.node) };
+        if self.leader.is_none() {
+            return Err(not_serving);
+        }
+        let current = context.get_map();
+        if self.map_proposal.is_some() || map.version != current.version + 1 {
+            return Err(RequestError::VersionConflict);
+        }
+        map.validate_change(current).map_err(RequestError::Invalid)?;
+        self.map_proposal = Some((context.propose_map(map).ok_or(not_serving)?, request));
+        Ok(())
+    }
+}

@@ -1,0 +1,93 @@
+//! When the leader builds an entry, and what the entry's commit releases.
+
+use std::mem;
+use std::time::Duration;
+
+use bursa_ledger::{Ledger, Output, RequestId};
+use bursa_protocol::{Response, Time, TransferResult};
+
+use super::reads::Read;
+use super::{PipelineContext, ShardPipeline};
+use crate::consensus_replica::CommitNotice;
+use crate::state_machine::RecentIds;
+
+/// About what a transfer or a receipt takes in an entry.
+pub const RECORD_BYTES: usize = 20;
+
+pub struct EntryInFlight {
+    index: u64,
+    pub reads: Vec<(RequestId, Read)>,
+}
+
+/// What is left to do for an applied entry.
+pub struct CompletedEntry {
+    pub notice: CommitNotice,
+    /// The commit has confirmed them.
+    pub reads: Vec<(RequestId, Read)>,
+}
+
+impl ShardPipeline {
+    /// The result may be in the past. Only a full entry does not wait for `next_round`.
+    pub fn get_next_entry_time(
+        &self,
+        ledger: &Ledger,
+        next_round: Duration,
+        now: Time,
+    ) -> Option<Duration> {
+        let leader = self.get_leader().filter(|leader| leader.can_build_entry(ledger))?;
+        if leader.has_full_entry() {
+            Some(Duration::ZERO)
+        } else if !self.waiting_reads.is_empty() || leader.has_work(now) {
+            Some(next_round)
+        } else {
+            Some(leader.get_next_seal().max(next_round))
+        }
+    }
+
+    pub fn propose_entry(&mut self, context: &mut PipelineContext) {
+        let leader = self.leader.as_mut().expect("only a serving leader has an entry due");
+        let machine = &mut *context.machine;
+        let data = leader.build_entry(
+            &machine.ledger,
+            &mut RecentIds(&mut machine.history),
+            context.node.now,
+        );
+        let index =
+            context.raft.propose_ledger_entry(data).expect("the leader is not handing over");
+        self.in_flight
+            .push_back(EntryInFlight { index, reads: mem::take(&mut self.waiting_reads) });
+        context.output.count(|counters| counters.entries_proposed += 1);
+    }
+
+    /// Releases what waited for the entry that was just applied.
+    pub fn complete_entry(&mut self, context: &mut PipelineContext) -> Option<CompletedEntry> {
+        let applied_index = context.raft.get_applied_index();
+        if let Some((_, Some(id))) = self.map_proposal.take_if(|(index, _)| *index == applied_index)
+        {
+            context.output.respond(id, Response::ClusterMap(context.get_map().clone()));
+        }
+        let entry = self.in_flight.pop_front_if(|entry| entry.index == applied_index)?;
+        let mut notice = CommitNotice::Omitted;
+        self.run_leader(context, |leader, ledger, output| {
+            leader.complete_entry(ledger, output);
+            notice = choose_commit_notice(output);
+        });
+        Some(CompletedEntry { notice, reads: entry.reads })
+    }
+}
+
+/// `output` is what the entry's commit released.
+fn choose_commit_notice(output: &Output) -> CommitNotice {
+    let is_saved = |(_, result): &(_, _)| matches!(result, TransferResult::Saved { .. });
+    let ends_at_saved = |(_, response): &(_, _)| {
+        matches!(response, Response::Transfers(updates)
+                if updates.is_last && updates.results.iter().any(is_saved))
+    };
+    if output.messages.iter().all(|(_, message)| message.get_receipt_count() == 0) {
+        CommitNotice::Omitted
+    } else if output.responses.iter().any(ends_at_saved) {
+        CommitNotice::Immediate
+    } else {
+        CommitNotice::WithReceipts
+    }
+}

@@ -1,0 +1,168 @@
+//! The shard's own check of each caller, and its commits of the tokens.
+//!
+//! A leader serves only after it has applied the earlier terms. Once the log holds a cluster map
+//! that revokes a token, no leader of the shard can therefore accept it, whatever its node knows.
+
+mod admin_log;
+
+use std::mem;
+use std::time::Duration;
+
+use bursa_ledger::RequestId;
+use bursa_protocol::{
+    CLUSTER_MAP_SHARD, Caller, ClusterMap, Operation, RequestError, Response, Scope,
+};
+
+use super::{PipelineContext, ShardPipeline, push_bounded};
+
+const HELD_REQUESTS_MAX: usize = 16_384;
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Lives for one term of leadership.
+#[derive(Default)]
+pub struct TokenState {
+    /// Requests that arrived before the leader knew the committed tokens.
+    deferred: Vec<(RequestId, Caller, Operation)>,
+    /// Who sent the ledger requests that may still be open.
+    callers: Vec<(RequestId, Caller)>,
+    confirmations: Vec<Confirmation>,
+    /// The version of the last map that was proposed, and of the last whose tokens were compared.
+    proposed_version: u64,
+    compared_version: u64,
+}
+
+/// An `Operation::CommitTokens` that waits for its answer.
+struct Confirmation {
+    request: RequestId,
+    map_version: u64,
+    deadline: Duration,
+}
+
+impl TokenState {
+    pub fn into_held_requests(self) -> impl Iterator<Item = RequestId> {
+        let confirmations = self.confirmations.into_iter().map(|confirmation| confirmation.request);
+        self.deferred.into_iter().map(|(id, ..)| id).chain(confirmations)
+    }
+
+    pub fn add_confirmation(
+        &mut self,
+        request: RequestId,
+        map_version: u64,
+        now: Duration,
+    ) -> Result<(), RequestError> {
+        let confirmation =
+            Confirmation { request, map_version, deadline: now + CONFIRMATION_TIMEOUT };
+        push_bounded(&mut self.confirmations, confirmation, HELD_REQUESTS_MAX)
+    }
+}
+
+impl ShardPipeline {
+    pub fn submit_for_caller(
+        &mut self,
+        id: RequestId,
+        caller: Caller,
+        operation: Operation,
+        context: &mut PipelineContext,
+    ) {
+        if self.leader.is_none() {
+            let result =
+                push_bounded(&mut self.tokens.deferred, (id, caller, operation), HELD_REQUESTS_MAX);
+            return result.unwrap_or_else(|error| context.output.fail_request(id, error));
+        }
+        if let Err(error) = self.authorize_caller(&caller, &operation, context.get_map()) {
+            return context.output.fail_request(id, error);
+        }
+        if let Operation::Ledger(_) = operation {
+            self.tokens.callers.push((id, caller));
+        }
+        self.submit_operation(id, operation, context);
+    }
+
+    fn authorize_caller(
+        &self,
+        caller: &Caller,
+        operation: &Operation,
+        map: &ClusterMap,
+    ) -> Result<(), RequestError> {
+        let token = map.authenticate_caller(caller)?;
+        token.authorize_operation(operation)?;
+        // An update for a later version could otherwise follow, and undo, its sender's revocation.
+        if let Operation::UpdateClusterMap(update) = operation
+            && self.shard == CLUSTER_MAP_SHARD
+            && update.version != map.version + 1
+        {
+            return Err(RequestError::VersionConflict);
+        }
+        if token.scope.includes(Scope::Mint)
+            && let Some(action) = admin_log::describe_admin_action(operation, map)
+        {
+            tracing::info!(token = token.name, shard = self.shard, action, "admin action");
+        }
+        Ok(())
+    }
+
+    pub fn poll_tokens(&mut self, context: &mut PipelineContext) {
+        if self.leader.is_none() {
+            return;
+        }
+        for (id, caller, operation) in mem::take(&mut self.tokens.deferred) {
+            self.submit_for_caller(id, caller, operation, context);
+        }
+        self.propose_tokens(context);
+        self.answer_confirmations(context);
+    }
+
+    /// Commits the node's map if its tokens differ from the committed ones, or a client asks.
+    fn propose_tokens(&mut self, context: &mut PipelineContext) {
+        let machine = &*context.machine;
+        let (tokens, map) = (&mut self.tokens, &context.node.map);
+        let logged_version = tokens.proposed_version.max(get_version(machine.map.as_deref()));
+        // The shard that orders the maps has committed each of them already.
+        if self.shard == CLUSTER_MAP_SHARD || map.version <= logged_version {
+            return;
+        }
+        let is_requested = tokens.confirmations.iter().any(|it| it.map_version > logged_version);
+        let has_changed = tokens.compared_version < map.version
+            && machine.map.as_ref().is_none_or(|committed| committed.tokens != map.tokens);
+        if is_requested || has_changed {
+            let Some(_) = context.propose_map(map) else { return };
+            tokens.proposed_version = map.version;
+        }
+        tokens.compared_version = map.version;
+    }
+
+    /// A confirmation also waits for the requests that a revoked token sent in time, since its
+    /// transfers may wait for their destination before they are saved.
+    fn answer_confirmations(&mut self, context: &mut PipelineContext) {
+        if self.tokens.confirmations.is_empty() {
+            return;
+        }
+        self.forget_finished_callers();
+        let map = context.get_map().clone();
+        let machine = &*context.machine;
+        let TokenState { callers, confirmations, .. } = &mut self.tokens;
+        let committed_version = get_version(machine.map.as_deref());
+        confirmations.retain(|&Confirmation { request, map_version, deadline }| {
+            let is_revoked =
+                |(_, caller): &(_, Caller)| map.find_token(&caller.token_digest).is_none();
+            if committed_version >= map_version && !callers.iter().any(is_revoked) {
+                context.output.respond(request, Response::TokensCommitted);
+            } else if context.node.get_time() >= deadline {
+                let message = format!("version {map_version} of the tokens is not committed yet");
+                context.output.fail_request(request, RequestError::Unavailable(message));
+            } else {
+                return true;
+            }
+            false
+        });
+    }
+
+    pub fn forget_finished_callers(&mut self) {
+        self.tokens.callers.retain(|(id, _)| self.open_requests.contains_key(id));
+    }
+}
+
+/// Every node starts with version 1, so no log holds it.
+fn get_version(committed_map: Option<&ClusterMap>) -> u64 {
+    committed_map.map_or(1, |map| map.version)
+}

@@ -1,0 +1,68 @@
+//! Describes the operations that need the `admin` or the `mint` scope, for the log.
+
+use std::collections::BTreeMap;
+
+use bursa_protocol::{
+    CloseRequest, ClusterMap, LedgerOperation, Operation, Transfer, expand_legs, format_account,
+    is_system_account,
+};
+
+pub fn describe_admin_action(operation: &Operation, current_map: &ClusterMap) -> Option<String> {
+    let operation = match operation {
+        Operation::Ledger(operation) => operation,
+        Operation::UpdateClusterMap(map) => return Some(describe_map_update(current_map, map)),
+        _ => return None,
+    };
+    match *operation {
+        LedgerOperation::SetFrozen { account, frozen } => {
+            Some(format!("{} account {account}", if frozen { "freeze" } else { "unfreeze" }))
+        }
+        LedgerOperation::CloseAccount(CloseRequest { account, sweep_to, may_sweep_frozen }) => {
+            let state = if may_sweep_frozen { "frozen " } else { "" };
+            Some(format!("close {state}account {account} and sweep it to account {sweep_to}"))
+        }
+        LedgerOperation::ResumePair { peer } => Some(format!("resume the pair with shard {peer}")),
+        LedgerOperation::Cancel { from, id } if is_system_account(from) => {
+            Some(format!("cancel transfer {id} from {}", format_account(from)))
+        }
+        LedgerOperation::DetailedTransfer { ref transfers, ref details, .. } => {
+            describe_system_transfers(expand_legs(transfers.iter().zip(details)))
+        }
+        _ => describe_system_transfers(operation.get_transfers()?.iter().copied()),
+    }
+}
+
+fn describe_system_transfers(transfers: impl Iterator<Item = Transfer>) -> Option<String> {
+    let transfers = transfers.filter(|it| is_system_account(it.from) || is_system_account(it.to));
+    let actions = Vec::from_iter(transfers.map(describe_transfer));
+    (!actions.is_empty()).then(|| actions.join(", "))
+}
+
+fn describe_transfer(Transfer { id, from, to, amount, .. }: Transfer) -> String {
+    format!("transfer {id} of {amount} from {} to {}", format_account(from), format_account(to))
+}
+
+fn describe_map_update(current: &ClusterMap, update: &ClusterMap) -> String {
+    let [old_tokens, new_tokens] = [current, update]
+        .map(|map| BTreeMap::from_iter(map.get_valid_tokens().map(|it| (it.digest, &it.name))));
+    let mut actions = vec![format!("update the cluster map to version {}", update.version)];
+    for (verb, tokens, others) in
+        [("create", &new_tokens, &old_tokens), ("revoke", &old_tokens, &new_tokens)]
+    {
+        let changed = tokens.iter().filter(|(digest, _)| !others.contains_key(*digest));
+        actions.extend(changed.map(|(_, name)| format!("{verb} token {name:?}")));
+    }
+    let nodes = update
+        .nodes
+        .iter()
+        .enumerate()
+        .filter(|&(node, info)| current.nodes.get(node) != Some(info));
+    actions.extend(nodes.map(|(node, info)| format!("set node {node} to {:?}", info.state)));
+    if let Some(archive) = update.archive.as_ref().filter(|_| update.archive != current.archive) {
+        actions.push(format!("set the archive to {:?}", archive.url));
+    }
+    if update.last_backup_unix_ms != current.last_backup_unix_ms {
+        actions.push("record a backup".into());
+    }
+    actions.join(", ")
+}

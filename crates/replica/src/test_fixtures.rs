@@ -1,0 +1,69 @@
+//! Node 0 of a cluster whose only shard is on nodes 0 to 2. Node 3 holds no replica.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::{ClusterMap, LedgerConfig, NodeInfo, NodeState, Time};
+use bursa_storage::{HistoryCache, HistoryOptions, MemoryDisk};
+
+use crate::NodeOptions;
+use crate::context::NodeContext;
+use crate::raft_group::RaftGroup;
+use crate::raft_types::{GENESIS, Membership, ReplicaId};
+use crate::router::Router;
+use crate::state_machine::StateStore;
+use crate::wal_record::DurableState;
+
+pub const SEGMENT_LENGTH: usize = 64;
+
+pub fn create_map() -> ClusterMap {
+    let info = NodeInfo {
+        host: "host".into(),
+        client_port: 0,
+        peer_port: 0,
+        zone: None,
+        state: NodeState::Active,
+    };
+    ClusterMap {
+        cluster_id: Default::default(),
+        version: 1,
+        ledger: LedgerConfig::new(1, 500),
+        currency_decimals: 2,
+        nodes: vec![info; 4],
+        placement: vec![vec![0, 1, 2]],
+        tokens: Vec::new(),
+        archive: Default::default(),
+        last_backup_unix_ms: None,
+    }
+}
+
+pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
+    let history = HistoryOptions { segment_length: SEGMENT_LENGTH };
+    let options = NodeOptions { history, ..NodeOptions::default() };
+    let map = Arc::new(create_map());
+    NodeContext {
+        node: 0,
+        now: Time { monotonic: Duration::ZERO, unix_ms: 0 },
+        store: StateStore {
+            disk,
+            cache: Arc::new(HistoryCache::new(0)),
+            history_options: history,
+            ledger_config: map.ledger,
+        },
+        archive: None,
+        wal: Default::default(),
+        peers: Default::default(),
+        router: Router::new(0, options.routing, &map),
+        disk_free_bytes: Some(u64::MAX),
+        is_shutting_down: false,
+        limits: Default::default(),
+        options,
+        map,
+    }
+}
+
+/// Returns a follower with an empty log.
+pub fn create_raft_group(replica: ReplicaId, voters: Vec<ReplicaId>) -> RaftGroup {
+    let state = DurableState::for_genesis(replica);
+    RaftGroup::new(state, GENESIS, Membership::from_voters(voters), Vec::new())
+}

@@ -1,0 +1,141 @@
+//! Checks that the cursor and the time of each recovery's report precede every event that it lost.
+//!
+//! A recovery is identified by its epoch, and judged once a replica of that epoch is open, which is
+//! when an operator gets the cursor. It answers for every history that was open since the last report.
+
+use std::collections::BTreeMap;
+
+use bursa_protocol::{Event, NodeId, RecordKind, RecoverySummary, ShardId};
+
+use crate::cluster::Cluster;
+use crate::violation::{Verdict, require};
+
+/// The reports of one shard.
+pub struct ReportChecker {
+    shard: ShardId,
+    /// By recovery epoch.
+    histories: BTreeMap<u64, OpenHistory>,
+    /// An earlier report or a rollback accounts for the histories of lower epochs.
+    epoch_min: u64,
+    /// By recovery epoch, what could be known when the recovery started.
+    starts: BTreeMap<u64, RecoveryStart>,
+}
+
+/// The events that clients may have been told of in one recovery epoch.
+#[derive(Default)]
+struct OpenHistory {
+    events: Vec<Event>,
+    /// The nodes that ran when it opened, with the tamper counts of their disks.
+    witnesses: BTreeMap<NodeId, u64>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct RecoveryStart {
+    /// The highest epoch that had opened.
+    opened_epoch: u64,
+    /// The highest epoch that had opened, and that a running node had on its disk.
+    witnessed_epoch: u64,
+}
+
+/// Which evidence of an earlier recovery the faults have left.
+#[derive(Clone, Copy)]
+pub struct Evidence {
+    /// Another shard has lost nothing.
+    pub has_intact_peer: bool,
+    /// Every recovery command has reached all running nodes.
+    pub is_every_node_reached: bool,
+}
+
+impl ReportChecker {
+    pub fn new(shard: ShardId, epoch: u64, events: &[Event]) -> Self {
+        let history = OpenHistory { events: events.to_vec(), witnesses: BTreeMap::new() };
+        Self {
+            shard,
+            histories: BTreeMap::from([(epoch, history)]),
+            epoch_min: epoch,
+            starts: BTreeMap::from([(epoch, RecoveryStart::default())]),
+        }
+    }
+
+    /// A shard that runs on from rolled-back disks may lose events that no recovery ever learns of.
+    pub fn record_rollback(&mut self) {
+        self.histories.clear();
+        self.epoch_min = self.starts.last_key_value().map_or(0, |(epoch, _)| epoch + 1);
+    }
+
+    /// Returns whether `epoch` is new, and so that of a recovery which has just taken effect.
+    pub fn record_epoch(&mut self, epoch: u64, cluster: &Cluster) -> bool {
+        if self.starts.contains_key(&epoch) {
+            return false;
+        }
+        let witnesses = list_witnesses(cluster);
+        let is_witnessed = |history: &OpenHistory| {
+            history.witnesses.iter().any(|(node, count)| witnesses.get(node) == Some(count))
+        };
+        let find_epoch = |is_match: &dyn Fn(&OpenHistory) -> bool| {
+            self.histories.iter().rfind(|(_, it)| is_match(it)).map_or(0, |(&epoch, _)| epoch)
+        };
+        let start = RecoveryStart {
+            opened_epoch: find_epoch(&|_| true),
+            witnessed_epoch: find_epoch(&is_witnessed),
+        };
+        self.starts.insert(epoch, start);
+        true
+    }
+
+    /// Takes the `events` of an open replica of `epoch`. Returns how many losses its report covers.
+    pub fn check_open_replica(
+        &mut self,
+        epoch: u64,
+        events: &[Event],
+        report: &RecoverySummary,
+        evidence: Evidence,
+        cluster: &Cluster,
+    ) -> Verdict<u64> {
+        if epoch < self.epoch_min {
+            return Ok(0);
+        }
+        self.epoch_min = epoch;
+        let later_histories = self.histories.split_off(&epoch);
+        let replaced_histories = std::mem::replace(&mut self.histories, later_histories);
+        let history = self.histories.entry(epoch).or_insert_with(|| OpenHistory {
+            events: Vec::new(),
+            witnesses: list_witnesses(cluster),
+        });
+        history.events.extend_from_slice(events.get(history.events.len()..).unwrap_or_default());
+
+        let start = self.starts.get(&epoch).copied().unwrap_or_default();
+        let intact_unix_ms = report.last_intact_entry.map_or(0, |stamp| stamp.unix_ms);
+        let is_lost = |event: &&Event| events.get(event.index as usize) != Some(event);
+        let mut loss_count = 0;
+        for (lost_epoch, history) in replaced_histories {
+            let Some(lost) = history.events.iter().find(is_lost) else { continue };
+            let is_missed = find_last_recovery(&history.events).is_some_and(|it| is_lost(&it));
+            let is_knowable = evidence.has_intact_peer && lost_epoch <= start.opened_epoch
+                || evidence.is_every_node_reached && lost_epoch <= start.witnessed_epoch;
+            if is_missed && !is_knowable {
+                continue;
+            }
+            require!(
+                report.intact_event_count <= lost.index && intact_unix_ms <= lost.stamp.unix_ms,
+                "recovery report",
+                "shard {} reports {report:?}, but lost {lost:?}",
+                self.shard
+            );
+            loss_count += 1;
+        }
+        Ok(loss_count)
+    }
+}
+
+/// Returns the event with which the history's latest recovery opened.
+fn find_last_recovery(events: &[Event]) -> Option<&Event> {
+    events.iter().rfind(|event| event.record.kind == RecordKind::Recovered)
+}
+
+fn list_witnesses(cluster: &Cluster) -> BTreeMap<NodeId, u64> {
+    let members = cluster.get_map().get_members().map(|(node, _)| node);
+    let nodes = members.filter(|node| cluster.get_node_ids().contains(node));
+    let running_nodes = nodes.filter(|&node| cluster.get_node(node).is_some());
+    running_nodes.map(|node| (node, cluster.get_disk(node).get_tamper_count())).collect()
+}

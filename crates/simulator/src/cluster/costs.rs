@@ -1,0 +1,54 @@
+//! What work costs in simulated time. By default it is free, so only latencies take time.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+/// A transfer in a client's request.
+pub(super) const TRANSFER_BYTES: usize = 24;
+
+/// As measured on a real node, in parts of the cost of a transfer that is processed.
+const DECODED_TRANSFERS_PER_TRANSFER: u32 = 16;
+const PEER_BYTES_PER_TRANSFER: u32 = 256;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CostModel {
+    /// The CPU time that a leader needs for one transfer. Shedding a transfer and receiving a
+    /// peer's bytes cost fixed fractions of it.
+    pub transfer_cpu_time: Duration,
+    /// The bandwidth of each connection to a node, from the client or from a peer.
+    pub link_bytes_per_second: Option<NonZeroU64>,
+}
+
+/// A CPU or a link, which does its work in order of arrival.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SerialResource {
+    busy_until: Duration,
+}
+
+impl CostModel {
+    pub(super) fn get_request_cpu_time(
+        &self,
+        decoded_count: usize,
+        admitted_count: usize,
+    ) -> Duration {
+        self.transfer_cpu_time * decoded_count as u32 / DECODED_TRANSFERS_PER_TRANSFER
+            + self.transfer_cpu_time * admitted_count as u32
+    }
+
+    pub(super) fn get_packet_cpu_time(&self, bytes: usize) -> Duration {
+        self.transfer_cpu_time * bytes as u32 / PEER_BYTES_PER_TRANSFER
+    }
+
+    pub(super) fn get_transmission_time(&self, bytes: usize) -> Duration {
+        let get_time = |rate: NonZeroU64| Duration::from_nanos(bytes as u64 * 1_000_000_000 / rate);
+        self.link_bytes_per_second.map_or(Duration::ZERO, get_time)
+    }
+}
+
+impl SerialResource {
+    /// Returns when work of `duration` that arrives at `now` is done.
+    pub fn schedule_work(&mut self, duration: Duration, now: Duration) -> Duration {
+        self.busy_until = self.busy_until.max(now) + duration;
+        self.busy_until
+    }
+}

@@ -1,0 +1,383 @@
+//! The optional last phase of a seed: shards lose committed entries, up to three times, while
+//! clients pay and create accounts, and an operator recovers them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::{ClusterMap, NodeId, NodeState, REPLICA_COUNT, Request, ShardId};
+use bursa_storage::DiskImage;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+
+use super::{CONVERGENCE_TIMEOUT, SeedRun, pick};
+use crate::checker::Loss;
+use crate::cluster::{Stop, create_node_info};
+use crate::harness::{Call, Harness};
+use crate::violation::Verdict;
+
+/// Long enough for every shard that has a majority to elect a leader.
+const OPERATOR_DELAY: Duration = Duration::from_millis(2500);
+
+#[derive(Clone, Copy)]
+pub enum DataLossScenario {
+    RestoreFormerMembers,
+    RecoverBesideMajority,
+    RestoreFiles,
+    RollBackDisks,
+    RecoverDuringFaults,
+    LoseTwoNodes,
+    /// One of the two returns with its disk after the recovery.
+    PresumeTwoNodesLost,
+    LoseRecoveredHistory,
+}
+
+/// Every node's disk at one moment.
+struct ClusterImage {
+    map: Arc<ClusterMap>,
+    disks: BTreeMap<NodeId, DiskImage>,
+}
+
+impl ClusterImage {
+    /// A node that was added later has no image.
+    fn select_nodes(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+        nodes.retain(|node| self.disks.contains_key(node));
+        nodes
+    }
+}
+
+impl SeedRun {
+    /// Runs `chosen` once, or else several drawn scenarios.
+    pub(super) fn run_data_loss_scenarios(&mut self, chosen: Option<DataLossScenario>) -> Verdict {
+        use DataLossScenario::*;
+        self.load.start_creating_customers();
+        // The checker expects no loss from these two, so they come first.
+        let lossless = [Some(RestoreFormerMembers), Some(RecoverBesideMajority), None, None];
+        if let Some(scenario) = pick(&mut self.rng, &lossless).filter(|_| chosen.is_none()) {
+            self.run_data_loss_scenario(scenario, &self.take_cluster_image())?;
+        }
+        let image = self.take_cluster_image();
+        for round in 0..if chosen.is_some() { 1 } else { self.rng.random_range(1..=3) } {
+            self.run_for_up_to(Duration::from_secs(2))?;
+            self.harness.cluster.counters.add("paths/repeated losses", u64::from(round > 0));
+            let scenarios = [
+                [RestoreFiles, RollBackDisks, RecoverDuringFaults, LoseRecoveredHistory],
+                [RestoreFiles, RollBackDisks, RecoverDuringFaults, LoseTwoNodes],
+                [LoseTwoNodes, LoseTwoNodes, LoseTwoNodes, PresumeTwoNodesLost],
+            ];
+            let drawn = pick(&mut self.rng, scenarios.as_flattened());
+            self.run_data_loss_scenario(chosen.unwrap_or(drawn), &image)?;
+        }
+
+        self.loss.is_allowed = false;
+        for _ in 0..self.rng.random_range(0..4) {
+            self.run_with_load(Duration::from_millis(400))?;
+            self.inject_fault()?;
+        }
+        self.perform_all_repairs();
+        if self.harness.checker.is_expecting_loss() {
+            self.harness.verify_recovery(CONVERGENCE_TIMEOUT)?;
+        }
+
+        // Every promise holds again, for the transfers that survived and for new ones.
+        self.load.forget_positions(self.harness.checker.get_unused_audit_epoch());
+        self.run_with_load(Duration::from_millis(500))?;
+        let mut operations = self.load.create_replays(&self.harness);
+        operations.extend(self.load.create_probes());
+        self.harness.execute_all(operations, self.get_progress_timeout(), Call::is_settled)?;
+        self.harness.verify_convergence(CONVERGENCE_TIMEOUT)
+    }
+
+    fn run_data_loss_scenario(
+        &mut self,
+        scenario: DataLossScenario,
+        image: &ClusterImage,
+    ) -> Verdict {
+        use DataLossScenario::*;
+        match scenario {
+            RestoreFormerMembers => self.restore_former_members(image),
+            RecoverBesideMajority => self.run_recovery_commands_beside_majority(),
+            RestoreFiles => self.restore_files(image),
+            RollBackDisks => self.roll_back_disks(image),
+            RecoverDuringFaults => self.run_recovery_commands_during_faults(),
+            LoseTwoNodes => self.lose_two_nodes(false).map(drop),
+            PresumeTwoNodesLost => {
+                let [_, returning_node, _] = self.lose_two_nodes(true)?;
+                self.harness.cluster.start_node(returning_node);
+                Ok(())
+            }
+            LoseRecoveredHistory => self.lose_recovered_history(),
+        }
+    }
+
+    pub(super) fn has_run_data_loss_scenario(&self) -> bool {
+        self.load.is_creating_customers()
+    }
+
+    fn run_for_up_to(&mut self, limit: Duration) -> Verdict {
+        let duration = self.rng.random_range(Duration::ZERO..limit);
+        self.run_with_load(duration)
+    }
+
+    fn take_cluster_image(&self) -> ClusterImage {
+        let cluster = &self.harness.cluster;
+        let disks = cluster.get_node_ids().map(|node| (node, cluster.get_disk(node).get_image()));
+        ClusterImage { map: cluster.get_map().clone(), disks: disks.collect() }
+    }
+
+    /// Returns the nodes of one shard, in random order.
+    fn draw_replica_nodes(&mut self) -> Vec<NodeId> {
+        let placement = &self.harness.cluster.get_map().placement;
+        let mut nodes = placement.choose(&mut self.rng).expect("there is a shard").clone();
+        nodes.shuffle(&mut self.rng);
+        nodes
+    }
+
+    /// Expects `loss` of each shard that has at least `replica_count` replicas on `nodes`.
+    fn expect_loss_on(&mut self, nodes: &[NodeId], replica_count: usize, loss: Loss) -> Verdict {
+        let is_affected = |&shard: &ShardId| {
+            let replicas = self.harness.get_replicas(shard);
+            replicas.iter().filter(|(node, _)| nodes.contains(node)).count() >= replica_count
+        };
+        let shards: Vec<_> = self.get_shards().filter(is_affected).collect();
+        self.harness.expect_loss(shards, loss)
+    }
+
+    /// Moves every shard to three new nodes, and then restores the old nodes' files from before.
+    fn restore_former_members(&mut self, image: &ClusterImage) -> Verdict {
+        let old_node_count = image.map.nodes.len() as NodeId;
+        let new_nodes = Vec::from_iter((old_node_count..).take(REPLICA_COUNT));
+        self.update_map(|map, _| {
+            let old_nodes = map.nodes.iter_mut().filter(|node| node.state == NodeState::Active);
+            old_nodes.for_each(|node| node.state = NodeState::Draining);
+            map.nodes.extend(new_nodes.iter().copied().map(create_node_info));
+            map.placement.fill(new_nodes.clone());
+            true
+        });
+        self.run_with_load(OPERATOR_DELAY)?;
+        self.harness.verify_convergence(CONVERGENCE_TIMEOUT)?;
+        // The update can lose to another, after which the old nodes are still the members.
+        if self
+            .harness
+            .cluster
+            .get_map()
+            .placement
+            .iter()
+            .flatten()
+            .any(|&node| node < old_node_count)
+        {
+            return Ok(());
+        }
+
+        let cluster = &mut self.harness.cluster;
+        cluster.counters.add("faults/files from before a membership change", 1);
+        for (&node, disk) in &image.disks {
+            cluster.stop_node(node, Stop::Kill);
+            cluster.get_disk(node).copy_image(disk.clone());
+            cluster.start_node(node);
+            new_nodes.iter().for_each(|&sender| cluster.network.set_blocked(sender, node, true));
+        }
+        self.run_for_up_to(2 * OPERATOR_DELAY)?;
+        self.harness.cluster.network.clear_faults();
+        self.run_with_load(OPERATOR_DELAY)?;
+        self.harness.verify_convergence(CONVERGENCE_TIMEOUT)
+    }
+
+    /// Cuts one replica off. Each command reaches it and some of the other two, and must refuse.
+    fn run_recovery_commands_beside_majority(&mut self) -> Verdict {
+        // Only while no replica moves are the other two a majority.
+        if self.harness.find_unhealthy_shard().is_some() {
+            return Ok(());
+        }
+        let (nodes, map_version) =
+            (self.draw_replica_nodes(), self.harness.cluster.get_map().version);
+        self.harness.cluster.set_isolated(nodes[0], true);
+        for _ in 0..3 {
+            self.run_for_up_to(Duration::from_secs(1))?;
+            if self.harness.cluster.get_map().version != map_version {
+                break;
+            }
+            let reached_nodes = &nodes[..self.rng.random_range(2..=nodes.len())];
+            for shard in self.get_shards() {
+                let placement = self.harness.cluster.get_map().get_replica_nodes(shard);
+                if nodes.iter().all(|node| placement.contains(node)) {
+                    self.harness
+                        .cluster
+                        .counters
+                        .add("faults/recovery command beside a majority", 1);
+                    self.send_recovery_command(shard, reached_nodes);
+                }
+            }
+        }
+        self.harness.cluster.set_isolated(nodes[0], false);
+        self.run_with_load(OPERATOR_DELAY)?;
+        self.harness.verify_convergence(CONVERGENCE_TIMEOUT)
+    }
+
+    /// A command that misses a working majority rewinds the shard, while that majority runs on.
+    fn run_recovery_commands_during_faults(&mut self) -> Verdict {
+        let is_loss_allowed = std::mem::replace(&mut self.loss.is_allowed, false);
+        for _ in 0..4 {
+            self.inject_fault()?;
+            self.run_for_up_to(OPERATOR_DELAY)?;
+            let nodes = self.harness.cluster.get_node_ids();
+            let reached_count = self.rng.random_range(1..=nodes.len());
+            let reached_nodes = nodes.choose_multiple(&mut self.rng, reached_count);
+            for shard in self.get_shards() {
+                if self.harness.plan_recovery(shard, &reached_nodes).is_some() {
+                    self.harness.cluster.counters.add("faults/recovery command during a fault", 1);
+                    self.harness.expect_loss([shard], Loss::Overridden)?;
+                    self.send_recovery_command(shard, &reached_nodes);
+                }
+            }
+        }
+        self.perform_all_repairs();
+        self.loss.is_allowed = is_loss_allowed;
+        Ok(())
+    }
+
+    /// Does not wait for the answer, so the request may arrive late or never.
+    fn send_recovery_command(&mut self, shard: ShardId, reached_nodes: &[NodeId]) {
+        if let Some((node, plan)) = self.harness.plan_recovery(shard, reached_nodes) {
+            self.harness.checker.expect_recovery_on(shard, node, &plan);
+            self.harness
+                .cluster
+                .send_request(node, Request::RecoverShard { shard, plan: plan.into() });
+        }
+    }
+
+    /// Copies old files onto the nodes of one shard, or onto every node.
+    fn restore_files(&mut self, image: &ClusterImage) -> Verdict {
+        let nodes = match self.rng.random_ratio(1, 3) {
+            true => image.disks.keys().copied().collect(),
+            false => image.select_nodes(self.draw_replica_nodes()),
+        };
+        if !self.has_state_after_restore(image, &nodes) {
+            return Ok(());
+        }
+        // A shard that has since moved entirely to these nodes would be left with no state.
+        let keeps_state = |shard| {
+            let current_nodes = self.harness.cluster.get_map().get_replica_nodes(shard);
+            current_nodes.iter().any(|node| !nodes.contains(node))
+                || image.map.get_replica_nodes(shard).iter().any(|node| nodes.contains(node))
+        };
+        if !self.get_shards().all(keeps_state) {
+            return Ok(());
+        }
+        self.expect_loss_on(&nodes, 1, Loss::Noticed)?;
+        let cluster = &mut self.harness.cluster;
+        cluster.counters.add("faults/old files on a majority", 1);
+        if nodes.len() == image.disks.len() {
+            cluster.rewind_map(image.map.clone());
+        }
+        nodes.iter().for_each(|&node| cluster.stop_node(node, Stop::Kill));
+        for node in nodes {
+            cluster.get_disk(node).copy_image(image.disks[&node].clone());
+            cluster.start_node(node);
+        }
+        self.run_for_up_to(2 * OPERATOR_DELAY)
+    }
+
+    /// A shard's only replica may be on one of `nodes`, and have moved there after `image`. Only a
+    /// backup could recover from that.
+    fn has_state_after_restore(&self, image: &ClusterImage, nodes: &[NodeId]) -> bool {
+        self.get_shards().all(|shard| {
+            let mut replicas = self.harness.get_replicas(shard).into_iter();
+            image.map.get_replica_nodes(shard).iter().any(|node| nodes.contains(node))
+                || replicas.any(|(node, it)| !nodes.contains(&node) && it.summary.is_some())
+        })
+    }
+
+    /// Rolls the nodes of one shard back beneath the file system, and lets it serve for a while
+    /// before any other shard can contradict it.
+    fn roll_back_disks(&mut self, image: &ClusterImage) -> Verdict {
+        // No record of a later map could be told from one of the maps that follow.
+        if self.harness.cluster.get_map().version != image.map.version {
+            return Ok(());
+        }
+        let nodes = image.select_nodes(self.draw_replica_nodes());
+        self.expect_loss_on(&nodes, 1, Loss::Unnoticed)?;
+        let cluster = &mut self.harness.cluster;
+        cluster.counters.add("faults/block-level rollback of a shard", 1);
+        nodes.iter().for_each(|&node| cluster.stop_node(node, Stop::Kill));
+        for node in nodes {
+            cluster.get_disk(node).restore_image(image.disks[&node].clone());
+            cluster.start_node(node);
+        }
+        cluster.network.drops_pair_messages = true;
+        self.run_for_up_to(2 * OPERATOR_DELAY)?;
+        self.harness.cluster.network.drops_pair_messages = false;
+        self.recover_stopped_shards()
+    }
+
+    /// Leaves a shard with one replica, which lags, and recovers it. Returns the survivor and the two
+    /// lost nodes. With `keeps_one_disk`, the first of those is only presumed lost, and is still down.
+    fn lose_two_nodes(&mut self, keeps_one_disk: bool) -> Verdict<[NodeId; REPLICA_COUNT]> {
+        // A shard with a single replica could be left with none.
+        self.recover_stopped_shards()?;
+        self.harness.wait_until_resolved(
+            "liveness",
+            CONVERGENCE_TIMEOUT,
+            Harness::find_unhealthy_shard,
+        )?;
+        let nodes = self.draw_replica_nodes();
+        let (survivor, lost_nodes) = (nodes[0], &nodes[1..]);
+        self.harness.cluster.set_isolated(survivor, true);
+        self.run_for_up_to(Duration::from_secs(2))?;
+
+        self.expect_loss_on(lost_nodes, 2, Loss::Noticed)?;
+        let returning_node = keeps_one_disk.then_some(lost_nodes[0]);
+        let cluster = &mut self.harness.cluster;
+        cluster.counters.add("faults/loss of two nodes", 1);
+        cluster.set_isolated(survivor, false);
+        for &node in lost_nodes {
+            cluster.stop_node(node, Stop::PowerLoss);
+            if Some(node) != returning_node {
+                cluster.get_disk(node).wipe();
+                cluster.start_node(node);
+            }
+        }
+        self.recover_stopped_shards()?;
+        Ok([survivor, lost_nodes[0], lost_nodes[1]])
+    }
+
+    /// Recovers a shard while one replica is down, erases the other two, and restarts every node. That
+    /// replica has then missed a recovery, and holds the shard's last state.
+    fn lose_recovered_history(&mut self) -> Verdict {
+        let [survivor, returning_node, erased_node] = self.lose_two_nodes(true)?;
+        let lost_nodes = [survivor, erased_node];
+        self.run_with_load(OPERATOR_DELAY)?;
+        self.expect_loss_on(&lost_nodes, 1, Loss::Noticed)?;
+        let cluster = &mut self.harness.cluster;
+        cluster.counters.add("faults/loss of a recovered history", 1);
+        let nodes = cluster.get_node_ids().filter(|&node| cluster.get_node(node).is_some());
+        let nodes = Vec::from_iter(nodes);
+        nodes.iter().for_each(|&node| cluster.stop_node(node, Stop::PowerLoss));
+        lost_nodes.into_iter().for_each(|node| cluster.get_disk(node).wipe());
+        nodes.into_iter().chain([returning_node]).for_each(|node| cluster.start_node(node));
+        self.recover_stopped_shards()
+    }
+
+    fn recover_stopped_shards(&mut self) -> Verdict {
+        if !self.harness.checker.is_expecting_loss() {
+            return Ok(());
+        }
+        let mut shards: Vec<_> = self.get_shards().collect();
+        // A single sample could catch a healthy shard in the middle of a handover.
+        for _ in 0..2 {
+            self.run_with_load(OPERATOR_DELAY)?;
+            shards.retain(|&shard| self.harness.needs_recovery(shard));
+        }
+        for shard in shards {
+            if self.harness.needs_recovery(shard) {
+                self.harness.recover_shard(shard)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn get_shards(&self) -> Range<ShardId> {
+        0..self.harness.cluster.get_map().ledger.shard_count
+    }
+}

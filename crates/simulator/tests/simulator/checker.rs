@@ -1,0 +1,186 @@
+//! Correct runs with rare interleavings, which the simulator must support and its checker accept.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, Operation, Request};
+use bursa_replica::list_retained_histories;
+use bursa_simulator::{Harness, Loss, Stop, create_node_info};
+use bursa_storage::{StoreFault, get_segment_name};
+
+use crate::membership::update_map;
+use crate::scenario::{Scenario, TIMEOUT, create_options};
+
+#[test]
+fn a_majority_adds_a_node_after_a_recovery_that_it_has_not_heard_of() {
+    let mut scenario = Scenario::new(1, 3);
+    let [leader, _, isolated_node] = scenario.get_replica_nodes(0);
+    let mut map = ClusterMap::clone(scenario.cluster.get_map());
+    scenario.cluster.set_isolated(isolated_node, true);
+    scenario.advance(Duration::from_secs(3));
+    scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+    scenario.recover_shard_from(0, isolated_node).unwrap();
+
+    map.version += 1;
+    map.nodes.push(create_node_info(3));
+    let operation = Operation::UpdateClusterMap(Arc::new(map));
+    scenario.send_to_node(leader, CLUSTER_MAP_SHARD, operation);
+    scenario.advance(Duration::from_secs(3));
+    assert!(scenario.cluster.get_node(3).is_some());
+
+    scenario.cluster.set_isolated(isolated_node, false);
+    scenario.verify_recovery(TIMEOUT).unwrap();
+    assert_eq!(scenario.cluster.get_map().nodes.len(), 3);
+    scenario.settle_new_transfers(0, 1, 1);
+    scenario.assert_convergence();
+}
+
+/// When a loss begins, the checker reads each history from its start, which only the archive has.
+#[test]
+fn transfers_are_checked_during_a_recovery_while_archived_objects_are_lost() {
+    let mut options = create_options(1, 3);
+    options.local_history_mib = Some(0);
+    let mut scenario = Scenario::with_options(options);
+    scenario.settle_new_transfers(0, 1, 200);
+    scenario.advance(Duration::from_secs(5));
+    let store = scenario.cluster.store.clone();
+    let mut objects = store.list_undamaged_objects();
+    objects.retain(|(name, _)| name.starts_with("segments/"));
+    assert!(!objects.is_empty());
+    objects.iter().for_each(|(name, _)| store.damage_object(name, None));
+
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    scenario.settle_new_transfers(0, 2, 8);
+    store.restore_objects();
+    scenario.verify_recovery(TIMEOUT).unwrap();
+    scenario.assert_convergence();
+}
+
+/// A former member has verified that the leader holds its events, and every current member is
+/// erased before the deletion reaches its disk.
+#[test]
+fn a_deletion_that_was_decided_before_a_fault_is_charged_to_the_fault() {
+    let mut options = create_options(1, 4);
+    options.node.wal_bytes_max = u64::MAX / 2;
+    let mut scenario = Scenario::with_options(options);
+    scenario.settle_new_transfers(0, 1, 8);
+    let [leader, follower, former_member] = scenario.get_replica_nodes(0);
+    let members = Vec::from_iter((0..4).filter(|&node| node != former_member));
+    update_map(&mut scenario, |map| {
+        let spare = members.iter().find(|node| ![leader, follower].contains(node)).unwrap();
+        map.placement[0] = vec![leader, follower, *spare];
+    });
+    scenario.step_until(|harness| {
+        harness.cluster.get_node(former_member).unwrap().has_released_state(0)
+    });
+    scenario.cluster.set_disk_stalled(former_member, true);
+    scenario.advance(Duration::from_secs(2));
+
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    for &node in &members {
+        scenario.cluster.stop_node(node, Stop::Kill);
+        scenario.cluster.get_disk(node).wipe();
+    }
+    scenario.cluster.check_copies().unwrap();
+    let has_former_replica = |harness: &Harness| !harness.get_replicas(0).is_empty();
+    assert!(has_former_replica(&scenario));
+    scenario.cluster.set_disk_stalled(former_member, false);
+    scenario.step_until(|harness| !has_former_replica(harness));
+    scenario.cluster.check_copies().unwrap();
+}
+
+#[test]
+fn a_segment_that_a_fault_removed_before_a_retention_stays_excused() {
+    let mut scenario = Scenario::new(1, 3);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(survivor, Stop::Kill);
+    scenario.settle_new_transfers(0, 2, 1_000);
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    [leader, follower].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    let file = get_segment_name(0, 0);
+    scenario.cluster.get_disk(leader).lose_file(&file);
+    scenario.checker.record_damaged_file(leader, file);
+    scenario.cluster.start_node(survivor);
+    scenario.advance(Duration::from_secs(5));
+    scenario.recover_shard(0).unwrap();
+
+    // `follower` would repair the segment.
+    scenario.cluster.start_node(leader);
+    scenario.advance(Duration::from_secs(5));
+    scenario.cluster.start_node(follower);
+    scenario.verify_recovery(TIMEOUT).unwrap();
+    scenario.assert_convergence();
+    assert_eq!(list_retained_histories(scenario.cluster.get_disk(leader)).unwrap().len(), 1);
+    scenario.advance(Duration::from_secs(2));
+}
+
+/// Timestamps stand still, so the comparison needs every segment, and its failure retains the state.
+#[test]
+fn a_retained_history_may_lack_a_segment_that_was_evicted_after_its_snapshot() {
+    let mut options = create_options(1, 3);
+    options.local_history_mib = Some(0);
+    let mut scenario = Scenario::with_options(options);
+    let [leader, follower, _] = scenario.get_replica_nodes(0);
+    let get_counters =
+        move |harness: &Harness| harness.cluster.get_node_status(follower).unwrap().counters;
+    scenario.cluster.jump_clocks(leader, 3_600_000, Duration::ZERO);
+    scenario.advance(Duration::from_secs(1));
+    scenario.cluster.jump_clocks(leader, -3_600_000, Duration::ZERO);
+    scenario.cluster.store.set_fault(Some(StoreFault::Down));
+    scenario.settle_new_transfers(0, 1, 200);
+    scenario.advance(Duration::from_secs(1));
+    let snapshot_count = get_counters(&scenario).snapshots_written;
+    scenario.wait_until(|harness| get_counters(harness).snapshots_written > snapshot_count);
+    scenario.cluster.store.set_fault(None);
+    scenario.wait_until(|harness| get_counters(harness).segments_evicted > 0);
+
+    scenario.cluster.stop_node(follower, Stop::Kill);
+    scenario.cluster.recover_node(follower);
+    scenario.step_until(|harness| harness.cluster.get_history(follower, 0).is_none());
+    scenario.cluster.set_isolated(follower, true);
+    scenario.advance(Duration::from_secs(1));
+    scenario.cluster.stop_node(follower, Stop::Kill);
+    // The archive would repair the segment.
+    scenario.cluster.store.set_fault(Some(StoreFault::Down));
+    scenario.cluster.start_node(follower);
+    scenario.cluster.set_isolated(follower, false);
+    scenario.advance(Duration::from_secs(5));
+    scenario.cluster.store.set_fault(None);
+    scenario.assert_convergence();
+    assert_eq!(list_retained_histories(scenario.cluster.get_disk(follower)).unwrap().len(), 1);
+}
+
+/// Both commands are planned before either recovery completes, and the loser completes first.
+#[test]
+fn the_recovery_command_with_the_later_clock_replaces_a_concurrent_one() {
+    for is_last_clock_behind in [false, true] {
+        let mut scenario = Scenario::new(1, 3);
+        let [lost_node, first_node, last_node] = scenario.get_replica_nodes(0);
+        scenario.cluster.stop_node(lost_node, Stop::Kill);
+        scenario.cluster.set_isolated(last_node, true);
+        let mut completion_order = [first_node, last_node];
+        if is_last_clock_behind {
+            scenario.cluster.jump_clocks(last_node, -60_000, Duration::ZERO);
+            completion_order.reverse();
+        }
+        scenario.advance(Duration::from_secs(3));
+        for node in [first_node, last_node] {
+            scenario.cluster.set_disk_stalled(node, true);
+            let (_, plan) = scenario.plan_recovery(0, &[node]).unwrap();
+            scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+            scenario.checker.expect_recovery_on(0, node, &plan);
+            let request = Request::RecoverShard { shard: 0, plan: plan.into() };
+            scenario.cluster.send_request(node, request);
+            scenario.advance(Duration::from_millis(500));
+        }
+        for node in completion_order {
+            scenario.cluster.set_disk_stalled(node, false);
+            scenario.advance(Duration::from_secs(2));
+        }
+        scenario.cluster.set_isolated(last_node, false);
+        scenario.cluster.start_node(lost_node);
+        scenario.verify_recovery(TIMEOUT).unwrap();
+        let loser_disk = scenario.cluster.get_disk(completion_order[0]);
+        assert_eq!(list_retained_histories(loser_disk).unwrap().len(), 1);
+    }
+}

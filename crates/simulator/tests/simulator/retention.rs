@@ -1,0 +1,180 @@
+//! Replicas that retain the history which a recovery has replaced.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::{Event, NodeId, Wait};
+use bursa_replica::{RetainedHistory, list_retained_histories};
+use bursa_simulator::{Loss, Stop, create_transfer_operation};
+
+use crate::rewinds::{assert_recovery, recover_stopped_shards};
+use crate::scenario::{Scenario, create_options};
+
+fn read_retained_events(scenario: &Scenario, node: NodeId) -> Vec<Vec<Event>> {
+    let (disk, config) = (scenario.cluster.get_disk(node), scenario.cluster.get_map().ledger);
+    let read_events = |id| {
+        let history = RetainedHistory::open(Arc::new(disk.clone()), config, id).unwrap();
+        history.view.get_events(0, 1 << 20).unwrap()
+    };
+    list_retained_histories(disk).unwrap().into_iter().map(read_events).collect()
+}
+
+/// Recovers the shard from a replica that lacks 100 transfers, after the other two have run for
+/// `delay` and stopped. Returns the former leader, its follower and the survivor, and the lost history.
+fn replace_history(scenario: &mut Scenario, delay: Duration) -> ([NodeId; 3], Vec<Event>) {
+    scenario.settle_new_transfers(0, 1, 40);
+    let nodes @ [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(survivor, Stop::Kill);
+    scenario.settle_new_transfers(0, 2, 100);
+    scenario.advance(delay);
+    scenario.cluster.drop_packets_in_flight(leader);
+    let lost_events = scenario.checker.model.get_events(0).to_vec();
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    [leader, follower]
+        .into_iter()
+        .for_each(|node| scenario.cluster.stop_node(node, Stop::PowerLoss));
+    scenario.cluster.start_node(survivor);
+    recover_stopped_shards(scenario);
+    // The new history overwrites the lost one's segments.
+    scenario.settle_new_transfers(0, 3, 200);
+    (nodes, lost_events)
+}
+
+/// The recovery replays the lost credit with the same index and height, while timestamps stand still.
+#[test]
+fn a_lost_entry_is_retained_although_the_recovery_repeats_its_event() {
+    let mut options = create_options(2, 6);
+    options.ledger.block_interval_ms = 3_600_000;
+    let mut scenario = Scenario::with_options(options);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.jump_clocks(leader, 3_600_000, Duration::ZERO);
+    scenario.settle_new_transfers(0, 2, 1);
+    scenario.cluster.jump_clocks(leader, -3_600_000, Duration::ZERO);
+    scenario.advance(Duration::from_secs(1));
+    scenario.cluster.stop_node(survivor, Stop::Kill);
+    scenario.settle_new_transfers(1, 0, 1);
+    // `leader` persists its commit index with the next entry.
+    scenario.get_balance(0);
+    let expected = scenario.checker.model.get_events(0).to_vec();
+
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    [leader, follower].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.start_node(survivor);
+    recover_stopped_shards(&mut scenario);
+    scenario.advance(Duration::from_secs(5));
+    let events = scenario.cluster.get_history(survivor, 0).unwrap().get_events(0, 10).unwrap();
+    let [lost, replayed] =
+        [&expected, &events].map(|events| (events[1].stamp.height, events[1].record));
+    assert_eq!(lost, replayed);
+
+    scenario.cluster.start_node(leader);
+    scenario.advance(Duration::from_secs(5));
+    assert_eq!(read_retained_events(&scenario, leader), [expected]);
+}
+
+#[test]
+fn a_replica_that_returns_with_further_commits_retains_them_through_a_crash_at_any_write() {
+    for write_count in (0..60).step_by(2) {
+        let mut scenario = Scenario::new(1, 3);
+        // The follower does not learn that the last transfer is committed.
+        let ([leader, follower, survivor], expected) =
+            replace_history(&mut scenario, Duration::ZERO);
+
+        scenario.cluster.fail_writes_after(follower, write_count, Some(Stop::PowerLoss));
+        scenario.cluster.start_node(follower);
+        scenario.advance(Duration::from_secs(5));
+        scenario.cluster.stop_node(follower, Stop::PowerLoss);
+        scenario.cluster.start_node(follower);
+        scenario.advance(Duration::from_secs(5));
+        scenario.cluster.start_node(leader);
+        assert_recovery(&mut scenario);
+        for node in [leader, follower] {
+            assert_eq!(read_retained_events(&scenario, node), std::slice::from_ref(&expected));
+        }
+        assert!(read_retained_events(&scenario, survivor).is_empty());
+    }
+}
+
+#[test]
+fn a_replica_whose_rebuild_was_interrupted_has_its_own_segments_when_it_is_recovered() {
+    let mut recovery_count = 0;
+    for write_count in (0..200).step_by(3) {
+        let mut options = create_options(1, 3);
+        // The old snapshot must name segments that the rebuild replaces.
+        options.node.snapshot_interval = Duration::from_millis(500);
+        let mut scenario = Scenario::with_options(options);
+        let ([leader, _, survivor], expected) =
+            replace_history(&mut scenario, Duration::from_secs(2));
+        scenario.cluster.fail_writes_after(leader, write_count, Some(Stop::PowerLoss));
+        scenario.cluster.start_node(leader);
+        scenario.advance(Duration::from_secs(5));
+
+        scenario.expect_loss([0], Loss::Noticed).unwrap();
+        [leader, survivor]
+            .into_iter()
+            .for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+        scenario.cluster.start_node(leader);
+        scenario.advance(Duration::from_secs(3));
+        if scenario.get_replica(leader, 0).summary.unwrap().recovery.recovery_count == 0 {
+            scenario.recover_shard_from(0, leader).unwrap();
+            let history = scenario.cluster.get_history(leader, 0).unwrap();
+            assert_eq!(history.get_events(0, expected.len()).unwrap(), expected);
+            recovery_count += 1;
+        }
+    }
+    assert!(recovery_count > 0, "every rebuild finished before the crash");
+}
+
+/// Timestamps stand still after a clock jump, so two leaders can record a resent transfer as the same event.
+#[test]
+fn a_losing_history_is_retained_although_the_winner_has_its_last_event() {
+    let mut options = create_options(1, 3);
+    options.ledger.block_interval_ms = 10_000;
+    let mut scenario = Scenario::with_options(options);
+    let [survivor, follower, other_follower] = scenario.get_replica_nodes(0);
+    scenario.cluster.jump_clocks(survivor, 86_400_000, Duration::ZERO);
+    scenario.settle_new_transfers(0, 1, 1);
+    scenario.cluster.jump_clocks(survivor, -86_400_000, Duration::ZERO);
+    scenario.advance(Duration::from_millis(100));
+
+    scenario.cluster.set_isolated(survivor, true);
+    let [unanswered, lost, resent] = scenario.create_transfers(0, 2, 3).try_into().unwrap();
+    let operation = create_transfer_operation(vec![unanswered, resent], Wait::Saved);
+    scenario.send_to_node(survivor, 0, operation);
+    scenario.advance(Duration::from_secs(2));
+    scenario.settle_transfers(&[lost, resent]);
+    let expected = scenario.checker.model.get_events(0).to_vec();
+
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    let nodes = [follower, other_follower];
+    nodes.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.set_isolated(survivor, false);
+    scenario.recover_shard_from(0, survivor).unwrap();
+    let history = scenario.cluster.get_history(survivor, 0).unwrap();
+    assert_eq!(history.get_events(2, 1).unwrap(), expected[2..]);
+    nodes.into_iter().for_each(|node| scenario.cluster.start_node(node));
+    assert_recovery(&mut scenario);
+    assert_eq!(read_retained_events(&scenario, follower), [expected]);
+}
+
+#[test]
+fn a_lost_replica_keeps_its_commits_while_other_shards_fill_the_wal() {
+    let mut scenario = Scenario::new(2, 4);
+    let [busy_nodes, nodes] = [1, 0].map(|shard| scenario.get_replica_nodes(shard));
+    let survivor = nodes.into_iter().find(|node| busy_nodes.contains(node)).unwrap();
+    let wiped_node = nodes.into_iter().find(|node| !busy_nodes.contains(node)).unwrap();
+    let transfers = scenario.settle_new_transfers(0, 2, 20);
+    scenario.advance(Duration::from_secs(1));
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    scenario.cluster.stop_node(wiped_node, Stop::Kill);
+    scenario.cluster.get_disk(wiped_node).wipe();
+    scenario.cluster.stop_node(survivor, Stop::Kill);
+    scenario.cluster.recover_node(survivor);
+    scenario.settle_new_transfers(1, 3, 2_000);
+
+    scenario.cluster.stop_node(survivor, Stop::PowerLoss);
+    scenario.cluster.start_node(survivor);
+    scenario.advance(Duration::from_secs(5));
+    scenario.recover_shard_from(0, survivor).unwrap();
+    scenario.assert_replayed(&transfers);
+}

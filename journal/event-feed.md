@@ -1,0 +1,65 @@
+# One event feed
+
+## Problem
+
+A wallet's backend that wanted every event had to poll each shard with its own cursor: 64 loops, and no way to wait. Each
+poll is a linearizable read, and so a commit.
+
+## Where the order comes from
+
+| Option | Verdict |
+|---|---|
+| A merged log, kept by one shard | Puts one shard on the path of every event, and doubles the history |
+| Merge by time, with one time as the cursor | The cursor is tiny, but the feed can pass a time only when every shard has. One shard that is down, or one wrong clock, stops it |
+| Consumer groups with offsets on the server | Replicated state per reader, which a recovery would also rewind |
+| A position per shard in the cursor | Built. No state on the server, so a failover changes nothing. No order across shards |
+
+## The cursor
+
+A shard's own cursor is anchored by a checksum of the event before it (cursors.md). One checksum over all anchors would be
+shorter, but can be verified only by reading every shard for every page, which a shard that is down prevents. Recovery counts in
+place of anchors would be nearly free, and would miss a restore of all nodes. So each position keeps an anchor, and both are
+bit-packed columns. Above 256 shards an anchor has 16 bits, so a rewind of one shard is missed once in 65,536.
+
+| Shards | Characters, measured with few events | Bound, with up to 2^40 events each |
+|---|---|---|
+| 64 | 362 | 800 |
+| 1,024 | 2,747 | 9,600 |
+| 4,096 | | 38,300, so above 2,048 shards a node accepts a request head of 64 KiB |
+
+## Waiting
+
+| Option | Idle cost per shard | Delay |
+|---|---|---|
+| Each reader polls | Readers times the polling rate | Half an interval |
+| Each reader has a held request at each leader | One commit per reader and renewal | One commit |
+| A node polls for all its readers | 4 to 10 commits/s, against the 2 that seal blocks | 50 to 125 ms |
+| A node has one held request for all its readers | 0.5 commits/s | Built |
+
+Only the last was measured. The client probes a leader whose request is open for 250 ms, which would have made a held
+request as dear as polling, so an attempt now has a hold time. The held request returns only the head, and each reader
+then reads its own page.
+
+Three nodes in the dev profile, at a load average of 70 to 170 from other work, one run:
+
+| | 64 shards | 1,024 shards |
+|---|---|---|
+| Cores used by all nodes with 0, 1 and 1,024 waiting readers | 0.147, 0.148, 0.145 | 2.13, 2.40, 2.51 |
+| From sending a transfer to its event at a waiting reader, median | 22 ms | 425 ms |
+| From sending it to `saved` | 12 ms | 208 ms |
+| Until all of 1,024 readers have it | 199 ms | 372 ms |
+| An empty page without `wait_ms` | 47 ms | 494 ms |
+
+## What an empty page means
+
+Cached heads are hints. An empty page must still mean caught up, so it needs a head of every shard from a request that began
+after the reader's. Concurrent readers share those requests, and a wait of over 4 s gets them from the renewals.
+
+A shard that does not answer could make the page a 503, which keeps "empty means caught up" without exception. Then
+every idle reader would fail for as long as one shard is down, and clients would give up. The page lists
+`unavailable_shards` instead. An empty page first waits 3 s for the shard, so an election does not show. A page with events waits 250 ms.
+
+## Fairness
+
+Reading all shards for every page is fair, but with 64 shards and 1,000 events it takes 64 reads of 15 events. A page takes shards in turn
+until each could have 256 events, and divides itself equally. The turn is in the cursor.

@@ -1,0 +1,40 @@
+# Exporting a consistent state
+
+## Problem
+
+Month-end needs every balance at one time, and their sum must be the supply although receipts are in flight. An export
+takes minutes, while transfers go on and leaders change.
+
+## The cut
+
+| Option | Verdict |
+|---|---|
+| The audit's epoch | Consistent, but only for the present, and its capture holds sums, not balances or a position |
+| A backup's cut, read from a replica's copy of the ledger | Also only the present. It holds a ledger's memory per shard, and is lost with the replica |
+| Each shard at one time on its own clock | Built. It works for the past, can be repeated, and agrees with `as_of` and the statements |
+
+A cut by time is not causally consistent: with skewed clocks, or after a recovery has restored a debit, it can hold a credit without its debit.
+Moving the cut back until it is consistent would break the agreement with `as_of`. Such a receipt is a negative amount in flight instead. Two sequence
+numbers per pair name all unmatched halves, and a short backward scan finds their records.
+
+## Balances
+
+Each page of current balances names its position, and the client reverts the postings between the cut and that position. No shard keeps anything
+for the export. Replaying forward from genesis would cost the whole history every month, and its sum would be right by construction.
+Going backward starts from the real balances, so the sum is a check, and the export fails if it is off.
+
+The price is a read of every event since the cut: 2.8 s instead of 0.6 s for a cut that four fifths of 8 million transfers follow.
+Searching each account's samples instead would be slower still, since most accounts have none.
+
+## Files
+
+`parquet` without Arrow and with only Snappy is enough. The issuer has no row, because its balance of nearly 2^63 would make `sum(balance)` meaningless.
+
+The first version encoded on one thread, and spent 9 s of CPU time on 15 million rows. Row groups are now encoded on up to eight threads, and appended in order.
+
+| 15 million events | Parquet | CSV | Memory | Load average |
+|---|---|---|---|---|
+| One thread, one run | 26.9 s | 32.7 s | 0.2 GiB | 100 to 170 |
+| Eight threads, two runs | 8.5, 7.4 s | 8.9, 11.8 s | 0.5 GiB | 80 |
+
+The two were not timed alternately, and the load differed, so the gain is overstated. One thread cannot be faster than its 9 s, and a later run with eight took 5.3 s.

@@ -1,0 +1,160 @@
+# Failures of one seed in 100,000
+
+## Problem
+
+At commit 41055ce, 5 of the seeds 600000 to 700299 failed, and two of them read as lost data. Each was traced at that
+commit, with log lines that change no timing. Each fix has a scripted test that fails when that fix alone is taken out. The
+three fixes to the simulator leave the traces of seeds 654866, 622417 and 621062 equal up to the former failure, so those
+seeds pass on the same course.
+
+| Seed | Report | At fault | Cause |
+|---|---|---|---|
+| 646469 | A shard stays degraded | Product | `healthy` came before a state record was durable |
+| 654866 | P1: saved, but in no history | Checker | It had skipped a history that it could not read |
+| 622417 | Last copy deleted | Checker | A fault erased the other copies 80 µs before a verified deletion |
+| 621062, 633334 | Panic | Simulator | Only the newest map got machines for its nodes |
+
+## Healthy too early
+
+A replica on copied files had compared its log and reached the floor at 848 ms. It became valid in memory, and so ready,
+as that state record was *queued*. The seed saw `healthy`, stopped all nodes 11 ms later, and damaged their WALs. The replica
+came back suspect, and the leader had lost its last entry. A suspect replica cannot say that it never had that entry, so
+the shard rightly waited for an operator.
+
+No damage is needed to break a promise this way: after a power loss of all nodes, that replica and one other do not form a
+majority. Readiness already waited for the record that makes a replica a voter, and now waits for this one too.
+
+My first guess was the log repair. The damaged replica never fetched entries 14 to 19 from a peer that had them, because it
+traces backward from the lost entry 20. That is harmless: with two valid replicas, the peer is elected without it.
+
+## A blind checker
+
+While shards may lose entries, the checker collects every payment that any replica applies, and requires each answer to be
+among them. A restart makes it read a history from the start. An archived object had been corrupted on purpose, which
+excused the read, and so the checker silently saw nothing of that shard on any restarted node for 2.6 s.
+
+| Option | Verdict |
+|---|---|
+| Excuse answers of a shard that is unreadable | Checks less, just while faults overlap |
+| Give the checker a copy of everything that was ever written to the store | It would no longer see that a test's deleted objects were not uploaded again |
+| **The store keeps the former contents of what a seed damages, for the checker's handle only** | Chosen. It removes an excuse |
+
+## A deletion that no protocol can prevent
+
+A former member asked the leader for its last event at 11.905 s, and was told that the history held it. It decided to
+delete its files at 12.3744 s. At 12.37977 s the seed overwrote all three current members with old files, and at 12.37985 s
+the deletion reached the disk. The checker had counted the former member's log as the last copy in between.
+
+I expected a verdict that had outlived its epoch. But it was true when it was given, and when it was acted on. No node can
+verify another's copy and delete its own in one atomic step, and the promise is that the shard's history contains what is deleted.
+
+| Option | Verdict |
+|---|---|
+| Excuse every deletion for some time after a fault | Hides the deletions that a fault provokes, which are the ones to find |
+| Count a state as deleted from its verdict on | A verdict that is in flight during the fault is then reported instead |
+| **At a fault, do not count a state that its node has already released** | Chosen. If it is still on disk at the next check, it counts again |
+
+A verdict and the leader's next message can still both be in flight during a fault. No seed has drawn that.
+
+## Damage beyond the promise
+
+Seed 43912, from an earlier sweep, was thought to be fixed by 2e3427a. It still failed there, and at 41055ce. Two replicas
+had lost their snapshots, which were the only copies of the committed entry 29 of term 7. The seed undoes such damage, but it
+had matched entries below a snapshot by index alone, and the third replica held a superseded entry 29 of term 6. The shard rightly
+stayed closed. The seed now follows each entry's predecessor, as the repair does.
+
+## A node without a machine
+
+A majority that had not heard of a recovery committed a map with a new node. The recovered map had a higher version, so
+the simulator ignored that one, and then indexed its machines with the new node. A real node looks the address up in its own
+map at each dial, and retries a node that is absent or no longer listed, so it needed no change.
+
+## A biased search
+
+Four of the first five failures needed a data-loss phase, which a quarter of the seeds have. So the next sweeps ran
+with temporary changes to the draws:
+
+| Bias | Seeds | Failed |
+|---|---|---|
+| Three more faults that destroy state, half the gaps, no data-loss phase | 15,000 | 0 |
+| A third of the first phase, and always a data-loss phase | 20,000 | 1 |
+| The same, with two more rounds of loss, and half of their waits cut to 1/4 or 1/30 | 6,000 | 6 |
+
+Short waits did the most: they make recoveries overlap. The seven failures, and one unbiased seed, had these causes.
+
+### A leader hint that outlives its history (product, two seeds)
+
+A recovered shard reconciled for ever. A node had heard of a term that a rollback, or a concurrent recovery, then superseded.
+A timeout lets a sender accept a lower term, but this node sent nothing to that shard. It answered every search with its old
+hint, which outranked the true one on the asking node again. A node now answers with the leader that its replica follows.
+
+Letting the replica overwrite the router's hint was shorter, but a heartbeat of a superseded leader could then erase the
+announcement that fences it. My first test passed without the fix: one transfer got through between the true answer and
+the stale one. Five transfers took 13 s.
+
+One of the two seeds had two recoveries in the same 32 ms, and so the same epoch. There are no spare bits for the node in a
+term. The two then look like one history, and by my reading any conflict between them stops the shard as diverged. This was left.
+
+### A delayed recovery that rewinds a later one (product, one seed)
+
+A recovery waited for disk space. The operator recovered from another node, and the shard served. Then the first write
+succeeded, with an epoch drawn at *that* moment, and replaced the working history. That history was retained, but no operator had asked for
+this. A delayed request and a paused process did the same.
+
+| Option | Verdict |
+|---|---|
+| Abandon the pending recovery on news of another | Its state has already applied uncommitted entries, and a cut-off node has no news |
+| Draw the epoch when the request arrives | A paused node receives it late |
+| **Draw it from the node's clock at the survey, which the plan carries** | Chosen. A node that already knows of a later epoch also refuses, or leaves consensus at once |
+
+### A recovery that repeats a lost event (one seed)
+
+Timestamps stood still after a clock jump, and a returning replica discarded an entry without retaining it. A recovery can
+replay a lost credit with the same index, height and time. If the whole history is then equal, nothing is lost, but the last-copy
+check follows entries, not events. Teaching it to compare events would add an excuse. A recovery instead advances the shard's time by
+1 to 64 ms, so none of its events equals a lost one.
+
+### The checker (four seeds)
+
+- **Two commands in flight.** It took the first recovery to complete after the last command as final, although the last command's
+  rightly replaces it. It now accepts that replacement, once, and only on the node which that command chose. A later seed
+  added the documented case of an earlier command that wins by its node's clock.
+- **A retained segment that a fault had removed.** The excuse for a damaged file ended when the replicas had repaired theirs.
+- **A retained segment that was evicted.** A crash between discarding a state and installing the next brings back the old snapshot,
+  without the log that recorded an eviction. The replica could not compare its history, and retained it. The check now accepts a copy
+  in the archive that it has verified. `retained show` cannot read that segment.
+
+## A capture that straddles two segments (product)
+
+Seeds 1010183 and 1020659 at f272f84 answered a transfer as `replayed` although its id was a captured hold's. In both, the capture's
+payment was the first event of a segment. With the record before it unreadable, the payment looked like a transfer's, and a found
+payment excused the failed read. On a shard that has had holds, a payment that starts a block no longer does, and the leader answers `unknown`
+while a part of the id's history is unreadable. A flag on the payment would be exact, but changes the stored layout.
+
+## An acknowledgement from before a rollback (product)
+
+One biased seed panicked in the Raft library. All three disks had been rolled back twice, the same leader won the same term, and a delayed
+acknowledgement from its first time named an index beyond its log. It committed alone, and sent an append that followed no entry.
+A leader now drops such a response. A delayed one that names an index within the new log cannot be recognized.
+
+## A restore over the only replica
+
+One biased seed copied old files onto a shard's sole voter 50 ms after its recovery, from before the shard had moved there. No state was
+left, which the promises exclude. The seed now skips such a restore.
+
+## A report that nobody received (product)
+
+A leader was cut off while the entry that reopens its shard was uncommitted, and was recovered again. That recovery applied the entry,
+took the first one as finished, and reported a cursor after the first one's loss. It now keeps the earlier cursor unless the reopening
+is known to be committed.
+
+## A waiting split that forgot its restored legs (product)
+
+Seed 860107 at ad7f10e stopped a replica on a debit beyond its window. A recovery had restored some legs of a split, and the resend waited
+for window. Its second deduplication did not reach back to those legs, so it paid all of them against the window of the missing ones. The seed passes
+once a waiting split carries its paid legs.
+
+## The last sweeps
+
+At ad7f10e, 8,000 unbiased seeds and 3,500 with the strongest bias failed once each, on the last two faults above. At 7072095, 8,000 with that
+bias had failed three times. No sweep has followed those two fixes.

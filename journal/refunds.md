@@ -1,0 +1,68 @@
+# The limit of a refund
+
+## Problem
+
+The refunds of a transfer must never total more than it, at any age, with no state that grows with age and no disk read on a shard's
+thread. The payee's shard decides the refund, but only the payer's shard has the original in its id index.
+
+## Finding the original
+
+| Option | Why not |
+|---|---|
+| Index credits by id | Doubles the index work of every cross-shard transfer, and old segments lack it |
+| Search the payee's statement | Costs a merchant's whole history for a random id |
+| The client or the gateway supplies the amount | A client of the binary protocol could claim any, and the simulator runs no gateway |
+| Let the payer's shard enforce the limit, and bounce the excess | A refusal would move money, and a bounce needs window on a pair that may be congested |
+| Ask the payer's leader | Chosen |
+
+The question is a pair message that takes no window, so two congested shards cannot wait for each other. The answer follows an entry's
+commit, like every read. Otherwise a deposed leader could deny an original whose `saved` a client has seen, and that rejection is final.
+
+## Summing the earlier refunds
+
+| Option | Why not |
+|---|---|
+| A replicated map of totals | Grows for ever |
+| A record of its own under the original's id, with the running total | A second event per refund, whose `from` is on another shard, and which answers resends of a local original |
+| A second index key for the refund's record | Chosen |
+
+For the indexes that key is a late id, which they already handle. The leader reads the sum in a job, then adds its own decisions to
+it. It forgets the sum only at a seal, when nothing is in flight, and ignores a read that began before it last forgot.
+
+The id prefetch was the obvious place for the read, but there a request waits as a whole. One refund to a dead shard would have
+held back its batch. So refunds wait one by one, and a read reports what the disk has before it turns to the archive.
+
+The limit is checked with the funds, at the save, since a refund can still wait for window and lose the auction.
+
+## Wrong guesses
+
+- A refund was first to be allowed once its original is saved. A merchant without other funds would then be rejected for good by a race with
+  the credit. It now waits for the credit.
+- Any record but a rejection excused the segments that a lookup could not read. Once holds existed, a hold's first record thereby hid
+  its payment, and the refund was rejected for good. Reading the two features together found that; 12,000 seeds had not.
+- The first test of an archive outage waited for `unknown`. The simulator's client gives up after 1.5 s, and a refund waits 3 s.
+
+## Measurements
+
+`time_details`, release build, three nodes and 64 shards on one 32-core machine at a load average of 100 to 190. Medians of 101 and 5
+calls, until credited. The second run was under `perf`.
+
+| | 1 | 200,000 | 200,000, second run |
+|---|---|---|---|
+| Plain | 17 ms | 0.41 s | 0.51 s |
+| With a reference of 64 bytes | 18 ms | 0.72 s | 1.4 s |
+| Refund, each of another original | 32 ms | 1.7 s | 2.9 s |
+
+A first refund takes two more commits than a transfer. The profile of the whole run is flat: no function has over 5%.
+
+The read costs what the original's refunds are. Three single refunds over HTTP, before equal keys were merged per run of records:
+
+| Earlier refunds of the original | ms |
+|---|---|
+| 0 | 73, 51, 58 |
+| 1,000 | 33, 54, 46 |
+| 10,000 | 70, 29, 60 |
+| 100,000 | 101, 100, 70 |
+| 300,000 | 531, 643, 285 |
+
+Nothing limits their number. A running total in the record would make the read constant only if the index could name the newest alone.
