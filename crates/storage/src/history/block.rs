@@ -28,7 +28,7 @@ const PAIRED_MARKER: u8 = 0x7F;
 /// Starts a block with details. Other blocks keep the bytes that every release gives them.
 const DETAILS_MARKER: u8 = 0x7E;
 
-/// For this many ids, as in a resent batch, it is faster to sort a block than to scan it for each.
+/// For this many events, as in a resent batch, it is faster to derive all sequences of a block.
 const JOIN_LENGTH_MIN: usize = 16;
 
 const CACHE_LINE_BYTES: usize = 64;
@@ -84,6 +84,40 @@ struct Pairing {
     pair_count: usize,
     /// Of every record, derived on first use.
     sequences: OnceCell<Vec<u64>>,
+}
+
+/// Ids to find in blocks. A block costs one binary search per record, however many ids there are and
+/// whatever they have in common.
+pub struct SortedIds(Vec<(SortKey, usize)>);
+
+/// The low half of an id, its high half and its payer.
+type SortKey = (u64, u64, AccountId);
+
+impl FromIterator<(usize, (AccountId, TransferId))> for SortedIds {
+    fn from_iter<I: IntoIterator<Item = (usize, (AccountId, TransferId))>>(ids: I) -> Self {
+        let mut ids = Vec::from_iter(ids.into_iter().map(|(index, id)| (get_sort_key(id), index)));
+        ids.sort_unstable();
+        ids.dedup();
+        Self(ids)
+    }
+}
+
+impl SortedIds {
+    #[inline]
+    fn has_id_low(&self, id_low: u64) -> bool {
+        self.0.binary_search_by_key(&id_low, |(key, _)| key.0).is_ok()
+    }
+
+    fn find_indexes(&self, id: (AccountId, TransferId)) -> impl Iterator<Item = usize> {
+        let key = get_sort_key(id);
+        let equal = self.0[self.0.partition_point(|(other, _)| *other < key)..].iter();
+        equal.take_while(move |(other, _)| *other == key).map(|&(_, index)| index)
+    }
+}
+
+fn get_sort_key((from, id): (AccountId, TransferId)) -> SortKey {
+    let (id_high, id_low) = id.as_u64_pair();
+    (id_low, id_high, from)
 }
 
 /// What turns a block's records into events.
@@ -262,77 +296,35 @@ impl<'a> EncodedBlock<'a> {
     }
 
     /// Pushes the index of each of `ids` with each event in which it has `role`.
-    pub fn find_id_events(
-        &self,
-        role: IdRole,
-        ids: impl ExactSizeIterator<Item = (usize, (AccountId, TransferId))>,
-        events: &mut Vec<(usize, Event)>,
-    ) {
+    pub fn find_id_events(&self, role: IdRole, ids: &SortedIds, events: &mut Vec<(usize, Event)>) {
+        let mut matches = Vec::new();
+        let mut add_matches =
+            |offset, id| matches.extend(ids.find_indexes(id).map(|index| (index, offset)));
         match role {
-            IdRole::Settled => self.find_settling_events(ids, events),
-            IdRole::Refunded => self.find_refund_events(ids.collect(), events),
-        }
-    }
-
-    fn find_refund_events(
-        &self,
-        mut ids: Vec<(usize, (AccountId, TransferId))>,
-        events: &mut Vec<(usize, Event)>,
-    ) {
-        // An index names the block once for each refund.
-        ids.sort_unstable_by_key(|&(index, id)| (id, index));
-        ids.dedup();
-        for &(offset, ref details) in self.details.as_slice() {
-            let record = self.get_record(offset);
-            let Some(id) = get_refunded_id(record.kind, record.to, details.refund_of) else {
-                continue;
-            };
-            let equal = ids[ids.partition_point(|(_, other)| *other < id)..].iter();
-            for &(index, _) in equal.take_while(|(_, other)| *other == id) {
-                events.push((index, self.create_event(offset, record)));
+            IdRole::Settled => {
+                let mut id_lows = Vec::new();
+                self.id_low.unpack(0..self.length, &mut id_lows);
+                for offset in (0..self.length).filter(|&offset| ids.has_id_low(id_lows[offset])) {
+                    let record = self.get_record_with_sequence(offset, 0);
+                    if record.kind.settles_id() {
+                        add_matches(offset, (record.from, record.id));
+                    }
+                }
             }
-        }
-    }
-
-    fn find_settling_events(
-        &self,
-        ids: impl ExactSizeIterator<Item = (usize, (AccountId, TransferId))>,
-        events: &mut Vec<(usize, Event)>,
-    ) {
-        let mut values = Vec::new();
-        self.id_low.unpack(0..self.length, &mut values);
-        if ids.len() >= JOIN_LENGTH_MIN {
-            return self.join_settling_events(&values, ids, events);
-        }
-        for (index, (from, id)) in ids {
-            let (selector, id_low) = (Selector::Transfer { from, id }, id.as_u64_pair().1);
-            let offsets = (0..).zip(&values).filter(|&(_, &value)| value == id_low);
-            let offsets = offsets.filter(|&(offset, _)| {
-                selector.is_match(&self.get_record_with_sequence(offset, 0))
-            });
-            events.extend(offsets.map(|(offset, _)| (index, self.get_single_event(offset))));
-        }
-    }
-
-    /// Sorts the block's `id_lows`, and derives all of its sequences at once.
-    fn join_settling_events(
-        &self,
-        id_lows: &[u64],
-        ids: impl Iterator<Item = (usize, (AccountId, TransferId))>,
-        events: &mut Vec<(usize, Event)>,
-    ) {
-        let mut sorted: Vec<(u64, usize)> = id_lows.iter().copied().zip(0..).collect();
-        sorted.sort_unstable_by_key(|&(value, _)| value);
-        for (index, (from, id)) in ids {
-            let (selector, id_low) = (Selector::Transfer { from, id }, id.as_u64_pair().1);
-            let equal = sorted[sorted.partition_point(|&(value, _)| value < id_low)..].iter();
-            for &(_, offset) in equal.take_while(|&&(value, _)| value == id_low) {
-                let record = self.get_record(offset);
-                if selector.is_match(&record) {
-                    events.push((index, self.create_event(offset, record)));
+            IdRole::Refunded => {
+                for &(offset, ref details) in self.details.as_slice() {
+                    let record = self.get_record_with_sequence(offset, 0);
+                    if let Some(id) = get_refunded_id(record.kind, record.to, details.refund_of) {
+                        add_matches(offset, id);
+                    }
                 }
             }
         }
+        let get_event = |offset| match matches.len() < JOIN_LENGTH_MIN {
+            true => self.get_single_event(offset),
+            false => self.create_event(offset, self.get_record(offset)),
+        };
+        events.extend(matches.iter().map(|&(index, offset)| (index, get_event(offset))));
     }
 
     fn get_single_event(&self, offset: usize) -> Event {
@@ -359,7 +351,6 @@ impl<'a> EncodedBlock<'a> {
     #[inline]
     fn can_match(&self, offset: usize, selector: Selector) -> bool {
         match selector {
-            Selector::Transfer { id, .. } => self.id_low.get(offset) == id.as_u64_pair().1,
             Selector::Account { account, .. } if !is_system_account(account) => {
                 self.from.get(offset) == account || self.to.get(offset) == account
             }

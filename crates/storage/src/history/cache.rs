@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use bursa_protocol::IdIndexStatus;
 
+use super::memory_key::MemoryKeyHasher;
+
 /// Holds ten minutes of 240,000 ids/s. A larger index outgrows the memory that a node touches at its
 /// start, and would do so at the peak of its load (journal/page-faults.md).
 const SHARE_BYTES_MAX: usize = 1 << 30;
@@ -14,6 +16,7 @@ const SHARE_BYTES_MAX: usize = 1 << 30;
 #[derive(Debug, Default)]
 pub struct HistoryCache {
     capacity_bytes: usize,
+    pub(super) key_hasher: MemoryKeyHasher,
     /// The sum over all [`IndexShare`]s, at most a quarter of the capacity.
     share_bytes: AtomicUsize,
     /// The sum over all [`Reservation`]s, at most the rest.
@@ -49,6 +52,11 @@ pub(super) struct Demand {
 impl HistoryCache {
     pub fn new(capacity_bytes: usize) -> Self {
         Self { capacity_bytes, ..Self::default() }
+    }
+
+    /// Keys the hash of the memory indexes. A node that serves clients must pass a secret `seed`.
+    pub fn with_hash_seed(self, seed: u64) -> Self {
+        Self { key_hasher: MemoryKeyHasher::new(seed), ..self }
     }
 
     pub fn get_status(&self) -> IdIndexStatus {

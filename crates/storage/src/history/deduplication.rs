@@ -33,7 +33,7 @@ impl History {
             return (first_event, indexes);
         }
         let mut locations = IdLocations::default();
-        self.locate_ids(ids.enumerate(), end, &mut locations);
+        self.locate_ids(IdRole::Settled, ids.enumerate(), end, &mut locations);
         let IdLocations { blocks, unordered, unknown } = locations;
         indexes.extend(blocks.into_iter().map(|(index, _)| index).chain(unordered));
         if range.get_last_ms().is_some() || self.merged.get_view().may_contain(range, end) {
@@ -46,6 +46,10 @@ impl History {
 
     /// Plans a search of the written segments for `ids`. `find_settled` can search from its end.
     pub fn plan_search(&self, ids: &[(AccountId, TransferId)]) -> IdSearcher {
+        self.plan_role_search(IdRole::Settled, ids)
+    }
+
+    fn plan_role_search(&self, role: IdRole, ids: &[(AccountId, TransferId)]) -> IdSearcher {
         let merged = self.merged.get_view();
         // Memory answers faster than the segments that the merged index lacks.
         let first_unindexed = merged.get_newest_gap_start().unwrap_or(u64::MAX);
@@ -55,7 +59,7 @@ impl History {
             view: self.view.clone(),
             end,
             ids: Vec::new(),
-            role: IdRole::Settled,
+            role,
             locations: IdLocations::default(),
             merged,
             cache: self.cache.clone(),
@@ -69,7 +73,7 @@ impl History {
     /// Adds `ids` to a search that this history has planned.
     pub fn extend_search(&self, searcher: &mut IdSearcher, ids: &[(AccountId, TransferId)]) {
         let indexed_ids = (searcher.ids.len()..).zip(ids.iter().copied());
-        self.locate_ids(indexed_ids, searcher.end, &mut searcher.locations);
+        self.locate_ids(searcher.role, indexed_ids, searcher.end, &mut searcher.locations);
         searcher.ids.extend(ids);
     }
 
@@ -86,7 +90,8 @@ impl History {
     ) {
         let get_id = |transfer: &Transfer| (transfer.from, transfer.id);
         let (first_segment, ..) = self.view.layout.locate_event(first_event);
-        let candidates = self.find_memory_blocks(transfers.iter().map(get_id), first_segment);
+        let candidates =
+            self.find_memory_blocks(IdRole::Settled, transfers.iter().map(get_id), first_segment);
         let events = search_blocks(candidates, IdRole::Settled, |index| get_id(&transfers[index]));
         found.extend(events.iter().map(|(index, event)| (*index, event.into())));
     }
@@ -99,8 +104,11 @@ impl History {
 
     /// Like [`Self::plan_lookup`], for any payers and for the events in which `ids` have `role`.
     pub fn plan_role_lookup(&self, role: IdRole, ids: &[(AccountId, TransferId)]) -> IdLookup {
-        let searcher = IdSearcher { role, ..self.plan_search(ids) };
-        IdLookup { in_memory: self.find_memory_blocks(ids.iter().copied(), searcher.end), searcher }
+        let searcher = self.plan_role_search(role, ids);
+        IdLookup {
+            in_memory: self.find_memory_blocks(role, ids.iter().copied(), searcher.end),
+            searcher,
+        }
     }
 
     /// Frees the memory of older ids and segments, except what `find_settled` needs to search from
@@ -127,16 +135,18 @@ impl History {
     /// Adds where in the segments below `end` each of `ids`, given with its index, may be settled.
     fn locate_ids(
         &self,
-        ids: impl Iterator<Item = (usize, (AccountId, TransferId))>,
+        role: IdRole,
+        ids: impl Iterator<Item = (usize, (AccountId, TransferId))> + Clone,
         end: u64,
         locations: &mut IdLocations,
     ) {
         let (mut probes, mut range) = (Vec::with_capacity(ids.size_hint().0), IdRange::default());
-        for (index, (from, id)) in ids {
-            if self.memory_index.is_in_window(IdKey::from_time(id).unix_ms) {
-                let key = IdKey::new(from, id);
-                range.insert(key);
-                probes.push(Probe { key, index });
+        let is_in_window = |id| self.memory_index.is_in_window(IdKey::from_time(id).unix_ms);
+        for (index, (from, id)) in ids.clone() {
+            if is_in_window(id) {
+                let probe = self.memory_index.create_probe(role, index, (from, id));
+                range.insert(probe.key);
+                probes.push(probe);
             } else {
                 locations.unknown.push(index);
             }
@@ -144,6 +154,10 @@ impl History {
         let blocks = self.memory_index.find_blocks_before(&probes, self.get_first_event(end));
         locations.blocks.extend(blocks);
         if let Some(end) = self.find_unpartitioned_end(range, end) {
+            let in_window = ids.filter(|&(_, (_, id))| is_in_window(id));
+            let probes = Vec::from_iter(
+                in_window.map(|(index, (from, id))| Probe { key: IdKey::new(from, id), index }),
+            );
             let probes = self.merged.get_view().filter_probes(&probes, end);
             locations.unordered.extend(probes.iter().map(|probe| probe.index));
         }
@@ -159,13 +173,16 @@ impl History {
     /// Returns each id's index with each block from `first_segment` on that may hold it.
     fn find_memory_blocks(
         &self,
+        role: IdRole,
         ids: impl Iterator<Item = (AccountId, TransferId)>,
         first_segment: u64,
     ) -> Vec<(usize, SealedBlock)> {
         let first_kept = self.recent_blocks.get_first_kept();
         assert!(first_kept <= first_segment, "segment {first_segment} was not pinned");
         let first_event = self.get_first_event(first_segment);
-        let blocks = self.memory_index.find_blocks_from(&Probe::create_batch(ids), first_event);
+        let probes =
+            ids.enumerate().map(|(index, id)| self.memory_index.create_probe(role, index, id));
+        let blocks = self.memory_index.find_blocks_from(&Vec::from_iter(probes), first_event);
         let open_block = LazyCell::new(|| self.view.open_block.seal());
         let get_block = |event| {
             self.recent_blocks.find_block(&self.view, event).unwrap_or_else(|| &open_block).clone()

@@ -95,19 +95,19 @@ pub fn get_refunded_id(
     refund_of.filter(|_| kind.debits_payer()).map(|id| (to, id))
 }
 
-/// Returns the keys of the transfers that the `records` at `indexes` refund. Each is there once,
-/// since equal keys lengthen the probes of a hash table.
-pub fn get_refund_keys(
+/// Returns the transfers that the `records` at `indexes` refund. Each is there once, since equal
+/// keys lengthen the probes of a hash table.
+pub fn get_refunded_ids(
     records: &RecordBatch,
     indexes: Range<usize>,
-) -> impl Iterator<Item = IdKey> {
+) -> Vec<(AccountId, TransferId)> {
     let get_id = |&(index, ref details): &(usize, Details)| {
         get_refunded_id(records.kind[index], records.to[index], details.refund_of)
     };
     let mut ids = Vec::from_iter(records.details.get_range(indexes).iter().filter_map(get_id));
     ids.sort_unstable();
     ids.dedup();
-    ids.into_iter().map(|(from, id)| IdKey::new(from, id))
+    ids
 }
 
 /// An id to look up, with its index in the batch.
@@ -115,14 +115,6 @@ pub fn get_refund_keys(
 pub struct Probe {
     pub key: IdKey,
     pub index: usize,
-}
-
-impl Probe {
-    pub fn create_batch(ids: impl Iterator<Item = (AccountId, TransferId)>) -> Vec<Self> {
-        ids.enumerate()
-            .map(|(index, (from, id))| Self { key: IdKey::new(from, id), index })
-            .collect()
-    }
 }
 
 /// A superset of a set of ids, which rules out most version 7 ids without a lookup.

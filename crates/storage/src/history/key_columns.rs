@@ -5,10 +5,12 @@
 
 use std::ops::Range;
 
-use bursa_protocol::RecordBatch;
+use bursa_protocol::{AccountId, RecordBatch, TransferId};
 use multiversion::multiversion;
 
-use super::key::{IdKey, IdRange, get_refund_keys};
+use super::key::{IdKey, IdRange, get_refunded_ids};
+use super::memory_key::MemoryKeyHasher;
+use super::selector::IdRole;
 
 /// Both columns have the same length.
 #[derive(Default)]
@@ -21,6 +23,35 @@ impl KeyColumns {
     /// Replaces the keys with those that the records at `indexes` settle or refund, and returns
     /// their range.
     pub fn load_keys(&mut self, records: &RecordBatch, indexes: Range<usize>) -> IdRange {
+        self.load_keys_with(records, indexes, compute_keys, IdKey::new)
+    }
+
+    /// Like [`Self::load_keys`], with the hash of the memory index.
+    pub fn load_memory_keys(
+        &mut self,
+        hasher: &MemoryKeyHasher,
+        records: &RecordBatch,
+        indexes: Range<usize>,
+    ) -> IdRange {
+        let compute =
+            |[from, id_high, id_low]: [&[u64]; 3], hashes: &mut [u64], times: &mut [u64]| {
+                for (index, (hash, time)) in hashes.iter_mut().zip(times).enumerate() {
+                    let id = TransferId::from_u64_pair(id_high[index], id_low[index]);
+                    IdKey { hash: *hash, unix_ms: *time } =
+                        hasher.create_key(IdRole::Settled, from[index], id);
+                }
+            };
+        let create_refund_key = |from, id| hasher.create_key(IdRole::Refunded, from, id);
+        self.load_keys_with(records, indexes, compute, create_refund_key)
+    }
+
+    fn load_keys_with(
+        &mut self,
+        records: &RecordBatch,
+        indexes: Range<usize>,
+        compute_keys: impl Fn([&[u64]; 3], &mut [u64], &mut [u64]),
+        create_refund_key: impl Fn(AccountId, TransferId) -> IdKey,
+    ) -> IdRange {
         let kinds = &records.kind[indexes.clone()];
         let key_count = kinds.iter().filter(|kind| kind.settles_id()).count();
         if key_count > 0 {
@@ -40,7 +71,8 @@ impl KeyColumns {
         }
         self.hashes.truncate(key_count);
         self.times.truncate(key_count);
-        for key in get_refund_keys(records, indexes) {
+        for (from, id) in get_refunded_ids(records, indexes) {
+            let key = create_refund_key(from, id);
             self.hashes.push(key.hash);
             self.times.push(key.unix_ms);
         }

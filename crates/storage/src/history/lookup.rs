@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use bursa_protocol::{AccountId, Event, TransferId};
 
-use super::block::SealedBlock;
+use super::block::{SealedBlock, SortedIds};
 use super::ids::MergedView;
 use super::key::{IdKey, IdRange, Probe};
 use super::segment::{IndexKind, SegmentReader, visit_blocks};
@@ -71,9 +72,21 @@ pub struct Search<'a> {
     end: u64,
     ids: &'a [(AccountId, TransferId)],
     role: IdRole,
-    /// The probes to look up in each index of each segment.
-    candidates: BTreeMap<(u64, IndexKind), Vec<Probe>>,
+    /// The probes to look up in each index of each segment. A client can give any number of ids one
+    /// hash, so the segments that have it share their list.
+    candidates: BTreeMap<(u64, IndexKind), Vec<Rc<[Probe]>>>,
+    /// By index, the [`Omission`]s that `matches` lists the id for.
+    omissions: Vec<[bool; 3]>,
     matches: IdMatches,
+}
+
+/// Why a segment was not searched for an id. Each is listed once per id, however many segments it
+/// concerns.
+#[derive(Clone, Copy)]
+enum Omission {
+    Deferred,
+    Archived,
+    Failed,
 }
 
 impl IdSearcher {
@@ -145,6 +158,7 @@ impl IdSearcher {
             ids,
             role: self.role,
             candidates,
+            omissions: vec![Default::default(); ids.len()],
             matches,
         };
         search.search_located_blocks(locations.blocks.clone());
@@ -156,7 +170,8 @@ impl IdSearcher {
         probes.extend(locations.unordered.iter().map(create_probe));
         self.merged.find_candidates(&probes, &mut search);
 
-        for ((number, kind), mut probes) in std::mem::take(&mut search.candidates) {
+        for ((number, kind), groups) in std::mem::take(&mut search.candidates) {
+            let mut probes = groups.concat();
             if search.page_read_count >= page_read_limit {
                 search.defer_excess(&mut probes);
             }
@@ -246,9 +261,9 @@ impl IdLookup {
 }
 
 impl Search<'_> {
-    pub fn add_candidates(&mut self, segment: u64, kind: IndexKind, probes: &[Probe]) {
+    pub fn add_candidates(&mut self, segment: u64, kind: IndexKind, probes: Rc<[Probe]>) {
         if segment < self.end {
-            self.candidates.entry((segment, kind)).or_default().extend(probes);
+            self.candidates.entry((segment, kind)).or_default().push(probes);
         }
     }
 
@@ -270,7 +285,7 @@ impl Search<'_> {
             Ok(segments) => {
                 for segment in segments {
                     for part in segment.get_index(kind).id_range.select_sorted(probes) {
-                        self.add_candidates(segment.number, kind, part);
+                        self.add_candidates(segment.number, kind, part.into());
                     }
                 }
             }
@@ -290,11 +305,22 @@ impl Search<'_> {
     /// Keeps as many `probes` as there are page reads left.
     pub fn defer_excess(&mut self, probes: &mut Vec<Probe>) {
         let count = self.page_read_limit.saturating_sub(self.page_read_count).min(probes.len());
-        self.matches.deferred.extend(probes.drain(count..).map(|probe| probe.index));
+        let indexes = self.record_omissions(Omission::Deferred, &probes.split_off(count));
+        self.matches.deferred.extend(indexes);
     }
 
     pub fn record_failure(&mut self, error: StorageError, probes: &[Probe]) {
-        self.matches.failures.push((error, probes.iter().map(|probe| probe.index).collect()));
+        let omission = if error.is_archived() { Omission::Archived } else { Omission::Failed };
+        let indexes = self.record_omissions(omission, probes);
+        self.matches.failures.push((error, indexes));
+    }
+
+    /// Returns the indexes of those `probes` that had no such `omission` before.
+    fn record_omissions(&mut self, omission: Omission, probes: &[Probe]) -> Vec<usize> {
+        let is_first = |&index: &usize| {
+            !std::mem::replace(&mut self.omissions[index][omission as usize], true)
+        };
+        probes.iter().map(|probe| probe.index).filter(is_first).collect()
     }
 
     /// Reads the `blocks` that the memory index has named, and no index page.
@@ -361,9 +387,15 @@ impl Search<'_> {
 
     /// Halves `probes` after damage, so that it affects only those that need the damaged page.
     fn search_intact_pages(&mut self, reader: &SegmentReader, kind: IndexKind, probes: &[Probe]) {
+        let get_hash = |probe: &Probe| kind.truncate_hash(probe.key.hash);
         match self.search_pages(reader, kind, probes) {
-            Err(error) if error.is_damage() && probes.len() > 1 => {
-                let (lower, upper) = probes.split_at(probes.len() / 2);
+            Err(error)
+                if error.is_damage()
+                    && get_hash(&probes[0]) != get_hash(&probes[probes.len() - 1]) =>
+            {
+                let middle = get_hash(&probes[0]).midpoint(get_hash(&probes[probes.len() - 1]));
+                let (lower, upper) =
+                    probes.split_at(probes.partition_point(|probe| get_hash(probe) <= middle));
                 self.search_intact_pages(reader, kind, lower);
                 self.search_intact_pages(reader, kind, upper);
             }
@@ -378,10 +410,18 @@ impl Search<'_> {
         kind: IndexKind,
         probes: &[Probe],
     ) -> Result<(), StorageError> {
-        let mut listed = reader.find_blocks(kind, probes)?;
-        listed.sort_unstable();
+        let blocks = reader.find_blocks(kind, probes)?;
         self.page_read_count += probes.len().min(reader.info.get_index(kind).get_page_count());
-        self.read_blocks(reader, &listed)
+        if blocks.is_empty() {
+            return Ok(());
+        }
+        self.page_read_count += blocks.len();
+        // Pairing each probe with its blocks would be quadratic for ids with one hash.
+        let ids = probes.iter().map(|probe| (probe.index, self.ids[probe.index])).collect();
+        let blocks = Vec::from_iter(blocks.into_iter().map(|block| (reader, block)));
+        visit_blocks(&blocks, |block| {
+            block.find_id_events(self.role, &ids, &mut self.matches.events)
+        })
     }
 
     /// `listed` has sorted pairs of a block and the index of an id that it may hold.
@@ -396,7 +436,7 @@ impl Search<'_> {
         visit_blocks(&blocks, |block| {
             let group = groups.next().expect("each block has a group");
             let ids = group.iter().map(|&(_, index)| (index, self.ids[index]));
-            block.find_id_events(self.role, ids, &mut self.matches.events);
+            block.find_id_events(self.role, &SortedIds::from_iter(ids), &mut self.matches.events);
         })
     }
 }
@@ -415,7 +455,7 @@ pub fn search_blocks(
     for group in groups {
         upcoming.next().inspect(|block| block.prefetch());
         let ids = group.iter().map(|&(index, _)| (index, get_id(index)));
-        group[0].1.parse().find_id_events(role, ids, &mut events);
+        group[0].1.parse().find_id_events(role, &SortedIds::from_iter(ids), &mut events);
     }
     keep_settling_events(&mut events);
     events

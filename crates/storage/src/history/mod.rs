@@ -11,6 +11,7 @@ mod key_columns;
 mod layout;
 mod lookup;
 mod manifest;
+mod memory_key;
 mod query_cache;
 mod segment;
 mod selector;

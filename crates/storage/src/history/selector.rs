@@ -1,4 +1,4 @@
-use bursa_protocol::{AccountId, Record, ShardId, TransferId};
+use bursa_protocol::{AccountId, Record, ShardId};
 
 use super::key::get_changed_accounts;
 
@@ -13,11 +13,6 @@ pub enum IdRole {
 #[derive(Clone, Copy, Debug)]
 pub enum Selector {
     All,
-    /// Those that settle the payer's id.
-    Transfer {
-        from: AccountId,
-        id: TransferId,
-    },
     /// Those that change the balance of an account of `shard`.
     Account {
         account: AccountId,
@@ -30,9 +25,6 @@ impl Selector {
     pub fn is_match(self, record: &Record) -> bool {
         match self {
             Self::All => true,
-            Self::Transfer { from, id } => {
-                record.id == id && record.from == from && record.kind.settles_id()
-            }
             Self::Account { account, shard } => get_changed_accounts(record, shard)
                 .iter()
                 .fold(false, |any, &(changed, is_changed)| any | is_changed & (changed == account)),

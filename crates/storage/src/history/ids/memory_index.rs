@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::RecordBatch;
+use bursa_protocol::{AccountId, RecordBatch, TransferId};
 
 use super::partitions::{Partitions, get_partition, get_partition_end};
 use super::table::{IdTable, LookupBatch};
@@ -18,7 +18,9 @@ use crate::history::block::SealedBlock;
 use crate::history::cache::IndexShare;
 use crate::history::key::{FAR_FUTURE_MS, IdKey, IdRange, ORDERED_SKEW_MS_MAX, Probe};
 use crate::history::key_columns::KeyColumns;
+use crate::history::memory_key::MemoryKeyHasher;
 use crate::history::segment::IndexKind;
+use crate::history::selector::IdRole;
 use crate::history::{HistoryCache, HistoryView};
 
 /// Ids that are 10 minutes late are in the window, also if they come from a slow clock.
@@ -37,6 +39,7 @@ pub struct MemoryIndex {
     expiries: VecDeque<(Duration, u64)>,
     stamp_ms: u64,
     share: IndexShare,
+    hasher: MemoryKeyHasher,
     columns: KeyColumns,
     keys: Vec<IdKey>,
 }
@@ -61,6 +64,7 @@ impl MemoryIndex {
             expiries: VecDeque::new(),
             stamp_ms: 0,
             share: IndexShare::new(cache.clone()),
+            hasher: cache.key_hasher.clone(),
             columns: KeyColumns::default(),
             keys: Vec::new(),
         };
@@ -87,6 +91,17 @@ impl MemoryIndex {
                 view.layout.get_first_index(segment, block),
             );
         }
+    }
+
+    /// Returns a probe for this index. Those of the stored indexes have another hash.
+    #[inline]
+    pub fn create_probe(
+        &self,
+        role: IdRole,
+        index: usize,
+        (from, id): (AccountId, TransferId),
+    ) -> Probe {
+        Probe { key: self.hasher.create_key(role, from, id), index }
     }
 
     #[inline]
@@ -176,7 +191,7 @@ impl MemoryIndex {
         let mut records = RecordBatch::default();
         for block in blocks {
             get_block(block).parse().decode_keys(&mut records);
-            self.columns.load_keys(&records, 0..records.get_length());
+            self.columns.load_memory_keys(&self.hasher, &records, 0..records.get_length());
             self.keys.clear();
             self.keys
                 .extend(self.columns.iter().filter(|key| removed_times.contains(&key.unix_ms)));
@@ -197,7 +212,7 @@ impl MemoryIndex {
         // A partition for each time in the future would make the window unbounded.
         let times =
             self.first_ms..FAR_FUTURE_MS.min(stamp_ms.saturating_add(ORDERED_SKEW_MS_MAX + 1));
-        let range = self.columns.load_keys(records, offsets);
+        let range = self.columns.load_memory_keys(&self.hasher, records, offsets);
         if let Some((first_ms, last_ms)) = range.get_times().map(|times| times.into_inner())
             && get_partition(first_ms) == get_partition(last_ms)
             && times.contains(&first_ms)

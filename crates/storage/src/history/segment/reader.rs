@@ -45,13 +45,13 @@ impl<'a> SegmentReader<'a> {
         Ok(entries)
     }
 
-    /// Returns `(block, index in the batch)` for each block that an index lists under the hash of
-    /// one of `probes`, which are sorted by hash.
+    /// Returns, in order, each block that an index lists under the hash of one of `probes`, which
+    /// are sorted by hash.
     pub fn find_blocks(
         &self,
         kind: IndexKind,
         probes: &[Probe],
-    ) -> Result<Vec<(usize, usize)>, StorageError> {
+    ) -> Result<Vec<usize>, StorageError> {
         let index_pages = self.info.get_index_pages(kind, self.layout);
         let get_page =
             |probe: &Probe| index_pages.start + kind.get_page(probe.key.hash, index_pages.len());
@@ -72,6 +72,8 @@ impl<'a> SegmentReader<'a> {
             self.decode_index_page(kind, pages, page, &mut entries)?;
             join_entries(kind, &entries, group, &mut blocks);
         }
+        blocks.sort_unstable();
+        blocks.dedup();
         Ok(blocks)
     }
 
@@ -175,20 +177,22 @@ pub fn visit_blocks(
     Ok(())
 }
 
-/// Pushes `(block, index in the batch)` for each entry and probe that have the same hash.
+/// Pushes the block of each entry that has the hash of one of `probes`, which are sorted by hash.
 fn join_entries(
     kind: IndexKind,
     entries: &[IndexEntry],
     probes: &[Probe],
-    blocks: &mut Vec<(usize, usize)>,
+    blocks: &mut Vec<usize>,
 ) {
     // Nearly no entry matches, and this filter keeps the cost of a miss the same for any batch.
     let mut has_probe = [false; 1024];
     let get_slot = |hash: u64| (hash >> (ID_HASH_BITS - ORDERED_ID_HASH_BITS)) as usize % 1024;
     probes.iter().for_each(|probe| has_probe[get_slot(probe.key.hash)] = true);
     for entry in entries.iter().filter(|entry| has_probe[get_slot(entry.get_hash())]) {
-        let matches = probes.iter().filter(|probe| entry.has_hash(kind, probe.key.hash));
-        blocks.extend(matches.map(|probe| (entry.get_block(), probe.index)));
+        let hash = kind.truncate_hash(entry.get_hash());
+        if probes.binary_search_by_key(&hash, |probe| kind.truncate_hash(probe.key.hash)).is_ok() {
+            blocks.push(entry.get_block());
+        }
     }
 }
 

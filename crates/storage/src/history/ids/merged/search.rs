@@ -111,8 +111,9 @@ fn find_in_run(run: &Run, segments: &Range<u64>, probes: &[Probe], search: &mut 
     }
     let result = search_run(&*search.view.disk, run, probes);
     search.page_read_count += result.page_read_count;
-    for (probe, segment) in result.matches.into_iter().filter(|found| segments.contains(&found.1)) {
-        search.add_candidates(segment, IndexKind::UnorderedIds, &[probe]);
+    for (probes, segment) in result.matches.into_iter().filter(|found| segments.contains(&found.1))
+    {
+        search.add_candidates(segment, IndexKind::UnorderedIds, probes);
     }
     let mut fallback = Vec::new();
     for (error, probes) in result.failures {

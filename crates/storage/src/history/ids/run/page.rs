@@ -46,6 +46,11 @@ impl<'a> Page<'a> {
         Some(Self { entries, length, is_continued: header.is_continued != 0 })
     }
 
+    /// Whether the entries that are at least `entry` start in a later page.
+    pub fn is_before(&self, entry: u64) -> bool {
+        self.is_continued && self.get_entries_from(entry).next().is_none()
+    }
+
     /// Returns the entries that are at least `entry`.
     pub fn get_entries_from(&self, entry: u64) -> impl Iterator<Item = u64> {
         let (mut start, mut end) = (0, self.length);

@@ -1,4 +1,5 @@
 use std::io;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -25,8 +26,8 @@ pub struct RunScanner {
 
 #[derive(Default)]
 pub struct RunSearch {
-    /// Each probe with each segment that has an id with its hash.
-    pub matches: Vec<(Probe, u64)>,
+    /// The probes of each hash, with each segment that has an id with that hash.
+    pub matches: Vec<(Rc<[Probe]>, u64)>,
     pub failures: Vec<(StorageError, Vec<Probe>)>,
     pub page_read_count: usize,
 }
@@ -73,7 +74,8 @@ impl PageReader {
         self.handle.prefetch(page * BLOCK_BYTES as u64, BLOCK_BYTES as u64);
     }
 
-    /// Searches `page`, which is the home of all `probes`, and the pages that it overflows into.
+    /// Searches page `number`, which is the home of all `probes`, and the pages that it overflows
+    /// into. `probes` are sorted by hash.
     fn search_pages(
         &mut self,
         mut number: u64,
@@ -81,30 +83,63 @@ impl PageReader {
         search: &mut RunSearch,
     ) -> Result<(), StorageError> {
         let shape = self.info.shape;
+        let get_first_entry =
+            |group: &[Probe]| shape.create_entry(group[0].key.hash, shape.first_segment);
+        let mut groups = probes.chunk_by(|left, right| left.key.hash == right.key.hash).peekable();
+        let (mut shared_group, mut last_entry) = (None::<Rc<[Probe]>>, None);
         loop {
             search.page_read_count += 1;
             self.read_pages(number, 1)?;
             let page = self.decode_page(&self.bytes, number)?;
-            let mut is_complete = true;
-            for probe in probes {
-                let hash = probe.key.hash;
-                let mut entries =
-                    page.get_entries_from(shape.create_entry(hash, shape.first_segment));
-                let has_larger_hash = entries.any(|entry| {
+            while let Some(&group) = groups.peek() {
+                let has_larger_hash = page.get_entries_from(get_first_entry(group)).any(|entry| {
                     let (is_match, segment) =
-                        (shape.get_hash(entry) == hash, shape.get_segment(entry));
-                    if is_match && self.info.segments.contains(&segment) {
-                        search.matches.push((*probe, segment));
+                        (shape.get_hash(entry) == group[0].key.hash, shape.get_segment(entry));
+                    if is_match
+                        && last_entry.replace(entry) != Some(entry)
+                        && self.info.segments.contains(&segment)
+                    {
+                        search.matches.push((
+                            shared_group.get_or_insert_with(|| group.into()).clone(),
+                            segment,
+                        ));
                     }
                     !is_match
                 });
-                is_complete &= has_larger_hash || !page.is_continued;
+                if !has_larger_hash && page.is_continued {
+                    break;
+                }
+                groups.next();
+                shared_group = None;
             }
-            if is_complete {
-                return Ok(());
-            }
+            let Some(&group) = groups.peek() else { return Ok(()) };
             number += 1;
+            // An overflow by chance ends in the next page.
+            if number > shape.get_home_page(group[0].key.hash) + 1 && shared_group.is_none() {
+                number = self.skip_overflow(number, get_first_entry(group), search)?;
+            }
         }
+    }
+
+    /// Returns the first page from `start` on that can hold `entry`, by exponential search. Chosen
+    /// hashes can overflow into any number of pages, which other ids must not have to read.
+    fn skip_overflow(
+        &mut self,
+        mut start: u64,
+        entry: u64,
+        search: &mut RunSearch,
+    ) -> Result<u64, StorageError> {
+        let (mut end, mut step) = (self.info.page_count - 1, 0);
+        while start < end {
+            let number = (start + step).min(start.midpoint(end));
+            search.page_read_count += 1;
+            self.read_pages(number, 1)?;
+            match self.decode_page(&self.bytes, number)?.is_before(entry) {
+                true => (start, step) = (number + 1, 2 * step + 1),
+                false => end = number,
+            }
+        }
+        Ok(start)
     }
 
     fn read_pages(&mut self, first: u64, count: u64) -> Result<(), StorageError> {
