@@ -126,6 +126,7 @@ fn create_payroll_operation(payer: u64, round: u64) -> LedgerOperation {
             },
             chunk_count: 0,
             compared_revision: 0,
+            batch_version: 0,
         },
         1 => {
             let id = |to| TransferId::from_u64_pair(round << 16 | 0x8000, to);

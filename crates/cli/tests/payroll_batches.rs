@@ -123,7 +123,7 @@ fn a_batch_that_was_completed_over_a_day_ago_is_not_this_months_payout() {
 fn a_similar_name_and_the_same_content_each_need_their_own_flag() {
     let cluster = start_cluster("");
     run_payroll(&cluster, "run", "2027-01", JANUARY).assert_code(0);
-    for name in ["2027-1", "2027-01 ", "2027\u{200B}-01"] {
+    for name in ["2027-1", "2027-01 ", "2027\u{200B}-01", "202701", "2027\u{2019}01"] {
         for action in ["check", "run --allow-partial --allow-same-content"] {
             let output = run_payroll(&cluster, action, name, JANUARY).assert_code(1);
             output.assert_contains("same name as batch \"2027-01\"");
@@ -278,12 +278,12 @@ fn an_external_id_that_may_be_a_rewritten_one_is_neither_paid_nor_created() {
     cluster.run_command("balance @ann").assert_code(1);
 }
 
-#[test]
-fn a_batch_that_a_recovery_has_lost_pays_no_payee_twice() {
+/// Returns a cluster whose shard 0 was recovered from a replica that missed `send_requests`.
+fn recover_after(balance: u64, send_requests: impl FnOnce(&TestCluster)) -> TestCluster {
     // With 6 nodes, the two shards share no node. The odd accounts are on shard 1.
     let flags = "--shards 2 --accounts 6 --block-interval-ms 100";
     let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
-    cluster.run_json("mint --to 0 --amount 1000000", 0);
+    cluster.run_json(&format!("mint --to 0 --amount {balance}"), 0);
     cluster.run_command("status --wait 60s").assert_code(0);
     let nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
     let get_replica = |cluster: &TestCluster| {
@@ -294,13 +294,81 @@ fn a_batch_that_a_recovery_has_lost_pays_no_payee_twice() {
         get_replica(&cluster).is_some_and(|replica| replica.event_count > 0)
     });
     cluster.nodes.kill_node(nodes[2]).unwrap();
-    run_payroll(&cluster, "run", "jan", JANUARY).assert_code(0);
+    send_requests(&cluster);
     nodes[..2].iter().for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
     nodes.iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
     wait_until("the survivor campaigns", || {
         get_replica(&cluster).is_some_and(|replica| replica.role == Role::Candidate)
     });
     cluster.run_json("cluster recover-shard 0 --accept-data-loss --timeout 60s", 0);
+    cluster
+}
+
+#[test]
+fn a_rerun_after_a_recovery_finds_the_debits_of_retried_rows() {
+    let rows = format!("{JANUARY}E-1-bonus,1,7\n");
+    let retry = "run --allow-repeated-payee --retry-rejected";
+    let cluster = recover_after(1, |cluster| {
+        for _ in 0..3 {
+            run_payroll(cluster, &format!("{retry} --allow-partial"), "jan", &rows).assert_code(1);
+        }
+        cluster.run_json("mint --to 0 --amount 10000", 0);
+        run_payroll(cluster, retry, "jan", &rows).assert_code(0);
+    });
+    cluster.run_json("mint --to 0 --amount 10000", 0);
+    // The second run finds no restored debit, since the first has claimed them.
+    for summary in ["1 paid now, 3 already paid", "0 paid now, 4 already paid"] {
+        run_payroll(&cluster, retry, "jan", &rows).assert_code(0).assert_contains(summary);
+    }
+    assert_eq!(get_balances(&cluster), [10_700, 20_000, 30_000, 0]);
+    run_payroll(&cluster, "run", "expenses", "E-1,1,5\n").assert_code(0);
+}
+
+#[test]
+fn two_unfinished_batches_both_finish_after_a_recovery() {
+    let batches = [("salaries", "a,1,10\nb,3,500\n"), ("expenses", "a,1,600\nb,3,20\n")];
+    let cluster = recover_after(100, |cluster| {
+        for (name, rows) in batches {
+            run_payroll(cluster, "run --allow-partial", name, rows).assert_code(1);
+        }
+    });
+    cluster.run_json("mint --to 0 --amount 10000", 0);
+    for (index, code) in [(0, 1), (1, 0), (0, 0)] {
+        run_payroll(&cluster, "run", batches[index].0, batches[index].1).assert_code(code);
+    }
+    assert_eq!(get_balances(&cluster), [61_000, 0, 52_000]);
+}
+
+#[test]
+#[should_panic(expected = "an ordinary transfer blocks the payroll")]
+fn known_issue_an_ordinary_transfer_with_a_version_8_id_counts_as_a_payroll_debit() {
+    let cluster = start_cluster("");
+    let id = uuid::Builder::from_custom_bytes([7; 16]).into_uuid();
+    let transfer = Transfer { id, from: 0, to: 1, amount: 1250, max_fee: 0 };
+    cluster.block_on(cluster.client.transfer(vec![transfer], Wait::Credited)).unwrap();
+    let output = run_payroll(&cluster, "run", "jan", "E-1,1,12.50\n");
+    assert_eq!(output.code, 0, "an ordinary transfer blocks the payroll");
+}
+
+#[test]
+fn a_file_is_not_paid_again_once_its_unknown_payee_exists() {
+    let cluster = start_cluster("");
+    cluster.run_json("account create ann bob", 0);
+    cluster
+        .directory
+        .write_file("pay.csv", "reference,external_id,amount\na,ann,1\nb,bob,2\nc,cy,3\n");
+    cluster.run_json("payroll run pay.csv --from 0 --batch jan --allow-partial", 1);
+    cluster.run_json("account create cy", 0);
+    let output = cluster.run_command("payroll run pay.csv --from 0 --batch jan-rest");
+    output.assert_code(1).assert_contains("same payees and amounts as batch \"jan\"");
+    assert_eq!(cluster.get_balance(0), 100_000_000 - 300);
+}
+
+#[test]
+fn a_batch_that_a_recovery_has_lost_pays_no_payee_twice() {
+    let cluster = recover_after(1_000_000, |cluster| {
+        run_payroll(cluster, "run", "jan", JANUARY).assert_code(0);
+    });
     assert_eq!(get_balances(&cluster), [10_000, 0, 30_000, 0]);
 
     for name in ["jan", "Jan", "feb"] {

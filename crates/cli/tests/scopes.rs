@@ -157,7 +157,15 @@ fn list_payroll_cases() -> Vec<(LedgerOperation, &'static str)> {
             (FindClaims { payees: vec![3] }, read),
             (ReadChunks { compared_revision: 0, first_key: ChunkKey::default() }, read),
             (StoreChunk { digest: [0; 32], index: 0, rows: vec![3, 1].into() }, write),
-            (Open { opening: opening.clone(), chunk_count: 1, compared_revision: 0 }, write),
+            (
+                Open {
+                    opening: opening.clone(),
+                    chunk_count: 1,
+                    batch_version: 0,
+                    compared_revision: 0,
+                },
+                write,
+            ),
             (RestoreClaims { payees: vec![3], payment_count: None }, write),
             (create_payment(payer), write),
             (Complete { digest: [0; 32] }, write),
@@ -509,6 +517,7 @@ fn a_token_for_an_empty_account_takes_little_memory_and_stops_no_other_payer() {
             allows_same_content: true,
         },
         chunk_count: 0,
+        batch_version: 0,
         compared_revision: 0,
     };
     let create_name = |index: u64| format!("{index:01000}");

@@ -71,8 +71,10 @@ impl PayrollClient {
         opening: PayrollOpening,
         chunk_count: u32,
         compared_revision: u64,
+        batch_version: u64,
     ) -> Result<Option<PayrollReview>, ClientError> {
-        match self.execute(PayrollAction::Open { opening, chunk_count, compared_revision }).await? {
+        let action = PayrollAction::Open { opening, chunk_count, compared_revision, batch_version };
+        match self.execute(action).await? {
             Response::Payroll(PayrollResponse::Review(review)) => Ok(Some(*review)),
             response => match_response!(response, Response::Payroll(PayrollResponse::Done) => None),
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::closures::ClosureStep;
 use crate::ledger::RecoveryStep;
 use crate::pair::{Halt, Window};
-use crate::payroll::{BatchKey, BatchUpdate};
+use crate::payroll::{BatchKey, BatchUpdate, Cutoffs};
 use crate::receipt::{EncodedReceipts, Position, Receipt, encode_receipts, take_column};
 
 /// Format 2 adds [`NO_DIGEST`] and the updates that store payroll rows. Format 3 adds
@@ -86,12 +86,19 @@ pub struct CreditRun {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum AccountUpdate {
-    Create { external_id: String },
-    SetFrozen { account: AccountId, is_frozen: bool },
+    Create {
+        external_id: String,
+    },
+    SetFrozen {
+        account: AccountId,
+        is_frozen: bool,
+    },
     Recovery(RecoveryStep),
     PayrollBatch(BatchKey, Box<BatchUpdate>),
+    /// Only in logs of earlier formats. Expires by the entry's time alone.
     ExpirePayrollClaims,
     Closure(ClosureStep),
+    ExpirePayrollState(Cutoffs),
 }
 
 /// Ends the open block.

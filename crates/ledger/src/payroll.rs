@@ -4,27 +4,38 @@
 //! expire. A batch without all its claims pays nobody until a client restores them from the history.
 
 mod rows;
+mod timeline;
 mod unrecorded;
 mod usage;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use bursa_protocol::wire::{DecodeError, take_value};
+use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_protocol::*;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 pub use self::rows::{StoredRows, get_chunk_bytes};
+pub use self::timeline::Cutoffs;
+use self::timeline::Timeline;
 use self::unrecorded::UnrecordedDebits;
 pub use self::usage::MemoryUsage;
+use crate::entry::AccountUpdate;
+use crate::receipt::fold_checksum;
 
 /// How many of the files that a batch was opened with still count as its content.
 const DIGEST_COUNT_MAX: usize = 16;
 
 /// The payer and the batch's name.
 pub type BatchKey = (AccountId, String);
+
+type Format2State = (
+    BTreeMap<BatchKey, BatchRecord>,
+    BTreeMap<BatchKey, Claims>,
+    BTreeMap<AccountId, RestoredDebits>,
+);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PayrollBatches {
@@ -35,6 +46,13 @@ pub struct PayrollBatches {
     rows: StoredRows,
     unrecorded_debits: UnrecordedDebits,
     usage: MemoryUsage,
+    /// Snapshots have this and the next field from format 5 on.
+    #[serde(skip)]
+    timeline: Timeline,
+    /// Debits with payroll ids that were restored, or sent as plain transfers as `resend` does.
+    /// Their rows' earlier ids may have lost their rejections.
+    #[serde(skip)]
+    batchless_debits: UnrecordedDebits,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -98,6 +116,10 @@ pub struct BatchDebits {
 }
 
 impl PayrollBatches {
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        encode_value(&(self, &self.timeline, &self.batchless_debits), output);
+    }
+
     /// Reads its part of a ledger snapshot of format `version`. Those before 3 do not say which
     /// payers have debits without stored rows, so all may, up to `last_debit_unix_ms`.
     pub fn decode(
@@ -105,11 +127,25 @@ impl PayrollBatches {
         version: u8,
         last_debit_unix_ms: Option<u64>,
     ) -> Result<Self, DecodeError> {
-        let (records, claims, restored_debits) = match version {
-            1 => Default::default(),
-            2 => take_value(input)?,
-            _ => return take_value(input),
+        let mut batches = match version {
+            1 => Self::from_format_2(Default::default(), last_debit_unix_ms),
+            2 => Self::from_format_2(take_value(input)?, last_debit_unix_ms),
+            _ => take_value(input)?,
         };
+        if version >= 5 {
+            (batches.timeline, batches.batchless_debits) = take_value(input)?;
+        } else {
+            for (&payer, debits) in &batches.restored_debits {
+                batches.batchless_debits.add_debit(payer, debits.last_unix_ms);
+            }
+        }
+        Ok(batches)
+    }
+
+    fn from_format_2(
+        (records, claims, restored_debits): Format2State,
+        last_debit_unix_ms: Option<u64>,
+    ) -> Self {
         let unrecorded_debits = UnrecordedDebits::for_every_payer(last_debit_unix_ms);
         let mut batches =
             Self { records, claims, restored_debits, unrecorded_debits, ..Self::default() };
@@ -117,7 +153,17 @@ impl PayrollBatches {
             let bytes = batches.get_batch_bytes(key);
             batches.usage.add_bytes(key.0, bytes);
         }
-        Ok(batches)
+        batches
+    }
+
+    pub fn get_cutoffs(&self, now: Stamp, block_interval_ms: u64) -> Cutoffs {
+        self.timeline.get_cutoffs(now, block_interval_ms)
+    }
+
+    pub fn track_time(batches: &mut Arc<Self>, stamp: Stamp, block_interval_ms: u64) {
+        if batches.timeline.needs_sample(stamp.height, block_interval_ms) {
+            Arc::make_mut(batches).timeline.add_sample(stamp, block_interval_ms);
+        }
     }
 
     pub const fn get_rows(&self) -> &StoredRows {
@@ -163,21 +209,48 @@ impl PayrollBatches {
         *debits.counts_by_payee.entry(payee).or_default() += 1;
         debits.last_unix_ms = unix_ms;
         self.unrecorded_debits.add_debit(payer, unix_ms);
+        self.batchless_debits.add_debit(payer, unix_ms);
     }
 
-    /// Notes the payroll debits in `records` whose payer has never stored rows.
-    pub fn track_debits(batches: &mut Arc<Self>, records: &RecordBatch, unix_ms: u64) {
+    /// Returns the payers whose batches pay rows in the entry with `updates`.
+    pub fn find_batch_payers(updates: &[AccountUpdate]) -> BTreeSet<AccountId> {
+        let get_payer = |update: &AccountUpdate| match update {
+            AccountUpdate::PayrollBatch(key, update) => {
+                matches!(**update, BatchUpdate::Pay(_)).then_some(key.0)
+            }
+            _ => None,
+        };
+        updates.iter().filter_map(get_payer).collect()
+    }
+
+    /// Notes the payroll debits in `records` whose payer has never stored rows, or is not among
+    /// the entry's `batch_payers`.
+    pub fn track_debits(
+        batches: &mut Arc<Self>,
+        records: &RecordBatch,
+        batch_payers: &BTreeSet<AccountId>,
+        unix_ms: u64,
+    ) {
         let mut previous_payer = None;
-        for (index, &id_high) in records.id_high.iter().enumerate() {
-            if is_payroll_id(TransferId::from_u64_pair(id_high, 0))
+        for (index, (&id_high, &id_low)) in records.id_high.iter().zip(&records.id_low).enumerate()
+        {
+            if is_payroll_id(TransferId::from_u64_pair(id_high, id_low))
                 && matches!(records.kind[index], RecordKind::Local | RecordKind::Debit)
                 && let payer = records.from[index]
                 && previous_payer.replace(payer) != Some(payer)
-                && batches.rows.get_first_unix_ms(payer).is_none()
             {
-                Arc::make_mut(batches).unrecorded_debits.add_debit(payer, unix_ms);
+                if batches.rows.get_first_unix_ms(payer).is_none() {
+                    Arc::make_mut(batches).unrecorded_debits.add_debit(payer, unix_ms);
+                }
+                if !batch_payers.contains(&payer) {
+                    Arc::make_mut(batches).batchless_debits.add_debit(payer, unix_ms);
+                }
             }
         }
+    }
+
+    pub fn may_have_batchless_debits(&self, payer: AccountId) -> bool {
+        self.batchless_debits.get_last_unix_ms(payer).is_some()
     }
 
     /// Returns an upper bound on the time of the payer's payroll debits that lack stored rows.
@@ -243,11 +316,11 @@ impl PayrollBatches {
                 // A restored debit has the time of its recovery, so an older batch owns none.
                 let mut restored = (self.restored_debits.get_mut(&key.0))
                     .filter(|debits| debits.first_unix_ms <= batch.paid.last_unix_ms);
-                for &payee in payees {
-                    if claims.payees.0.insert(payee)
+                for payments in payees.chunk_by(|left, right| left == right) {
+                    if claims.payees.0.insert(payments[0])
                         && let Some(debits) = &mut restored
                     {
-                        debits.remove_debit(payee);
+                        payments.iter().for_each(|&payee| debits.remove_debit(payee));
                     }
                 }
                 self.restored_debits.retain(|_, debits| !debits.counts_by_payee.is_empty());
@@ -262,28 +335,28 @@ impl PayrollBatches {
                 record.active_unix_ms = unix_ms;
                 self.usage.add_payments(key.0, debits.total);
             }
-            BatchUpdate::Complete { digest } => {
-                batch.is_complete |= *digest == batch.content.digest
-            }
+            BatchUpdate::Complete { digest } => record.complete(*digest),
         }
         Ok(())
     }
 
-    pub fn has_expired_state(&self, unix_ms: u64) -> bool {
-        self.claims.values().any(|claims| is_expired(claims.used_unix_ms, unix_ms))
-            || self.restored_debits.values().any(|debits| is_expired(debits.last_unix_ms, unix_ms))
-            || self.rows.find_expired_files(&self.records, unix_ms).next().is_some()
+    pub fn has_expired_state(&self, Cutoffs { rows_unix_ms, claims_unix_ms }: Cutoffs) -> bool {
+        self.claims.values().any(|claims| claims.used_unix_ms < claims_unix_ms)
+            || self.restored_debits.values().any(|debits| debits.last_unix_ms < claims_unix_ms)
+            || self.rows.find_expired_files(&self.records, rows_unix_ms).next().is_some()
     }
 
-    pub fn expire_state(&mut self, unix_ms: u64) {
-        self.restored_debits.retain(|_, debits| !is_expired(debits.last_unix_ms, unix_ms));
+    pub fn expire_state(&mut self, Cutoffs { rows_unix_ms, claims_unix_ms }: Cutoffs) {
+        self.restored_debits.retain(|_, debits| debits.last_unix_ms >= claims_unix_ms);
         for (key, claims) in
-            self.claims.extract_if(.., |_, claims| is_expired(claims.used_unix_ms, unix_ms))
+            self.claims.extract_if(.., |_, claims| claims.used_unix_ms < claims_unix_ms)
         {
             self.usage.remove_bytes(key.0, claims.get_bytes(&key));
             self.records.entry(key).and_modify(|record| record.batch.has_all_claims = false);
         }
-        for file in Vec::from_iter(self.rows.find_expired_files(&self.records, unix_ms).cloned()) {
+        for file in
+            Vec::from_iter(self.rows.find_expired_files(&self.records, rows_unix_ms).cloned())
+        {
             self.usage.remove_bytes(file.0.0, self.rows.remove_file(&file));
         }
     }
@@ -313,18 +386,28 @@ impl BatchRecord {
         self.digests.drain(..self.digests.len().saturating_sub(DIGEST_COUNT_MAX));
     }
 
-    pub fn has_similar_name(&self, opening: &PayrollOpening) -> bool {
-        self.normalized_name == opening.normalized_name
+    pub fn complete(&mut self, digest: ContentDigest) {
+        self.batch.is_complete |= digest == self.batch.content.digest;
     }
 
-    /// Whether the batch was active within the last day.
-    pub fn is_recent(&self, unix_ms: u64) -> bool {
-        unix_ms.saturating_sub(self.active_unix_ms) < PAYROLL_REPEAT_INTERVAL_MS
+    pub fn get_name(&self) -> BatchName<'_> {
+        BatchName { name: &self.batch.name, normalized_name: &self.normalized_name }
+    }
+
+    /// Changes whenever the batch gets another file, or is completed.
+    pub fn get_version(&self) -> u64 {
+        let checksum = crc32fast::hash(self.digests.as_flattened());
+        fold_checksum(1 + u64::from(self.batch.is_complete), checksum.into())
+    }
+
+    /// `cutoff_unix_ms` is [`Cutoffs::rows_unix_ms`].
+    pub fn is_recent(&self, cutoff_unix_ms: u64) -> bool {
+        self.active_unix_ms >= cutoff_unix_ms
     }
 
     /// Whether the batch has had the content of `opening`, and is recent.
-    pub fn has_recent_content(&self, opening: &PayrollOpening, unix_ms: u64) -> bool {
-        self.is_recent(unix_ms) && self.digests.contains(&opening.content.digest)
+    pub fn has_recent_content(&self, opening: &PayrollOpening, cutoff_unix_ms: u64) -> bool {
+        self.is_recent(cutoff_unix_ms) && self.digests.contains(&opening.content.digest)
     }
 
     /// Estimates the memory that the record takes with its key.
@@ -360,10 +443,6 @@ impl RestoredDebits {
             _ => drop(self.counts_by_payee.remove(&payee)),
         }
     }
-}
-
-fn is_expired(used_unix_ms: u64, unix_ms: u64) -> bool {
-    unix_ms.saturating_sub(used_unix_ms) > PAYROLL_CLAIM_RETENTION_MS
 }
 
 impl Eq for PayeeSet {}

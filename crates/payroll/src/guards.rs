@@ -12,6 +12,7 @@ use rayon::slice::ParallelSliceMut;
 
 use crate::lookalikes::find_lookalikes;
 use crate::normalize::normalize_batch_name;
+use crate::payroll::compute_content;
 use crate::results::format_date;
 use crate::{Entry, Payee, Payroll, Problem, RowState};
 
@@ -71,23 +72,62 @@ impl Payroll {
             return Ok(Vec::new());
         }
         let is_recent =
-            opening.has_pending_rows || !self.is_over_a_day_ago(opening.paid.last_unix_ms);
+            opening.has_pending_rows || opening.paid.last_unix_ms >= self.recent_since_unix_ms;
         let chunks = if is_recent { &self.chunks[..] } else { &[] };
         if !self.has_stored_rows {
             self.batch_client.store_chunks(self.content.digest, chunks).await?;
         }
         let chunk_count = chunks.len() as u32;
-        // The shard opens the batch only if no other was opened since the comparison.
-        while let Some(review) = (self.batch_client)
-            .open_batch(opening.clone(), chunk_count, self.compared_revision.unwrap_or(u64::MAX))
-            .await?
-        {
+        // The shard opens the batch only if no other was opened since the comparison, and its own
+        // record is still the one that was read.
+        while let Some(review) = self.send_opening(opening.clone(), chunk_count).await? {
+            self.batch_version = review.replaced_version.unwrap_or(self.batch_version);
             let problems = self.find_conflicts(&review).await?;
             if !problems.is_empty() {
                 return Ok(problems);
             }
         }
         self.is_open = true;
+        self.restore_claims().await?;
+        Ok(Vec::new())
+    }
+
+    /// Claims the payees of the rows that a recovery has restored, which releases them for the
+    /// payer's other batches. It precedes the guards, since two batches may each be refused for
+    /// the other's debits.
+    pub async fn claim_restored_debits(&mut self) -> Result<(), ClientError> {
+        let paid = self.get_earlier_payments();
+        let recorded_count = self.batch.as_ref().map_or(0, |batch| batch.paid.count);
+        if !self.has_restored_debits || paid.count <= recorded_count {
+            return Ok(());
+        }
+        // The pending rows have passed no guard, so they must not become the batch's content.
+        let payments = self.entries.iter().filter_map(Entry::get_earlier_payment);
+        let compute_paid_content =
+            || compute_content(payments.map(|(payee, amount, _)| (payee, amount)).collect()).0;
+        let opening = PayrollOpening {
+            content: self.batch.as_ref().map_or_else(compute_paid_content, |batch| batch.content),
+            has_pending_rows: false,
+            ..self.create_opening(Overrides::default())
+        };
+        // Otherwise a concurrent run has opened the batch, and restores the claims.
+        if self.send_opening(opening, 0).await?.is_none() {
+            self.restore_claims().await?;
+        }
+        Ok(())
+    }
+
+    async fn send_opening(
+        &self,
+        opening: PayrollOpening,
+        chunk_count: u32,
+    ) -> Result<Option<PayrollReview>, ClientError> {
+        let revision = self.compared_revision.unwrap_or(u64::MAX);
+        self.batch_client.open_batch(opening, chunk_count, revision, self.batch_version).await
+    }
+
+    /// Gives the open batch the payees of its earlier payments, unless it has all its claims.
+    async fn restore_claims(&self) -> Result<(), ClientError> {
         let mut payees = Vec::from_iter(
             self.entries.iter().filter_map(|entry| Some(entry.get_earlier_payment()?.0)),
         );
@@ -98,7 +138,7 @@ impl Payroll {
                 self.batch_client.restore_claims(&payees).await?;
             }
         }
-        Ok(Vec::new())
+        Ok(())
     }
 
     /// Records that the batch is complete, if this run opened it and every row is paid.

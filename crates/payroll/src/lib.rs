@@ -2,8 +2,8 @@
 //!
 //! A row's transfer id is derived from the batch name and the row's reference, so the ledger is
 //! the only record of progress. A run takes these steps: [`read_rows`], [`Payroll::load`],
-//! [`Payroll::find_refusals`], [`Payroll::find_problems`], [`Payroll::open_batch`],
-//! [`Payroll::pay_rows`] and [`Payroll::complete_batch`].
+//! [`Payroll::claim_restored_debits`], [`Payroll::find_refusals`], [`Payroll::find_problems`],
+//! [`Payroll::open_batch`], [`Payroll::pay_rows`] and [`Payroll::complete_batch`].
 
 mod account_file;
 mod amount;
@@ -36,7 +36,7 @@ pub use columns::ColumnHeader;
 pub use file::{FileOptions, Payee, PayrollFile, Row, read_rows};
 pub use guards::Overrides;
 pub use lookalikes::check_new_accounts;
-pub use normalize::normalize_batch_name;
+pub use normalize::are_similar_names;
 pub use payment::PaymentOptions;
 pub use payroll::{Entry, Payroll, RowState};
 pub use problem::Problem;

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use bursa_protocol::BatchName;
 use unicode_normalization::UnicodeNormalization;
 
 /// Whether `character` has no glyph: a control character, or one of Unicode's default ignorable
@@ -46,6 +47,12 @@ pub fn normalize_batch_name(name: &str) -> String {
     normalized
 }
 
+/// Whether the payer's shard takes the two batch names for near-duplicates.
+pub fn are_similar_names(name: &str, other: &str) -> bool {
+    let other = BatchName { name: other, normalized_name: &normalize_batch_name(other) };
+    BatchName { name, normalized_name: &normalize_batch_name(name) }.is_similar(other)
+}
+
 fn is_dash(character: char) -> bool {
     matches!(character, '\u{2010}'..='\u{2015}' | '\u{2212}')
 }
@@ -53,6 +60,37 @@ fn is_dash(character: char) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn names_that_differ_only_in_punctuation_are_similar() {
+        let groups: [&[&str]; 9] = [
+            &["2027-01", "202701", "2027 1", "２０２７０１", "2027\u{B7}01"],
+            &["2027-01-28", "20270128", "2027-1-28"],
+            &["2027-02-28", "202702-28"],
+            &["Jan'27", "Jan\u{2019}27", "jan 027", "«Jan» 27"],
+            &["2027-10", "202710"],
+            &["2027-11"],
+            &["2027-01-01"],
+            &["2027-01-11"],
+            &["2027-11-01", "20271101"],
+        ];
+        for (index, group) in groups.iter().enumerate() {
+            for (other_index, other_group) in groups.iter().enumerate() {
+                for (name, other) in other_group.iter().map(|name| (name, group[0])) {
+                    assert_eq!(
+                        are_similar_names(name, other),
+                        index == other_index,
+                        "{name} {other}"
+                    );
+                    assert_eq!(
+                        are_similar_names(other, name),
+                        index == other_index,
+                        "{other} {name}"
+                    );
+                }
+            }
+        }
+    }
 
     #[test]
     fn near_duplicate_names_are_equal_and_others_are_not() {

@@ -22,6 +22,14 @@ pub(crate) const LOOKUP_ROW_COUNT: usize = 1 << 17;
 /// One lookup at a time would leave both sides idle for most of each round trip.
 const CONCURRENT_LOOKUP_COUNT: usize = 4;
 
+/// The unpaid rows share this many lookups of later ids, within the limits for one row.
+const PROBED_ID_COUNT: usize = 1 << 20;
+const PROBE_DEPTH_MIN: usize = 16;
+const PROBE_DEPTH_MAX: usize = 4096;
+
+/// Stands for the payee of a row that has no account.
+const UNRESOLVED: AccountId = AccountId::MAX;
+
 pub struct Payroll {
     pub(crate) client: Client,
     pub(crate) batch_client: PayrollClient,
@@ -42,6 +50,10 @@ pub struct Payroll {
     pub(crate) unrecorded_until_unix_ms: Option<u64>,
     /// Whether a recovery has restored debits of the payer that no batch has claimed yet.
     pub(crate) has_restored_debits: bool,
+    /// The version of `batch`.
+    pub(crate) batch_version: u64,
+    /// A batch that was active from this time on counts as recent.
+    pub(crate) recent_since_unix_ms: u64,
     /// The later of this machine's clock and the ledger's, when the file was loaded.
     pub(crate) unix_ms: u64,
     /// Whether this process has opened the batch.
@@ -103,8 +115,9 @@ impl Payroll {
         for entries in entries.chunks_mut(LOOKUP_ROW_COUNT) {
             resolve_external_ids(&client, entries).await?;
         }
+        let get_payment = |entry: &Entry| (entry.account.unwrap_or(UNRESOLVED), entry.row.amount);
         let local_time = now.duration_since(UNIX_EPOCH).unwrap_or_default();
-        let (content, chunks) = compute_content(&entries);
+        let (content, chunks) = compute_content(entries.par_iter().map(get_payment).collect());
         let mut payroll = Self {
             content,
             chunks,
@@ -114,6 +127,8 @@ impl Payroll {
             batch: page.batches.pop(),
             first_recorded_unix_ms: page.first_recorded_unix_ms,
             has_restored_debits: page.has_restored_debits,
+            batch_version: page.batch_version,
+            recent_since_unix_ms: page.recent_since_unix_ms,
             unix_ms: page.unix_ms.max(local_time.as_millis() as u64),
             is_open: false,
             client,
@@ -123,6 +138,9 @@ impl Payroll {
             skipped_rows,
         };
         payroll.load_states(|_| true).await?;
+        if page.may_have_batchless_debits {
+            payroll.probe_later_ids().await?;
+        }
         Ok(payroll)
     }
 
@@ -157,6 +175,37 @@ impl Payroll {
         };
         let chunks = stream::iter(self.entries.chunks_mut(LOOKUP_ROW_COUNT)).map(Ok);
         chunks.try_for_each_concurrent(CONCURRENT_LOOKUP_COUNT, &load_chunk).await
+    }
+
+    /// Looks for a debit under the later ids of each unpaid row. A recovery restores a debit
+    /// without the rejections before it, so the chain of ids may have a gap.
+    async fn probe_later_ids(&mut self) -> Result<(), ClientError> {
+        let batch_name = self.batch_client.get_batch_name();
+        let (client, payer) = (&self.client, self.payer.id);
+        let entries = self.entries.iter_mut();
+        let mut unpaid = Vec::from_iter(entries.filter(|entry| entry.paid_unix_ms.is_none()));
+        let depth = (PROBED_ID_COUNT / unpaid.len().max(1)).clamp(PROBE_DEPTH_MIN, PROBE_DEPTH_MAX);
+        let probe_chunk = async |entries: &mut [&mut Entry]| {
+            let get_generations = |entry: &Entry| (entry.generation + 1..).take(depth);
+            let ids = entries.par_iter().flat_map_iter(|entry| {
+                let key = entry.row.get_key();
+                get_generations(entry).map(move |it| derive_transfer_id(batch_name, &key, it))
+            });
+            let statuses = client.get_transfers(payer, ids.collect()).await?;
+            for (entry, statuses) in entries.iter_mut().zip(statuses.chunks(depth)) {
+                for (generation, status) in get_generations(entry).zip(statuses) {
+                    if let Some(status) = status
+                        && !matches!(status.result, TransferResult::Rejected { .. })
+                    {
+                        (entry.id, entry.generation) = (status.event.record.id, generation);
+                        entry.apply_status(status);
+                    }
+                }
+            }
+            Ok(())
+        };
+        let chunks = stream::iter(unpaid.chunks_mut(LOOKUP_ROW_COUNT / depth)).map(Ok);
+        chunks.try_for_each_concurrent(CONCURRENT_LOOKUP_COUNT, &probe_chunk).await
     }
 
     pub fn get_entries(&self) -> &[Entry] {
@@ -309,10 +358,7 @@ impl Entry {
 }
 
 /// The digest ignores the references and the order of the rows, which a second export may change.
-fn compute_content(entries: &[Entry]) -> (PayrollContent, Vec<EncodedRows>) {
-    const UNRESOLVED: AccountId = AccountId::MAX;
-    let get_payment = |entry: &Entry| (entry.account.unwrap_or(UNRESOLVED), entry.row.amount);
-    let mut payments: Vec<Payment> = entries.par_iter().map(get_payment).collect();
+pub(crate) fn compute_content(mut payments: Vec<Payment>) -> (PayrollContent, Vec<EncodedRows>) {
     payments.par_sort_unstable();
     let mut context = Context::new(&SHA256);
     for payments in payments.chunks(4096) {
@@ -320,7 +366,7 @@ fn compute_content(entries: &[Entry]) -> (PayrollContent, Vec<EncodedRows>) {
         context.update(Vec::from_iter(words.map(u64::to_le_bytes)).as_flattened());
     }
     let content = PayrollContent {
-        row_count: entries.len() as u64,
+        row_count: payments.len() as u64,
         total: payments.iter().map(|&(_, amount)| u128::from(amount)).sum(),
         digest: context.finish().as_ref().try_into().expect("a SHA-256 digest has 32 bytes"),
     };

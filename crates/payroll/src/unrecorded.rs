@@ -14,7 +14,7 @@ use futures::future::join_all;
 use regex::Captures;
 
 use crate::guards::REPEATED_PAYEE_ADVICE;
-use crate::normalize::{normalize_appearance, normalize_batch_name};
+use crate::normalize::{are_similar_names, normalize_appearance};
 use crate::reference::derive_transfer_id;
 use crate::rows::Payment;
 use crate::spreadsheet::compile_pattern;
@@ -44,7 +44,7 @@ impl Payroll {
         if self.batch.is_none() && self.get_earlier_payments().count > 0 {
             return Ok(Vec::new());
         }
-        let start_unix_ms = self.unix_ms.saturating_sub(PAYROLL_REPEAT_INTERVAL_MS);
+        let start_unix_ms = self.recent_since_unix_ms;
         let debits = self.read_unrecorded_debits(start_unix_ms..u64::MAX).await?;
         if debits.is_empty() {
             return Ok(Vec::new());
@@ -89,7 +89,9 @@ impl Payroll {
         // Each debit counts for its payee, and for its payee and amount.
         let create_keys = |account, amount| [(account, None), (account, Some(amount))];
         let mut counts = HashMap::<_, usize>::default();
-        for Event { record, .. } in self.read_unrecorded_debits(period).await? {
+        let mut debits = self.read_unrecorded_debits(period).await?;
+        self.remove_claimed_debits(&mut debits).await?;
+        for Event { record, .. } in debits {
             for key in create_keys(record.to, record.amount) {
                 *counts.entry(key).or_default() += 1;
             }
@@ -116,6 +118,25 @@ impl Payroll {
             Problem::for_line(entry.row.line, message)
         });
         Ok(problems.collect())
+    }
+
+    /// Removes the debits that another batch has adopted since.
+    async fn remove_claimed_debits(&self, debits: &mut Vec<Event>) -> Result<(), ClientError> {
+        if debits.is_empty() {
+            return Ok(());
+        }
+        let mut batches = self.client.list_payroll_batches(self.payer.id).await?;
+        batches.retain(|batch| batch.name != self.batch_client.get_batch_name());
+        for PayrollBatch { name, paid, .. } in batches {
+            let period = paid.first_unix_ms..=paid.last_unix_ms;
+            let is_in_period = |event: &Event| period.contains(&event.stamp.unix_ms);
+            let payees = debits.iter().filter(|it| is_in_period(it)).map(|it| it.record.to);
+            let batch_client = self.client.create_payroll_client(self.payer.id, &name);
+            let claimed =
+                HashSet::from_iter(batch_client.find_claims(&Vec::from_iter(payees)).await?);
+            debits.retain(|event| !(is_in_period(event) && claimed.contains(&event.record.to)));
+        }
+        Ok(())
     }
 
     /// Looks for the rows of a new batch under other spellings of its name.
@@ -153,11 +174,14 @@ impl Payroll {
         let mut pages = Box::pin(self.client.stream_statement(self.payer.id, Some(cursor)).await?);
         while let Some(page) = pages.try_next().await? {
             let is_last = page.events.last().is_none_or(|event| event.stamp.unix_ms >= period.end);
-            debits.extend(page.events.into_iter().filter(|Event { record, stamp, .. }| {
-                record.from == self.payer.id
-                    && is_payroll_id(record.id)
-                    && period.contains(&stamp.unix_ms)
-            }));
+            debits.extend(page.events.into_iter().filter(
+                |Event { record, stamp, details, .. }| {
+                    record.from == self.payer.id
+                        && is_payroll_id(record.id)
+                        && details.is_empty()
+                        && period.contains(&stamp.unix_ms)
+                },
+            ));
             if is_last {
                 break;
             }
@@ -214,6 +238,7 @@ fn list_spellings(name: &str) -> BTreeSet<String> {
             .map(|separator| name.replace(NAME_SEPARATORS, &separator.to_string()))
             .into()
     });
+    add_spellings(&|name| vec![name.replace(NAME_SEPARATORS, "")]);
     add_spellings(&|name| {
         let (initial, rest) = name.split_at(name.ceil_char_boundary(1));
         vec![
@@ -223,7 +248,6 @@ fn list_spellings(name: &str) -> BTreeSet<String> {
         ]
     });
     add_spellings(&|name| vec![format!("{name} "), format!(" {name}"), format!("{name}\r")]);
-    spellings
-        .retain(|other| other != name && normalize_batch_name(other) == normalize_batch_name(name));
+    spellings.retain(|other| other != name && are_similar_names(other, name));
     spellings
 }

@@ -1,7 +1,10 @@
 //! Payroll batches, which the payer's shard records so that no payout is made twice.
 
+mod batch_name;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::batch_name::BatchName;
 use crate::bounded::decode_batch;
 use crate::{AccountId, Transfer, TransferId, Wait};
 
@@ -52,6 +55,9 @@ pub enum PayrollAction {
         chunk_count: u32,
         /// The [`PayrollReview::revision`] up to which the client has compared the rows.
         compared_revision: u64,
+        /// The version of the record that the client has read. Other content replaces only that
+        /// version, so a delayed request cannot undo a later run.
+        batch_version: u64,
     },
     /// Returns those of `payees` that the batch has paid, or may have paid before a recovery.
     /// Answered with `Claims`.
@@ -159,8 +165,16 @@ pub struct PayrollPage {
     pub unrecorded_until_unix_ms: Option<u64>,
     /// Whether a recovery has restored payroll debits of the payer that no batch has claimed yet.
     pub has_restored_debits: bool,
+    /// Whether a row of the payer may be paid under a later id while an earlier one has no record,
+    /// because the shard lost that rejection.
+    pub may_have_batchless_debits: bool,
     /// The clock of the shard's leader.
     pub unix_ms: u64,
+    /// A batch that was active from this time on counts as recent. It is at least a day ago by both
+    /// the clock and the shard's block count.
+    pub recent_since_unix_ms: u64,
+    /// The version of the requested batch's record, or zero if it has none.
+    pub batch_version: u64,
 }
 
 /// How an opening relates to the payer's other batches. It omits what the opening overrides.
@@ -176,11 +190,14 @@ pub struct PayrollReview {
     pub revision: u64,
     /// Whether the batch already has the rows of this content.
     pub has_rows: bool,
+    /// The version of the batch's record, if that has other content.
+    pub replaced_version: Option<u64>,
 }
 
-/// Whether `id` has the version of the ids that are derived from a batch's rows.
+/// Whether `id` has the version and the variant of the ids that are derived from a batch's rows.
 pub const fn is_payroll_id(id: TransferId) -> bool {
     matches!(id.get_version(), Some(uuid::Version::Custom))
+        && matches!(id.get_variant(), uuid::Variant::RFC4122)
 }
 
 impl PayrollRequest {

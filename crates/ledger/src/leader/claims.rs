@@ -11,6 +11,10 @@ use crate::entry::AccountUpdate;
 use crate::ledger::Ledger;
 use crate::payroll::{BatchDebits, BatchKey, BatchUpdate, MemoryUsage};
 
+/// The encoding of a batch's update without its name and claims, and that of an isolated claim.
+const UPDATE_BYTES_MAX: usize = 64;
+const CLAIM_BYTES_MAX: usize = 24;
+
 /// Marks the transfers of a request as rows of a payroll batch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct BatchTag {
@@ -24,6 +28,8 @@ pub struct EntryClaims {
     debits: BTreeMap<BatchKey, BatchDebits>,
     /// The memory that the entry's other payroll updates may take.
     pub reserved: MemoryUsage,
+    /// An upper bound on the size of the updates for `debits`.
+    pub encoded_bytes: usize,
 }
 
 impl BatchTag {
@@ -72,8 +78,12 @@ impl EntryClaims {
     pub fn add_debit(&mut self, tag: &BatchTag, record: &Record, is_first: bool) {
         let debits = match self.debits.get_mut(&tag.key) {
             Some(debits) => debits,
-            None => self.debits.entry(tag.key.clone()).or_default(),
+            None => {
+                self.encoded_bytes += UPDATE_BYTES_MAX + tag.key.1.len();
+                self.debits.entry(tag.key.clone()).or_default()
+            }
         };
+        self.encoded_bytes += CLAIM_BYTES_MAX;
         debits.count += 1;
         debits.total += u128::from(record.amount);
         debits.claimed.0.extend(is_first.then_some(record.to));

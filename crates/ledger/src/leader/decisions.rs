@@ -24,6 +24,14 @@ use crate::closures::ClosedSet;
 use crate::ledger::Ledger;
 use crate::planted_bugs::{PlantedBug, is_planted};
 
+/// An entry decides no further transfer once its records, details and claims may take this much.
+/// Its receipts and operations have their own limits, and all of it must fit in one peer packet.
+const DECIDED_BYTES_MAX: usize = 56 << 20;
+
+/// Upper bounds on the encoding of a record, and of its details.
+const RECORD_BYTES_MAX: usize = 49;
+const DETAILS_BYTES_MAX: usize = REFERENCE_BYTES_MAX + 28;
+
 /// An overlay on the applied ledger and the entries in flight. Each decision sees exactly the
 /// records before it, so the history justifies every rejection. No result depends on the order of a hash table.
 pub struct Decisions<'a> {
@@ -179,6 +187,10 @@ impl<'a> Decisions<'a> {
                     continue;
                 }
             }
+            if self.is_entry_full() {
+                self.refuse(&get_attempt(), RetryReason::Congested, 0);
+                continue;
+            }
             // `decide` has one call site, so that it is inlined.
             if self.requests.has_batch_tags() && !self.check_claim(&get_attempt()) {
                 continue;
@@ -190,6 +202,14 @@ impl<'a> Decisions<'a> {
         }
         self.details = None;
         self.paid_legs.clear();
+    }
+
+    #[inline(always)]
+    fn is_entry_full(&self) -> bool {
+        let records = self.records.get_records();
+        let details_bytes = records.details.as_slice().len() * DETAILS_BYTES_MAX;
+        records.get_length() * RECORD_BYTES_MAX + details_bytes + self.claims.encoded_bytes
+            >= DECIDED_BYTES_MAX
     }
 
     #[inline(never)]

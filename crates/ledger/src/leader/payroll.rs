@@ -5,7 +5,9 @@ use bursa_protocol::*;
 use super::operations::check_range;
 use crate::entry::{AccountUpdate, Header};
 use crate::ledger::Ledger;
-use crate::payroll::{BatchKey, BatchRecord, BatchUpdate, MemoryUsage, PayeeSet, get_chunk_bytes};
+use crate::payroll::{
+    BatchKey, BatchRecord, BatchUpdate, Cutoffs, MemoryUsage, PayeeSet, get_chunk_bytes,
+};
 
 /// Claims and rows are checked for expiry once in this many blocks.
 const EXPIRY_INTERVAL_BLOCKS: u64 = 64;
@@ -13,13 +15,16 @@ const EXPIRY_INTERVAL_BLOCKS: u64 = 64;
 /// Bounds the time of one update of a batch's claims. It holds over 100 million dense account ids.
 const BATCH_CLAIM_BYTES_MAX: u64 = 16 << 20;
 
+/// A write puts its batch's name into the entry. This many bytes of it weigh as much as a transfer.
+const NAME_BYTES_PER_WEIGHT: usize = 32;
+
 /// Returns the request's weight against the intake limits. The caller checks the payer's shard.
 pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
     let check_name =
         |field, name: &str, min| check_range(field, name.len(), min..=PAYROLL_NAME_BYTES_MAX);
     let is_list = matches!(request.action, PayrollAction::List { .. });
     check_name("the byte length of the batch name", &request.batch_name, usize::from(!is_list))?;
-    match &request.action {
+    let weight = match &request.action {
         PayrollAction::List { limit } => {
             check_range("limit", *limit as usize, 1..=PAYROLL_PAGE_LENGTH_MAX as usize)
         }
@@ -40,7 +45,8 @@ pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
             Err(format!("every transfer must be from the batch's payer, {}", request.payer))
         }
         _ => check_range("the batch length", request.get_length(), 0..=BATCH_LENGTH_MAX),
-    }
+    }?;
+    Ok(weight + request.batch_name.len() / NAME_BYTES_PER_WEIGHT)
 }
 
 /// Adds the request's write to `header`, and returns the answer to send once that is applied.
@@ -53,6 +59,7 @@ pub fn plan_request(
 ) -> Result<PayrollResponse, String> {
     let (batches, key) = (&ledger.payroll, (request.payer, request.batch_name));
     let is_open = batches.get_claims(&key).is_some();
+    let cutoff_unix_ms = get_cutoffs(ledger, header).rows_unix_ms;
     let mut reserve_bytes = |bytes| {
         let balance = ledger.get_account(key.0).map(|account| account.balance);
         let balance =
@@ -69,7 +76,10 @@ pub fn plan_request(
                 first_recorded_unix_ms: times.min(),
                 unrecorded_until_unix_ms: batches.get_unrecorded_until(key.0),
                 has_restored_debits: batches.has_restored_debits(key.0),
+                may_have_batchless_debits: batches.may_have_batchless_debits(key.0),
                 unix_ms: header.unix_ms,
+                recent_since_unix_ms: cutoff_unix_ms,
+                batch_version: batches.get_record(&key).map_or(0, BatchRecord::get_version),
             }));
         }
         PayrollAction::FindClaims { mut payees } => {
@@ -83,7 +93,7 @@ pub fn plan_request(
         PayrollAction::ReadChunks { compared_revision, first_key } => {
             let is_selected = |other: &BatchKey| {
                 let record = batches.get_record(other);
-                *other != key && record.is_some_and(|record| record.is_recent(header.unix_ms))
+                *other != key && record.is_some_and(|record| record.is_recent(cutoff_unix_ms))
             };
             let (chunks, next_key) =
                 batches.get_rows().read_chunks(key.0, compared_revision, first_key, is_selected);
@@ -97,9 +107,10 @@ pub fn plan_request(
             reserve_bytes(get_chunk_bytes(&key, &rows))?;
             vec![BatchUpdate::StoreChunk { digest, index, rows }]
         }
-        PayrollAction::Open { opening, chunk_count, compared_revision } => {
+        PayrollAction::Open { opening, chunk_count, compared_revision, batch_version } => {
             let review = review_opening(ledger, header, &key, &opening);
-            if review.similar_batch.is_some()
+            if review.replaced_version.is_some_and(|version| version != batch_version)
+                || review.similar_batch.is_some()
                 || review.identical_batch.is_some()
                 || review.needs_comparison && review.revision != compared_revision
             {
@@ -149,9 +160,17 @@ pub fn plan_request(
 pub fn plan_expiry(ledger: &Ledger, header: &mut Header) {
     let is_due =
         header.seal.is_some() && ledger.get_height().is_multiple_of(EXPIRY_INTERVAL_BLOCKS);
-    if is_due && ledger.payroll.has_expired_state(header.unix_ms) {
-        header.account_updates.push(AccountUpdate::ExpirePayrollClaims);
+    if is_due
+        && let cutoffs = get_cutoffs(ledger, header)
+        && ledger.payroll.has_expired_state(cutoffs)
+    {
+        header.account_updates.push(AccountUpdate::ExpirePayrollState(cutoffs));
     }
+}
+
+fn get_cutoffs(ledger: &Ledger, header: &Header) -> Cutoffs {
+    let now = Stamp { height: ledger.get_height(), unix_ms: header.unix_ms };
+    ledger.payroll.get_cutoffs(now, ledger.config.block_interval_ms.into())
 }
 
 /// Compares `opening` with the payer's other batches, including those that `header` opens.
@@ -163,11 +182,19 @@ fn review_opening(
 ) -> PayrollReview {
     let (&(payer, ref name), unix_ms, rows) = (key, header.unix_ms, ledger.payroll.get_rows());
     let (mut opened, mut revision) = (Vec::new(), rows.get_revision(payer));
+    let mut current = ledger.payroll.get_record(key).cloned();
     for update in &header.account_updates {
         match update {
             AccountUpdate::PayrollBatch(key, update) if key.0 == payer => match &**update {
                 BatchUpdate::Open(opening) => {
                     opened.push_mut(BatchRecord::new(&key.1, unix_ms)).open(opening, unix_ms);
+                    if key.1 == *name {
+                        let create_record = || BatchRecord::new(name, unix_ms);
+                        current.get_or_insert_with(create_record).open(opening, unix_ms);
+                    }
+                }
+                BatchUpdate::Complete { digest } if key.1 == *name => {
+                    current.iter_mut().for_each(|record| record.complete(*digest));
                 }
                 BatchUpdate::AcceptRows { .. } => revision += 1,
                 _ => {}
@@ -179,16 +206,21 @@ fn review_opening(
     let own_records = Vec::from_iter(get_records().filter(|record| record.batch.name == *name));
     let get_others = || get_records().filter(|record| record.batch.name != *name);
 
+    let cutoff_unix_ms = get_cutoffs(ledger, header).rows_unix_ms;
+
     // What was accepted when the batch was opened does not stop it from being resumed.
     let checks_name =
         !opening.allows_similar_name && own_records.is_empty() && opening.paid.count == 0;
-    let is_resumed = own_records.iter().any(|record| record.has_recent_content(opening, unix_ms));
+    let is_resumed =
+        own_records.iter().any(|record| record.has_recent_content(opening, cutoff_unix_ms));
     let needs_comparison = !opening.allows_same_content && opening.has_pending_rows && !is_resumed;
     let has_rows = |name: &str| rows.has_file(&(payer, name.into()), opening.content.digest);
     let is_identical = |other: &BatchRecord| {
-        other.has_recent_content(opening, unix_ms) && !has_rows(&other.batch.name)
+        other.has_recent_content(opening, cutoff_unix_ms) && !has_rows(&other.batch.name)
     };
-    let similar = get_others().find(|other| checks_name && other.has_similar_name(opening));
+    let own_name = BatchName { name, normalized_name: &opening.normalized_name };
+    let similar = get_others().find(|other| checks_name && own_name.is_similar(other.get_name()));
+    let replaced = current.filter(|record| record.batch.content != opening.content);
     let identical = get_others().find(|other| needs_comparison && is_identical(other));
     PayrollReview {
         similar_batch: similar.map(|record| record.batch.clone()),
@@ -196,5 +228,6 @@ fn review_opening(
         needs_comparison,
         revision,
         has_rows: has_rows(name),
+        replaced_version: replaced.map(|record| record.get_version()),
     }
 }

@@ -13,7 +13,7 @@ use prefetch_index::prefetch_index;
 use super::{Ledger, RETAINED_BLOCK_COUNT};
 use crate::entry::{AccountUpdate, Header, NO_DIGEST, PairUpdate, decode_entry};
 use crate::pair::{Incoming, Window};
-use crate::payroll::PayrollBatches;
+use crate::payroll::{Cutoffs, PayrollBatches};
 use crate::receipt::{Position, Receipt, fold_checksum};
 use crate::stream::create_resume_record;
 
@@ -67,10 +67,11 @@ impl Ledger {
             self.apply_pair_update(peer, update, &mut emit)?;
         }
         let mut records = RECORD_BUFFER.take();
+        let batch_payers = PayrollBatches::find_batch_payers(&header.account_updates);
         for indexes in split_into_batches(encoded.transfers.length) {
             encoded.unpack_transfers(indexes, &mut records);
             self.apply_transfers(&mut records)?;
-            PayrollBatches::track_debits(&mut self.payroll, &records, stamp.unix_ms);
+            PayrollBatches::track_debits(&mut self.payroll, &records, &batch_payers, stamp.unix_ms);
             emit(&records);
         }
         self.apply_receipts(&header, &encoded, &mut records, &mut emit)?;
@@ -80,6 +81,7 @@ impl Ledger {
             self.apply_account_update(update, &mut records)?;
             emit(&records);
         }
+        PayrollBatches::track_time(&mut self.payroll, stamp, self.config.block_interval_ms.into());
         self.advance_block(&header);
         Ok(())
     }
@@ -251,8 +253,11 @@ impl Ledger {
                 result.map_err(|cause| create_violation(format_args!("batch {key:?} {cause}")))?;
             }
             AccountUpdate::ExpirePayrollClaims => {
-                let unix_ms = self.get_stamp().unix_ms;
-                Arc::make_mut(&mut self.payroll).expire_state(unix_ms);
+                let cutoffs = Cutoffs::from_clock(self.get_stamp().unix_ms);
+                Arc::make_mut(&mut self.payroll).expire_state(cutoffs);
+            }
+            AccountUpdate::ExpirePayrollState(cutoffs) => {
+                Arc::make_mut(&mut self.payroll).expire_state(cutoffs);
             }
             AccountUpdate::Closure(ref step) => self.apply_closure_step(step, records)?,
             AccountUpdate::Recovery(ref step) => self.apply_recovery_step(step, records)?,

@@ -32,8 +32,9 @@ use crate::receipt::fold_checksum;
 use crate::stream::Side;
 
 /// Format 2 adds the account indexes, `backlogs`, `recovery` and `payroll` to format 1. Format 3
-/// adds to `payroll` and `recovery`. Format 4 adds the state of the wallet operations.
-const SNAPSHOT_VERSION: u8 = 4;
+/// adds to `payroll` and `recovery`. Format 4 adds the state of the wallet operations. Format 5 adds
+/// to `payroll`.
+const SNAPSHOT_VERSION: u8 = 5;
 
 const RETAINED_BLOCK_COUNT: usize = 4096;
 
@@ -116,7 +117,8 @@ impl Ledger {
         encode_value(&(SNAPSHOT_VERSION, self.config, self.shard), output);
         self.accounts.encode(output);
         encode_value(&(&self.outgoing, &self.incoming, &self.progress, &self.audit), output);
-        encode_value(&(&self.backlogs, &self.recovery, &self.payroll), output);
+        encode_value(&(&self.backlogs, &self.recovery), output);
+        self.payroll.encode(output);
         self.holds.encode(output);
         for (outgoing, incoming) in self.outgoing.iter().zip(&self.incoming) {
             encode_value(&(&outgoing.details, &incoming.details), output);

@@ -184,7 +184,8 @@ impl Ledger {
         let has_record = |update: &&AccountUpdate| match update {
             AccountUpdate::Recovery(_)
             | AccountUpdate::PayrollBatch(..)
-            | AccountUpdate::ExpirePayrollClaims => false,
+            | AccountUpdate::ExpirePayrollClaims
+            | AccountUpdate::ExpirePayrollState(_) => false,
             AccountUpdate::Closure(step) => step.has_record(),
             _ => true,
         };
@@ -439,7 +440,7 @@ impl Ledger {
         }
         let debit = receipt
             .to_record(RecordKind::Debit, self.outgoing[destination as usize].get_next_send());
-        if is_payroll_id(debit.id) {
+        if is_payroll_id(debit.id) && details.is_empty() {
             let unix_ms = self.get_stamp().unix_ms;
             Arc::make_mut(&mut self.payroll).add_restored_debit(receipt.from, receipt.to, unix_ms);
         }

@@ -121,11 +121,11 @@ impl StoredRows {
     pub(super) fn find_expired_files<'a>(
         &'a self,
         records: &'a BTreeMap<BatchKey, BatchRecord>,
-        unix_ms: u64,
+        cutoff_unix_ms: u64,
     ) -> impl Iterator<Item = &'a FileKey> {
         let files = self.files.iter().filter(move |((key, _), file)| {
-            unix_ms.saturating_sub(file.stored_unix_ms) >= PAYROLL_REPEAT_INTERVAL_MS
-                && !records.get(key).is_some_and(|record| record.is_recent(unix_ms))
+            file.stored_unix_ms < cutoff_unix_ms
+                && !records.get(key).is_some_and(|record| record.is_recent(cutoff_unix_ms))
         });
         files.map(|(key, _)| key)
     }

@@ -21,6 +21,7 @@ pub struct Cluster {
     /// Added to the wall clock only.
     pub clock_offset_ms: u64,
     pub commit_ticks: u64,
+    pub tick_ms: u64,
     options: LeaderOptions,
     tick: u64,
     next_nonce: u64,
@@ -188,6 +189,7 @@ impl Cluster {
             options,
             clock_offset_ms: 0,
             commit_ticks: 1,
+            tick_ms: u64::from(BLOCK_INTERVAL_MS) / TICKS_PER_BLOCK,
             tick: 0,
             next_nonce: 1,
             responses: Vec::new(),
@@ -197,7 +199,7 @@ impl Cluster {
     }
 
     pub fn get_time(&self) -> Time {
-        let elapsed_ms = self.tick * u64::from(BLOCK_INTERVAL_MS) / TICKS_PER_BLOCK;
+        let elapsed_ms = self.tick * self.tick_ms;
         Time {
             monotonic: Duration::from_millis(elapsed_ms),
             unix_ms: START_UNIX_MS + self.clock_offset_ms + elapsed_ms,

@@ -8,6 +8,10 @@ use rand::prelude::*;
 use crate::harness::*;
 
 const PAYER: AccountId = 0;
+const SLOW_BLOCK_INTERVAL_MS: u32 = 60_000;
+
+/// The shard samples its elapsed time at this interval.
+const EXPIRY_DELAY_MS: u64 = 11 * 60_000;
 
 fn create_operation(name: &str, action: PayrollAction) -> LedgerOperation {
     LedgerOperation::Payroll(Box::new(PayrollRequest {
@@ -42,7 +46,27 @@ fn create_payment(
 
 /// Opens a batch without rows, as version 0.2.0 did.
 fn create_open(name: &str, opening: PayrollOpening) -> LedgerOperation {
-    create_operation(name, PayrollAction::Open { opening, chunk_count: 0, compared_revision: 0 })
+    create_versioned_open(name, opening, 0)
+}
+
+fn create_versioned_open(
+    name: &str,
+    opening: PayrollOpening,
+    batch_version: u64,
+) -> LedgerOperation {
+    let (chunk_count, compared_revision) = (0, 0);
+    create_operation(
+        name,
+        PayrollAction::Open { opening, chunk_count, compared_revision, batch_version },
+    )
+}
+
+/// Returns a cluster whose blocks are so long that a week has few of them.
+fn create_slow_cluster(config: LedgerConfig) -> Cluster {
+    let config = LedgerConfig { block_interval_ms: SLOW_BLOCK_INTERVAL_MS, ..config };
+    let mut cluster = Cluster::with_options(config, Default::default());
+    cluster.tick_ms = u64::from(SLOW_BLOCK_INTERVAL_MS) / TICKS_PER_BLOCK;
+    cluster
 }
 
 #[derive(Debug, PartialEq)]
@@ -66,7 +90,12 @@ fn get_conflicts(response: Response) -> Vec<(Conflict, String)> {
 
 impl Cluster {
     fn open_batch(&mut self, name: &str, opening: PayrollOpening) -> Vec<(Conflict, String)> {
-        get_conflicts(self.execute(0, create_open(name, opening)))
+        let version = self.get_page(name).batch_version;
+        get_conflicts(self.execute(0, create_versioned_open(name, opening, version)))
+    }
+
+    fn run_for_ms(&mut self, duration_ms: u64) {
+        self.run_blocks(duration_ms.div_ceil(self.config.block_interval_ms.into()));
     }
 
     /// Returns the operation that opens the batch with the stored chunks.
@@ -84,7 +113,10 @@ impl Cluster {
                 create_operation(name, PayrollAction::StoreChunk { digest, index, rows }),
             );
         }
-        create_operation(name, PayrollAction::Open { opening, chunk_count, compared_revision })
+        create_operation(
+            name,
+            PayrollAction::Open { opening, chunk_count, compared_revision, batch_version: 0 },
+        )
     }
 
     /// Returns the batch and the index of each chunk that a new batch is compared with.
@@ -108,8 +140,12 @@ impl Cluster {
     }
 
     fn list_batches(&mut self) -> Vec<PayrollBatch> {
-        match self.execute(0, create_operation("", PayrollAction::List { limit: 100 })) {
-            Response::Payroll(PayrollResponse::Page(page)) => page.batches,
+        self.get_page("").batches
+    }
+
+    fn get_page(&mut self, name: &str) -> PayrollPage {
+        match self.execute(0, create_operation(name, PayrollAction::List { limit: 100 })) {
+            Response::Payroll(PayrollResponse::Page(page)) => page,
             response => panic!("{response:?}"),
         }
     }
@@ -149,7 +185,7 @@ fn a_payee_is_claimed_by_a_debit_and_only_within_its_batch() {
 #[test]
 fn a_similar_name_conflicts_for_ever_and_the_same_content_for_a_day() {
     use Conflict::*;
-    let mut cluster = Cluster::new(2, 100);
+    let mut cluster = create_slow_cluster(create_config(2, 100));
     let requests =
         ["jan", "JAN"].map(|name| cluster.submit(0, create_open(name, create_opening(name, 1))));
     let conflicts = requests.map(|request| get_conflicts(cluster.wait_for_request(request)));
@@ -163,7 +199,7 @@ fn a_similar_name_conflicts_for_ever_and_the_same_content_for_a_day() {
     );
     assert_eq!(cluster.open_batch("bonus", bonus), [], "a resumed batch needs no override");
 
-    cluster.clock_offset_ms += PAYROLL_REPEAT_INTERVAL_MS;
+    cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS + EXPIRY_DELAY_MS);
     assert_eq!(cluster.open_batch("feb", create_opening("feb", 1)), []);
     assert_eq!(cluster.open_batch("Jan", create_opening("Jan", 3)), [(SimilarName, "jan".into())]);
     let opening = PayrollOpening { allows_similar_name: true, ..create_opening("Jan", 3) };
@@ -173,7 +209,7 @@ fn a_similar_name_conflicts_for_ever_and_the_same_content_for_a_day() {
 
 #[test]
 fn a_batch_opens_only_at_the_compared_revision_and_its_rows_expire_after_a_day() {
-    let mut cluster = Cluster::new(2, 100);
+    let mut cluster = create_slow_cluster(create_config(2, 100));
     let length = cluster.get_snapshot_length();
     let openings = [cluster.store_rows("a", 6, 0), cluster.store_rows("b", 1, 0)];
     assert_eq!(cluster.read_chunks(0), [], "a batch that is not open has no rows");
@@ -197,12 +233,12 @@ fn a_batch_opens_only_at_the_compared_revision_and_its_rows_expire_after_a_day()
     }
     assert_eq!(cluster.read_chunks(1), [("b".into(), 0)]);
 
-    cluster.clock_offset_ms += PAYROLL_REPEAT_INTERVAL_MS / 2;
+    cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS / 2);
     assert_eq!(cluster.pay_rows("b", &[(1, 2)]), ["credited"]);
-    cluster.clock_offset_ms += PAYROLL_REPEAT_INTERVAL_MS / 2;
+    cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS / 2);
     cluster.run_blocks(65);
     assert_eq!(cluster.read_chunks(0), [("b".into(), 0)], "a payment keeps its batch active");
-    cluster.clock_offset_ms += PAYROLL_REPEAT_INTERVAL_MS / 2;
+    cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS / 2);
     assert_eq!(cluster.read_chunks(0), []);
     cluster.run_blocks(65);
     assert!(cluster.get_snapshot_length() < length + PAYROLL_CHUNK_BYTES_MAX);
@@ -214,12 +250,14 @@ fn a_batch_opens_only_at_the_compared_revision_and_its_rows_expire_after_a_day()
 fn expired_claims_leave_the_snapshot_and_stop_payments_until_they_are_restored() {
     const PAYEE_COUNT: u64 = 10_000;
     let config = LedgerConfig { account_count: 64 * PAYEE_COUNT + 1, ..create_config(1, 100) };
-    let mut cluster = Cluster::with_options(config, Default::default());
+    let mut cluster = create_slow_cluster(config);
+    // A week fills the shard's other bounded state, so that only the claims change its size.
+    cluster.run_for_ms(PAYROLL_CLAIM_RETENTION_MS);
     let rows = Vec::from_iter((1..=PAYEE_COUNT).map(|index| (index, 64 * index)));
     cluster.open_batch("a", create_opening("a", 1));
     assert_eq!(cluster.pay_rows("a", &rows), ["credited"; PAYEE_COUNT as usize]);
     let length = cluster.get_snapshot_length();
-    cluster.clock_offset_ms += PAYROLL_CLAIM_RETENTION_MS;
+    cluster.run_for_ms(PAYROLL_CLAIM_RETENTION_MS + EXPIRY_DELAY_MS);
     cluster.run_blocks(65);
     assert!(cluster.get_snapshot_length() + PAYEE_COUNT as usize <= length);
 
@@ -280,7 +318,7 @@ fn concurrent_runs_pay_each_payee_once_under_failover() {
 
 /// Loses the payment to account 1, which shard 1 has credited, and optionally the batch's record.
 fn recover_payment(loses_record: bool) -> Cluster {
-    let mut cluster = Cluster::new(2, 100);
+    let mut cluster = create_slow_cluster(create_config(2, 100));
     cluster.run_blocks(2);
     let before_opening = cluster.shards[0].clone();
     cluster.open_batch("a", create_opening("a", 1));
@@ -329,8 +367,146 @@ fn a_restored_debit_counts_for_every_batch_until_its_own_claims_it() {
 #[test]
 fn a_restored_debit_expires_like_a_claim() {
     let mut cluster = recover_payment(true);
-    cluster.clock_offset_ms += PAYROLL_CLAIM_RETENTION_MS + 1;
+    cluster.run_for_ms(PAYROLL_CLAIM_RETENTION_MS + EXPIRY_DELAY_MS);
     cluster.run_blocks(130);
     assert_eq!(cluster.open_batch("b", create_opening("b", 2)), []);
     assert_eq!(cluster.pay_rows("b", &[(1, 1)]), ["saved"]);
+    assert!(cluster.get_page("a").may_have_batchless_debits);
+}
+
+#[test]
+fn a_clock_jump_expires_no_restored_debit() {
+    let mut cluster = recover_payment(true);
+    cluster.clock_offset_ms += 2 * PAYROLL_CLAIM_RETENTION_MS;
+    cluster.run_for_ms(PAYROLL_CLAIM_RETENTION_MS - PAYROLL_REPEAT_INTERVAL_MS);
+    assert_eq!(cluster.open_batch("b", create_opening("b", 2)), []);
+    assert_eq!(cluster.pay_rows("b", &[(1, 1)]), ["payee_already_paid"]);
+}
+
+#[test]
+fn a_clock_jump_expires_no_rows() {
+    for uptime_ms in [0, 2 * PAYROLL_REPEAT_INTERVAL_MS] {
+        let mut cluster = create_slow_cluster(create_config(2, 100));
+        cluster.run_for_ms(uptime_ms);
+        let opening = cluster.store_rows("a", 1, 0);
+        cluster.execute(0, opening);
+        let opening = PayrollOpening { allows_same_content: true, ..create_opening("b", 2) };
+        assert_eq!(cluster.open_batch("b", opening), []);
+        cluster.clock_offset_ms += 2 * PAYROLL_CLAIM_RETENTION_MS;
+        cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS - EXPIRY_DELAY_MS);
+        cluster.start_leader(0);
+        assert_eq!(cluster.read_chunks(0), [("a".into(), 0)]);
+        let conflicts = cluster.open_batch("c", create_opening("c", 2));
+        assert_eq!(conflicts, [(Conflict::SameContent, "b".into())]);
+        cluster.run_for_ms(3 * EXPIRY_DELAY_MS);
+        assert_eq!(cluster.read_chunks(0), []);
+    }
+}
+
+#[test]
+fn only_a_payroll_id_that_no_batch_paid_marks_its_payer() {
+    let mut cluster = Cluster::new(2, 100);
+    let create_row = |index: u64| Transfer {
+        id: TransferId::from_u64_pair(0x8000, (1 << 63) + index),
+        ..create_transfer(0, PAYER, 1, 10)
+    };
+    let opening = cluster.store_rows("a", 1, 0);
+    cluster.execute(0, opening);
+    let (transfers, wait) = (vec![create_row(0)], Wait::Saved);
+    let payment = PayrollAction::Pay { transfers, wait, allows_repeated_payee: false };
+    cluster.execute(0, create_operation("a", payment));
+    assert!(!cluster.get_page("a").may_have_batchless_debits);
+    cluster.execute_transfers(&[create_row(1)], wait);
+    cluster.start_leader(0);
+    assert!(cluster.get_page("a").may_have_batchless_debits);
+}
+
+#[test]
+fn a_delayed_opening_does_not_replace_a_later_file_or_completion() {
+    let complete_batch = || create_operation("a", PayrollAction::Complete { digest: [2; 32] });
+    for is_same_entry in [false, true] {
+        let mut cluster = Cluster::new(2, 100);
+        let mut delayed_openings = vec![create_open("a", create_opening("a", 1))];
+        assert_eq!(cluster.open_batch("a", create_opening("a", 2)), []);
+        let version = cluster.get_page("a").batch_version;
+        delayed_openings.push(create_versioned_open("a", create_opening("a", 1), version));
+        let completion = cluster.submit(0, complete_batch());
+        if !is_same_entry {
+            cluster.wait_for_request(completion);
+        }
+        delayed_openings.into_iter().for_each(|opening| _ = cluster.submit(0, opening));
+        cluster.run_blocks(1);
+        let batch = cluster.list_batches().remove(0);
+        assert_eq!((batch.is_complete, batch.content.digest), (true, [2; 32]));
+        assert_eq!(cluster.open_batch("a", create_opening("a", 1)), []);
+    }
+}
+
+#[test]
+fn a_name_without_its_separators_is_similar() {
+    let mut cluster = Cluster::new(2, 100);
+    assert_eq!(cluster.open_batch("2027-01", create_opening("2027-1", 1)), []);
+    let conflicts = cluster.open_batch("202701", create_opening("202701", 2));
+    assert_eq!(conflicts, [(Conflict::SimilarName, "2027-01".into())]);
+}
+
+/// Submits `operations` at once to a leader that builds one entry per block, and asserts that its
+/// entries take at most half of a peer packet.
+fn assert_entries_fit(cluster: &mut Cluster, operations: impl Iterator<Item = LedgerOperation>) {
+    operations.for_each(|operation| _ = cluster.submit(0, operation));
+    let mut size_max = 0;
+    for _ in 0..2 * TICKS_PER_BLOCK {
+        cluster.run_tick();
+        let sizes = cluster.shards[0].entries_in_flight.iter().map(|(_, entry)| entry.len());
+        size_max = sizes.fold(size_max, usize::max);
+    }
+    assert!((1 << 20..=64 << 20).contains(&size_max), "an entry has {size_max} bytes");
+}
+
+fn create_seal_only_cluster(account_count: u64) -> Cluster {
+    let options = bursa_ledger::LeaderOptions { seal_only: true, ..Default::default() };
+    Cluster::with_options(LedgerConfig { account_count, ..create_config(1, 100) }, options)
+}
+
+#[test]
+fn long_batch_names_cannot_make_an_entry_too_large_to_send() {
+    const BATCH_COUNT: u64 = 70_000;
+    let mut cluster = create_seal_only_cluster(BATCH_COUNT + 1);
+    let create_request = |payer, action| {
+        let batch_name = "x".repeat(PAYROLL_NAME_BYTES_MAX);
+        LedgerOperation::Payroll(Box::new(PayrollRequest { payer, batch_name, action }))
+    };
+    for payer in 1..=BATCH_COUNT {
+        let (opening, batch_version) = (create_opening("x", 1), 0);
+        let open =
+            PayrollAction::Open { opening, chunk_count: 0, compared_revision: 0, batch_version };
+        let request = cluster.submit(0, create_request(payer, open));
+        if payer % 200 == 0 {
+            assert_eq!(cluster.wait_for_request(request), Response::Payroll(PayrollResponse::Done));
+        }
+    }
+    let payments = (1..=BATCH_COUNT).map(|payer| {
+        let (transfers, wait) = (vec![create_transfer(1, payer, 0, 1)], Wait::Saved);
+        create_request(payer, PayrollAction::Pay { transfers, wait, allows_repeated_payee: false })
+    });
+    assert_entries_fit(&mut cluster, payments);
+    let completions = (1..=BATCH_COUNT)
+        .map(|payer| create_request(payer, PayrollAction::Complete { digest: [1; 32] }));
+    assert_entries_fit(&mut cluster, completions);
+}
+
+#[test]
+fn long_references_cannot_make_an_entry_too_large_to_send() {
+    let mut cluster = create_seal_only_cluster(2);
+    let reference = "x".repeat(REFERENCE_BYTES_MAX).parse().ok();
+    let details = TransferDetails { reference, ..Default::default() };
+    let operations = (0..64).map(|request| {
+        let ids = (request * BATCH_LENGTH_MAX as u64..).take(BATCH_LENGTH_MAX);
+        LedgerOperation::DetailedTransfer {
+            transfers: ids.map(|id| create_transfer(id, 0, 1, 1)).collect(),
+            details: vec![details.clone(); BATCH_LENGTH_MAX],
+            wait: Wait::Saved,
+        }
+    });
+    assert_entries_fit(&mut cluster, operations);
 }

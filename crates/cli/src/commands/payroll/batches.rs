@@ -1,6 +1,6 @@
 //! `payroll list` and `payroll show`, which need no file.
 
-use bursa_payroll::normalize_batch_name;
+use bursa_payroll::are_similar_names;
 use bursa_protocol::{AccountId, PayrollBatch};
 use serde_json::{Value, json};
 
@@ -39,8 +39,7 @@ pub async fn show_batch(
     let page = context.client.create_payroll_client(payer, name).get_batch().await?;
     let Some(batch) = page.batches.first() else {
         let batches = context.client.list_payroll_batches(payer).await?;
-        let is_similar =
-            |batch: &&PayrollBatch| normalize_batch_name(&batch.name) == normalize_batch_name(name);
+        let is_similar = |batch: &&PayrollBatch| are_similar_names(&batch.name, name);
         let hint =
             batches.iter().find(is_similar).map(|batch| format!(" (unlike {:?})", batch.name));
         return Err(NotFound(format!("batch {name:?}{}", hint.unwrap_or_default())).into());

@@ -280,6 +280,7 @@ async fn run_payroll(
         stall_timeout: options.stall_timeout,
         allows_repeated_payee: checks.allow_repeated_payee,
     };
+    payroll.claim_restored_debits().await?;
     let mut problems = checks.find_refusals(payroll).await?;
     // A row that was paid with other values suggests that all references have shifted.
     let is_conflict = |state| matches!(state, RowState::Conflict { .. });

@@ -133,6 +133,9 @@ impl Decisions<'_> {
         self.visit_ids(rows, prefetched, |decisions, index, id_use| {
             let attempt = Attempt { transfer: rows[index], slot: get_slot(index) };
             if let Some((step, transfer)) = decisions.check_row(action, &attempt, id_use) {
+                if decisions.is_entry_full() {
+                    return decisions.refuse(&attempt, RetryReason::Congested, 0);
+                }
                 decisions.hold_step = Some(step);
                 decide(decisions, index, &Attempt { transfer, ..attempt });
                 decisions.hold_step = None;
