@@ -28,6 +28,8 @@ Both totals are single runs from an empty target directory, on 32 cores that oth
 | `Address already in use` after a restart | The promise check probed its ports and did not reserve them. The Python tests and MinIO had the same gap. |
 | A ready node had not installed its snapshots | A product bug: within one term, the first heartbeat made a restarted follower ready. |
 | Receipts were never credited by a lone survivor (11 of 52 runs under load) | The test killed the majority before the survivor had heard of the commit, which P4 excludes. |
+| `cannot reach the cluster` right after a restart | `start_node` returned before the node listened. It now waits, for every test. |
+| `add-node` without `--port` in two tests (read, not seen) | The default ports follow the reserved ones, so another test could hold them. |
 | A credit had another sequence than its debit | The recovered log ended with an uncommitted debit. The manual allows other sequences after a recovery, and the check did not. |
 
 At a load average of 150 on 32 cores, the promise check's flood can be too slow to congest its shard, which fails

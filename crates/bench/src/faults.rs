@@ -132,7 +132,7 @@ impl<'a> FaultInjector<'a> {
         let Some(nodes) = &mut self.nodes else { return Ok(()) };
         for (node, (action, _)) in self.active.extract_if(.., |&node, it| is_selected(node, it.1)) {
             let (verb, result) = match action {
-                FaultAction::Kill | FaultAction::Wipe => ("restart", nodes.start_node(node)),
+                FaultAction::Kill | FaultAction::Wipe => ("restart", nodes.spawn_node(node)),
                 FaultAction::Pause => ("resume", nodes.resume_node(node)),
                 FaultAction::Partition => ("reconnect", nodes.heal_node(node)),
             };

@@ -3,10 +3,15 @@
 mod load;
 mod support;
 
+use std::io::Write;
+use std::net::TcpStream;
+use std::process::Stdio;
+
+use bursa_client::ClientConfig;
 use bursa_protocol::{NodeId, NodeState, Role};
-use bursa_server::{Tuning, find_free_base_port};
+use bursa_server::{LocalCluster, Tuning};
 use load::{SHARD_COUNT, start_cluster, start_load};
-use support::{TestCluster, wait_until};
+use support::{CommandOutput, TestCluster, TestDirectory, wait_until};
 
 /// Returns the caught-up voters of each shard.
 fn get_voters(cluster: &TestCluster) -> Vec<Vec<NodeId>> {
@@ -29,12 +34,15 @@ fn count_replicas(voters: &[Vec<NodeId>], node: NodeId) -> usize {
     voters.iter().filter(|nodes| nodes.contains(&node)).count()
 }
 
-fn add_node(cluster: &mut TestCluster) -> NodeId {
-    let port = find_free_base_port(1).unwrap();
-    let added = cluster.run_json(&format!("cluster add-node --port {port}"), 0);
-    let node = added["node"].as_u64().unwrap() as NodeId;
-    cluster.nodes.start_node(node).unwrap();
-    node
+fn run_concurrently<const N: usize>(
+    cluster: &TestCluster,
+    commands: [&str; N],
+) -> [CommandOutput; N] {
+    let children = commands.map(|arguments| {
+        let mut command = cluster.directory.create_command(arguments);
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    });
+    children.map(|child| child.wait_with_output().unwrap().into())
 }
 
 #[test]
@@ -43,7 +51,7 @@ fn a_node_is_added_and_another_drained_and_removed_with_no_failed_transfer() {
     let load = start_load(&cluster);
     cluster.run_command("cluster drain-node 0").assert_code(1).assert_contains("add a node first");
 
-    assert_eq!(add_node(&mut cluster), 3);
+    assert_eq!(cluster.add_node(), 3);
     assert_eq!(cluster.directory.read_file("bursa-data/client.toml").matches("http://").count(), 4);
     wait_for_voters(&cluster, |voters| count_replicas(voters, 3) == 6);
     cluster.run_command("cluster remove-node 0").assert_code(1).assert_contains("drain-node");
@@ -60,11 +68,51 @@ fn a_node_is_added_and_another_drained_and_removed_with_no_failed_transfer() {
 }
 
 #[test]
+fn concurrent_commands_add_distinct_nodes_and_keep_every_removal() {
+    let cluster = TestCluster::launch(TestDirectory::init_cluster(4, "--shards 1"));
+    let map = cluster.client.get_map();
+    let empty_node = (0..4).find(|node| !map.placement[0].contains(node)).unwrap();
+    let removal = format!("cluster remove-node {empty_node}");
+    let additions =
+        ["east", "west", "north"].map(|zone| format!("cluster add-node --host 127.0.0.1/{zone}"));
+    let [first, second, third] = additions.each_ref().map(String::as_str);
+    cluster.run_json(&format!("cluster drain-node {empty_node}"), 0);
+    for output in run_concurrently(&cluster, [first, second, third, &removal]) {
+        output.assert_code(0);
+    }
+    let map = cluster.block_on(cluster.client.fetch_map()).unwrap();
+    assert!(map.nodes.is_sorted_by(|a, b| a.peer_port < b.client_port), "{:?}", map.nodes);
+    let config = ClientConfig::load(cluster.directory.get_data_directory().join("client.toml"));
+    let config = config.unwrap();
+    assert_eq!((config.endpoints.len(), config.removed_nodes), (7, vec![empty_node]));
+}
+
+#[test]
+fn a_removed_node_is_not_ready_and_is_not_started_again() {
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(4, "--shards 2"));
+    let data_directory = cluster.directory.get_data_directory();
+    let start = || LocalCluster::start(support::EXECUTABLE.as_ref(), &data_directory);
+    let error = start().err().expect("the nodes are running");
+    assert!(error.to_string().contains("in use by another process"), "{error}");
+
+    let address = ("127.0.0.1", cluster.client.get_map().nodes[3].client_port);
+    cluster.run_json("cluster drain-node 3", 0);
+    cluster.run_json("cluster remove-node 3", 0);
+    wait_until("/readyz of the removed node is 503", || {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").unwrap();
+        std::io::read_to_string(stream).unwrap().starts_with("HTTP/1.0 503")
+    });
+    (0..4).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+    assert_eq!(start().unwrap().get_running_node_count(), 3);
+}
+
+#[test]
 fn a_single_node_grows_into_a_cluster_that_survives_its_loss() {
     let mut cluster = start_cluster(1, &Tuning::default());
     let load = start_load(&cluster);
-    add_node(&mut cluster);
-    add_node(&mut cluster);
+    cluster.add_node();
+    cluster.add_node();
     wait_for_voters(&cluster, |_| true);
     cluster.block_on(cluster.client.fetch_map()).unwrap();
     let outcomes = load.stop();

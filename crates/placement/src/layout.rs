@@ -11,6 +11,8 @@ pub struct Layout<'a> {
     pub placement: Placement,
     /// The nodes that may receive replicas and leaderships, in ascending order.
     pub eligible_nodes: Vec<NodeId>,
+    /// These could not finish a copy now, so they receive a replica only if no other node can.
+    pub avoided_nodes: BTreeSet<NodeId>,
     nodes: &'a [NodeInfo],
     shards_by_node: Vec<BTreeSet<ShardId>>,
 }
@@ -28,7 +30,7 @@ impl<'a> Layout<'a> {
             .filter(|(node, info)| info.state == NodeState::Active && !dead_nodes.contains(node))
             .map(|(node, _)| node)
             .collect();
-        Self { placement, eligible_nodes, nodes, shards_by_node }
+        Self { placement, eligible_nodes, avoided_nodes: BTreeSet::new(), nodes, shards_by_node }
     }
 
     pub fn get_shards(&self) -> Range<ShardId> {
@@ -82,6 +84,7 @@ impl<'a> Layout<'a> {
         self.eligible_nodes.iter().copied().filter(|node| !members.contains(node)).min_by_key(
             |&node| {
                 (
+                    self.avoided_nodes.contains(&node),
                     self.count_zone_conflicts(shard, source, node),
                     self.get_replica_count(node),
                     shared_shard_counts.get(&node).copied(),

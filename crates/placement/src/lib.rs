@@ -20,6 +20,10 @@ pub struct Observation {
     pub dead_nodes: BTreeSet<NodeId>,
     /// Nodes that have missed their last reports, so that others lead their shards.
     pub silent_nodes: BTreeSet<NodeId>,
+    /// Nodes whose disk is full or stalled.
+    pub disk_fault_nodes: BTreeSet<NodeId>,
+    /// Shards whose leader has not reported recently.
+    pub silent_shards: BTreeSet<ShardId>,
     /// How much more a record is taken to cost on a node, since its commits have been slow.
     pub slowdown_percents: BTreeMap<NodeId, u64>,
     /// Further handovers would cost more than an even load gains, so only hot leaders may move.
@@ -62,6 +66,7 @@ pub fn create_placement(shard_count: u32, nodes: &[NodeInfo]) -> Placement {
 /// A plan changes at most one thing per shard, and limits the replicas that are being copied.
 pub fn plan_placement(map: &ClusterMap, observation: &Observation) -> Option<Placement> {
     let mut layout = Layout::new(&map.nodes, map.placement.clone(), &observation.dead_nodes);
+    layout.avoided_nodes = &observation.silent_nodes | &observation.disk_fault_nodes;
     replicas::plan_moves(&mut layout, observation);
     if layout.placement == map.placement {
         leaders::plan_moves(&mut layout, observation);

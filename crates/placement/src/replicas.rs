@@ -15,21 +15,39 @@ const MOVE_LIMIT_MIN: usize = 4;
 pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
     let is_dead = |node: &NodeId| observation.dead_nodes.contains(node);
     let mut converged_shards = BTreeSet::new();
-    let mut required_moves = Vec::new();
-    let mut move_budget = MOVE_LIMIT_MIN.max(layout.eligible_nodes.len() / 2);
+    let mut rebuilds = Vec::new();
+    let move_limit = MOVE_LIMIT_MIN.max(layout.eligible_nodes.len() / 2);
+    let (mut copying_count, mut blocked_count) = (0, 0);
     for shard in layout.get_shards() {
         let members = layout.get_members(shard);
         if let Some(dead_node) = members.iter().copied().find(is_dead) {
-            // Without a majority the group cannot change its membership.
-            if members.iter().copied().filter(is_dead).count() * 2 < members.len() {
-                required_moves.push((shard, Some(dead_node)));
+            // Without a majority the group cannot change its membership. A leader proves one,
+            // which may include a voter that is no longer placed.
+            if members.iter().copied().filter(is_dead).count() * 2 < members.len()
+                || !observation.silent_shards.contains(&shard)
+            {
+                rebuilds.push((shard, dead_node));
             }
         } else if observation.is_converged[shard as usize] {
             converged_shards.insert(shard);
+        } else if members.iter().any(|node| layout.avoided_nodes.contains(node)) {
+            blocked_count += 1;
         } else {
-            move_budget = move_budget.saturating_sub(1);
+            copying_count += 1;
         }
     }
+
+    // A shard that waits for a node copies nothing, so it must not delay a rebuild.
+    for (shard, dead_node) in rebuilds {
+        if copying_count < move_limit
+            && let Some(target) = layout.find_target(shard, Some(dead_node))
+        {
+            layout.assign_replica(shard, Some(dead_node), target);
+            copying_count += 1;
+        }
+    }
+
+    let mut required_moves = Vec::new();
     for &shard in &converged_shards {
         let members = layout.get_members(shard);
         let draining_node = members.iter().copied().find(|&node| !layout.is_eligible(node));
@@ -41,7 +59,7 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
     }
 
     let mut required_moves = required_moves.into_iter();
-    for _ in 0..move_budget {
+    for _ in copying_count + blocked_count..move_limit {
         let moved_shard = required_moves
             .find_map(|(shard, source)| {
                 layout.assign_replica(shard, source, layout.find_target(shard, source)?);
@@ -86,10 +104,10 @@ pub fn improve_balance(
     Some(shard)
 }
 
-/// Returns the eligible node with the fewest replicas in each zone.
+/// Returns the node with the fewest replicas in each zone, among those that can take one.
 fn find_emptiest_nodes(layout: &Layout) -> Vec<NodeId> {
     let mut emptiest_nodes = BTreeMap::new();
-    for &node in &layout.eligible_nodes {
+    for &node in layout.eligible_nodes.iter().filter(|node| !layout.avoided_nodes.contains(node)) {
         let emptiest = emptiest_nodes.entry(layout.get_zone(node)).or_insert(node);
         if layout.get_replica_count(node) < layout.get_replica_count(*emptiest) {
             *emptiest = node;

@@ -1,4 +1,4 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bursa_placement::*;
 use bursa_protocol::*;
@@ -33,13 +33,9 @@ fn create_map(shard_count: u32, node_count: usize, zone_count: usize) -> Cluster
 fn create_observation(map: &ClusterMap) -> Observation {
     let shard_count = map.placement.len();
     Observation {
-        dead_nodes: BTreeSet::new(),
-        silent_nodes: BTreeSet::new(),
-        slowdown_percents: BTreeMap::new(),
-        are_cold_leaders_pinned: false,
         is_converged: vec![true; shard_count],
         load: vec![0; shard_count],
-        surging_shards: BTreeSet::new(),
+        ..Observation::default()
     }
 }
 
@@ -176,6 +172,7 @@ fn a_shard_without_a_majority_or_a_spare_node_keeps_its_placement() {
     let map = create_map(1, 6, 0);
     let mut observation = create_observation(&map);
     observation.is_converged[0] = false;
+    observation.silent_shards.insert(0);
     observation.dead_nodes.extend(&map.placement[0][..2]);
     assert_eq!(plan_placement(&map, &observation), None);
 
@@ -183,6 +180,24 @@ fn a_shard_without_a_majority_or_a_spare_node_keeps_its_placement() {
     observation.dead_nodes = [0].into();
     assert_eq!(plan_placement(&map, &observation), None);
     assert_eq!(evacuate_node(&map, 0, &[].into()), Err(NoTargetError { shard: 0, node: 0 }));
+}
+
+#[test]
+fn a_node_that_cannot_take_a_copy_gets_none_and_delays_no_rebuild() {
+    for is_silent in [false, true] {
+        let mut map = create_map(64, 6, 0);
+        let mut observation = create_observation(&map);
+        observation.dead_nodes.insert(0);
+        match is_silent {
+            true => observation.silent_nodes.insert(1),
+            false => observation.disk_fault_nodes.insert(1),
+        };
+        let lagging_shards: Vec<_> = map.get_assigned_shards(1).collect();
+        lagging_shards.iter().for_each(|&shard| observation.is_converged[shard as usize] = false);
+        converge_placement(&mut map, &observation);
+        assert_eq!(map.get_assigned_shards(0).count(), 0);
+        assert_eq!(map.get_assigned_shards(1).collect::<Vec<_>>(), lagging_shards);
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use crate::{Amount, LogEnd, NodeId, PairStatus, RetainedId, ShardId, ShardSummar
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub node: NodeId,
-    /// Every replica that is placed here is a committed, caught-up voter.
+    /// Every replica that is placed here is a committed, caught-up voter. Without one, a peer answers.
     pub ready: bool,
     pub map_version: u64,
     pub boot_epoch: u64,
@@ -127,7 +127,7 @@ pub struct ProcessUsage {
     pub disk_bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub shard: ShardId,
     pub role: Role,
@@ -207,10 +207,11 @@ impl ShardLoad {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Leader,
+    #[default]
     Follower,
     Candidate,
     /// Catching up without a vote.

@@ -28,6 +28,9 @@ const SETTLING_DURATION: Duration = Duration::from_secs(5);
 pub struct Controller {
     nodes: BTreeMap<NodeId, NodeObservation>,
     shards: Vec<Option<ShardObservation>>,
+    /// Per shard: its placement, and the first map version that was seen with it. The map's version
+    /// also rises with every token, which outdates no report.
+    placements: Vec<(Vec<NodeId>, u64)>,
     settled_at: Duration,
 }
 
@@ -35,6 +38,7 @@ pub struct Controller {
 struct NodeObservation {
     received: Duration,
     is_congested: bool,
+    has_disk_fault: bool,
     slowdown_percent: u64,
 }
 
@@ -68,6 +72,7 @@ impl Controller {
         Self {
             nodes: BTreeMap::new(),
             shards: vec![None; map.placement.len()],
+            placements: map.placement.iter().map(|nodes| (nodes.clone(), map.version)).collect(),
             settled_at: Duration::ZERO,
         }
     }
@@ -75,6 +80,7 @@ impl Controller {
     pub fn record_report(&mut self, report: &Report, now: Duration) {
         let node = self.nodes.entry(report.node).or_default();
         (node.received, node.is_congested) = (now, report.is_congested);
+        node.has_disk_fault = report.has_disk_fault;
         node.slowdown_percent = match report.is_congested {
             true => SLOWDOWN_PERCENT_MAX.min(node.slowdown_percent + SLOWDOWN_STEP_PERCENT),
             false => node.slowdown_percent.saturating_sub(1),
@@ -117,21 +123,33 @@ impl Controller {
         // A handover takes several slow commits then, and no node has room for another leader.
         let is_overloaded =
             self.nodes.values().filter(|node| node.is_congested).count() * 2 > self.nodes.len();
-        let is_converged = |shard: ShardObservation| {
-            shard.report.is_converged
-                && shard.map_version == map.version
-                && now < shard.received + REPORT_TIMEOUT
+        for (seen, nodes) in self.placements.iter_mut().zip(&map.placement) {
+            if seen.0 != *nodes {
+                *seen = (nodes.clone(), map.version);
+            }
+        }
+        let recent_reports =
+            self.shards.iter().map(|shard| shard.filter(|it| now < it.received + REPORT_TIMEOUT));
+        let is_converged = |(shard, (_, version)): (Option<ShardObservation>, &(_, u64))| {
+            shard.is_some_and(|shard| shard.report.is_converged && shard.map_version >= *version)
         };
         let observation = Observation {
             dead_nodes: find_silent_nodes(context.options.dead_node_timeout),
             silent_nodes: find_silent_nodes(REPORT_TIMEOUT),
+            disk_fault_nodes: (self.nodes.iter())
+                .filter_map(|(&id, it)| it.has_disk_fault.then_some(id))
+                .collect(),
+            silent_shards: (0..)
+                .zip(recent_reports.clone())
+                .filter_map(|(shard, report)| report.is_none().then_some(shard))
+                .collect(),
             slowdown_percents: self
                 .nodes
                 .iter()
                 .map(|(&id, it)| (id, it.slowdown_percent))
                 .collect(),
             are_cold_leaders_pinned: is_overloaded || now < self.settled_at,
-            is_converged: self.shards.iter().map(|shard| shard.is_some_and(is_converged)).collect(),
+            is_converged: recent_reports.zip(&self.placements).map(is_converged).collect(),
             load: (self.shards.iter())
                 .map(|shard| shard.map_or(0, |shard| shard.estimate_rate(now)))
                 .collect(),

@@ -286,6 +286,8 @@ pub struct Report {
     pub map_version: u64,
     /// The commits of its leaders are slow.
     pub is_congested: bool,
+    /// Its disk is full or stalled.
+    pub has_disk_fault: bool,
     pub shards: Vec<ShardReport>,
 }
 

@@ -34,6 +34,9 @@ use crate::pacer::Pacer;
 use crate::slot::ExecutorSlot;
 use crate::{Effect, Input};
 
+/// Several reports to the placement controller, each of which is answered, and an election.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub struct Node {
     host: Host,
     replicas: BTreeMap<ShardId, ExecutorSlot>,
@@ -257,10 +260,19 @@ impl Node {
         let is_ready = |shard| {
             summaries.iter().any(|summary| summary.status.shard == shard && summary.is_ready)
         };
+        let (map, node) = (&host.context.map, host.context.node);
+        let is_heard = |(peer, _)| {
+            let last_received = host.context.peers.get(peer).last_received;
+            last_received.is_some_and(|time| now.monotonic < time + CONTACT_TIMEOUT)
+        };
+        // A node without replicas serves through its peers, which refuse it once it is removed.
+        let can_serve = match map.get_assigned_shards(node).next() {
+            Some(_) => map.get_assigned_shards(node).all(is_ready),
+            None => map.is_member(node) && map.get_members().any(is_heard),
+        };
         NodeStatus {
-            node: host.context.node,
-            ready: self.boot.is_running()
-                && host.context.map.get_assigned_shards(host.context.node).all(is_ready),
+            node,
+            ready: self.boot.is_running() && can_serve,
             map_version: host.context.map.version,
             boot_epoch: self.boot.get_epoch(),
             disk_free_bytes: host.context.disk_free_bytes.unwrap_or(0),

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::net::TcpStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -13,12 +14,15 @@ use bursa_protocol::{NodeId, ProcessUsage};
 use futures::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::setup::{get_client_config_path, get_node_directory, get_state_directory};
+use crate::setup::{
+    NodeDirectory, get_client_config_path, get_node_directory, get_state_directory, lock_directory,
+};
 use crate::supervisor::{HEAL_COMMAND, PARTITION_COMMAND, SUPERVISED_VARIABLE};
 use crate::usage::{measure_directory, measure_process};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const READINESS_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const LISTENER_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const LOG_TAIL_LINES: usize = 15;
 
 /// Dropping it kills the nodes. They also exit if this process dies.
@@ -46,18 +50,25 @@ pub struct ClusterUsage {
 }
 
 impl LocalCluster {
-    /// Starts `executable node` for each node directory. Node K logs to `node-K.log`.
+    /// Starts `executable node` for the directory of each node that was not removed. Node K logs
+    /// to `node-K.log`.
     pub fn start(executable: &Path, data_directory: &Path) -> anyhow::Result<Self> {
         let config = ClientConfig::load(get_client_config_path(data_directory))?;
-        let nodes = 0..config.endpoints.len() as NodeId;
+        let mut nodes: Vec<_> = (0..config.endpoints.len() as NodeId).collect();
+        nodes.retain(|node| !config.removed_nodes.contains(node));
+        nodes.retain(|&node| get_node_directory(data_directory, node).exists());
+        // A node that runs already would answer the readiness probe in place of the new process.
+        for &node in &nodes {
+            lock_directory(&get_node_directory(data_directory, node))?.unlock()?;
+        }
         let mut cluster = Self {
             executable: executable.into(),
             data_directory: data_directory.into(),
             config,
             nodes: Vec::new(),
         };
-        for node in nodes.filter(|&node| get_node_directory(data_directory, node).exists()) {
-            cluster.start_node(node)?;
+        for node in nodes {
+            cluster.spawn_node(node)?;
         }
         ensure!(!cluster.nodes.is_empty(), "{} has no node directory", data_directory.display());
         Ok(cluster)
@@ -69,6 +80,10 @@ impl LocalCluster {
 
     pub fn get_node_count(&self) -> usize {
         self.nodes.len()
+    }
+
+    pub fn get_running_node_count(&self) -> usize {
+        self.nodes.iter().filter(|local| local.child.is_some()).count()
     }
 
     pub fn get_log_path(&self, node: NodeId) -> PathBuf {
@@ -128,8 +143,22 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Starts a node that is not running, including one that was added since [`Self::start`].
+    /// Like [`Self::spawn_node`], but returns once the node listens for clients or has exited. A
+    /// command fails at once if no node listens.
     pub fn start_node(&mut self, node: NodeId) -> anyhow::Result<()> {
+        self.spawn_node(node)?;
+        let directory = NodeDirectory::load(&get_node_directory(&self.data_directory, node));
+        let info = directory.as_ref().map(NodeDirectory::get_node_info);
+        let is_listening =
+            || info.is_ok_and(|it| TcpStream::connect((it.host.as_str(), it.client_port)).is_ok());
+        while !is_listening() && self.get_child(node)?.try_wait()?.is_none() {
+            std::thread::sleep(LISTENER_POLL_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Starts a node that is not running, including one that was added since [`Self::start`].
+    pub fn spawn_node(&mut self, node: NodeId) -> anyhow::Result<()> {
         ensure!(self.get_child(node).is_err(), "node {node} is already running");
         let log_path = self.get_log_path(node);
         let log = File::options().create(true).append(true).open(&log_path);

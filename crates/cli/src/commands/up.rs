@@ -43,7 +43,7 @@ async fn supervise_nodes(cluster: &mut LocalCluster, directory: &Path) -> anyhow
     print_line(&format!(
         "{} nodes are ready. Press Ctrl-C to stop them.\n\
          Dashboard: {}/\nConfig:    {}\nLogs:      {}",
-        cluster.get_node_count(),
+        cluster.get_running_node_count(),
         cluster.get_client_config().endpoints[0],
         get_client_config_path(directory).display(),
         directory.join("node-*.log").display(),

@@ -34,8 +34,7 @@ fn files_from_before_a_membership_change_do_not_fork_the_ledger() {
         ALL_NODES.into_iter().for_each(|node| copy_state(&cluster, node));
         start_nodes(&mut cluster, &ALL_NODES);
         for node in 3..6 {
-            cluster.run_json("cluster add-node", 0);
-            cluster.nodes.start_node(node).unwrap();
+            assert_eq!(cluster.add_node(), node);
         }
         let drained_nodes = if should_drain { &ALL_NODES[..] } else { &ALL_NODES[..2] };
         for node in drained_nodes {
@@ -282,8 +281,7 @@ fn a_client_ignores_the_map_of_a_removed_node_that_runs_on_restored_files() {
     let (mut cluster, _) = start_cluster(3);
     take_copies(&mut cluster, &ALL_NODES);
     for node in ALL_NODES {
-        cluster.run_json("cluster add-node", 0);
-        cluster.nodes.start_node(node + 3).unwrap();
+        cluster.add_node();
         let command = format!("cluster drain-node {node} --timeout 60s");
         wait_until("the node is drained", || cluster.run_command(&command).code == 0);
         cluster.run_json(&format!("cluster remove-node {node}"), 0);

@@ -82,6 +82,15 @@ impl TestCluster {
         serde_json::from_str(&output.stdout).unwrap_or_else(|error| panic!("{error}: {output:?}"))
     }
 
+    /// Adds a node on reserved ports, since another test may hold the default ones, and starts it.
+    pub fn add_node(&mut self) -> NodeId {
+        let port = find_free_base_port(1).unwrap();
+        let added = self.run_json(&format!("cluster add-node --port {port}"), 0);
+        let node = added["node"].as_u64().unwrap() as NodeId;
+        self.nodes.start_node(node).unwrap();
+        node
+    }
+
     pub fn get_balance(&self, account: AccountId) -> Amount {
         self.block_on(self.client.get_account(account)).unwrap().unwrap().balance
     }

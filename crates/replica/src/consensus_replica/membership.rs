@@ -167,8 +167,12 @@ impl ConsensusReplica {
                     voters.iter().copied().find(|&voter| get_node(voter) == get_node(learner));
                 let is_full = voters.len() >= placement.len();
                 let replaces = predecessor.or(surplus_voter.filter(|_| is_full));
-                // The only voter needs a second one to hand over to.
-                (replaces.is_some() || !is_full || voters.len() == 1)
+                // A leader that is to be replaced needs a voter to hand over to.
+                let is_successor = |&voter: &ReplicaId| {
+                    let peer = context.peers.get(get_node(voter));
+                    voter != self.raft.get_id() && !peer.disk_full && self.is_live(voter)
+                };
+                (replaces.is_some() || !is_full || !voters.iter().any(is_successor))
                     .then_some(MembershipChange::Promote { learner, replaces })
             }
             None if placement.iter().copied().all(has_voter) => {

@@ -67,7 +67,7 @@ fn sync_directory(path: &Path) -> anyhow::Result<()> {
 }
 
 /// Excludes other processes until the returned handle is closed.
-fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+pub(crate) fn lock_directory(directory: &Path) -> anyhow::Result<File> {
     let path = directory.display();
     let handle = File::open(directory).with_context(|| format!("cannot open {path}"))?;
     match handle.try_lock() {

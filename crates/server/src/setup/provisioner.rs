@@ -1,5 +1,6 @@
 //! Issues certificates in an existing cluster: for a new node, or with other names.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -18,11 +19,14 @@ pub struct NodeProvisioner {
     data_directory: PathBuf,
     authority: Authority,
     config: ClientConfig,
+    _lock: File,
 }
 
 impl NodeProvisioner {
+    /// Waits for other commands that change the directory, and excludes them until it is dropped.
     pub fn open(data_directory: &Path) -> anyhow::Result<Self> {
         Ok(Self {
+            _lock: lock_config_directory(&get_client_config_path(data_directory))?,
             data_directory: data_directory.into(),
             authority: load_authority(data_directory)?,
             // `ClientConfig::load` would resolve `ca_file`, which must be written back unchanged.
@@ -117,8 +121,18 @@ fn load_authority(data_directory: &Path) -> anyhow::Result<Authority> {
 
 /// Lists the removed nodes of `map` in the client configuration at `config_path`.
 pub fn record_removed_nodes(config_path: &Path, map: &ClusterMap) -> anyhow::Result<()> {
+    let _lock = lock_config_directory(config_path)?;
     let mut config: ClientConfig = toml::from_str(&read_text(config_path)?)?;
-    config.removed_nodes =
-        (0..map.nodes.len() as NodeId).filter(|&node| !map.is_member(node)).collect();
+    // Nothing is dropped, since a concurrent removal may have recorded a newer map.
+    config.removed_nodes.extend((0..map.nodes.len() as NodeId).filter(|&it| !map.is_member(it)));
+    config.removed_nodes.sort_unstable();
+    config.removed_nodes.dedup();
     replace_file(config_path, &toml::to_string(&config)?, SECRET_MODE)
+}
+
+/// The lock is on the directory, because every change replaces the file.
+fn lock_config_directory(config_path: &Path) -> anyhow::Result<File> {
+    let directory = std::path::absolute(config_path)?.with_file_name("");
+    let handle = File::open(&directory).and_then(|handle| handle.lock().map(|()| handle));
+    handle.with_context(|| format!("cannot lock {}", directory.display()))
 }

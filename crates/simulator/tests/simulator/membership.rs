@@ -65,6 +65,72 @@ fn the_replicas_of_a_dead_node_are_rebuilt_elsewhere() {
 }
 
 #[test]
+fn a_drain_proceeds_while_tokens_change() {
+    let mut scenario = Scenario::new(8, 4);
+    update_map(&mut scenario, |map| map.nodes[3].state = NodeState::Draining);
+    let deadline = scenario.get_time() + 3 * TIMEOUT;
+    while count_assigned_shards(&scenario, 3) > 0 {
+        assert!(scenario.get_time() < deadline, "{:?}", scenario.cluster.get_map().placement);
+        let mut map = ClusterMap::clone(scenario.cluster.get_map());
+        map.version += 1;
+        map.tokens[0].name = format!("token-{}", map.version);
+        // A conflict with a move is harmless here.
+        scenario.execute(CLUSTER_MAP_SHARD, Operation::UpdateClusterMap(Arc::new(map)));
+        scenario.advance(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn a_dead_node_is_replaced_while_an_added_one_has_never_started() {
+    let mut options = create_options(8, 4);
+    options.node.dead_node_timeout = Duration::from_secs(5);
+    let mut scenario = Scenario::with_options(options);
+    update_map(&mut scenario, |map| map.nodes.push(create_node_info(4)));
+    scenario.wait_until(|harness| harness.cluster.get_node_ids().contains(&4));
+    scenario.cluster.set_isolated(4, true);
+    scenario.wait_until(|harness| count_assigned_shards(harness, 4) > 0);
+    let [leader, ..] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    scenario.cluster.stop_node(leader, Stop::PowerLoss);
+    pay_until(&mut scenario, |harness| {
+        count_assigned_shards(harness, leader) + count_assigned_shards(harness, 4) == 0
+    });
+}
+
+#[test]
+fn a_leader_is_replaced_although_the_other_voters_have_full_disks() {
+    let mut scenario = Scenario::new(1, 3);
+    let [leader, followers @ ..] = scenario.get_replica_nodes(0);
+    let reserve_bytes = scenario.cluster.get_options().node.disk_reserve_bytes;
+    for node in followers {
+        let disk = scenario.cluster.get_disk(node);
+        disk.set_capacity(Some(disk.get_used_bytes() + reserve_bytes / 2));
+    }
+    scenario.advance(Duration::from_secs(1));
+    update_map(&mut scenario, |map| {
+        map.nodes.push(create_node_info(3));
+        map.nodes[leader as usize].state = NodeState::Draining;
+    });
+    scenario
+        .wait_until(|harness| harness.cluster.get_node_status(leader).unwrap().replicas.is_empty());
+}
+
+#[test]
+fn a_node_without_replicas_is_ready_only_while_it_reaches_its_peers() {
+    let mut scenario = Scenario::new(1, 4);
+    let node = (0..4).find(|&node| count_assigned_shards(&scenario, node) == 0).unwrap();
+    let is_ready = |harness: &Harness| harness.cluster.get_node_status(node).unwrap().ready;
+    scenario.wait_until(is_ready);
+    for _ in 0..200 {
+        scenario.advance(Duration::from_millis(100));
+        assert!(is_ready(&scenario));
+    }
+    scenario.cluster.set_isolated(node, true);
+    scenario.wait_until(|harness| !is_ready(harness));
+    scenario.cluster.set_isolated(node, false);
+    scenario.wait_until(is_ready);
+}
+
+#[test]
 fn a_rolling_restart_costs_only_handovers() {
     let mut scenario = Scenario::new(4, 4);
     for node in scenario.cluster.get_node_ids() {

@@ -1,0 +1,114 @@
+//! Whether a node may be drained or removed. The map may be newer than the overview.
+
+use std::collections::BTreeSet;
+
+use bursa_placement::{NoTargetError, evacuate_node};
+use bursa_protocol::{ClusterMap, MemberStatus, NodeId, NodeState, ShardId};
+
+use crate::overview::Overview;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CheckError {
+    #[error("node {0} is not a member of the cluster")]
+    NotMember(NodeId),
+    /// A healthy shard looks like this too, for a moment during every handover.
+    #[error("{0}")]
+    Unhealthy(String),
+    #[error("node {node} is up and holds {replica_count} replicas; run drain-node first")]
+    NotDrained { node: NodeId, replica_count: usize },
+    #[error(transparent)]
+    NoTarget(#[from] NoTargetError),
+}
+
+pub fn apply_drain(
+    map: &mut ClusterMap,
+    overview: &Overview,
+    node: NodeId,
+) -> Result<(), CheckError> {
+    check_member(map, node)?;
+    if map.nodes[node as usize].state == NodeState::Draining {
+        return Ok(());
+    }
+    // A drain replaces one voter of each shard, so the others must be healthy.
+    for shard in find_held_shards(map, overview, node) {
+        let members = get_members(overview, shard)?;
+        let is_healthy = |peer| members.iter().any(|m| m.node == peer && m.voter && m.caught_up);
+        let mut peers = map.get_replica_nodes(shard).iter().copied();
+        if let Some(peer) = peers.find(|&peer| peer != node && !is_healthy(peer)) {
+            return Err(CheckError::Unhealthy(format!(
+                "the replica of shard {shard} on node {peer} is down or lags, so the shard's \
+                 majority depends on node {node}"
+            )));
+        }
+    }
+    map.nodes[node as usize].state = NodeState::Draining;
+
+    // This node may be the only target of a drain that is still running.
+    let (mut drained_map, down_nodes) = (map.clone(), find_down_nodes(overview));
+    for (other, _) in map.get_members().filter(|(_, info)| info.state == NodeState::Draining) {
+        drained_map.placement = evacuate_node(&drained_map, other, &down_nodes)?;
+    }
+    Ok(())
+}
+
+pub fn apply_removal(
+    map: &mut ClusterMap,
+    overview: &Overview,
+    node: NodeId,
+) -> Result<(), CheckError> {
+    if map.nodes.get(node as usize).is_some_and(|info| info.state == NodeState::Removed) {
+        return Ok(());
+    }
+    check_member(map, node)?;
+    let (held_shards, down_nodes) =
+        (find_held_shards(map, overview, node), find_down_nodes(overview));
+    for &shard in &held_shards {
+        let voters = get_members(overview, shard)?.iter().filter(|member| member.voter);
+        let is_voter = voters.clone().any(|member| member.node == node);
+        // A leader reports a member as caught up for a moment after its death or removal. A node
+        // that does not vote yet may replace a voter that is not placed, at any moment.
+        let is_remaining = |member: &&MemberStatus| {
+            member.caught_up
+                && member.node != node
+                && map.is_member(member.node)
+                && !down_nodes.contains(&member.node)
+                && (is_voter || map.get_replica_nodes(shard).contains(&member.node))
+        };
+        if voters.clone().filter(is_remaining).count() * 2 <= voters.count() {
+            return Err(CheckError::Unhealthy(format!(
+                "the majority of shard {shard} depends on node {node}"
+            )));
+        }
+    }
+    if !held_shards.is_empty() && !down_nodes.contains(&node) {
+        return Err(CheckError::NotDrained { node, replica_count: held_shards.len() });
+    }
+    map.placement = evacuate_node(map, node, &down_nodes)?;
+    map.nodes[node as usize].state = NodeState::Removed;
+    Ok(())
+}
+
+pub fn check_member(map: &ClusterMap, node: NodeId) -> Result<(), CheckError> {
+    map.is_member(node).then_some(()).ok_or(CheckError::NotMember(node))
+}
+
+/// Returns the shards that have `node` in their placement or their Raft group, or state on it.
+/// Only a leader knows the group, so a shard without one counts too.
+pub fn find_held_shards(map: &ClusterMap, overview: &Overview, node: NodeId) -> BTreeSet<ShardId> {
+    let groups = overview.get_shards().filter_map(|(shard, leader)| {
+        leader.is_none_or(|it| it.replica.members.iter().any(|m| m.node == node)).then_some(shard)
+    });
+    let status = overview.nodes.iter().filter(|status| status.id == node);
+    let replicas = status.flat_map(|status| status.get_replicas()).map(|replica| replica.shard);
+    replicas.chain(groups).chain(map.get_assigned_shards(node)).collect()
+}
+
+fn get_members(overview: &Overview, shard: ShardId) -> Result<&[MemberStatus], CheckError> {
+    let leader = overview.leaders[shard as usize].as_ref();
+    let members = leader.map(|leader| leader.replica.members.as_slice());
+    members.ok_or_else(|| CheckError::Unhealthy(format!("shard {shard} has no leader")))
+}
+
+fn find_down_nodes(overview: &Overview) -> BTreeSet<NodeId> {
+    overview.nodes.iter().filter(|node| node.status.is_err()).map(|node| node.id).collect()
+}

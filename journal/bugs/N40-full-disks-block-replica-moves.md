@@ -1,0 +1,8 @@
+# N40. With full disks, moves to an added node deadlocked
+
+- **Found by:** a model tester of the public interfaces.
+- **Showed as:** After about 7 of 96 moves nothing moved, and payments stayed refused.
+- **Cause:** A leader never removes itself, and hands over only to a voter that can lead. Both other voters were full.
+- **Fix:** If no other voter can take over, the learner is promoted as a fourth voter, takes the leadership and removes the old leader. That generalizes the rule for a single voter. Handing over to a full node was rejected, since it hands back at once. The planner also prefers targets whose disk works.
+- **Cost:** A shard has four voters for a few seconds.
+- **Test:** `a_leader_is_replaced_although_the_other_voters_have_full_disks`.
