@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode, header};
 use bursa_budget::ConnectionMemory;
-use bursa_client::{Client, get_token_digest};
+use bursa_client::Client;
 use bursa_protocol::{Caller, ClusterMap, Scope, TokenInfo};
 
 use crate::budget::get_memory;
@@ -41,15 +40,16 @@ impl<const REQUIRED: usize, const ADMITS_MINT: bool> FromRequestParts<Gateway>
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Problem> {
-        let (map, memory) = (gateway.node_client.get_map(), get_memory(&parts.extensions));
-        let token = authenticate(&map, &parts.headers)?;
-        memory.set_client(&token.digest);
+        let (digest, map) = gateway.authenticator.authenticate(&parts.headers).await?;
+        let token = map.find_token(&digest).expect("the token was found in this map");
+        let memory = get_memory(&parts.extensions);
+        memory.set_client(&digest);
         if let Some(&required) = Scope::ALL.get(REQUIRED)
             && !(ADMITS_MINT && token.scope == Scope::Mint)
         {
             token.require_scope(required)?;
         }
-        let (digest, connection_id) = (token.digest, memory.get_id());
+        let connection_id = memory.get_id();
         let caller = Caller { token_digest: digest, map_version: map.version, connection_id };
         Ok(Self { client: gateway.node_client.with_caller(caller), memory, map, digest })
     }
@@ -69,20 +69,4 @@ impl FromRequestParts<Gateway> for NodeAccess {
         gateway.token_lease.check_token(&token)?;
         Ok(Self(token))
     }
-}
-
-/// Returns the token that the `Authorization` header presents.
-pub fn authenticate<'a>(
-    map: &'a ClusterMap,
-    headers: &HeaderMap,
-) -> Result<&'a TokenInfo, Problem> {
-    let create_problem =
-        |detail| Problem::for_field(StatusCode::UNAUTHORIZED, "Authorization", detail);
-    let (_, token) = headers
-        .get(header::AUTHORIZATION)
-        .and_then(|value| value.to_str().ok()?.split_once(' '))
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"))
-        .ok_or_else(|| create_problem("expected the header value `Bearer TOKEN`"))?;
-    let info = map.find_token(&get_token_digest(token.trim_start()));
-    info.ok_or_else(|| create_problem("the token is unknown or revoked"))
 }

@@ -2,6 +2,7 @@
 
 mod account_input;
 mod auth;
+mod authenticator;
 mod batch_gate;
 mod budget;
 mod cache;
@@ -35,7 +36,7 @@ use bursa_protocol::NodeId;
 use futures::FutureExt;
 use tower_service::Service;
 
-pub use crate::auth::authenticate;
+pub use crate::authenticator::Authenticator;
 pub use crate::lease::TokenLease;
 use crate::merger::Merger;
 use crate::monitor::Monitor;
@@ -58,6 +59,7 @@ type Gateway = Arc<GatewayState>;
 struct GatewayState {
     /// No shard checks its requests. Handlers use the client of their `Access` instead.
     node_client: Client,
+    authenticator: Authenticator,
     merger: Arc<Merger>,
     batch_gate: Arc<batch_gate::BatchGate>,
     long_polls: long_polls::LongPolls,
@@ -78,6 +80,7 @@ impl Api {
         let (router, document) = routes::create_routes().split_for_parts();
         let document = openapi::complete_document(document);
         let gateway = Arc::new(GatewayState {
+            authenticator: Authenticator::new(&state.client),
             merger: Arc::default(),
             batch_gate: Arc::default(),
             long_polls: long_polls::LongPolls::default(),

@@ -94,6 +94,12 @@ impl From<ClientError> for Problem {
                 }
                 CloseError::TooManyClosures => StatusCode::SERVICE_UNAVAILABLE,
             },
+            ClientError::Request(RequestError::FreezeVersionConflict(_)) => {
+                return Self::for_field(StatusCode::CONFLICT, "freeze_version", error);
+            }
+            ClientError::Request(RequestError::VersionConflict) => {
+                return Self::for_field(StatusCode::CONFLICT, "map_version", error);
+            }
             ClientError::NotPayer(_) => return Self::for_field(StatusCode::CONFLICT, "id", error),
             ClientError::Config(_) | ClientError::Protocol(_) => {
                 tracing::error!(%error, "HTTP request failed");

@@ -17,7 +17,7 @@ use serde_json::Value;
 
 use crate::budget::get_memory;
 use crate::extract::{parse_body, parse_query, read_body};
-use crate::{Gateway, Problem, authenticate};
+use crate::{Gateway, Problem};
 
 /// By path template and method.
 pub(crate) struct Declarations(HashMap<String, HashMap<Method, Declaration>>);
@@ -93,7 +93,7 @@ pub(crate) async fn refuse_undeclared_input(
     let query_result = declaration.check_query(request.uri().query().unwrap_or_default());
     let has_undeclared_body = !declaration.has_body && !request.body().is_end_stream();
     if declaration.needs_token && (query_result.is_err() || has_undeclared_body) {
-        authenticate(&gateway.node_client.get_map(), request.headers())?;
+        gateway.authenticator.authenticate(request.headers()).await?;
     }
     query_result?;
     if has_undeclared_body {

@@ -2,13 +2,17 @@
 
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::anyhow;
 pub use bursa_client::format_time;
-use bursa_client::{Client, ClientConfig, Currency};
+use bursa_client::{Client, ClientConfig, Currency, WriteLog};
 use bursa_protocol::Amount;
 use serde::Serialize;
+
+/// What the command has sent, which decides the exit code of a later error.
+pub static WRITE_LOG: LazyLock<Arc<WriteLog>> = LazyLock::new(Arc::default);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Client options")]
@@ -36,7 +40,8 @@ impl ClientOptions {
     pub async fn connect(&self) -> anyhow::Result<Context> {
         let client = Client::connect(&ClientConfig::load(&self.config)?).await?;
         let currency = client.get_currency();
-        Ok(Context { client: client.with_timeout(self.timeout), currency, is_json: self.json })
+        let client = client.with_timeout(self.timeout).with_write_log(Arc::clone(&WRITE_LOG));
+        Ok(Context { client, currency, is_json: self.json })
     }
 }
 

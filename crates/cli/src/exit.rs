@@ -5,6 +5,8 @@ use std::io;
 use bursa_client::ClientError;
 use bursa_protocol::{CloseError, RequestError, TransferResult};
 
+use crate::context::WRITE_LOG;
+
 pub const EXIT_CODE_HELP: &str = "Exit codes: 0 done, 1 rejected or check failed, \
     2 usage or bad input, 3 retry later, 4 outcome unknown.";
 
@@ -27,6 +29,36 @@ pub enum Exit {
 #[error("{0} does not exist")]
 pub struct NotFound(pub String);
 
+/// A transfer or a hold that a command names has no committed outcome, which is not final.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} has no outcome yet, but an attempt may still be saved. Resend it, or run: {1}")]
+pub struct NoOutcome(pub String, pub String);
+
+/// A command has failed after it sent a write.
+#[derive(Debug, thiserror::Error)]
+#[error("the command may have taken effect, so repeat it only with the same ids")]
+pub struct FailureAfterWrite;
+
+/// Marks an error that would otherwise say that nothing was changed: lost output, or a token that
+/// was revoked between two calls.
+pub fn qualify_error(error: anyhow::Error) -> anyhow::Error {
+    let is_refused =
+        error.downcast_ref() == Some(&ClientError::Request(RequestError::Unauthorized));
+    let is_unrelated = is_refused || find_io_error(&error).is_some();
+    match is_unrelated && Exit::from_error(&error) == Exit::BadInput && WRITE_LOG.may_have_effect()
+    {
+        true => error.context(FailureAfterWrite),
+        false => error,
+    }
+}
+
+fn find_io_error(error: &anyhow::Error) -> Option<&io::Error> {
+    match error.downcast_ref().map(csv::Error::kind) {
+        Some(csv::ErrorKind::Io(error)) => Some(error),
+        _ => error.downcast_ref(),
+    }
+}
+
 impl Exit {
     pub fn from_check(is_ok: bool) -> Self {
         if is_ok { Self::Done } else { Self::Failed }
@@ -42,14 +74,13 @@ impl Exit {
     }
 
     pub fn from_error(error: &anyhow::Error) -> Self {
+        if error.is::<FailureAfterWrite>() || error.is::<NoOutcome>() {
+            return Self::Unknown;
+        }
         if let Some(error) = error.downcast_ref() {
             return Self::from_client_error(error);
         }
-        let io_error = match error.downcast_ref().map(csv::Error::kind) {
-            Some(csv::ErrorKind::Io(error)) => Some(error),
-            _ => error.downcast_ref(),
-        };
-        match io_error.map(io::Error::kind) {
+        match find_io_error(error).map(io::Error::kind) {
             Some(io::ErrorKind::BrokenPipe) => Self::BrokenPipe,
             _ if error.is::<NotFound>() => Self::Failed,
             _ => Self::BadInput,
@@ -73,6 +104,7 @@ impl Exit {
             ClientError::ClusterUnreachable(_)
             | ClientError::NodeUnreachable { .. }
             | ClientError::Timeout { .. }
+            | ClientError::OutcomeUnknown(_)
             | ClientError::Protocol(_) => Self::Unknown,
         }
     }

@@ -33,7 +33,7 @@ fn main() -> ExitCode {
         Command::Account(_) | Command::Payroll(_) => allocator::minimize_footprint(),
         _ => allocator::disable_purging(),
     }
-    let exit = run_command(command).unwrap_or_else(|error| {
+    let exit = run_command(command).map_err(exit::qualify_error).unwrap_or_else(|error| {
         let exit = Exit::from_error(&error);
         if exit != Exit::BrokenPipe {
             eprintln!("error: {error:#}");

@@ -53,9 +53,12 @@ impl Overview {
             client.set_map(map);
             statuses = client.get_node_statuses().await;
         }
-        let unauthorized = ClientError::Request(RequestError::Unauthorized);
-        if statuses.iter().all(|(_, status)| status.as_ref() == Err(&unauthorized)) {
-            return Err(unauthorized);
+        // A refusal of the token says nothing about the cluster, also if some nodes are down.
+        let mut errors = statuses.iter().filter_map(|(_, status)| status.as_ref().err());
+        if statuses.iter().all(|(_, status)| status.is_err())
+            && let Some(refusal) = errors.find(|error| is_token_refusal(error))
+        {
+            return Err(refusal.clone());
         }
         Ok(Self::new(client.get_map(), statuses))
     }
@@ -183,4 +186,9 @@ impl ShardLeader {
 
 pub fn format_mebibytes(bytes: u64) -> String {
     format!("{} MiB", bytes >> 20)
+}
+
+fn is_token_refusal(error: &ClientError) -> bool {
+    use RequestError::{AccountForbidden, Forbidden, Unauthorized};
+    matches!(error, ClientError::Request(Unauthorized | Forbidden { .. } | AccountForbidden(_)))
 }

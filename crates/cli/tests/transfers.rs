@@ -31,7 +31,7 @@ fn a_transfer_moves_money_once_and_can_be_traced() {
     let trace = cluster.run_json(&format!("trace 1 {id}"), 0);
     assert_eq!([&trace["stage"], &trace["amount"]], ["credited", "1250"]);
     assert_eq!([&trace["source_shard"], &trace["destination_shard"]], [1, 2]);
-    cluster.run_command(&format!("trace 3 {id}")).assert_code(1).assert_contains("does not exist");
+    cluster.run_command(&format!("trace 3 {id}")).assert_code(4).assert_contains("no outcome yet");
 
     assert_eq!(cluster.run_command("balance 1").assert_code(0).stdout, "87.50\n");
     assert_eq!(cluster.run_json("balance 2", 0)["balance"], "11250");

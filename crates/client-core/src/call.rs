@@ -244,6 +244,15 @@ impl Call {
         self.defer_transfers(indexes, deferral, now);
     }
 
+    /// Ends the call early. Saved transfers stay so, and those without a result become `Unknown`.
+    pub fn abandon_transfers(&mut self) {
+        let indexes = (0..self.transfers.len() as u32).filter(|&index| self.is_open(index));
+        let indexes = Vec::from_iter(indexes);
+        indexes.iter().for_each(|&index| self.raise_stage(index, Stage::InDoubt));
+        self.deferred.clear();
+        self.report_unknown(indexes, Deferral::Unanswered(UnknownReason::Timeout), 0);
+    }
+
     /// Schedules another attempt for `indexes`, or reports them if there is no time for one.
     fn defer_transfers(&mut self, mut indexes: Vec<u32>, deferral: Deferral, now: Duration) {
         let Some(&first_index) = indexes.first() else { return };

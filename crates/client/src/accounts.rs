@@ -2,13 +2,14 @@
 
 use bursa_protocol::{
     Account, AccountId, AccountStatus, Amount, CreatedAccount, EXTERNAL_ID_BYTES_MAX, IdPadding,
-    LedgerOperation, RECOVERY_ACCOUNT, Response, SUPPLY_MAX, ShardId, get_external_id_shard,
+    LedgerOperation, Operation, RECOVERY_ACCOUNT, Response, SUPPLY_MAX, ShardId,
+    get_external_id_shard,
 };
 
 use futures::future::try_join_all;
 
 use crate::error::match_response;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, WriteLog};
 
 impl Client {
     /// Returns `None` if the account does not exist.
@@ -104,14 +105,16 @@ impl Client {
         external_ids: Vec<String>,
     ) -> Result<Vec<CreatedAccount>, ClientError> {
         validate_external_ids(&external_ids)?;
+        let log = &WriteLog::default();
         let run_batch = |shard, external_ids: Vec<String>| async move {
             let count = external_ids.len();
-            let operation = LedgerOperation::CreateAccounts { external_ids };
-            let response = self.execute_ledger(shard, operation).await?;
+            let operation = Operation::Ledger(LedgerOperation::CreateAccounts { external_ids });
+            let response = self.execute_step(shard, operation, log).await?;
             match_response!(response, Response::AccountsCreated(ids) if ids.len() == count => ids)
         };
         let get_shard = |id: &String| get_external_id_shard(id, self.get_shard_count());
-        Self::run_by_shard(external_ids, get_shard, run_batch).await
+        let result = Self::run_by_shard(external_ids, get_shard, run_batch).await;
+        result.map_err(|error| log.qualify_error(error))
     }
 
     /// Returns the forms of all padded numeric external ids. Needs every shard.

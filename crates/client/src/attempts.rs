@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::backoff::Backoff;
 use crate::pool::create_closed_error;
 use crate::router::{Router, STALL_INTERVAL};
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, WriteLog};
 
 /// This many changes of leader are followed with no delay. More suggest a loop of stale hints.
 const IMMEDIATE_REDIRECTS_MAX: u32 = 2;
@@ -22,6 +22,8 @@ const RETRY_DELAY_MAX: Duration = Duration::from_millis(250);
 pub struct Attempts<'a> {
     router: &'a Arc<Router>,
     caller: Option<Caller>,
+    /// That of the call and that of the client. Only writes are recorded.
+    write_logs: [Option<&'a WriteLog>; 2],
     shard: ShardId,
     leader: watch::Receiver<Option<NodeId>>,
     deadline: Instant,
@@ -50,12 +52,18 @@ pub enum RequestEnd {
 }
 
 impl<'a> Attempts<'a> {
-    pub fn new(client: &'a Client, shard: ShardId, deadline: Instant) -> Result<Self, ClientError> {
+    pub fn new(
+        client: &'a Client,
+        shard: ShardId,
+        deadline: Instant,
+        write_log: &'a WriteLog,
+    ) -> Result<Self, ClientError> {
         let router = &client.router;
         client.validate_shard(shard)?;
         Ok(Self {
             router,
             caller: client.caller,
+            write_logs: [Some(write_log), client.write_log.as_deref()],
             shard,
             leader: router.subscribe_to_leader(shard),
             deadline,
@@ -81,7 +89,9 @@ impl<'a> Attempts<'a> {
         }
         let node = self.wait_for_leader().await?;
 
-        let Self { router, shard, caller, deadline, .. } = *self;
+        let Self { router, shard, caller, deadline, write_logs, .. } = *self;
+        let is_write = operation.is_write();
+        let write_logs = write_logs.into_iter().flatten().filter(|_| is_write);
         let mut is_sent = false;
         let exchange = async {
             let request = match caller {
@@ -90,12 +100,20 @@ impl<'a> Attempts<'a> {
             };
             let mut responses = router.pool.send_request(node, request, Some(deadline)).await?;
             is_sent = true;
+            write_logs.clone().for_each(WriteLog::record_request);
+            let mut has_response = false;
             loop {
                 let response = match responses.receive_response().await {
                     None => return Err(create_closed_error(node)),
-                    Some(Response::Failed(error)) => return Err(error.into()),
+                    Some(Response::Failed(error)) => {
+                        if !has_response {
+                            write_logs.for_each(|log| log.record_refusal(&error));
+                        }
+                        return Err(error.into());
+                    }
                     Some(response) => response,
                 };
+                has_response = true;
                 if response.is_last() {
                     return on_response(response);
                 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::attempts::{Attempts, RequestEnd};
 use crate::error::match_response;
 use crate::flow::{Flow, TicketGuard};
-use crate::{Client, ClientError, Submission};
+use crate::{Client, ClientError, Submission, WriteLog};
 
 /// Wraps the transfers of one request, given with their indexes in the call.
 pub type OperationFactory<'a> = &'a (dyn Fn(Vec<Transfer>, &[u32], Wait) -> LedgerOperation + Sync);
@@ -29,9 +29,11 @@ struct CallDriver<'a, OnUpdates> {
     state: Mutex<(Call, OnUpdates)>,
     /// Signals that the call has deferred transfers.
     deferral: Notify,
+    write_log: WriteLog,
 }
 
-/// Returns once every transfer of `submission` has had its last update.
+/// Returns once every transfer of `submission` has had its last update. Fails with a refusal only
+/// if no attempt can have saved anything.
 pub async fn run_call(
     client: &Client,
     Submission { shard, transfers, wait, resend_count }: Submission,
@@ -48,7 +50,8 @@ pub async fn run_call(
     };
     let (call, _guard) = flow.open_call(transfers, options);
     let (state, deferral) = (Mutex::new((call, on_updates)), Notify::new());
-    CallDriver { client, flow, shard, wait, deadline, create_operation, state, deferral }
+    let write_log = WriteLog::default();
+    CallDriver { client, flow, shard, wait, deadline, create_operation, state, deferral, write_log }
         .run()
         .await
 }
@@ -70,13 +73,24 @@ impl<OnUpdates: FnMut(CallUpdates)> CallDriver<'_, OnUpdates> {
                 }
             };
             tokio::select! {
-                biased;
-                Some(result) = attempts.next() => match result {
-                    Err(error) if !self.update_call(|call| call.is_done()) => return Err(error),
-                    _ => {}
-                },
-                () = wait_until_due => {}
+                           biased;
+                           Some(result) = attempts.next() => match result {
+                               Err(error) if !self.update_call(|call| call.is_done()) => {
+            return self.end_after_error(error); }
+                               _ => {}
+                           },
+                           () = wait_until_due => {}
+                       }
+        }
+    }
+
+    fn end_after_error(&self, error: ClientError) -> Result<(), ClientError> {
+        match self.write_log.qualify_error(error) {
+            ClientError::OutcomeUnknown(_) => {
+                self.update_call(Call::abandon_transfers);
+                Ok(())
             }
+            error => Err(error),
         }
     }
 
@@ -98,7 +112,7 @@ impl<OnUpdates: FnMut(CallUpdates)> CallDriver<'_, OnUpdates> {
         attempt: &mut Attempt,
         ticket: &TicketGuard<'_>,
     ) -> Result<AttemptEnd, ClientError> {
-        let mut requests = Attempts::new(self.client, self.shard, self.deadline)?;
+        let mut requests = Attempts::new(self.client, self.shard, self.deadline, &self.write_log)?;
         loop {
             let transfers = self.update_call(|call| call.create_request(attempt));
             if transfers.is_empty() {

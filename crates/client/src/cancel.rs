@@ -46,7 +46,7 @@ impl Client {
             (Some(record), _) | (_, Ok(Some(record))) => Err(ClientError::NotPayer(record)),
             // A `mint` token cannot read the issuer's statement.
             (_, Ok(None) | Err(ClientError::Request(RequestError::Forbidden { .. }))) => Ok(result),
-            (_, Err(error)) => Err(error),
+            (_, Err(error)) => Err(error.into_unknown_outcome()),
         }
     }
 

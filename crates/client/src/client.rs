@@ -14,7 +14,7 @@ use crate::feed::FeedHeads;
 use crate::flow::Flow;
 use crate::http_connector::HttpConnector;
 use crate::router::Router;
-use crate::{ClientConfig, ClientError, Connector, Currency};
+use crate::{ClientConfig, ClientError, Connector, Currency, WriteLog};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -31,6 +31,7 @@ pub struct Client {
     timeout: Duration,
     pub(crate) overload_timeout: Duration,
     pub(crate) caller: Option<Caller>,
+    pub(crate) write_log: Option<Arc<WriteLog>>,
 }
 
 impl Client {
@@ -48,12 +49,18 @@ impl Client {
             timeout: DEFAULT_TIMEOUT,
             overload_timeout: TIMEOUT_MAX,
             caller: None,
+            write_log: None,
         }
     }
 
     /// Returns a clone whose calls give up after `timeout`, resends included.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout: timeout.min(TIMEOUT_MAX), ..self.clone() }
+    }
+
+    /// Returns a clone that records all its writes in `log`, for a program that makes several calls.
+    pub fn with_write_log(&self, log: Arc<WriteLog>) -> Self {
+        Self { write_log: Some(log), ..self.clone() }
     }
 
     /// Returns a clone that resends shed transfers for at most `timeout`, and then reports them as
@@ -110,7 +117,8 @@ impl Client {
     }
 
     /// Sends `operation` to the leader of `shard`, retrying until the timeout, and returns the
-    /// last response. `Response::Failed` becomes an error. For transfers, use [`Self::transfer`].
+    /// last response. `Response::Failed` becomes an error, which is `OutcomeUnknown` if an earlier
+    /// attempt may have taken effect. For transfers, use [`Self::transfer`].
     pub async fn execute(
         &self,
         shard: ShardId,
@@ -126,7 +134,29 @@ impl Client {
         operation: Operation,
         hold_time: Duration,
     ) -> Result<Response, ClientError> {
-        let mut attempts = Attempts::new(self, shard, self.get_deadline())?;
+        let log = WriteLog::default();
+        let result = self.run_attempts(shard, operation, hold_time, &log).await;
+        result.map_err(|error| log.qualify_error(error))
+    }
+
+    /// Like [`Self::execute`], for one step of a call, which must qualify its error with `log`.
+    pub(crate) async fn execute_step(
+        &self,
+        shard: ShardId,
+        operation: Operation,
+        log: &WriteLog,
+    ) -> Result<Response, ClientError> {
+        self.run_attempts(shard, operation, Duration::ZERO, log).await
+    }
+
+    async fn run_attempts(
+        &self,
+        shard: ShardId,
+        operation: Operation,
+        hold_time: Duration,
+        log: &WriteLog,
+    ) -> Result<Response, ClientError> {
+        let mut attempts = Attempts::new(self, shard, self.get_deadline(), log)?;
         attempts.hold_time = hold_time;
         loop {
             let mut last_response = None;
@@ -213,8 +243,9 @@ impl Client {
             }
             Ok::<_, ClientError>((shard, outputs.into_iter()))
         });
+        // An early return would leave the other shards' writes in doubt.
         let mut outputs_by_shard: foldhash::HashMap<_, _> =
-            futures::future::try_join_all(runs).await?.into_iter().collect();
+            futures::future::join_all(runs).await.into_iter().collect::<Result<_, _>>()?;
         let outputs = shards.iter().map(|shard| outputs_by_shard.get_mut(shard)?.next());
         Ok(outputs.collect::<Option<_>>().expect("run_batch returns one output per input"))
     }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::backoff::Backoff;
 use crate::delegation::Delegation;
 use crate::error::match_response;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, WriteLog};
 
 /// The longest delay before an audit or a map update that lost a race is repeated.
 const CONFLICT_DELAY_MAX: Duration = Duration::from_millis(500);
@@ -84,7 +84,7 @@ impl Client {
 
     /// Reads the latest committed map, and caches it.
     pub async fn fetch_map(&self) -> Result<Arc<ClusterMap>, ClientError> {
-        self.execute_map_operation(Operation::GetClusterMap).await
+        self.cache_map_response(self.execute(CLUSTER_MAP_SHARD, Operation::GetClusterMap).await?)
     }
 
     /// Like [`Self::fetch_map`], but fails unless the map has its tokens, which only an admin sees.
@@ -95,42 +95,51 @@ impl Client {
 
     /// Applies `change` to the latest map and commits the result, repeating after a conflict.
     ///
-    /// A commit whose reply was lost looks like a conflict, so `change` must be idempotent. If it
-    /// changes nothing, nothing is committed. Its error is returned as `RequestError::Invalid`.
+    /// A commit whose reply was lost looks like a conflict, so `change` must be idempotent. Its
+    /// error is returned as `RequestError::Invalid`. The map's version advances even if `change`
+    /// finds nothing to do, so that no delayed update of an earlier call can follow this one.
     pub async fn update_map(
         &self,
-        mut change: impl FnMut(&mut ClusterMap) -> Result<(), String>,
+        change: impl FnMut(&mut ClusterMap) -> Result<(), String>,
     ) -> Result<Arc<ClusterMap>, ClientError> {
-        let mut conflicts = Conflicts::new(self);
-        let mut current = self.fetch_admin_map().await?;
-        loop {
-            let mut proposal = ClusterMap::clone(&current);
-            change(&mut proposal).map_err(ClientError::from_invalid_argument)?;
-            if proposal == *current {
-                return Ok(current);
-            }
-            proposal.version = current.version + 1;
-            proposal.validate_change(&current).map_err(ClientError::from_invalid_argument)?;
-
-            let proposal = Arc::new(proposal);
-            let operation = Operation::UpdateClusterMap(Arc::clone(&proposal));
-            match self.execute_map_operation(operation).await {
-                Err(ClientError::Request(RequestError::VersionConflict)) => {}
-                result => return result,
-            }
-            conflicts.wait_for_retry().await?;
-            current = self.fetch_admin_map().await?;
-            if current == proposal {
-                return Ok(current);
-            }
-        }
+        self.commit_map_change(self.fetch_admin_map().await?, change).await
     }
 
-    async fn execute_map_operation(
+    /// Like [`Self::update_map`], from a map that the caller has just fetched.
+    pub(crate) async fn commit_map_change(
         &self,
-        operation: Operation,
+        mut current: Arc<ClusterMap>,
+        mut change: impl FnMut(&mut ClusterMap) -> Result<(), String>,
     ) -> Result<Arc<ClusterMap>, ClientError> {
-        let response = self.execute(CLUSTER_MAP_SHARD, operation).await?;
+        let (mut conflicts, first_version) = (Conflicts::new(self), current.version);
+        let log = WriteLog::default();
+        let update = async {
+            loop {
+                let mut proposal = ClusterMap::clone(&current);
+                change(&mut proposal).map_err(ClientError::from_invalid_argument)?;
+                if proposal == *current && current.version != first_version {
+                    return Ok(current);
+                }
+                proposal.version = current.version + 1;
+                proposal.validate_change(&current).map_err(ClientError::from_invalid_argument)?;
+
+                let proposal = Arc::new(proposal);
+                let operation = Operation::UpdateClusterMap(Arc::clone(&proposal));
+                match self.execute_step(CLUSTER_MAP_SHARD, operation, &log).await {
+                    Err(ClientError::Request(RequestError::VersionConflict)) => {}
+                    result => return self.cache_map_response(result?),
+                }
+                conflicts.wait_for_retry().await?;
+                current = self.fetch_admin_map().await?;
+                if current == proposal {
+                    return Ok(current);
+                }
+            }
+        };
+        update.await.map_err(|error| log.qualify_error(error))
+    }
+
+    fn cache_map_response(&self, response: Response) -> Result<Arc<ClusterMap>, ClientError> {
         let map = match_response!(response, Response::ClusterMap(map) => map)?;
         self.set_map(Arc::clone(&map));
         Ok(map)

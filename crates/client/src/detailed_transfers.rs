@@ -1,13 +1,12 @@
 //! Submitting transfers with references, refunds and splits.
 
-use std::sync::atomic::{AtomicU32, Ordering};
-
 use bursa_protocol::{
     AccountId, BATCH_LENGTH_MAX, DetailedTransfer, HistoryQuery, LedgerOperation, Operation,
-    Response, ShardId, TransferDetails, TransferId, TransferResult, TransferStatus, Wait,
+    Response, TransferDetails, TransferId, TransferResult, TransferStatus, Wait,
 };
 
 use crate::error::match_response;
+use crate::transfer_list::run_list;
 use crate::{Client, ClientError, TransferOutcomes};
 
 impl Client {
@@ -30,35 +29,18 @@ impl Client {
         for DetailedTransfer { transfer, details } in &transfers {
             details.validate(transfer).map_err(ClientError::from_invalid_argument)?;
         }
-        let (deadline, retry_after_ms) = (self.get_deadline(), &AtomicU32::new(0));
-        let run_batch = |shard: ShardId, batch: Vec<DetailedTransfer>| async move {
-            let mut results = Vec::with_capacity(batch.len());
-            let record_count_max = batch.iter().map(|it| it.details.get_record_count()).max();
-            for chunk in batch.chunks(BATCH_LENGTH_MAX / record_count_max.unwrap_or(1)) {
-                let create_operation = |transfers, indexes: &[u32], wait| {
-                    let get_details = |&index: &u32| chunk[index as usize].details.clone();
-                    let details = Vec::from_iter(indexes.iter().map(get_details));
-                    match details.iter().all(TransferDetails::is_empty) {
-                        true => LedgerOperation::Transfer { transfers, wait },
-                        false => LedgerOperation::DetailedTransfer { transfers, details, wait },
-                    }
-                };
-                let transfers = chunk.iter().map(|it| it.transfer).collect();
-                let call = self.run_batch(
-                    shard,
-                    transfers,
-                    wait,
-                    &create_operation,
-                    deadline,
-                    retry_after_ms,
-                );
-                results.append(&mut call.await?);
+        let create_operation = |batch, indexes: &[u32], wait| {
+            let get_details = |&index: &u32| transfers[index as usize].details.clone();
+            let details = Vec::from_iter(indexes.iter().map(get_details));
+            match details.iter().all(TransferDetails::is_empty) {
+                true => LedgerOperation::Transfer { transfers: batch, wait },
+                false => LedgerOperation::DetailedTransfer { transfers: batch, details, wait },
             }
-            Ok(results)
         };
-        let get_shard = |it: &DetailedTransfer| self.get_shard(it.transfer.from);
-        let results = Self::run_by_shard(transfers, get_shard, run_batch).await?;
-        Ok(TransferOutcomes { results, retry_after_ms: retry_after_ms.load(Ordering::Relaxed) })
+        let record_count_max = transfers.iter().map(|it| it.details.get_record_count()).max();
+        let batch_length_max = BATCH_LENGTH_MAX / record_count_max.unwrap_or(1);
+        let list = transfers.iter().map(|it| it.transfer).collect();
+        run_list(self, list, batch_length_max, wait, &create_operation).await
     }
 
     /// Returns each leg of a paid split with its own result, and nothing for any other id. A leg is

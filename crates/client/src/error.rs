@@ -16,6 +16,9 @@ pub enum ClientError {
     /// The request was refused. Bad arguments are reported as `RequestError::Invalid`.
     #[error(transparent)]
     Request(#[from] RequestError),
+    /// A request was refused after the call had sent a write, which may have taken effect.
+    #[error("the outcome is unknown: an earlier attempt may have taken effect, and then {0}")]
+    OutcomeUnknown(RequestError),
     /// A cancel named the payee of this transfer, which stays paid.
     #[error(
         "account {payee} will never pay {id}, but is the payee of a transfer with that id, which \
@@ -31,6 +34,14 @@ pub enum ClientError {
 }
 
 impl ClientError {
+    /// For an error that follows a write. The other variants promise nothing about its effect.
+    pub(crate) fn into_unknown_outcome(self) -> Self {
+        match self {
+            Self::Request(error) => Self::OutcomeUnknown(error),
+            error => error,
+        }
+    }
+
     pub(crate) fn from_invalid_argument(message: String) -> Self {
         Self::Request(RequestError::Invalid(message))
     }

@@ -187,6 +187,9 @@ impl Dialer {
         match read_status_code(&mut stream).await? {
             101 => Ok(Connection::from_stream(stream)),
             401 => Err(io::Error::other(RequestError::Unauthorized)),
+            503 => Err(io::Error::other(
+                "the node does not know the token, and cannot reach shard 0 to verify it",
+            )),
             code => Err(io::Error::other(format!(
                 "the upgrade to {UPGRADE_PROTOCOL} was refused with HTTP status {code}"
             ))),

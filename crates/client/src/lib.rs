@@ -45,7 +45,9 @@ mod statement;
 mod timestamp;
 mod tokens;
 mod trace;
+mod transfer_list;
 mod transfers;
+mod write_log;
 mod write_queue;
 
 pub use bursa_client_core::{Admission, CallUpdates, FlowPolicy, QueueOrder};
@@ -66,3 +68,4 @@ pub use timestamp::{Timestamp, TimestampError, create_period, format_time};
 pub use tokens::{Revocation, generate_token, get_token_digest};
 pub use trace::{Trace, TraceStage};
 pub use transfers::{Submission, TransferOutcomes, create_transfer_id};
+pub use write_log::WriteLog;

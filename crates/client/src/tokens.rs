@@ -1,5 +1,7 @@
 //! Bearer tokens. The cluster stores only their digests.
 
+use std::sync::Arc;
+
 use bursa_protocol::{
     AccountId, CLUSTER_MAP_SHARD, ClusterMap, Query, Request, RequestError, Response, Scope,
     ShardId, TokenInfo,
@@ -26,7 +28,10 @@ pub fn get_token_digest(token: &str) -> [u8; 32] {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use]
 pub enum Revocation {
+    /// No token has the name, and no creation that was sent before can still add one.
     NotFound,
+    /// Shard 0 did not answer, so nothing was sent and the token stays valid. Repeat the call.
+    NotRecorded,
     /// Every shard has committed it, and refuses the token.
     Complete,
     /// These shards did not confirm it in time. Each commits it by itself once it has a leader.
@@ -36,7 +41,7 @@ pub enum Revocation {
 impl Client {
     /// Creates a token and returns its text, which cannot be read again. Fails if `name` is taken.
     pub async fn create_token(&self, name: &str, scope: Scope) -> Result<String, ClientError> {
-        self.add_token(name, scope, None).await
+        self.create_token_at_version(name, scope, None, None).await
     }
 
     /// Like [`Self::create_token`], for a token that may debit, read or mint to only `accounts`.
@@ -44,25 +49,30 @@ impl Client {
         &self,
         name: &str,
         scope: Scope,
-        mut accounts: Vec<AccountId>,
+        accounts: Vec<AccountId>,
     ) -> Result<String, ClientError> {
-        accounts.sort_unstable();
-        accounts.dedup();
-        // An id that does not exist yet would later belong to somebody else.
-        let found = self.get_accounts(accounts.clone()).await?;
-        if let Some(index) = found.iter().position(Option::is_none) {
-            let message = format!("account {} does not exist", accounts[index]);
-            return Err(ClientError::from_invalid_argument(message));
-        }
-        self.add_token(name, scope, Some(accounts)).await
+        self.create_token_at_version(name, scope, Some(accounts), None).await
     }
 
-    async fn add_token(
+    /// The general form of the two calls above. With `map_version`, it adds the token only to that
+    /// version of the cluster map, and otherwise fails with `VersionConflict`.
+    pub async fn create_token_at_version(
         &self,
         name: &str,
         scope: Scope,
-        accounts: Option<Vec<AccountId>>,
+        mut accounts: Option<Vec<AccountId>>,
+        map_version: Option<u64>,
     ) -> Result<String, ClientError> {
+        if let Some(accounts) = &mut accounts {
+            accounts.sort_unstable();
+            accounts.dedup();
+            // An id that does not exist yet would later belong to somebody else.
+            let found = self.get_accounts(accounts.clone()).await?;
+            if let Some(index) = found.iter().position(Option::is_none) {
+                let message = format!("account {} does not exist", accounts[index]);
+                return Err(ClientError::from_invalid_argument(message));
+            }
+        }
         let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
         if !(1..=TOKEN_NAME_BYTES_MAX).contains(&name.len()) || !name.bytes().all(is_allowed) {
             return Err(ClientError::from_invalid_argument(format!(
@@ -73,16 +83,29 @@ impl Client {
         let token = generate_token();
         let info =
             TokenInfo { accounts, ..TokenInfo::new(name.into(), scope, get_token_digest(&token)) };
-        self.update_map(|map| {
-            map.clear_revoked_name(name);
-            match map.tokens.iter().find(|existing| existing.name == name) {
-                None => map.add_token(info.clone()),
-                Some(existing) if *existing == info => {}
-                Some(_) => return Err(format!("a token named {name:?} already exists")),
+        let current = require_version(self.fetch_admin_map().await?, map_version)?;
+        let first_version = current.version;
+        let mut is_superseded = false;
+        let add_token = |map: &mut ClusterMap| {
+            // An earlier attempt has added it. It may be revoked since.
+            if map.tokens.iter().any(|existing| existing.digest == info.digest) {
+                return Ok(());
             }
+            is_superseded = map_version.is_some() && map.version != first_version;
+            if is_superseded {
+                return Ok(());
+            }
+            map.clear_revoked_name(name);
+            if map.tokens.iter().any(|existing| existing.name == name) {
+                return Err(format!("a token named {name:?} already exists"));
+            }
+            map.add_token(info.clone());
             Ok(())
-        })
-        .await?;
+        };
+        self.commit_map_change(current, add_token).await?;
+        if is_superseded {
+            return Err(RequestError::VersionConflict.into());
+        }
         Ok(token)
     }
 
@@ -92,19 +115,36 @@ impl Client {
     }
 
     /// Revokes the token named `name`, and waits until every shard has committed that. Repeat it
-    /// after `Pending` or an error.
+    /// after `NotRecorded`, `Pending` or an error.
     pub async fn revoke_token(&self, name: &str) -> Result<Revocation, ClientError> {
-        let mut is_found = false;
-        let map = self.update_map(|map| {
-            for token in
-                map.tokens.iter_mut().filter(|token| token.name == name && !name.is_empty())
-            {
-                (is_found, token.is_revoked) = (true, true);
+        self.revoke_token_at_version(name, None).await
+    }
+
+    /// Like [`Self::revoke_token`]. With `map_version`, it fails with `VersionConflict` unless the
+    /// cluster map has that version, so it cannot revoke a later token of the same name.
+    pub async fn revoke_token_at_version(
+        &self,
+        name: &str,
+        map_version: Option<u64>,
+    ) -> Result<Revocation, ClientError> {
+        let current = match self.fetch_admin_map().await {
+            Err(ClientError::Timeout { .. }) => return Ok(Revocation::NotRecorded),
+            map => require_version(map?, map_version)?,
+        };
+        // A repetition must not take the name for that of a newer token.
+        let mut digests = Vec::new();
+        let map = self.commit_map_change(current, |map| {
+            if digests.is_empty() && !name.is_empty() {
+                let named = map.tokens.iter().filter(|token| token.name == name);
+                digests.extend(named.map(|token| token.digest));
+            }
+            for token in &mut map.tokens {
+                token.is_revoked |= digests.contains(&token.digest);
             }
             Ok(())
         });
         let map_version = map.await?.version;
-        if !is_found {
+        if digests.is_empty() {
             return Ok(Revocation::NotFound);
         }
         // This node stays connected even if the token was the client's own.
@@ -134,4 +174,12 @@ impl Client {
         let _ = client.update_map(forget_name).await;
         Ok(Revocation::Complete)
     }
+}
+
+fn require_version(
+    map: Arc<ClusterMap>,
+    expected_version: Option<u64>,
+) -> Result<Arc<ClusterMap>, RequestError> {
+    let is_expected = expected_version.is_none_or(|version| version == map.version);
+    is_expected.then_some(map).ok_or(RequestError::VersionConflict)
 }

@@ -1,15 +1,13 @@
 //! Submitting transfers.
 
-use std::sync::atomic::{AtomicU32, Ordering};
-
 use bursa_client_core::CallUpdates;
 use bursa_protocol::{
     BATCH_LENGTH_MAX, LedgerOperation, ShardId, Transfer, TransferId, TransferResult,
-    TransferUpdates, UnknownReason, Wait,
+    TransferUpdates, Wait,
 };
-use tokio::time::Instant;
 
 use crate::call_driver::{OperationFactory, run_call};
+use crate::transfer_list::run_list;
 use crate::{Client, ClientError};
 
 /// At most `BATCH_LENGTH_MAX` transfers whose payers belong to `shard`.
@@ -42,7 +40,8 @@ impl Client {
     /// A transfer with an unknown outcome is resent until the timeout; `RetryLater` is not. With
     /// `Wait::Credited`, a transfer whose credit outlasts the timeout is reported as `Saved`.
     /// `Unknown` with `Overloaded` means that every attempt of this call was shed, and saved nothing.
-    /// After an error some transfers may have been saved, so resend them under the same ids.
+    /// A refusal, such as that of a revoked token, is an error only if the call has saved nothing
+    /// and never will. Otherwise the known results stand, and the others are `Unknown`.
     pub async fn transfer(
         &self,
         transfers: Vec<Transfer>,
@@ -66,34 +65,7 @@ impl Client {
         wait: Wait,
         create_operation: OperationFactory<'_>,
     ) -> Result<TransferOutcomes, ClientError> {
-        let (deadline, retry_after_ms) = (self.get_deadline(), &AtomicU32::new(0));
-        let run_batch = |shard, transfers| {
-            self.run_batch(shard, transfers, wait, create_operation, deadline, retry_after_ms)
-        };
-        let get_shard = |transfer: &Transfer| self.get_shard(transfer.from);
-        let results = Self::run_by_shard(transfers, get_shard, run_batch).await?;
-        Ok(TransferOutcomes { results, retry_after_ms: retry_after_ms.load(Ordering::Relaxed) })
-    }
-
-    /// Runs one call for payers of `shard`, and raises `retry_after_ms` to its longest hint.
-    pub(crate) async fn run_batch(
-        &self,
-        shard: ShardId,
-        transfers: Vec<Transfer>,
-        wait: Wait,
-        create_operation: OperationFactory<'_>,
-        deadline: Instant,
-        retry_after_ms: &AtomicU32,
-    ) -> Result<Vec<TransferResult>, ClientError> {
-        let mut results =
-            vec![TransferResult::Unknown { reason: UnknownReason::Timeout }; transfers.len()];
-        let on_updates = |CallUpdates { updates, .. }| {
-            retry_after_ms.fetch_max(updates.retry_after_ms, Ordering::Relaxed);
-            apply_updates(&mut results, updates);
-        };
-        let submission = Submission { shard, transfers, wait, resend_count: 0 };
-        run_call(self, submission, create_operation, deadline, on_updates).await?;
-        Ok(results)
+        run_list(self, transfers, BATCH_LENGTH_MAX, wait, create_operation).await
     }
 
     /// The streaming form of [`Self::transfer`], for at most `BATCH_LENGTH_MAX` transfers whose
@@ -131,13 +103,4 @@ impl Client {
 
 fn create_plain_operation(transfers: Vec<Transfer>, _: &[u32], wait: Wait) -> LedgerOperation {
     LedgerOperation::Transfer { transfers, wait }
-}
-
-fn apply_updates(results: &mut [TransferResult], updates: TransferUpdates) {
-    for (index, result) in updates.results {
-        results[index as usize] = result;
-    }
-    for index in updates.credited {
-        results[index as usize] = results[index as usize].into_credited();
-    }
 }

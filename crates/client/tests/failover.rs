@@ -5,7 +5,7 @@ mod mock;
 use std::time::Duration;
 
 use bursa_client::protocol::*;
-use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT};
+use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT, Revocation};
 use mock::{MockCluster, create_credited, create_transfer, create_updates};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -267,4 +267,100 @@ async fn a_map_update_whose_response_is_lost_commits_once() {
         [first, second].map(|token| bursa_client::get_token_digest(&token.unwrap()))
     );
     assert_eq!(map.version, 3);
+}
+
+const UNAUTHORIZED: Response = Response::Failed(RequestError::Unauthorized);
+const TIMED_OUT: TransferResult = TransferResult::Unknown { reason: UnknownReason::Timeout };
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_does_not_replace_what_a_call_knows() {
+    let cases = [
+        (vec![create_updates([(0, SAVED)], &[], true)], SAVED),
+        (vec![create_updates([(0, SAVED)], &[], false), NOT_LEADER], SAVED),
+        (vec![NOT_LEADER], TIMED_OUT),
+    ];
+    for (script, expected) in cases {
+        let (cluster, client) = MockCluster::start();
+        cluster.lock_state().scripts.extend([script, vec![UNAUTHORIZED]]);
+        assert_eq!(spawn_transfer(&client).await.unwrap(), Ok(expected));
+    }
+    // A node that was never reached has saved nothing.
+    let (cluster, client) = MockCluster::start();
+    cluster.kill_node(0);
+    cluster.lock_state().leader = Some(1);
+    cluster.lock_state().scripts.push_back(vec![UNAUTHORIZED]);
+    assert_eq!(spawn_transfer(&client).await.unwrap(), Err(RequestError::Unauthorized.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_by_one_shard_keeps_the_results_of_another() {
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().scripts.push_back(vec![UNAUTHORIZED]);
+    let transfers = vec![create_transfer(0, 7), create_transfer(1, 7)];
+    let results = client.transfer(transfers, Wait::Saved).await.unwrap();
+    assert!(results.contains(&TIMED_OUT) && results.contains(&create_credited(7)), "{results:?}");
+
+    let created = CreatedAccount { id: 0, replayed: false, status: AccountStatus::Open };
+    let scripts = [vec![Response::AccountsCreated(vec![created])], vec![UNAUTHORIZED]];
+    cluster.lock_state().write_scripts.extend(scripts);
+    let result = client.create_accounts(vec!["a".into(), "b".into()]).await;
+    assert_eq!(result, Err(ClientError::OutcomeUnknown(RequestError::Unauthorized)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_write_is_unknown_while_an_earlier_attempt_may_have_effect() {
+    let unknown_account = RequestError::UnknownAccount(0);
+    let cases = [
+        (vec![], unknown_account.clone(), true),
+        (vec![NOT_LEADER], RequestError::Unauthorized, true),
+        // The dropped attempt can no longer land, and would have shown in this answer.
+        (vec![NOT_LEADER], unknown_account, false),
+    ];
+    for (script, refusal, is_unknown) in cases {
+        let (cluster, client) = MockCluster::start();
+        cluster
+            .lock_state()
+            .write_scripts
+            .extend([script, vec![Response::Failed(refusal.clone())]]);
+        let call = tokio::spawn(async move { client.cancel(0, TransferId::nil()).await });
+        sleep_ms(100).await;
+        cluster.close_connections(0);
+        let expected = if is_unknown { ClientError::OutcomeUnknown } else { ClientError::Request };
+        assert_eq!(call.await.unwrap(), Err(expected(refusal)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_waits_for_a_dead_shard_does_not_hold_up_the_next() {
+    let all_saved = create_updates((0..BATCH_LENGTH_MAX as u32).map(|it| (it, SAVED)), &[], false);
+    for (script, first_result) in [(vec![all_saved], SAVED), (Vec::new(), TIMED_OUT)] {
+        let (cluster, client) = MockCluster::start();
+        cluster.lock_state().scripts.push_back(script);
+        let transfers = Vec::from_iter((0..20_000).map(|_| create_transfer(0, 7)));
+        let results = client.transfer(transfers, Wait::Credited).await.unwrap();
+        assert_eq!((results[0], results[19_999]), (first_result, create_credited(7)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_token_creation_cannot_follow_a_revocation_that_found_no_token() {
+    let (cluster, client) = MockCluster::start();
+    let mut delayed = cluster.lock_state().map.clone();
+    delayed.version += 1;
+    delayed.add_token(TokenInfo::new("shop".into(), Scope::Admin, [1; 32]));
+    assert_eq!(client.revoke_token("shop").await, Ok(Revocation::NotFound));
+    let result = client.execute(0, Operation::UpdateClusterMap(delayed.into())).await;
+    assert_eq!(result, Err(RequestError::VersionConflict.into()));
+
+    let conflict = ClientError::from(RequestError::VersionConflict);
+    let creation = client.create_token_at_version("shop", Scope::Read, None, Some(1)).await;
+    assert_eq!(creation, Err(conflict.clone()));
+    assert_eq!(client.revoke_token_at_version("admin", Some(1)).await, Err(conflict));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_that_was_not_sent_says_so() {
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().leader = None;
+    assert_eq!(client.revoke_token("shop").await, Ok(Revocation::NotRecorded));
 }

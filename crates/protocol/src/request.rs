@@ -283,6 +283,33 @@ pub enum RequestError {
     /// answer either, so a client does not resend by itself.
     #[error("the history cannot be read now: {0}")]
     HistoryUnavailable(String),
+    #[error("account {0} was frozen or unfrozen since that freeze_version")]
+    FreezeVersionConflict(AccountId),
+}
+
+impl Operation {
+    /// Whether it can change what a client reads. Each such operation has an id or a precondition.
+    pub fn is_write(&self) -> bool {
+        use LedgerOperation::*;
+        match self {
+            Self::Ledger(Payroll(request)) => request.is_write(),
+            Self::Ledger(operation) => matches!(
+                operation,
+                Transfer { .. }
+                    | DetailedTransfer { .. }
+                    | Hold { .. }
+                    | Cancel { .. }
+                    | CreateAccounts { .. }
+                    | SetFrozen { .. }
+                    | CloseAccount { .. }
+            ),
+            Self::UpdateClusterMap(_) => true,
+            Self::History(_)
+            | Self::GetShardStatus
+            | Self::GetClusterMap
+            | Self::CommitTokens { .. } => false,
+        }
+    }
 }
 
 impl LedgerOperation {

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bursa_budget::{ConnectionMemory, MemoryBudget};
@@ -38,6 +38,8 @@ pub struct Connection {
     /// Microseconds from the start of the table to the last read or write.
     last_active_us: AtomicU64,
     eviction: CancellationToken,
+    /// HTTP/1.0 ends a streamed body by closing, so only a reset tells its reader of a failure.
+    pub resets_unless_shut_down: AtomicBool,
     /// Replaced by an upgrade to the binary protocol, which has its own budget.
     memory: Mutex<Arc<ConnectionMemory>>,
 }
@@ -76,6 +78,7 @@ impl ConnectionTable {
             accepted_at: Instant::now(),
             last_active_us: AtomicU64::new(0),
             eviction: CancellationToken::new(),
+            resets_unless_shut_down: AtomicBool::new(false),
             memory: Mutex::new(memory),
         });
         let id = self.connections.lock().insert_connection(Arc::clone(&connection));

@@ -4,10 +4,11 @@ import math
 import re
 import time
 import tomllib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 from pathlib import Path
 from types import NoneType
 from typing import Literal, Self, TypeVar
@@ -16,7 +17,7 @@ from uuid import UUID
 
 from msgspec import Struct, field
 
-from bursa._errors import ApiError
+from bursa._errors import ApiError, UnavailableError
 from bursa._models import (
     Account,
     AccountReference,
@@ -43,7 +44,7 @@ from bursa._models import (
 )
 from bursa._resend import settle_transfers
 from bursa._tls import create_tls_context
-from bursa._transport import Request, Transport
+from bursa._transport import LOOKUP_PATH, Request, Transport, create_unknown_outcome
 
 T = TypeVar("T")
 
@@ -82,6 +83,7 @@ class _FoundAccounts(Struct):
 
 class _Tokens(Struct):
     tokens: list[Token]
+    map_version: int | None = None
 
 
 class _PastBalance(Struct):
@@ -97,7 +99,7 @@ class Client:
 
     A request that fails on one node is resent to the next, for up to `timeout` seconds. After
     that, methods that move money return the status `unknown`, and others raise
-    `UnavailableError`. A refused request raises `ApiError`.
+    `UnavailableError`. A refused request raises `ApiError`, unless the call may have taken effect.
     """
 
     def __init__(
@@ -143,8 +145,8 @@ class Client:
     ) -> list[TransferResult]:
         """Send any number of transfers, and return one result for each, in order.
 
-        The timeout applies to each batch of 16,384. After an exception, some of the transfers
-        may be saved: send the same objects again.
+        The timeout applies to each batch of 16,384. `ApiError` means that nothing was saved. A
+        refusal that follows other results ends the call with the remaining ones `unknown`.
         """
         return self._send_rows("/v1/transfers", "transfers", transfers, wait)
 
@@ -213,7 +215,7 @@ class Client:
         return self.find_accounts([external_id])[0]
 
     def find_accounts(self, external_ids: Iterable[str]) -> list[Account | None]:
-        pages = self._send_external_ids("/v1/accounts/lookup", external_ids, _FoundAccounts)
+        pages = self._send_external_ids(LOOKUP_PATH, external_ids, _FoundAccounts)
         return [account for page in pages for account in page.accounts]
 
     def get_account(self, account: AccountReference) -> Account | None:
@@ -226,14 +228,12 @@ class Client:
         return None if found is None else found.balance
 
     def freeze_account(self, account: int) -> Account:
-        return self._transport.send(
-            Request("POST", f"{_get_account_path(account)}/freeze"), Account
-        )
+        request = Request("POST", f"{_get_account_path(account)}/freeze")
+        return self._write_account(account, request, Account)
 
     def unfreeze_account(self, account: int) -> Account:
-        return self._transport.send(
-            Request("POST", f"{_get_account_path(account)}/unfreeze"), Account
-        )
+        request = Request("POST", f"{_get_account_path(account)}/unfreeze")
+        return self._write_account(account, request, Account)
 
     def close_account(
         self, account: int, sweep_to: int, *, wait: Literal["closing", "closed"] = "closed"
@@ -244,7 +244,7 @@ class Client:
         """
         path = f"{_get_account_path(account)}/close"
         request = Request("POST", path, {"sweep_to": sweep_to}, {"wait": wait})
-        return self._transport.send(request, Closure)
+        return self._write_account(account, request, Closure)
 
     def get_closure(self, account: int) -> Closure | None:
         """Return `None` if the account is open or does not exist."""
@@ -284,12 +284,19 @@ class Client:
         start: datetime | None = None,
         end: datetime | None = None,
     ) -> Iterator[StatementLine]:
-        """Yield the account's lines, oldest first until caught up, or with "desc" newest first."""
+        """Yield the lines that the account has now, oldest first or with "desc" newest first."""
         # A reader of the newest lines often stops early, so its pages start short.
         limit = STREAM_PAGE_LENGTH if order == "asc" else FIRST_DESCENDING_PAGE_LENGTH
         get_page = partial(self.get_statement, account, order=order, start=start, end=end)
+        last_height: float | None = None if order == "asc" else math.inf
         while (page := get_page(cursor=cursor, limit=limit)).lines:
-            yield from page.lines
+            # An account that is being paid never has an empty page.
+            if last_height is None:
+                last_height = self._read_account(account).height
+            for line in page.lines:
+                if line.height > last_height:
+                    return
+                yield line
             cursor, limit = page.next_cursor, min(4 * limit, STREAM_PAGE_LENGTH)
 
     def mint_money(
@@ -370,10 +377,10 @@ class Client:
         """
         token = Token(name, scope, None if accounts is None else tuple(accounts))
         request = Request("POST", "/v1/tokens", token)
-        return self._transport.send(request, _Secret, is_idempotent=False).token
+        return self._write_tokens(request, _Secret).token
 
     def list_tokens(self) -> list[Token]:
-        return self._transport.send(Request("GET", "/v1/tokens"), _Tokens).tokens
+        return self._read_tokens().tokens
 
     def revoke_token(self, name: str) -> None:
         """Return once every shard refuses the token. Repeat it after `UnavailableError`.
@@ -382,7 +389,47 @@ class Client:
         """
         # httpx would resolve the names "." and ".." as relative paths.
         request = Request("DELETE", f"/v1/tokens/{quote(name, safe='').replace('.', '%2E')}")
-        self._transport.send(request, NoneType, is_idempotent=False)
+        self._write_tokens(request, NoneType)
+
+    def _read_account(self, account: AccountReference) -> Account:
+        return self._transport.send(Request("GET", _get_account_path(account)), Account)
+
+    def _read_tokens(self) -> _Tokens:
+        return self._transport.send(Request("GET", "/v1/tokens"), _Tokens)
+
+    def _write_account(self, account: int, request: Request, response_type: type[T]) -> T:
+        return self._write_at_version(
+            request,
+            "freeze_version",
+            lambda: self._read_account(account).freeze_version,
+            lambda request: self._transport.send(request, response_type),
+        )
+
+    def _write_tokens(self, request: Request, response_type: type[T]) -> T:
+        return self._write_at_version(
+            request,
+            "map_version",
+            lambda: self._read_tokens().map_version,
+            lambda request: self._transport.send(request, response_type, is_idempotent=False),
+        )
+
+    def _write_at_version(
+        self,
+        request: Request,
+        parameter: str,
+        read_version: Callable[[], int | None],
+        send_request: Callable[[Request], T],
+    ) -> T:
+        """Send `request` with the current version, so that a delayed copy changes nothing."""
+        for _ in self._transport.schedule_attempts():
+            version = read_version()
+            query = request.query if version is None else {**request.query, parameter: version}
+            try:
+                return send_request(replace(request, query=query))
+            except ApiError as error:
+                if (error.status, error.field) != (409, parameter):
+                    raise
+        raise UnavailableError(f"{request.method} {request.path}: {parameter} kept changing")
 
     def _find(self, request: Request, response_type: type[T]) -> T | None:
         try:
@@ -400,12 +447,21 @@ class Client:
         ) -> list[TransferResult]:
             body = {key: [batch[index] for index in indexes]}
             request = Request("POST", path, body, {"wait": wait})
-            return self._transport.send_once(request, _Results, seconds_left).results
+            return self._transport.send_once(
+                request, _Results, seconds_left, lambda it: any(map(_is_unknown, it.results))
+            ).results
 
-        results = []
-        for batch in _split_rows(rows):
+        results: list[TransferResult] = []
+        batches = _split_rows(rows)
+        for batch in batches:
             ids, attempts = [row.id for row in batch], self._transport.schedule_attempts()
-            results += settle_transfers(ids, attempts, partial(send_once, batch))
+            try:
+                results += settle_transfers(ids, attempts, partial(send_once, batch))
+            except ApiError:
+                if not results:
+                    raise
+                unsent_rows = chain(batch, chain.from_iterable(batches))
+                results += [TransferResult(row.id, "unknown", "timeout") for row in unsent_rows]
         return results
 
     def _change_supply(
@@ -421,7 +477,7 @@ class Client:
         request = Request("POST", path, body, {"wait": wait})
 
         def send_attempt(_indexes: list[int], seconds_left: float) -> list[TransferResult]:
-            return [self._transport.send_once(request, TransferResult, seconds_left)]
+            return [self._transport.send_once(request, TransferResult, seconds_left, _is_unknown)]
 
         return settle_transfers([id], self._transport.schedule_attempts(), send_attempt)[0]
 
@@ -430,9 +486,18 @@ class Client:
     ) -> Iterator[T]:
         if isinstance(external_ids, str):
             raise TypeError(f"external_ids must be a collection of strings, not {external_ids!r}")
-        for batch in _split_batches(external_ids, EXTERNAL_ID_BATCH_LENGTH_MAX):
+        for index, batch in enumerate(_split_batches(external_ids, EXTERNAL_ID_BATCH_LENGTH_MAX)):
             request = Request("POST", path, {"external_ids": batch})
-            yield self._transport.send(request, response_type)
+            try:
+                yield self._transport.send(request, response_type)
+            except ApiError as error:
+                if index > 0 and request.is_write:
+                    raise create_unknown_outcome(request, error) from error
+                raise
+
+
+def _is_unknown(result: TransferResult) -> bool:
+    return result.status == "unknown"
 
 
 def _get_account_path(account: AccountReference) -> str:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from uuid import UUID
 
+from bursa._errors import ApiError
 from bursa._models import TransferResult
 from bursa._transport import AttemptError, AttemptSchedule
 
@@ -13,7 +14,10 @@ SendAttempt = Callable[[list[int], float], list[TransferResult]]
 def settle_transfers(
     ids: Sequence[UUID], attempts: AttemptSchedule, send_attempt: SendAttempt
 ) -> list[TransferResult]:
-    """Resend each transfer whose outcome is unknown, until it is known or `attempts` ends."""
+    """Resend each transfer whose outcome is unknown, until it is known or `attempts` ends.
+
+    A refusal is raised only if no attempt can have saved anything.
+    """
     results: dict[int, TransferResult] = {}
     open_indexes = list(range(len(ids)))
     # An earlier attempt of these may still land. A later `retry_later` or `overloaded` covers only
@@ -23,6 +27,10 @@ def settle_transfers(
     for seconds_left in attempts:
         try:
             answers = send_attempt(open_indexes, seconds_left)
+        except ApiError:
+            if not results and not doubtful_indexes:
+                raise
+            break
         except AttemptError as error:
             if error.was_sent:
                 doubtful_indexes.update(open_indexes)

@@ -3,7 +3,7 @@
 import random
 import ssl
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -19,6 +19,7 @@ CONNECT_TIMEOUT_SECONDS = 2.0
 ATTEMPT_TIMEOUT_SECONDS = 12.0
 FIRST_DELAY_SECONDS = 0.01
 DELAY_SECONDS_MAX = 0.5
+LOOKUP_PATH = "/v1/accounts/lookup"
 
 
 @dataclass(frozen=True)
@@ -27,6 +28,10 @@ class Request:
     path: str
     body: object = None
     query: Mapping[str, str | int] = field(default_factory=dict)
+
+    @property
+    def is_write(self) -> bool:
+        return self.method != "GET" and self.path != LOOKUP_PATH
 
 
 class AttemptError(UnavailableError):
@@ -94,11 +99,21 @@ class Transport:
         return AttemptSchedule(self._timeout)
 
     def send(self, request: Request, response_type: type[T], *, is_idempotent: bool = True) -> T:
-        """Send `request` until a node answers. Unless idempotent, it reaches at most one node."""
+        """Send `request` until a node answers. Unless idempotent, it reaches at most one node.
+
+        A refusal covers only its own attempt, so after a write that may have arrived it is raised
+        as `UnavailableError`.
+        """
         errors: list[AttemptError] = []
         for seconds_left in self.schedule_attempts():
             try:
                 return self.send_once(request, response_type, seconds_left)
+            except ApiError as error:
+                # A cancel that names the payee has that outcome on every attempt.
+                is_outcome = (error.status, error.field) == (httpx.codes.CONFLICT, "id")
+                if request.is_write and not is_outcome and any(it.was_sent for it in errors):
+                    raise create_unknown_outcome(request, error) from error
+                raise
             except AttemptError as error:
                 errors.append(error)
                 if error.was_sent and not is_idempotent:
@@ -107,18 +122,29 @@ class Transport:
         details = "; then ".join(dict.fromkeys(map(str, errors[-2:])))
         raise UnavailableError(f"{request.method} {request.path}: {details}") from errors[-1]
 
-    def send_once(self, request: Request, response_type: type[T], seconds_left: float) -> T:
+    def send_once(
+        self,
+        request: Request,
+        response_type: type[T],
+        seconds_left: float,
+        is_unsettled: Callable[[T], bool] = lambda _: False,
+    ) -> T:
+        """A response that `is_unsettled` is returned, but the next attempt goes to another node."""
         index = self._endpoint_index
+        next_index = (index + 1) % len(self._endpoints)
         try:
             response = self._exchange(self._endpoints[index], request, seconds_left)
         except AttemptError:
-            self._endpoint_index = (index + 1) % len(self._endpoints)
+            self._endpoint_index = next_index
             raise
         if not response.is_success:
             problem = _decode_problem(response)
             raise ApiError(response.status_code, problem.detail, problem.field)
         # Lax mode converts the decimal strings of amounts to integers.
-        return msgspec.json.decode(response.content or b"null", type=response_type, strict=False)
+        value = msgspec.json.decode(response.content or b"null", type=response_type, strict=False)
+        if is_unsettled(value):
+            self._endpoint_index = next_index
+        return value
 
     def _exchange(self, endpoint: str, request: Request, seconds_left: float) -> httpx.Response:
         timeout = min(seconds_left, ATTEMPT_TIMEOUT_SECONDS)
@@ -136,6 +162,12 @@ class Transport:
         if response.is_server_error or response.status_code == httpx.codes.REQUEST_TIMEOUT:
             raise AttemptError(f"{endpoint}: {_decode_problem(response).detail}")
         return response
+
+
+def create_unknown_outcome(request: Request, refusal: ApiError) -> UnavailableError:
+    return UnavailableError(
+        f"{request.method} {request.path}: an earlier request may have taken effect; then {refusal}"
+    )
 
 
 def _decode_problem(response: httpx.Response) -> _Problem:

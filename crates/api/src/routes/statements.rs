@@ -191,7 +191,8 @@ pub(super) async fn get_statement(
 
 /// Export an account's statement as CSV
 ///
-/// The file is streamed. If a read fails midway, the connection closes without the final chunk.
+/// The file is streamed. If a read fails midway, the connection closes without the final chunk,
+/// or over HTTP/1.0 is reset.
 #[utoipa::path(get, path = "/v1/accounts/{id}/statement.csv", tag = "accounts",
     security(("token" = ["read"])), params(AccountPath, ExportQuery),
     responses((status = OK, description = "Every line.",

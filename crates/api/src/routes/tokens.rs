@@ -9,7 +9,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::transfers::validate_ordinary_account;
 use crate::Problem;
 use crate::auth::AdminAccess;
-use crate::extract::{Json, Path};
+use crate::extract::{Json, Path, Query};
 use crate::json::Batch;
 use crate::schemas::{OrdinaryAccount, TokenScope};
 
@@ -34,6 +34,16 @@ pub(super) struct Token {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Tokens {
     tokens: Vec<Token>,
+    /// Pass it to a creation or a revocation.
+    map_version: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct VersionQuery {
+    /// The request gets a 409 unless the cluster map has this version, so a delayed copy is harmless.
+    map_version: Option<u64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -61,24 +71,23 @@ pub(super) async fn list_tokens(access: AdminAccess) -> Result<axum::Json<Tokens
         scope: info.scope,
         accounts: info.accounts.clone().map(Batch),
     });
-    Ok(axum::Json(Tokens { tokens: tokens.collect() }))
+    Ok(axum::Json(Tokens { tokens: tokens.collect(), map_version: map.version }))
 }
 
 /// Create a token with a name that is not in use
 #[utoipa::path(post, path = "/v1/tokens", tag = "tokens", security(("token" = ["admin"])),
-    request_body = Token,
+    params(VersionQuery), request_body = Token,
     responses((status = OK, description = "The token with its secret.", body = CreatedToken)))]
 pub(super) async fn create_token(
     access: AdminAccess,
+    Query(VersionQuery { map_version }): Query<VersionQuery>,
     Json(Token { name, scope, accounts }, _reservation): Json<Token>,
 ) -> Result<axum::Json<CreatedToken>, Problem> {
-    let token = match accounts {
-        None => access.client.create_token(&name, scope).await,
-        Some(Batch(accounts)) => {
-            validate_accounts(&access, scope, &accounts).await?;
-            access.client.create_account_token(&name, scope, accounts).await
-        }
-    };
+    let accounts = accounts.map(|Batch(accounts)| accounts);
+    if let Some(accounts) = &accounts {
+        validate_accounts(&access, scope, accounts).await?;
+    }
+    let token = access.client.create_token_at_version(&name, scope, accounts, map_version).await;
     let token = token.map_err(|error| Problem::from_client_error("name", error))?;
     Ok(axum::Json(CreatedToken { name, scope, token }))
 }
@@ -109,14 +118,15 @@ async fn validate_accounts(
 ///
 /// A 503 names the shards that have not confirmed the revocation yet. Repeat the request.
 #[utoipa::path(delete, path = "/v1/tokens/{name}", tag = "tokens", security(("token" = ["admin"])),
-    params(TokenPath), responses((status = NO_CONTENT, description = "Every shard refuses the token.")))]
+    params(TokenPath, VersionQuery), responses((status = NO_CONTENT, description = "Every shard refuses the token.")))]
 pub(super) async fn revoke_token(
     access: AdminAccess,
     Path(TokenPath { name }): Path<TokenPath>,
+    Query(VersionQuery { map_version }): Query<VersionQuery>,
 ) -> Result<StatusCode, Problem> {
     match access
         .client
-        .revoke_token(&name)
+        .revoke_token_at_version(&name, map_version)
         .await
         .map_err(|error| Problem::from_client_error("name", error))?
     {
@@ -125,6 +135,9 @@ pub(super) async fn revoke_token(
             "{} shards have not confirmed the revocation yet: {shards:?}",
             shards.len()
         ))),
+        Revocation::NotRecorded => Err(Problem::unavailable(
+            "shard 0 gave no answer, so the revocation is not recorded; repeat the request",
+        )),
         Revocation::NotFound => {
             Err(Problem::not_found("name", format!("no token is named {name:?}")))
         }

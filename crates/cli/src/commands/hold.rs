@@ -10,8 +10,8 @@ use serde_json::json;
 
 use crate::account_argument::AccountArgument;
 use crate::context::{ClientOptions, Context, format_time, parse_duration, print_line};
-use crate::exit::{Exit, NotFound};
-use crate::submission::{create_result_json, format_result, report_result};
+use crate::exit::{Exit, NoOutcome};
+use crate::submission::{create_result_json, format_cancel_command, format_result, report_result};
 use crate::table::format_fields;
 
 #[derive(clap::Args)]
@@ -158,8 +158,9 @@ fn report_hold_result(
 
 async fn show_hold(context: &Context, from: AccountId, id: TransferId) -> anyhow::Result<Exit> {
     let status = context.client.get_hold(from, id).await?;
-    let HoldStatus { to, amount, state, expires_at_ms, capture } =
-        status.ok_or_else(|| NotFound(format!("hold {id} of account {from}")))?;
+    let HoldStatus { to, amount, state, expires_at_ms, capture } = status.ok_or_else(|| {
+        NoOutcome(format!("hold {id} of account {from}"), format_cancel_command(from, id))
+    })?;
     let mut json = json!({"id": id, "from": from, "to": to, "amount": amount.to_string(),
         "state": state.get_name()});
     let mut fields = vec![

@@ -64,12 +64,21 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         Action::Revoke { name } => {
             let pending_shards = match context.client.revoke_token(&name).await? {
                 Revocation::NotFound => return Err(NotFound(format!("token {name:?}")).into()),
+                Revocation::NotRecorded => {
+                    let json = json!({"name": name, "revoked": false, "recorded": false});
+                    context.print_result(&json, || {
+                        format!(
+                            "shard 0 gave no answer, so the revocation of token {name:?} is not \
+                             recorded, and the token stays valid.\nRepeat the command."
+                        )
+                    })?;
+                    return Ok(Exit::RetryLater);
+                }
                 Revocation::Complete => Vec::new(),
                 Revocation::Pending(shards) => shards,
             };
             let is_complete = pending_shards.is_empty();
-            let json =
-                json!({"name": name, "revoked": is_complete, "pending_shards": pending_shards});
+            let json = json!({"name": name, "revoked": is_complete, "recorded": true, "pending_shards": pending_shards});
             context.print_result(&json, || match is_complete {
                 true => format!("revoked token {name:?}"),
                 false => format!(

@@ -5,8 +5,8 @@ use serde_json::{Value, json};
 use crate::account_argument::{AccountArgument, add_account_name, format_account};
 use crate::context::{ClientOptions, Context, format_time};
 use crate::details::{DETAIL_COLUMNS, add_details, format_details};
-use crate::exit::{Exit, NotFound};
-use crate::submission::{create_result_json, format_result};
+use crate::exit::{Exit, NoOutcome};
+use crate::submission::{create_result_json, format_cancel_command, format_result};
 use crate::table::format_fields;
 
 #[derive(clap::Args)]
@@ -23,7 +23,8 @@ pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result
     let context = client.connect().await?;
     let from = account.resolve_id(&context.client).await?;
     let trace = context.client.trace(from, id).await?.ok_or_else(|| {
-        NotFound(format!("a record of transfer {id} from account {}", format_account(from)))
+        let subject = format!("transfer {id} from account {}", format_account(from));
+        NoOutcome(subject, format_cancel_command(from, id))
     })?;
     let (json, fields) = describe_trace(&context, &trace);
     context.print_result(&json, || format_fields(fields))?;

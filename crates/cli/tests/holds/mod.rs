@@ -182,7 +182,7 @@ fn the_command_line_ends_holds_and_bad_input_names_its_field() {
         assert_eq!(get_outcome(&cluster.run_json(&format!("hold {command}"), code)), expected);
     }
     assert_eq!(cluster.run_json(&format!("hold show 1 {captured}"), 0)["captured_amount"], "125");
-    cluster.run_command(&format!("hold show 2 {captured}")).assert_code(1);
+    cluster.run_command(&format!("hold show 2 {captured}")).assert_code(4);
     for flags in
         ["--to 2 --amount 1 --expires-in 31d", "--to 2 --amount 0", "--to issuer --amount 1"]
     {

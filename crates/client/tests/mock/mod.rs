@@ -36,6 +36,8 @@ pub struct State {
     pub connect_count: usize,
     /// The next committed map update gets `NotLeader` instead of its response.
     pub loses_map_response: bool,
+    /// The responses to the next cancels, creations of accounts and freezes.
+    pub write_scripts: VecDeque<Vec<Response>>,
 }
 
 #[derive(Default)]
@@ -59,6 +61,7 @@ impl MockCluster {
             request_count: 0,
             connect_count: 0,
             loses_map_response: false,
+            write_scripts: VecDeque::new(),
         })));
         (cluster.clone(), Client::with_connector(Arc::new(map), Arc::new(cluster)))
     }
@@ -162,6 +165,7 @@ impl State {
                     false => vec![Response::ClusterMap(map)],
                 }
             }
+            operation if operation.is_write() => self.write_scripts.pop_front().unwrap(),
             Operation::GetClusterMap => vec![Response::ClusterMap(Arc::new(self.map.clone()))],
             _ => vec![Response::Blocks(Vec::new())],
         }

@@ -2,17 +2,17 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
-use bursa_api::{Api, ApiState, Problem};
+use bursa_api::{Api, ApiState, Authenticator, Problem};
 use bursa_budget::MemoryBudget;
-use bursa_client::Client;
 use bursa_protocol::wire::{UPGRADE_PATH, UPGRADE_PROTOCOL};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -57,7 +57,7 @@ pub struct HttpServer {
 
 #[derive(Clone)]
 struct UpgradeState {
-    gateway: Client,
+    authenticator: Arc<Authenticator>,
     sessions: Arc<Sessions>,
 }
 
@@ -80,7 +80,8 @@ impl HttpServer {
         let budgets = [&limits.http_budget, sessions.get_budget()].map(Arc::clone);
         let connections = Arc::clone(&limits.connections);
         tokio::spawn(async move { connections.evict_stalled_connections(&budgets).await });
-        let state = UpgradeState { gateway: api.client.clone(), sessions };
+        let authenticator = Arc::new(Authenticator::new(&api.client));
+        let state = UpgradeState { authenticator, sessions };
         let upgrade = get(upgrade_connection).with_state(state);
         let api = Api::new(api, Router::new().route(UPGRADE_PATH, upgrade));
         let (shutdown, mut receiver) = watch::channel(());
@@ -157,6 +158,9 @@ async fn serve_http(
 ) -> anyhow::Result<()> {
     let has_long_cursors = api.get_shard_count() > SHORT_CURSOR_SHARD_COUNT_MAX;
     let service = service_fn(move |request: Request<_>| {
+        if request.version() < Version::HTTP_11 {
+            connection.resets_unless_shut_down.store(true, Ordering::Relaxed);
+        }
         let mut request = request.map(Body::new);
         if request.uri().path() == UPGRADE_PATH {
             request.extensions_mut().insert(Arc::clone(connection));
@@ -185,7 +189,7 @@ async fn upgrade_connection(
     Extension(connection): Extension<Arc<Connection>>,
     request: Request,
 ) -> Result<Response, Problem> {
-    let digest = bursa_api::authenticate(&state.gateway.get_map(), request.headers())?.digest;
+    let (digest, _) = state.authenticator.authenticate(request.headers()).await?;
     let upgrade_headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE_PROTOCOL)];
     if request.headers().get(header::UPGRADE).is_none_or(|value| value != UPGRADE_PROTOCOL) {
         let detail = format!("expected the header `Upgrade: {UPGRADE_PROTOCOL}`");

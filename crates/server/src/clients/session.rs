@@ -338,7 +338,8 @@ impl Session {
         let map = self.sessions.map.borrow();
         let token_digest = match self.principal {
             Principal::Node(node) if is_removed(&map, node) => {
-                return Err(RequestError::Unauthorized);
+                // Its callers' tokens may be valid, and another node serves them.
+                return Err(RequestError::Unavailable(format!("node {node} has been removed")));
             }
             Principal::Node(_) => return Ok(request),
             Principal::Token(digest) => digest,
@@ -349,7 +350,14 @@ impl Session {
                 || RequestError::Unavailable(format!("the node lacks map version {map_version}"));
             return (map_version <= map.version).then_some(request).ok_or_else(error);
         }
-        let token = map.find_token(&token_digest).ok_or(RequestError::Unauthorized)?;
+        // The gateway may have admitted the connection by a map that the node has yet to receive.
+        let token = match map.find_token(&token_digest) {
+            Some(token) => token,
+            None => {
+                let map_version = self.sessions.gateway.get().map_or(0, |it| it.get_map().version);
+                map.authenticate_caller(&Caller { token_digest, map_version, connection_id: 0 })?
+            }
+        };
         token.authorize_request(&request)?;
         if let Some(action) = describe_admin_request(&request) {
             tracing::info!(token = token.name, action, "admin action");

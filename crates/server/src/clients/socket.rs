@@ -2,8 +2,11 @@
 
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -17,11 +20,13 @@ pub struct ClientSocket {
     stream: TcpStream,
     slot: ConnectionSlot,
     turn_bytes: usize,
+    /// Whether closing the socket resets the connection, also if the process is killed.
+    resets_on_close: bool,
 }
 
 impl ClientSocket {
     pub fn new(stream: TcpStream, slot: ConnectionSlot) -> Self {
-        Self { stream, slot, turn_bytes: 0 }
+        Self { stream, slot, turn_bytes: 0, resets_on_close: false }
     }
 
     fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
@@ -31,6 +36,13 @@ impl ClientSocket {
         self.turn_bytes = 0;
         // Unlike a plain wake-up, this lets the runtime poll the other sockets first.
         pin!(tokio::task::yield_now()).poll(context)
+    }
+
+    fn set_reset_on_close(&mut self, is_enabled: bool) -> io::Result<()> {
+        if std::mem::replace(&mut self.resets_on_close, is_enabled) == is_enabled {
+            return Ok(());
+        }
+        SockRef::from(&self.stream).set_linger(is_enabled.then_some(Duration::ZERO))
     }
 
     fn record_bytes(&mut self, length: usize) {
@@ -68,6 +80,8 @@ impl AsyncWrite for ClientSocket {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         ready!(self.poll_turn(context));
+        let is_enabled = self.slot.connection.resets_unless_shut_down.load(Ordering::Relaxed);
+        self.set_reset_on_close(is_enabled)?;
         let memory = self.slot.connection.get_memory();
         // On a fast link, one call would otherwise write a whole page.
         let mut total_bytes = 0;
@@ -101,6 +115,7 @@ impl AsyncWrite for ClientSocket {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.set_reset_on_close(false)?;
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

@@ -1,0 +1,129 @@
+//! No exit code or HTTP status calls an outcome final, or a token invalid, unless it is.
+
+mod support;
+
+use std::fs::File;
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+
+use bursa_client::create_transfer_id;
+use bursa_protocol::{NodeId, Scope, Transfer, Wait};
+use support::{CommandOutput, TIMEOUT, TestCluster, TestDirectory, wait_until};
+
+const INIT_FLAGS: &str = "--shards 2 --accounts 8 --initial-balance 10000000";
+
+fn get_status(cluster: &TestCluster, node: NodeId, token: &str) -> Option<u16> {
+    let endpoint = &cluster.nodes.get_client_config().endpoints[node as usize];
+    let request = ureq::get(format!("{endpoint}/v1/accounts/1")).config();
+    let request = request.http_status_as_error(false).proxy(None).build();
+    let response = request.header("Authorization", format!("Bearer {token}")).call();
+    response.ok().map(|response| response.status().as_u16())
+}
+
+#[test]
+fn a_command_that_cannot_print_its_result_exits_as_unknown() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    for (arguments, code) in [
+        ("transfer --from 0 --to 2 --amount 1", 4),
+        ("mint --to 2 --amount 1", 4),
+        ("hold create --from 0 --to 2 --amount 1 --expires-in 1h", 4),
+        ("account freeze 4", 4),
+        ("token create shop", 4),
+        ("balance 2", 2),
+    ] {
+        let mut command = cluster.directory.create_command(&format!("{arguments} --json"));
+        let output = command.stdout(File::create("/dev/full").unwrap()).output().unwrap();
+        CommandOutput::from(output).assert_code(code).assert_contains("No space left");
+    }
+}
+
+#[test]
+fn an_id_without_an_outcome_is_not_final() {
+    let (cluster, id) = (TestCluster::start(INIT_FLAGS), create_transfer_id());
+    for command in ["trace", "hold show"] {
+        let output = cluster.run_command(&format!("{command} 0 {id}"));
+        output.assert_code(4).assert_contains(&format!("bursa cancel 0 {id}"));
+    }
+}
+
+#[test]
+fn status_reports_a_missing_permission_and_no_outage() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let endpoints = &cluster.nodes.get_client_config().endpoints;
+    for (name, flags) in [("employer", "read --account 1"), ("minter", "mint")] {
+        let created = cluster.run_json(&format!("token create {name} --scope {flags}"), 0);
+        let text = format!("endpoints = {endpoints:?}\ntoken = {}\n", created["token"]);
+        cluster.directory.write_file(name, text);
+        cluster
+            .run_command(&format!("status --config {name}"))
+            .assert_code(2)
+            .assert_contains("token");
+    }
+}
+
+#[test]
+fn a_node_that_missed_the_creation_of_a_token_does_not_refuse_it() {
+    let mut cluster = TestCluster::start(INIT_FLAGS);
+    cluster.nodes.kill_node(2).unwrap();
+    let token = cluster.block_on(cluster.client.create_token("shop", Scope::Read)).unwrap();
+    (0..2).for_each(|node| cluster.nodes.pause_node(node).unwrap());
+    cluster.nodes.start_node(2).unwrap();
+    let mut status = None;
+    wait_until("node 2 answers", || {
+        status = get_status(&cluster, 2, &token);
+        status.is_some()
+    });
+    assert_eq!(status, Some(503));
+
+    (0..2).for_each(|node| cluster.nodes.resume_node(node).unwrap());
+    wait_until("node 2 accepts the token", || get_status(&cluster, 2, &token) == Some(200));
+    wait_until("node 2 refuses another", || get_status(&cluster, 2, "unknown") == Some(401));
+}
+
+#[test]
+fn a_removed_node_does_not_refuse_a_valid_token() {
+    let cluster = TestCluster::launch(TestDirectory::init_cluster(4, INIT_FLAGS));
+    let token = &cluster.nodes.get_client_config().token;
+    cluster.run_command("cluster drain-node 3").assert_code(0);
+    // This opens the node's connection to the leader, which outlasts the removal.
+    wait_until("node 3 serves", || get_status(&cluster, 3, token) == Some(200));
+    cluster.run_command("cluster remove-node 3").assert_code(0);
+    let mut status = None;
+    wait_until("node 3 stops serving", || {
+        status = get_status(&cluster, 3, token);
+        status != Some(200)
+    });
+    assert!(matches!(status, None | Some(503)), "{status:?}");
+}
+
+#[test]
+fn an_export_over_http_1_0_ends_with_a_reset_unless_it_is_complete() {
+    const LINE_COUNT: usize = 300_000;
+    let mut cluster = TestCluster::start(INIT_FLAGS);
+    let create_transfer =
+        |_| Transfer { id: create_transfer_id(), from: 0, to: 2, amount: 1, max_fee: 0 };
+    let transfers = (0..LINE_COUNT).map(create_transfer).collect();
+    cluster.block_on(cluster.client.transfer(transfers, Wait::Credited)).unwrap();
+    let config = cluster.nodes.get_client_config().clone();
+    let start_export = || {
+        let address = config.endpoints[0].trim_start_matches("http://");
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        let request = format!(
+            "GET /v1/accounts/2/statement.csv HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n",
+            config.token
+        );
+        stream.write_all(request.as_bytes()).unwrap();
+        stream
+    };
+    let mut text = String::new();
+    start_export().read_to_string(&mut text).unwrap();
+    assert_eq!(text.split_once("\r\n\r\n").unwrap().1.lines().count(), 1 + LINE_COUNT);
+
+    // The file is larger than the socket buffers, so the node is still writing it.
+    let mut stream = start_export();
+    stream.read_exact(&mut [0; 4096]).unwrap();
+    cluster.nodes.kill_node(0).unwrap();
+    let result = stream.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
+    assert_eq!(result, Err(ErrorKind::ConnectionReset));
+}

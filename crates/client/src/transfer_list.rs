@@ -1,0 +1,134 @@
+//! Sends a list of any length as batches of one shard each.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bursa_client_core::CallUpdates;
+use bursa_protocol::{ShardId, Transfer, TransferResult, UnknownReason, Wait};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use crate::call_driver::{OperationFactory, run_call};
+use crate::{Client, ClientError, Submission, TransferOutcomes};
+
+/// A shard's next batch is sent at the first result of the previous one, or after this long: all of
+/// that batch may be waiting for a dead destination.
+const FIRST_RESULT_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Batch {
+    transfers: Vec<Transfer>,
+    /// The index in the list of each transfer.
+    list_indexes: Vec<u32>,
+}
+
+struct ListCall<'a> {
+    client: &'a Client,
+    wait: Wait,
+    deadline: Instant,
+    create_operation: OperationFactory<'a>,
+    outcomes: Mutex<TransferOutcomes>,
+}
+
+/// `create_operation` gets indexes into `transfers`. Fails with a refusal only if every batch was
+/// refused. Otherwise the transfers of the refused batches are `Unknown`.
+pub async fn run_list(
+    client: &Client,
+    transfers: Vec<Transfer>,
+    batch_length_max: usize,
+    wait: Wait,
+    create_operation: OperationFactory<'_>,
+) -> Result<TransferOutcomes, ClientError> {
+    let results = vec![TransferResult::Unknown { reason: UnknownReason::Timeout }; transfers.len()];
+    let outcomes = Mutex::new(TransferOutcomes { results, retry_after_ms: 0 });
+    let call =
+        ListCall { client, wait, deadline: client.get_deadline(), create_operation, outcomes };
+    let mut runs = Vec::new();
+    for (shard, batches) in split_list(client, transfers, batch_length_max) {
+        let mut turn = None;
+        let mut batches = batches.into_iter().peekable();
+        while let Some(batch) = batches.next() {
+            let (sender, next_turn) = batches.peek().map(|_| oneshot::channel()).unzip();
+            runs.push(call.run_batch(
+                shard,
+                batch,
+                std::mem::replace(&mut turn, next_turn),
+                sender,
+            ));
+        }
+    }
+    let results = join_all(runs).await;
+    let has_outcome = results.iter().any(Result::is_ok);
+    let mut errors = results.into_iter().filter_map(Result::err);
+    match errors.find(|error| !has_outcome || !matches!(error, ClientError::Request(_))) {
+        Some(error) => Err(error),
+        None => Ok(call.outcomes.into_inner()),
+    }
+}
+
+fn split_list(
+    client: &Client,
+    transfers: Vec<Transfer>,
+    batch_length_max: usize,
+) -> BTreeMap<ShardId, Vec<Batch>> {
+    let mut batches_by_shard = BTreeMap::<ShardId, Vec<Batch>>::new();
+    for (index, transfer) in (0..).zip(transfers) {
+        let batches = batches_by_shard.entry(client.get_shard(transfer.from)).or_default();
+        if batches.last().is_none_or(|batch| batch.transfers.len() == batch_length_max) {
+            batches.push(Batch::default());
+        }
+        let batch = batches.last_mut().expect("the shard has a batch with room");
+        batch.transfers.push(transfer);
+        batch.list_indexes.push(index);
+    }
+    batches_by_shard
+}
+
+impl ListCall<'_> {
+    /// Starts once the sender of `turn` is dropped. Drops `next_turn` for the shard's next batch.
+    async fn run_batch(
+        &self,
+        shard: ShardId,
+        Batch { transfers, list_indexes }: Batch,
+        turn: Option<oneshot::Receiver<()>>,
+        next_turn: Option<oneshot::Sender<()>>,
+    ) -> Result<(), ClientError> {
+        if let Some(turn) = turn {
+            let _ = turn.await;
+        }
+        let has_next_batch = next_turn.is_some();
+        let next_turn = Mutex::new(next_turn);
+        let get_list_index = |index: u32| list_indexes[index as usize];
+        let create_operation = |transfers, indexes: &[u32], wait| {
+            let indexes = Vec::from_iter(indexes.iter().copied().map(get_list_index));
+            (self.create_operation)(transfers, &indexes, wait)
+        };
+        let on_updates = |CallUpdates { updates, .. }| {
+            next_turn.lock().take();
+            let TransferOutcomes { results, retry_after_ms } = &mut *self.outcomes.lock();
+            *retry_after_ms = updates.retry_after_ms.max(*retry_after_ms);
+            for (index, result) in updates.results {
+                results[get_list_index(index) as usize] = result;
+            }
+            for index in updates.credited {
+                let result = &mut results[get_list_index(index) as usize];
+                *result = result.into_credited();
+            }
+        };
+        let submission = Submission { shard, transfers, wait: self.wait, resend_count: 0 };
+        let mut call = std::pin::pin!(run_call(
+            self.client,
+            submission,
+            &create_operation,
+            self.deadline,
+            on_updates
+        ));
+        if has_next_batch && let Ok(result) = timeout(FIRST_RESULT_TIMEOUT, &mut call).await {
+            return result;
+        }
+        next_turn.lock().take();
+        call.await
+    }
+}

@@ -1,0 +1,50 @@
+//! The rule for every write: a refusal is reported only if no attempt can have taken effect.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use bursa_protocol::RequestError;
+
+use crate::ClientError;
+
+/// What the write requests of one call, or of one program, may have done.
+#[derive(Debug, Default)]
+pub struct WriteLog {
+    /// Requests that were sent and not refused. Each has taken effect, or still may.
+    unrefused_count: AtomicUsize,
+    /// A node has dropped a request that it may have put in its log first.
+    has_dropped_request: AtomicBool,
+}
+
+impl WriteLog {
+    pub fn may_have_effect(&self) -> bool {
+        self.unrefused_count.load(Ordering::Relaxed) > 0
+            || self.has_dropped_request.load(Ordering::Relaxed)
+    }
+
+    /// Returns `error`, as [`ClientError::OutcomeUnknown`] if it would wrongly say that nothing
+    /// has changed.
+    pub fn qualify_error(&self, error: ClientError) -> ClientError {
+        use RequestError::{DiskFull, FreezeVersionConflict, Unauthorized};
+        let is_in_doubt = match error {
+            // Only these can hide the effect of a dropped request. The next leader has applied it,
+            // and answers any other resend from that state.
+            ClientError::Request(Unauthorized | DiskFull | FreezeVersionConflict(_)) => {
+                self.may_have_effect()
+            }
+            _ => self.unrefused_count.load(Ordering::Relaxed) > 0,
+        };
+        if is_in_doubt { error.into_unknown_outcome() } else { error }
+    }
+
+    pub(crate) fn record_request(&self) {
+        self.unrefused_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Records that `error` was the only response to a request.
+    pub(crate) fn record_refusal(&self, error: &RequestError) {
+        if matches!(error, RequestError::NotLeader { .. } | RequestError::Unavailable(_)) {
+            self.has_dropped_request.store(true, Ordering::Relaxed);
+        }
+        self.unrefused_count.fetch_sub(1, Ordering::Relaxed);
+    }
+}

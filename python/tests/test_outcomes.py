@@ -1,0 +1,124 @@
+"""What the client reports and sends after failed attempts, against scripted nodes."""
+
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from itertools import count
+
+import httpx
+import pytest
+
+from bursa import ApiError, Client, Transfer, UnavailableError, create_transfer_id
+
+Handler = Callable[[httpx.Request], httpx.Response]
+CreateClient = Callable[[Handler], Client]
+
+ID = create_transfer_id()
+ACCOUNT = {"id": 1, "balance": "0", "frozen": True, "external_id": None, "height": 3}
+
+
+def create_problem(status: int, field: str | None = None) -> httpx.Response:
+    return httpx.Response(status, json={"detail": "refused", "field": field})
+
+
+def create_results(*statuses: str) -> httpx.Response:
+    results = [{"id": str(ID), "status": status, "replayed": False} for status in statuses]
+    return httpx.Response(200, json={"results": results})
+
+
+def script_responses(*responses: httpx.Response) -> Handler:
+    remaining = iter(responses)
+    return lambda _: next(remaining)
+
+
+@pytest.fixture
+def create_client() -> Iterator[CreateClient]:
+    with ExitStack() as stack:
+
+        def create_mocked_client(handler: Handler) -> Client:
+            client = Client(["http://a.invalid", "http://b.invalid"], "token")
+            client.close()
+            client._transport._http = httpx.Client(transport=httpx.MockTransport(handler))
+            return stack.enter_context(client)
+
+        yield create_mocked_client
+
+
+def test_a_refusal_keeps_what_earlier_attempts_have_shown(create_client: CreateClient) -> None:
+    transfers = [Transfer(1, 2, 5), Transfer(1, 2, 6)]
+    for first, expected in [
+        (create_results("saved", "unknown"), ["saved", "unknown"]),
+        (create_problem(503), ["unknown", "unknown"]),
+    ]:
+        client = create_client(script_responses(first, create_problem(401)))
+        assert [result.status for result in client.send_transfers(transfers)] == expected
+    with pytest.raises(ApiError):
+        create_client(script_responses(create_problem(401))).send_transfers(transfers)
+
+
+def test_a_refused_batch_keeps_the_results_of_earlier_ones(create_client: CreateClient) -> None:
+    first = create_results(*["saved"] * 16_384)
+    client = create_client(script_responses(first, create_problem(401)))
+    results = client.send_transfers(Transfer(1, 2, 5) for _ in range(40_000))
+    assert [result.status for result in results] == ["saved"] * 16_384 + ["unknown"] * 23_616
+
+
+def test_only_a_write_hides_a_refusal_that_follows_an_attempt(create_client: CreateClient) -> None:
+    responses = create_problem(503), create_problem(404, "id")
+    with pytest.raises(UnavailableError, match="may have taken effect"):
+        create_client(script_responses(*responses)).cancel_transfer(1, ID)
+    assert create_client(script_responses(*responses)).get_account(1) is None
+
+
+def test_a_node_that_answers_unknown_is_left(create_client: CreateClient) -> None:
+    hosts = []
+
+    def handle_request(request: httpx.Request) -> httpx.Response:
+        hosts.append(request.url.host)
+        return create_results("unknown" if len(hosts) == 1 else "saved")
+
+    assert create_client(handle_request).send_transfer(Transfer(1, 2, 5)).status == "saved"
+    assert sorted(hosts) == ["a.invalid", "b.invalid"]
+
+
+@pytest.mark.parametrize(
+    ("parameter", "call"),
+    [
+        ("freeze_version", lambda client: client.freeze_account(1)),
+        ("freeze_version", lambda client: client.unfreeze_account(1)),
+        ("freeze_version", lambda client: client.close_account(1, 2)),
+        ("map_version", lambda client: client.create_token("shop", "read")),
+        ("map_version", lambda client: client.revoke_token("shop")),
+    ],
+)
+def test_a_write_without_an_id_names_a_version_and_keeps_it_once_in_doubt(
+    create_client: CreateClient, parameter: str, call: Callable[[Client], object]
+) -> None:
+    versions, sent_versions = count(7), []
+    conflict = create_problem(409, parameter)
+    handle_write = script_responses(conflict, create_problem(503), conflict)
+
+    def handle_request(request: httpx.Request) -> httpx.Response:
+        if request.method == "GET":
+            return httpx.Response(200, json={**ACCOUNT, "tokens": [], parameter: next(versions)})
+        sent_versions.append(request.url.params.get(parameter))
+        return handle_write(request)
+
+    with pytest.raises(UnavailableError):
+        call(create_client(handle_request))
+    assert sent_versions == (["7", "8", "8"] if parameter == "freeze_version" else ["7", "8"])
+
+
+def test_the_statement_of_an_account_that_is_being_paid_ends(create_client: CreateClient) -> None:
+    heights = iter(range(100))
+
+    def handle_request(request: httpx.Request) -> httpx.Response:
+        if not request.url.path.endswith("/statement"):
+            return httpx.Response(200, json=ACCOUNT)
+        height = next(heights)
+        line = {"index": height, "height": height, "unix_ms": 0, "id": str(ID), "kind": "credit"}
+        line |= {"from": 2, "to": 1, "amount": "1", "fee": "0", "balance": "1"}
+        page = {"opening_balance": "0", "closing_balance": "1", "next_cursor": "next"}
+        return httpx.Response(200, json={**page, "lines": [line]})
+
+    lines = create_client(handle_request).iterate_statement(1)
+    assert [line.height for line in lines] == [0, 1, 2, 3]
