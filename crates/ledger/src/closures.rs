@@ -42,6 +42,7 @@ pub struct ClosedAccount {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SweepState {
+    /// Covers only the freeze and the target of the request that set it.
     pub may_sweep_frozen: bool,
     /// The destination and the sequence of the last cross-shard sweep.
     pub last_receipt: Option<(ShardId, u64)>,
@@ -56,7 +57,7 @@ pub struct LogPosition {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ClosureStep {
-    /// Starts a closure, or continues one on the terms of a repeated request.
+    /// Starts a closure, or gives one another target.
     Begin(CloseRequest),
     /// Accounts for a sweep, which is one of the entry's transfers.
     Sweep {
@@ -155,7 +156,11 @@ impl Closures {
             (closed_account.sweep_to, closed_account.swept) = (sweep_to, 0);
         }
         Arc::make_mut(&mut self.closed).insert(&[account]);
-        self.unfinished.entry(account).or_default().may_sweep_frozen |= may_sweep_frozen;
+        self.unfinished.entry(account).or_default().may_sweep_frozen = may_sweep_frozen;
+    }
+
+    pub fn revoke_sweep_permission(&mut self, account: AccountId) {
+        self.unfinished.entry(account).and_modify(|state| state.may_sweep_frozen = false);
     }
 
     /// Returns `None` unless `account` is closing.

@@ -48,7 +48,7 @@ pub struct Closure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SweepBlocker {
-    /// Unfreeze the account, or repeat the request with an admin token.
+    /// Unfreeze the account.
     AccountFrozen,
     /// Repeat the request with another `sweep_to`.
     SweepTargetClosed,

@@ -244,6 +244,7 @@ impl Ledger {
             AccountUpdate::SetFrozen { account, is_frozen } => {
                 ensure!(self.accounts.get_balance(account).is_some(), "{update:?} has no account");
                 self.accounts.set_frozen(account, is_frozen);
+                self.closures.revoke_sweep_permission(account);
                 let kind = if is_frozen { RecordKind::Frozen } else { RecordKind::Unfrozen };
                 records.push(Record::new(kind, account, 0));
             }

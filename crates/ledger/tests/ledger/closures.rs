@@ -19,6 +19,10 @@ fn create_request(account: AccountId, sweep_to: AccountId) -> CloseRequest {
     CloseRequest { account, sweep_to, may_sweep_frozen: false }
 }
 
+fn create_admin_request(account: AccountId, sweep_to: AccountId) -> CloseRequest {
+    CloseRequest { may_sweep_frozen: true, ..create_request(account, sweep_to) }
+}
+
 fn execute_close(cluster: &mut Cluster, request: CloseRequest) -> Result<Closure, RequestError> {
     let request = submit_close(cluster, request);
     match cluster.wait_for_request(request) {
@@ -175,33 +179,55 @@ fn a_sweep_target_may_be_newer_than_what_the_shard_knows() {
 }
 
 #[test]
-fn a_freeze_stops_the_sweep_until_an_admin_repeats_the_request() {
+fn a_freeze_stops_the_sweep_whoever_resends_the_request() {
     let mut cluster = create_cluster(2);
     submit_close(&mut cluster, create_request(0, 1));
     set_frozen(&mut cluster, 0);
-    cluster.run_blocks(6);
-    let closure = get_closure(&mut cluster, 0);
-    assert_eq!((closure.balance, closure.blocked_by), (BALANCE, Some(SweepBlocker::AccountFrozen)));
-
-    execute_close(&mut cluster, CloseRequest { may_sweep_frozen: true, ..create_request(0, 1) })
-        .unwrap();
+    for resend in [create_admin_request(0, 1), create_request(0, 1)] {
+        execute_close(&mut cluster, resend).unwrap();
+        cluster.run_blocks(6);
+        let Closure { balance, blocked_by, .. } = get_closure(&mut cluster, 0);
+        assert_eq!((balance, blocked_by), (BALANCE, Some(SweepBlocker::AccountFrozen)));
+    }
+    cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen: false });
     wait_until_closed(&mut cluster, 0);
+}
+
+#[test]
+fn the_permission_to_sweep_a_frozen_account_covers_no_later_freeze() {
+    let mut cluster = create_cluster(2);
+    let hold = Transfer { max_fee: 600_000, ..create_transfer(1, 0, 3, BALANCE) };
+    assert_eq!(execute_hold(&mut cluster, HoldAction::Create, hold), "held");
+    set_frozen(&mut cluster, 0);
+    execute_close(&mut cluster, create_admin_request(0, 1)).unwrap();
+    cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen: false });
+    set_frozen(&mut cluster, 0);
+    assert_eq!(execute_hold(&mut cluster, HoldAction::Void, create_transfer(1, 0, 0, 0)), "voided");
+    cluster.run_blocks(6);
+    let Closure { balance, blocked_by, .. } = get_closure(&mut cluster, 0);
+    assert_eq!((balance, blocked_by), (BALANCE, Some(SweepBlocker::AccountFrozen)));
+}
+
+#[test]
+fn a_freeze_refuses_a_later_close_request_of_the_same_entry() {
+    let mut cluster = create_cluster(1);
+    cluster.submit(0, LedgerOperation::SetFrozen { account: 0, frozen: true });
+    let expected = Err(CloseError::AccountFrozen(0).into());
+    assert_eq!(execute_close(&mut cluster, create_request(0, 1)), expected);
 }
 
 #[test]
 fn only_an_admin_redirects_the_sweep_of_a_frozen_account() {
     let mut cluster = create_cluster(2);
-    let create_admin_request =
-        |sweep_to| CloseRequest { may_sweep_frozen: true, ..create_request(0, sweep_to) };
     set_frozen(&mut cluster, 0);
-    submit_close(&mut cluster, create_admin_request(2));
+    submit_close(&mut cluster, create_admin_request(0, 2));
     start_closure(&mut cluster, 2, 4);
     cluster.run_blocks(6);
     assert_eq!(get_closure(&mut cluster, 0).blocked_by, Some(SweepBlocker::SweepTargetClosed));
 
     let expected = Err(CloseError::AccountFrozen(0).into());
     assert_eq!(execute_close(&mut cluster, create_request(0, 6)), expected);
-    execute_close(&mut cluster, create_admin_request(4)).unwrap();
+    execute_close(&mut cluster, create_admin_request(0, 4)).unwrap();
     wait_until_closed(&mut cluster, 0);
 }
 
@@ -276,7 +302,7 @@ fn what_a_source_without_a_witness_has_paid_fails_the_audit_until_it_is_swept() 
 fn an_unfreeze_reports_a_state_that_its_account_has_had() {
     let mut cluster = create_cluster(1);
     cluster.submit(0, LedgerOperation::SetFrozen { account: 0, frozen: true });
-    submit_close(&mut cluster, create_request(0, 1));
+    submit_close(&mut cluster, create_admin_request(0, 1));
     let response = cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen: false });
     let Response::Accounts(accounts) = response else { panic!("{response:?}") };
     let states = [accounts[0].clone(), cluster.get_ledger(0).get_account(0)];

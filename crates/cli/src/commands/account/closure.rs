@@ -68,9 +68,7 @@ fn format_closure(context: &Context, closure: &Closure) -> String {
         lines.push(format!("{} is not swept yet", context.format_amount(balance - held)));
     }
     lines.push(match closure.blocked_by {
-        Some(SweepBlocker::AccountFrozen) => {
-            "blocked: the account is frozen; unfreeze it, or repeat `account close` with an admin token".into()
-        }
+        Some(SweepBlocker::AccountFrozen) => "blocked: the account is frozen; unfreeze it".into(),
         Some(SweepBlocker::SweepTargetClosed) => format!(
             "blocked: account {sweep_to} is closing or closed; repeat `account close` with another --sweep-to"
         ),

@@ -56,20 +56,14 @@ fn is_new_request(planner: &Planner, request: CloseRequest) -> Result<bool, Requ
     {
         return Err(CloseError::SweepTargetConflict { account, sweep_to: target }.into());
     }
-    if status == AccountStatus::Closed {
+    // A request for the current target may be a resend, so it must not override a later freeze.
+    if current_target == Some(sweep_to) {
         return Ok(false);
     }
-    let is_same_target = current_target == Some(sweep_to);
-    let has_permission =
-        closures.may_sweep_frozen(account) || planned.is_some_and(|it| it.may_sweep_frozen);
-    // An admin's permission is for the target that the admin has named.
-    let is_frozen = ledger.accounts.is_frozen(account) && !(has_permission && is_same_target);
     let closing_count = closures.unfinished.len() + planner.closing.len();
-    if is_frozen && !request.may_sweep_frozen {
+    if !request.may_sweep_frozen && is_frozen(planner, account) {
         Err(CloseError::AccountFrozen(account).into())
-    } else if is_same_target && !is_frozen {
-        Ok(false)
-    } else if !is_same_target && is_closed(sweep_to) {
+    } else if is_closed(sweep_to) {
         Err(CloseError::SweepTargetClosed(sweep_to).into())
     } else if status == AccountStatus::Open && closing_count >= CLOSING_ACCOUNTS_MAX {
         Err(CloseError::TooManyClosures.into())
@@ -78,4 +72,13 @@ fn is_new_request(planner: &Planner, request: CloseRequest) -> Result<bool, Requ
     } else {
         Ok(true)
     }
+}
+
+/// Whether `account` is frozen after the updates that the entry has so far.
+fn is_frozen(planner: &Planner, account: AccountId) -> bool {
+    let planned = planner.header.account_updates.iter().rev().find_map(|update| match *update {
+        AccountUpdate::SetFrozen { account: id, is_frozen } if id == account => Some(is_frozen),
+        _ => None,
+    });
+    planned.unwrap_or_else(|| planner.decisions.ledger.accounts.is_frozen(account))
 }
