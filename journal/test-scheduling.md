@@ -30,6 +30,7 @@ Both totals are single runs from an empty target directory, on 32 cores that oth
 | Receipts were never credited by a lone survivor (11 of 52 runs under load) | The test killed the majority before the survivor had heard of the commit, which P4 excludes. |
 | `cannot reach the cluster` right after a restart | `start_node` returned before the node listened. It now waits, for every test. |
 | `add-node` without `--port` in two tests (read, not seen) | The default ports follow the reserved ones, so another test could hold them. |
+| `catch_up_slows_to_its_floor...` measured 7.5 times the floor, not 8, after an unrelated change of the snapshot's size | It started its clock while delayed writes were still in flight, so the result depended on their phase. It now starts when a read has been answered; the limits are the same. |
 | A credit had another sequence than its debit | The recovered log ended with an uncommitted debit. The manual allows other sequences after a recovery, and the check did not. |
 
 At a load average of 150 on 32 cores, the promise check's flood can be too slow to congest its shard, which fails

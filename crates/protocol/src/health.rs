@@ -45,7 +45,7 @@ pub enum ShardHealth {
     Degraded,
     /// It has a leader, and a damaged file or archived object that is not repaired yet.
     Damaged,
-    /// It has a leader, but is closed, has halted a pair, or has no disk space for transfers.
+    /// It has a leader, but is closed, has halted a pair, is stalled, or has no disk space.
     Refusing,
     Leaderless,
     /// Its replicas hold conflicting commits, and have stopped until `recover-shard`.
@@ -169,6 +169,7 @@ impl<'a> Group<'a> {
         let full_disk_count = self.0.iter().filter(|(status, _)| status.disk_full).count();
         if summary.recovery.phase != RecoveryPhase::Open
             || summary.halted_pair_count > 0
+            || leader.is_stalled
             || leader_node.disk_full
             || 2 * full_disk_count >= placement.len()
         {

@@ -7,8 +7,10 @@
 mod election;
 mod log_repair;
 mod membership;
+mod progress;
 mod readiness;
 mod replication;
+mod stall_backoff;
 #[cfg(test)]
 mod tests;
 
@@ -21,9 +23,11 @@ use rand::rngs::SmallRng;
 use self::election::Election;
 pub use self::log_repair::LogRepair;
 use self::membership::Leadership;
+use self::progress::Progress;
 use self::readiness::Readiness;
 pub use self::replication::CommitNotice;
 use self::replication::Replication;
+pub use self::stall_backoff::StallBackoff;
 use crate::context::NodeContext;
 use crate::output::ReplicaOutput;
 use crate::raft_group::{OutgoingMessage, RaftGroup};
@@ -44,6 +48,7 @@ pub struct ConsensusReplica {
     leadership: Option<Leadership>,
     replication: Replication,
     readiness: Readiness,
+    progress: Progress,
 }
 
 impl ConsensusReplica {
@@ -67,6 +72,7 @@ impl ConsensusReplica {
             leadership: None,
             replication: Replication::default(),
             readiness: Readiness::default(),
+            progress: Progress::default(),
         }
     }
 

@@ -8,6 +8,7 @@ use bursa_storage::Archive;
 
 use crate::NodeOptions;
 use crate::bulk::BulkBudget;
+use crate::consensus_replica::StallBackoff;
 use crate::peers::Peers;
 use crate::permits::Permits;
 use crate::router::Router;
@@ -71,6 +72,7 @@ pub struct SharedLimits {
     pub uploads: Permits,
     pub evictions: Permits,
     pub backups: Permits,
+    pub stall_backoff: StallBackoff,
 }
 
 impl Default for SharedLimits {
@@ -89,6 +91,7 @@ impl Default for SharedLimits {
             uploads: Permits::new(UPLOADS_MAX),
             evictions: Permits::new(EVICTIONS_MAX),
             backups: Permits::new(BACKUP_UPLOADS_MAX),
+            stall_backoff: StallBackoff::default(),
         }
     }
 }
@@ -123,6 +126,9 @@ impl NodeContext {
 
     /// Whether the node should keep the leaderships that it has.
     pub fn can_lead(&self) -> bool {
-        !self.is_shutting_down && !self.is_disk_full() && !self.wal.is_stalled(self.get_time())
+        !self.is_shutting_down
+            && !self.is_disk_full()
+            && !self.wal.is_stalled(self.get_time())
+            && !self.limits.stall_backoff.is_active(self.get_time())
     }
 }

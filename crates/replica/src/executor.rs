@@ -399,7 +399,8 @@ impl ShardExecutor {
 
     fn tick(&mut self, context: &NodeContext) {
         if self.consensus.state.is_active() {
-            if self.consensus.tick_raft(self.get_id_index_state(), context) {
+            let has_stepped_down = self.consensus.tick_progress(context, &mut self.output);
+            if has_stepped_down || self.consensus.tick_raft(self.get_id_index_state(), context) {
                 self.update_leadership(context);
             }
             self.consensus.tick_replication(context);

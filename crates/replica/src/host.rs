@@ -89,6 +89,7 @@ impl Host {
             Action::Count(update) => update(&mut self.counters),
             Action::AddCount(get_counter, amount) => *get_counter(&mut self.counters) += amount,
             Action::RecordCommit { latency } => self.congestion.record_latency(latency),
+            Action::RecordStall => self.context.limits.stall_backoff.record_stall(self.get_time()),
             Action::RecordTransfers(sample) => {
                 self.save_latency.record(sample.latency, sample.saved_count);
                 self.credit_latency.record(sample.latency, sample.credited_count);

@@ -68,6 +68,8 @@ pub enum Action {
     RecordCommit {
         latency: Duration,
     },
+    /// A leader has stepped down, since it applied nothing.
+    RecordStall,
     RecordTransfers(TransferSample),
 }
 

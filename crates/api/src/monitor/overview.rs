@@ -461,24 +461,8 @@ mod tests {
     use super::*;
 
     fn create_replica(role: Role, applied_index: u64, state_digest: u64) -> ReplicaStatus {
-        ReplicaStatus {
-            damaged_file_count: 0,
-            damaged_objects: Vec::new(),
-            log_end: None,
-            shard: 0,
-            role,
-            leader: None,
-            term: 1,
-            applied_index,
-            state_digest,
-            event_count: 0,
-            summary: Some(ShardSummary::default()),
-            voter_ids: Vec::new(),
-            members: Vec::new(),
-            in_flight: Vec::new(),
-            id_index: Default::default(),
-            load: None,
-        }
+        let summary = Some(ShardSummary::default());
+        ReplicaStatus { role, term: 1, applied_index, state_digest, summary, ..Default::default() }
     }
 
     #[test]

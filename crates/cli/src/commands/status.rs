@@ -117,6 +117,7 @@ fn list_notes(overview: &Overview) -> Vec<String> {
         .filter_map(|(shard, leader)| leader?.summary.recovery.phase.describe_closure(shard));
     notes.extend(closures.map(|closure| format!("Closed: {closure}.")));
     notes.extend(describe_missing_id_indexes(overview));
+    notes.extend(describe_stalled_shards(overview));
     notes.extend(describe_overdue_receipts(overview));
     if overview.health.critical_zones.as_ref().is_some_and(|zones| !zones.is_empty()) {
         notes.push(format!(
@@ -188,6 +189,16 @@ fn describe_missing_id_indexes(overview: &Overview) -> Option<String> {
         "The id index of {} is incomplete, and needs the archive or a repair. Such a replica leads \
          only if no other can, and may then answer `unknown` to ids that are not of version 7.",
         format_list(replicas)?
+    ))
+}
+
+fn describe_stalled_shards(overview: &Overview) -> Option<String> {
+    let shards = (overview.get_shards())
+        .filter(|(_, leader)| leader.is_some_and(|leader| leader.replica.is_stalled))
+        .map(|(shard, _)| format!("shard {shard}"));
+    Some(format!(
+        "The leader of {} has applied nothing for 5 s: check its nodes' disks and links.",
+        format_list(shards)?
     ))
 }
 

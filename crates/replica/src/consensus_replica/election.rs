@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{IdIndexState, NodeId};
+use bursa_protocol::{IdIndexState, NodeId, REPLICA_COUNT};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -90,8 +90,11 @@ impl ConsensusReplica {
             return false;
         } else if self.can_campaign() {
             // One or two ticks per rank. The term varies the order between rounds.
-            let stagger_ticks =
-                2 * self.get_rank(id_index, context) + self.raft.get_term() as usize % 2;
+            let rank = match context.limits.stall_backoff.is_active(context.get_time()) {
+                true => REPLICA_COUNT,
+                false => self.get_rank(id_index, context),
+            };
+            let stagger_ticks = 2 * rank + self.raft.get_term() as usize % 2;
             self.raft.tick_follower(ELECTION_TICKS_MIN + stagger_ticks);
         } else {
             self.raft.tick_lease();

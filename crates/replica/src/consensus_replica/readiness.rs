@@ -22,6 +22,8 @@ pub struct Readiness {
     grace_end: Option<Duration>,
     /// The latest leader's term, and the commit index in the first message from it.
     first_leader_commit: LogPosition,
+    /// The same in its last message.
+    last_leader_commit: LogPosition,
 }
 
 impl ConsensusReplica {
@@ -33,17 +35,27 @@ impl ConsensusReplica {
     /// Takes an append or a heartbeat. A replica that restarts within a term has applied entries of
     /// that term, however many it has missed since.
     pub fn record_leader_commit(&mut self, message: &RaftMessage) {
+        let index = match message.kind {
+            RaftMessageKind::Heartbeat => message.log.index,
+            _ => message.commit.index,
+        };
+        let commit = LogPosition { term: message.term, index };
         if message.term > self.readiness.first_leader_commit.term {
-            let index = match message.kind {
-                RaftMessageKind::Heartbeat => message.log.index,
-                _ => message.commit.index,
-            };
-            self.readiness.first_leader_commit = LogPosition { term: message.term, index };
+            self.readiness.first_leader_commit = commit;
         }
+        self.readiness.last_leader_commit = self.readiness.last_leader_commit.max(commit);
+    }
+
+    /// Returns the highest index that is known to be committed, which the log may not reach.
+    pub(super) fn get_leader_commit_index(&self) -> u64 {
+        let LogPosition { term, index } = self.readiness.last_leader_commit;
+        self.raft.get_commit_index().max(if term == self.raft.get_term() { index } else { 0 })
     }
 
     pub fn is_ready_voter(&self, wal: &WalWriter) -> bool {
+        // A leader may only be waiting for its followers.
         self.state.is_complete()
+            && (self.raft.is_leader() || !self.is_stalled())
             && self.raft.get_membership().is_committed_voter(self.raft.get_id())
             && wal.is_known_durable(self.readiness.promotion_sequence)
             && (self.is_following_leader() || self.readiness.grace_end.is_some())

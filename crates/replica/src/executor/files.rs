@@ -22,6 +22,8 @@ pub struct Files {
     /// The replica needs no WAL record below this position.
     pub wal_position: u64,
     is_checkpoint_requested: bool,
+    /// A snapshot holds the unwritten segments, so after one has failed, they go first.
+    has_checkpoint_failed: bool,
     pub is_snapshot_damaged: bool,
     pub recovery_request: Option<PendingRecovery>,
     is_deleted: bool,
@@ -44,6 +46,7 @@ impl Files {
             snapshot_position: snapshot.last_entry,
             wal_position: snapshot.wal_position,
             is_checkpoint_requested: false,
+            has_checkpoint_failed: false,
             is_snapshot_damaged: false,
             recovery_request: None,
             is_deleted: false,
@@ -106,12 +109,13 @@ impl ShardExecutor {
             || self.start_export(context)
         {
             // The job is running.
-        } else if self.files.is_checkpoint_requested {
-            self.start_checkpoint(context);
-        } else if let Some(writer) =
-            self.machine.as_mut().and_then(|machine| machine.history.take_segment_writer())
+        } else if (!self.files.is_checkpoint_requested || self.files.has_checkpoint_failed)
+            && let Some(writer) =
+                self.machine.as_mut().and_then(|machine| machine.history.take_segment_writer())
         {
             self.run_history_file_job(HistoryFileJob::Seal(writer), context);
+        } else if self.files.is_checkpoint_requested {
+            self.start_checkpoint(context);
         }
     }
 
@@ -137,6 +141,7 @@ impl ShardExecutor {
         if !self.file_scheduler.record_completion(self.consensus.raft.get_id()) {
             return;
         }
+        let is_checkpoint = matches!(outcome, FileOutcome::Checkpoint(_));
         let result = match outcome {
             FileOutcome::History(outcome) => self.run_maintainer(context, |maintainer, replica| {
                 maintainer.complete_file_job(outcome, replica)
@@ -159,6 +164,9 @@ impl ShardExecutor {
             FileOutcome::Retention(result) => result.map(|id| self.complete_retention(id)),
             FileOutcome::Deletion(result) => result.map(|()| self.files.is_deleted = true),
         };
+        if is_checkpoint || result.is_err() {
+            self.files.has_checkpoint_failed = is_checkpoint && result.is_err();
+        }
         if let Err(error) = result {
             tracing::warn!(shard = self.shard, %error, "a background write failed and will be retried");
             self.file_scheduler.record_failure(context.get_time());

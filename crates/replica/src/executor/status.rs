@@ -36,6 +36,7 @@ impl ShardExecutor {
             damaged_file_count: self.maintainer.get_damaged_segment_count() as u64
                 + u64::from(self.files.is_snapshot_damaged)
                 + u64::from(self.needs_damaged_wal(context)),
+            is_stalled: self.consensus.is_stalled(),
             damaged_objects: self.maintainer.get_damaged_objects().cloned().collect(),
             id_index: self.get_id_index_state(),
             load: self

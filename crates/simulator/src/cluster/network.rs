@@ -22,6 +22,8 @@ pub struct Network {
     pub pair_message_delay: Duration,
     /// Drops the messages between shards, but not those of Raft.
     pub drops_pair_messages: bool,
+    /// Only the control connections of this node carry its packets, as with too small a path MTU.
+    pub control_only_sender: Option<NodeId>,
     /// Directed, as (sender, receiver).
     blocked_links: BTreeSet<(NodeId, NodeId)>,
     /// The last arrival on each connection, which delivers in order.
@@ -52,6 +54,7 @@ impl Network {
             faults: PacketFaults::default(),
             pair_message_delay: Duration::ZERO,
             drops_pair_messages: false,
+            control_only_sender: None,
             blocked_links: BTreeSet::new(),
             last_arrivals: BTreeMap::new(),
             transmitters: BTreeMap::new(),
@@ -72,6 +75,7 @@ impl Network {
     }
 
     pub fn clear_faults(&mut self) {
+        self.control_only_sender = None;
         self.blocked_links.clear();
         self.faults = PacketFaults::default();
         self.drops_pair_messages = false;
@@ -110,11 +114,13 @@ impl Network {
 
     pub(super) fn draw_delivery(
         &mut self,
-        connection @ (sender, receiver, _): (NodeId, NodeId, Lane),
+        connection @ (sender, receiver, lane): (NodeId, NodeId, Lane),
         now: Duration,
         rng: &mut StdRng,
     ) -> Delivery {
-        if self.is_blocked(sender, receiver) || rng.random_bool(self.faults.loss) {
+        let is_lane_blocked = self.control_only_sender == Some(sender) && lane != Lane::Control;
+        if self.is_blocked(sender, receiver) || is_lane_blocked || rng.random_bool(self.faults.loss)
+        {
             return Delivery::Lost;
         }
         let arrival = now + self.draw_latency(rng);

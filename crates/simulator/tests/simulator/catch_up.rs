@@ -137,6 +137,8 @@ fn catch_up_slows_to_its_floor_while_the_commits_of_a_peer_are_slow() {
         for node in [leader, follower] {
             scenario.cluster.set_disk_delay(node, disk_delay_max);
         }
+        // The rate follows the new delay only once the writes with the old one have finished.
+        scenario.get_balance(0);
         scenario.advance(Duration::from_secs(2));
         let first_bytes = get_bytes(&scenario);
         scenario.advance(Duration::from_secs(second_count));

@@ -72,6 +72,40 @@ fn a_stalled_disk_gives_up_leadership() {
 }
 
 #[test]
+fn a_leader_that_cannot_write_segments_gives_up_leadership() {
+    let mut options = create_options(1, 3);
+    options.node.wal_bytes_max = NodeOptions::default().wal_bytes_max;
+    let mut scenario = Scenario::with_options(options);
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.cluster.get_disk(leader).set_failing_prefix(Some("segment-"));
+    for _ in 0..20 {
+        scenario.settle_new_transfers(0, 1, 100);
+    }
+    assert_ne!(scenario.cluster.find_leader(0), Some(leader));
+    scenario.wait_until(|harness| !harness.cluster.get_node_status(leader).unwrap().ready);
+    scenario.cluster.get_disk(leader).set_failing_prefix(None);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn a_restart_with_no_free_byte_replays_more_segments_than_fit_in_memory() {
+    let mut options = create_options(1, 3);
+    options.node.wal_bytes_max = NodeOptions::default().wal_bytes_max;
+    let mut scenario = Scenario::with_options(options);
+    for _ in 0..40 {
+        scenario.settle_new_transfers(0, 1, 100);
+    }
+    scenario.advance(Duration::from_secs(1));
+    for node in scenario.cluster.get_node_ids() {
+        scenario.cluster.stop_node(node, Stop::Kill);
+        // Another program takes every byte that the node frees.
+        scenario.cluster.get_disk(node).set_capacity(Some(0));
+    }
+    scenario.cluster.get_node_ids().for_each(|node| scenario.cluster.start_node(node));
+    assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 4000);
+}
+
+#[test]
 fn a_failed_write_ends_the_process() {
     let mut scenario = Scenario::new(1, 3);
     let [leader, ..] = scenario.get_replica_nodes(0);

@@ -107,3 +107,31 @@ fn a_broken_link_between_two_running_nodes_is_not_healthy() {
     assert!(scenario.cluster.get_node_ids().all(|node| is_ready(&scenario, node)));
     assert!(!scenario.is_healthy());
 }
+
+#[test]
+fn a_leader_whose_appends_are_lost_steps_down_although_its_heartbeats_arrive() {
+    let mut scenario = Scenario::new(2, 3);
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.cluster.network.control_only_sender = Some(leader);
+    scenario.wait_until(|harness| harness.cluster.find_leader(0).is_some_and(|it| it != leader));
+    let mut stalled_seconds = 0;
+    for _ in 0..300 {
+        scenario.advance(Duration::from_secs(1));
+        stalled_seconds += u32::from(scenario.cluster.find_leader(0) == Some(leader));
+    }
+    assert!(stalled_seconds <= 20, "the faulty node led for {stalled_seconds} s of 300 s");
+    scenario.cluster.network.clear_faults();
+    scenario.settle_new_transfers(0, 1, 100);
+}
+
+#[test]
+fn a_shard_whose_only_possible_leader_commits_nothing_is_unavailable() {
+    let mut scenario = Scenario::new(1, 3);
+    let [leader, follower, _] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(follower, Stop::Kill);
+    scenario.cluster.network.control_only_sender = Some(leader);
+    scenario.advance(Duration::from_secs(6));
+    let statuses: Vec<_> = (0..3).filter_map(|it| scenario.cluster.get_node_status(it)).collect();
+    let health = bursa_protocol::ClusterHealth::new(scenario.cluster.get_map(), &statuses);
+    assert_eq!(health.shards, [bursa_protocol::ShardHealth::Refusing]);
+}

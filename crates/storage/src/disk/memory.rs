@@ -47,6 +47,8 @@ struct State {
     /// The `write_count` from which writes fail.
     first_failing_write: Option<u64>,
     has_failed: bool,
+    /// No file can be renamed to a name that starts with this.
+    failing_prefix: Option<&'static str>,
     /// Reads that touch one of these blocks fail.
     unreadable_blocks: Vec<(Inode, Range<u64>)>,
     tamper_count: u64,
@@ -103,6 +105,10 @@ impl MemoryDisk {
     /// Makes every write use up capacity, as on Btrfs or ZFS with snapshots.
     pub fn set_copy_on_write(&self, is_copy_on_write: bool) {
         self.lock().is_copy_on_write = is_copy_on_write;
+    }
+
+    pub fn set_failing_prefix(&self, prefix: Option<&'static str>) {
+        self.lock().failing_prefix = prefix;
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -296,6 +302,9 @@ impl Disk for MemoryDisk {
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        if self.lock().failing_prefix.is_some_and(|prefix| to.starts_with(prefix)) {
+            return Err(ErrorKind::QuotaExceeded.into());
+        }
         let image = &mut self.begin_write()?.image;
         let added = Some((to.to_owned(), image.get_inode(from)?));
         image.change_directory(DirectoryChange { removed: Some(from.to_owned()), added });

@@ -9,7 +9,7 @@ use super::indexer::Indexer;
 use super::repair::remove_marker;
 use super::{IndexKind, PageEntry, SegmentInfo};
 use crate::checksum::compute_checksum;
-use crate::file::PayloadBuffer;
+use crate::file::{PayloadBuffer, read_file};
 use crate::history::HistoryView;
 use crate::history::block::EncodedBlock;
 use crate::history::view::SegmentBlocks;
@@ -49,9 +49,14 @@ impl SegmentWriter {
             (&block.bytes[..], block.parse())
         });
         encode_segment(self.shard, self.number, blocks, |info, payload| {
-            payload.write_file(&*self.disk, &info.get_file_name())?;
-            // After a restart, the log may rewrite a segment that was marked as damaged.
-            remove_marker(&*self.disk, &info.get_file_name())?;
+            // After a restart the log seals segments again, which must not need disk space.
+            let name = info.get_file_name();
+            match read_file(&*self.disk, &name).is_ok_and(|old| old == payload.get_payload()) {
+                true => self.disk.sync_directory()?,
+                false => payload.write_file(&*self.disk, &name)?,
+            }
+            // The old file may have been marked as damaged.
+            remove_marker(&*self.disk, &name)?;
             Ok(info)
         })
     }

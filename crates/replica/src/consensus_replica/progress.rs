@@ -1,0 +1,58 @@
+//! Notices a replica that is in contact with its group, but applies nothing. Heartbeats cannot show
+//! that: they have their own connection, and need no disk.
+
+use super::ConsensusReplica;
+use crate::context::NodeContext;
+use crate::executor::TICK_INTERVAL;
+use crate::output::{Action, ReplicaOutput};
+use crate::raft_types::{ReplicaId, get_node};
+
+/// Five seconds, which no single entry takes under overload. Ticks leave out a pause of the process.
+const STALL_TICKS: u32 = 50;
+
+#[derive(Default)]
+pub struct Progress {
+    applied_index: u64,
+    /// Ticks in a row at which an entry was waiting, and none had been applied.
+    waiting_ticks: u32,
+}
+
+impl ConsensusReplica {
+    pub fn is_stalled(&self) -> bool {
+        self.progress.waiting_ticks >= STALL_TICKS
+    }
+
+    /// A stalled leader steps down if the other voters could serve without it. A handover would need
+    /// the replication that may have failed. Returns whether it stepped down.
+    #[must_use]
+    pub fn tick_progress(&mut self, context: &NodeContext, output: &mut ReplicaOutput) -> bool {
+        let applied_index = self.raft.get_applied_index();
+        let expected_index = match self.raft.is_leader() {
+            true => self.raft.get_last_position().index,
+            false => self.get_leader_commit_index(),
+        };
+        let is_waiting =
+            applied_index == self.progress.applied_index && applied_index < expected_index;
+        let waiting_ticks = if is_waiting { self.progress.waiting_ticks + 1 } else { 0 };
+        self.progress = Progress { applied_index, waiting_ticks };
+        if !self.raft.is_leader() || !self.is_stalled() {
+            return false;
+        }
+
+        // A follower that was unfit meanwhile may be the cause, and another leader would not help.
+        let is_fit = |&&voter: &&ReplicaId| {
+            let peer = context.peers.get(get_node(voter));
+            voter != self.raft.get_id()
+                && self.is_live(voter)
+                && peer.can_lead_for(TICK_INTERVAL * STALL_TICKS, context.get_time())
+        };
+        let voters = &self.raft.get_membership().voters;
+        if voters.iter().filter(is_fit).count() <= voters.len() / 2 {
+            return false;
+        }
+        tracing::warn!(shard = self.shard, applied_index, "stepping down: no entry is applied");
+        output.push(Action::RecordStall);
+        self.raft.step_down();
+        true
+    }
+}
