@@ -551,3 +551,74 @@ fn a_first_payroll_needs_no_archive() {
     run_payroll(&cluster, "run", "jan", JANUARY).assert_code(0);
     assert_repeat(&cluster, "jan-v2", "a,1,100\n", 1, "batch \"jan\"");
 }
+
+#[test]
+fn an_external_id_with_white_space_pays_its_own_account_or_nobody() {
+    let cluster = start_cluster("");
+    let mut command = cluster.directory.create_command("account create");
+    CommandOutput::from(command.args(["ann", "ann ", " bob", "cy"]).output().unwrap())
+        .assert_code(0);
+    let ids = ["ann", "ann ", " bob", "cy"].map(String::from);
+    let accounts = cluster.block_on(cluster.client.resolve_external_ids(ids.into())).unwrap();
+    let accounts = Vec::from_iter(accounts.into_iter().flatten());
+    let write_file = |account: &str| {
+        let rows = format!("a,\"ann \",1.00,{account}\nb,\" bob\",2.00\nc, cy ,3.00\n");
+        cluster
+            .directory
+            .write_file("pay.csv", format!("reference,external_id,amount,account\n{rows}"));
+    };
+    write_file("");
+    for action in ["check", "status"] {
+        cluster
+            .run_json(&format!("payroll {action} pay.csv --from 0 --batch b --results out.csv"), 1);
+        for file in ["pay.csv", "out.csv"] {
+            let output = cluster.run_command(&format!("payroll run {file} --from 0 --batch b"));
+            output.assert_code(1).assert_contains("another account has \"ann \"");
+        }
+    }
+    write_file(&accounts[1].to_string());
+    cluster.run_json("payroll run pay.csv --from 0 --batch b --results out.csv", 0);
+    assert_eq!(cluster.run_json("payroll run out.csv --from 0 --batch b", 0)["replayed"], true);
+    let balances = accounts.iter().map(|&account| cluster.get_balance(account));
+    assert_eq!(Vec::from_iter(balances), [0, 100, 200, 300]);
+
+    cluster.directory.write_file("new.csv", "external_id\n\" bob\"\n");
+    let output = cluster.run_command("account create --file new.csv");
+    output.assert_code(2).assert_contains("the existing \" bob\"");
+}
+
+#[test]
+fn the_results_file_does_not_settle_an_ambiguous_external_id() {
+    let cluster = start_cluster("");
+    cluster.run_json("account create 00123 123", 0);
+    cluster.directory.write_file("pay.csv", "reference,external_id,amount\na,123,5\n");
+    for action in ["check", "status"] {
+        cluster
+            .run_json(&format!("payroll {action} pay.csv --from 0 --batch b --results out.csv"), 1);
+        let output = cluster.run_command("payroll run out.csv --from 0 --batch b");
+        output.assert_code(1).assert_contains("is ambiguous");
+    }
+}
+
+#[test]
+fn a_run_whose_output_is_closed_replaces_its_results_file_when_it_is_interrupted() {
+    // The quota stretches the run over 400 blocks, so that the signal lands inside it.
+    let cluster = start_cluster("--receipt-quota 1");
+    let rows = create_rows("E", 1..=2000);
+    cluster.directory.write_file("pay.csv", format!("reference,account,amount\n{rows}"));
+    cluster.directory.write_file("out.csv", "earlier results");
+    let earlier_file = std::fs::File::open(cluster.directory.get_path().join("out.csv")).unwrap();
+    let mut command = cluster
+        .directory
+        .create_command("payroll run pay.csv --from 0 --batch b --results out.csv");
+    let mut run = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    drop((run.stdout.take(), run.stderr.take()));
+    wait_until("the run has started", || cluster.get_balance(0) < 100_000_000);
+    let results_during_run = cluster.directory.read_file("out.csv");
+    kill_process(Pid::from_child(&run), Signal::INT).unwrap();
+    assert_eq!(run.wait().unwrap().code(), Some(130));
+    assert_eq!(cluster.directory.read_file("out.csv").lines().count(), 2001);
+    // Another run's open file is not the one that was written.
+    let contents = [results_during_run, std::io::read_to_string(earlier_file).unwrap()];
+    assert_eq!(contents, ["earlier results"; 2]);
+}

@@ -10,7 +10,7 @@ use crate::Problem;
 use crate::normalize::{is_invisible, normalize_appearance};
 use crate::sheet::{Column, ColumnKind, Sheet};
 use crate::spreadsheet::{
-    compile_pattern, is_date, is_formatted_number, is_total_label, parse_external_id,
+    compile_pattern, is_date, is_formatted_number, is_total_label, parse_external_id, unescape_cell,
 };
 
 const EXTERNAL_ID: &str = "external_id";
@@ -19,6 +19,8 @@ const EXTERNAL_ID: &str = "external_id";
 pub struct AccountRow {
     pub line: u64,
     pub external_id: String,
+    /// The exact cell, if it has white space around the id.
+    pub padded_id: Option<Box<str>>,
 }
 
 /// Returns the rows of the `external_id` column, or every problem in the file.
@@ -44,7 +46,10 @@ pub fn read_account_rows(
             }
         });
         match parsed {
-            Ok(external_id) => rows.push(AccountRow { line: row.line, external_id }),
+            Ok(external_id) => {
+                let padded_id = row.get_padded_cell(column).map(|id| unescape_cell(id).into());
+                rows.push(AccountRow { line: row.line, external_id, padded_id });
+            }
             Err(cause) => problems.push(Problem::for_cell(row.line, EXTERNAL_ID, cell, cause)),
         }
     });

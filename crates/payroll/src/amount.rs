@@ -53,6 +53,11 @@ impl AmountParser {
         self.parse_text(cell, Some(DecimalSeparator::Point))
     }
 
+    /// Whether `cell` is an amount exactly as [`Currency::format_amount`] writes it.
+    pub fn is_canonical(&self, cell: &str) -> bool {
+        (self.currency.parse_amount(cell)).is_ok_and(|it| self.currency.format_amount(it) == cell)
+    }
+
     fn parse_text(
         &self,
         cell: &str,

@@ -10,14 +10,18 @@ use rayon::prelude::*;
 use crate::columns::{REFERENCE, create_columns};
 use crate::normalize::normalize_appearance;
 use crate::reference::normalize_reference;
+use crate::results::is_results_file;
 use crate::row_parser::RowParser;
-use crate::sheet::{PROBLEM_COUNT_MAX, Sheet};
+use crate::sheet::{PROBLEM_COUNT_MAX, Sheet, is_workbook};
+use crate::split_amount::SplitDetector;
 use crate::{ColumnHeader, DecimalSeparator, Problem, SkippedRow};
 
 #[derive(Debug, Default)]
 pub struct PayrollFile {
     pub rows: Vec<Row>,
     pub skipped_rows: Vec<SkippedRow>,
+    /// The line and the exact cell of each external id that has white space around it.
+    pub padded_ids: Vec<(u64, CompactString)>,
 }
 
 /// A payment. Short identifiers are stored inline, since a file may have ten million rows.
@@ -92,10 +96,7 @@ impl Payee {
 
 /// Returns the file's payments and skipped rows, or every problem in it.
 pub fn read_rows(bytes: &[u8], options: &FileOptions) -> Result<PayrollFile, Vec<Problem>> {
-    let columns =
-        create_columns(options.column_headers).map_err(|it| vec![Problem::for_file(it)])?;
-    let sheet =
-        Sheet::open(bytes, options.sheet_name, &columns).map_err(|problem| vec![problem])?;
+    let sheet = open_sheet(bytes, options).map_err(|problem| vec![problem])?;
     let mut parser = RowParser::new(&sheet, options);
     let mut problems = sheet.visit_rows(|row, problems| parser.parse_row(row, problems));
     let rows = &parser.file.rows;
@@ -106,16 +107,34 @@ pub fn read_rows(bytes: &[u8], options: &FileOptions) -> Result<PayrollFile, Vec
     problems.extend(find_duplicates(rows));
     let mut joined_rows = parser.joined_row_detector.find_problems(rows);
     problems.append(&mut joined_rows.problems);
+    let mut truncations = parser.truncation_detectors.into_iter().map(|it| it.problem);
+    joined_rows.overridable_problems.extend(truncations.next().flatten());
+    // No total shows that a payee is complete.
+    problems.extend(truncations.flatten());
     if problems.is_empty() {
         problems = check_totals(rows, options);
     }
-    // A matching control total shows that no amount was split, and no row absorbed.
+    // A matching control total shows that no amount was split or cut off, and no row absorbed.
     if !options.trusts_columns && (options.expected_total.is_none() || !problems.is_empty()) {
         problems.append(&mut joined_rows.overridable_problems);
-        problems.append(&mut parser.possible_splits);
+        problems.extend(parser.split_detector.into_iter().flat_map(SplitDetector::into_problems));
     }
     problems.sort_by_key(|problem| (problem.line.is_none(), problem.line));
     if problems.is_empty() { Ok(parser.file) } else { Err(problems) }
+}
+
+/// A results file has its own headers, whatever the options of the file that it came from.
+fn open_sheet<'a>(bytes: &'a [u8], options: &FileOptions) -> Result<Sheet<'a>, Problem> {
+    let columns = create_columns(options.column_headers).map_err(Problem::for_file)?;
+    let sheet = Sheet::open(bytes, options.sheet_name, &columns);
+    let has_options = !options.column_headers.is_empty() || options.sheet_name.is_some();
+    if !has_options || sheet.as_ref().is_ok_and(|sheet| !is_results_file(sheet)) {
+        return sheet;
+    }
+    let sheet_name = options.sheet_name.filter(|_| is_workbook(bytes));
+    let default_columns = create_columns(&[]).map_err(Problem::for_file)?;
+    let results = Sheet::open(bytes, sheet_name, &default_columns).ok().filter(is_results_file);
+    results.map_or(sheet, Ok)
 }
 
 /// Sorts hashes, which needs a fraction of the memory of a table of the keys.

@@ -10,11 +10,11 @@ use bursa_protocol::{
 use foldhash::{HashMap, HashSet};
 use rayon::slice::ParallelSliceMut;
 
-use crate::lookalikes::find_lookalikes;
+use crate::lookalikes::{could_have_lookalike, find_lookalikes};
 use crate::normalize::normalize_batch_name;
 use crate::payroll::compute_content;
 use crate::results::format_date;
-use crate::{Entry, Payee, Payroll, Problem, RowState};
+use crate::{Entry, Payee, Payroll, Problem, Row, RowState};
 
 pub(crate) const REPEATED_PAYEE_ADVICE: &str =
     "if a second payment is meant, pass --allow-repeated-payee";
@@ -215,7 +215,7 @@ impl Payroll {
         ))
     }
 
-    async fn find_ambiguous_payees(&self) -> Result<Vec<Problem>, ClientError> {
+    async fn find_ambiguous_payees(&mut self) -> Result<Vec<Problem>, ClientError> {
         let (lines, external_ids): (Vec<u64>, Vec<&str>) = (self.get_pending_entries())
             .filter_map(|(_, entry)| match &entry.row.payee {
                 Payee::ExternalId(external_id) => Some((entry.row.line, &external_id[..])),
@@ -224,12 +224,30 @@ impl Payroll {
             .unzip();
         let describe = |(index, other): (usize, String)| {
             let cause = format!(
-                "is ambiguous: another account has {other:?}, which a spreadsheet or an editor \
-                 rewrites to this; add an account column, or format the column as text and correct it"
+                "is ambiguous: another account has {other:?}, which a spreadsheet, an editor or \
+                 trimming rewrites to this; add an account column, or format the column as text and correct it"
             );
             Problem::for_cell(lines[index], "external_id", external_ids[index], cause)
         };
-        Ok(find_lookalikes(&self.client, &external_ids).await?.into_iter().map(describe).collect())
+        let mut lookalikes = find_lookalikes(&self.client, &external_ids).await?;
+        if !self.padded_lookalikes.is_empty() {
+            let get_padded_id =
+                |(index, line)| Some((index, self.padded_lookalikes.get(line)?.clone()));
+            lookalikes.extend(lines.iter().enumerate().filter_map(get_padded_id));
+        }
+        let ambiguous_lines = lookalikes.iter().map(|&(index, _)| lines[index]).collect();
+        let problems = lookalikes.into_iter().map(describe).collect();
+        self.ambiguous_lines = Some(ambiguous_lines);
+        Ok(problems)
+    }
+
+    /// Whether the external id of a pending row is ambiguous, or could be and was not checked.
+    pub(crate) fn may_be_ambiguous(&self, row: &Row) -> bool {
+        let Payee::ExternalId(id) = &row.payee else { return false };
+        match &self.ambiguous_lines {
+            Some(lines) => lines.contains(&row.line),
+            None => self.padded_lookalikes.contains_key(&row.line) || could_have_lookalike(id),
+        }
     }
 
     /// Finds the pending rows whose payee another row of the file pays or has paid.

@@ -13,6 +13,9 @@ use crate::{Problem, Row};
 /// Bounds the memory for a file in which every row has a candidate.
 const CANDIDATE_COUNT_MAX: usize = 100;
 
+/// Hours and days are as long as a reference and a payee that have fewer digits together.
+const IDENTIFIER_DIGITS_MIN: usize = 5;
+
 pub struct JoinedRowDetector {
     reference_column: usize,
     payee_columns: Vec<usize>,
@@ -28,6 +31,11 @@ pub struct JoinedRowDetector {
 struct OffsetCandidates {
     row_count: usize,
     candidates: Vec<Candidate>,
+    /// Those whose identifiers are as long as their own row's.
+    equal_length_candidates: Vec<Candidate>,
+    equal_length_count: usize,
+    /// The lengths of the identifiers of all other candidates.
+    other_lengths: HashSet<[usize; 2]>,
 }
 
 #[derive(Clone)]
@@ -88,6 +96,11 @@ impl JoinedRowDetector {
                 continue;
             };
             self.offsets[offset].row_count += 1;
+            if offset > last_column {
+                let own_values = [self.reference_column, payee_column.unwrap_or(0)];
+                let own_lengths = own_values.map(|column| row.get_cell(column).len());
+                self.offsets[offset].compare_lengths(row, own_lengths, values);
+            }
             if offset == last_column && self.is_used_column(0) {
                 // The cell is valid as it stands, so its end alone is no evidence.
                 let is_in_sequence = ends_with_next_identifier(row.get_cell(0), get_cell(0));
@@ -124,6 +137,7 @@ impl JoinedRowDetector {
         let references = rows.iter().map(|row| &row.reference[..]);
         let references = HashSet::from_iter(references.filter(|it| values.contains(it)));
         for offset in &self.offsets {
+            candidates.extend(offset.find_outliers().cloned());
             // References are unique, so a column that repeats one holds something else.
             let mut seen = HashSet::new();
             let has_duplicate =
@@ -240,6 +254,28 @@ impl JoinedRowDetector {
                     || (evidence == Evidence::Medium && has_cents(values[2]));
                 is_suspect.then(|| Candidate::new(row, evidence, values))?
             })
+        })
+    }
+}
+
+impl OffsetCandidates {
+    fn compare_lengths(&mut self, row: &SheetRow, own_lengths: [usize; 2], values: [&str; 3]) {
+        let lengths = [values[0].len(), values[1].len()];
+        if lengths != own_lengths || lengths.iter().sum::<usize>() < IDENTIFIER_DIGITS_MIN {
+            self.other_lengths.insert(lengths);
+            return;
+        }
+        self.equal_length_count += 1;
+        if self.equal_length_candidates.len() < CANDIDATE_COUNT_MAX {
+            self.equal_length_candidates.extend(Candidate::new(row, Evidence::Weak, values));
+        }
+    }
+
+    /// Returns the candidates whose lengths fit their own row, and no other row of these columns.
+    fn find_outliers(&self) -> impl Iterator<Item = &Candidate> {
+        self.equal_length_candidates.iter().filter(|Candidate { values, .. }| {
+            2 * self.equal_length_count <= self.row_count
+                && !self.other_lengths.contains(&[values[0].len(), values[1].len()])
         })
     }
 }

@@ -28,6 +28,7 @@ mod sheet;
 mod skipped_rows;
 mod split_amount;
 pub mod spreadsheet;
+mod truncation;
 mod unrecorded;
 
 pub use account_file::{AccountRow, read_account_rows};

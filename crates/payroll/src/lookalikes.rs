@@ -1,10 +1,11 @@
 //! Finds accounts whose external id a spreadsheet or an editor turns into another one.
 
 use bursa_client::{Client, ClientError};
-use bursa_protocol::{EXTERNAL_ID_BYTES_MAX, IdPadding};
+use bursa_protocol::{AccountId, EXTERNAL_ID_BYTES_MAX, IdPadding};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::payroll::LOOKUP_ROW_COUNT;
+use crate::spreadsheet::trim_cell;
 use crate::{AccountRow, Problem};
 
 /// Returns the index of each of `external_ids` that could be a rewritten form of another
@@ -38,6 +39,34 @@ pub async fn find_lookalikes(
     Ok(found)
 }
 
+/// Returns the index of each of `cells` that names an account with its white space, or with that of
+/// one end. Each comes with that external id and its account.
+pub async fn find_padded_accounts<'a>(
+    client: &Client,
+    cells: impl Iterator<Item = (usize, &'a str)>,
+) -> Result<Vec<(usize, &'a str, AccountId)>, ClientError> {
+    let mut candidates = Vec::new();
+    for (index, cell) in cells {
+        let ids = [cell, cell.trim_start(), cell.trim_end()].into_iter();
+        let ids = ids.filter(|id| *id != trim_cell(cell) && id.len() <= EXTERNAL_ID_BYTES_MAX);
+        candidates.extend(ids.map(|id| (index, id)));
+    }
+    candidates.dedup();
+    let mut found = Vec::new();
+    for candidates in candidates.chunks(LOOKUP_ROW_COUNT) {
+        let ids = candidates.iter().map(|&(_, id)| id.into()).collect();
+        let accounts = candidates.iter().zip(client.resolve_external_ids(ids).await?);
+        found.extend(accounts.filter_map(|(&(index, id), account)| Some((index, id, account?))));
+    }
+    found.dedup_by_key(|(index, ..)| *index);
+    Ok(found)
+}
+
+/// Whether another account's id could have been rewritten to `id`.
+pub fn could_have_lookalike(id: &str) -> bool {
+    is_digits(id) || !list_originals(id, &[]).is_empty()
+}
+
 /// Reports each row that would create a second account for what looks like an existing one.
 pub async fn check_new_accounts(
     client: &Client,
@@ -45,7 +74,13 @@ pub async fn check_new_accounts(
 ) -> Result<Vec<Problem>, ClientError> {
     let external_ids = Vec::from_iter(rows.iter().map(|row| &row.external_id[..]));
     let mut problems = Vec::new();
-    for lookalikes in find_lookalikes(client, &external_ids).await?.chunks(LOOKUP_ROW_COUNT) {
+    let mut lookalikes = find_lookalikes(client, &external_ids).await?;
+    let cells = rows.iter().enumerate();
+    let cells = cells.filter_map(|(index, row)| Some((index, row.padded_id.as_deref()?)));
+    let padded_accounts = find_padded_accounts(client, cells).await?;
+    lookalikes.extend(padded_accounts.into_iter().map(|(index, id, _)| (index, id.into())));
+    lookalikes.sort_unstable();
+    for lookalikes in lookalikes.chunks(LOOKUP_ROW_COUNT) {
         let own_ids = lookalikes.iter().map(|&(index, _)| external_ids[index].into()).collect();
         let accounts = client.resolve_external_ids(own_ids).await?;
         for ((index, other), _) in lookalikes.iter().zip(accounts).filter(|(_, own)| own.is_none())

@@ -1,5 +1,6 @@
 //! Joins a file's rows with what the ledger knows about them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -8,13 +9,15 @@ use bursa_protocol::{
     Account, AccountId, AccountStatus, Amount, EncodedRows, PayrollBatch, PayrollContent,
     PayrollPayments, TransferId, TransferResult, TransferStatus,
 };
+use compact_str::CompactString;
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use ring::digest::{Context, SHA256};
 
+use crate::lookalikes::find_padded_accounts;
 use crate::reference::derive_transfer_id;
 use crate::rows::{Payment, encode_chunks};
-use crate::{PayrollFile, Problem, Row, SkippedRow};
+use crate::{Payee, PayrollFile, Problem, Row, SkippedRow};
 
 /// Rows per lookup call, so that the client's timeout does not limit the size of a file.
 pub(crate) const LOOKUP_ROW_COUNT: usize = 1 << 17;
@@ -58,6 +61,10 @@ pub struct Payroll {
     pub(crate) unix_ms: u64,
     /// Whether this process has opened the batch.
     pub(crate) is_open: bool,
+    /// By line, the external id of another account that the cell names with its white space.
+    pub(crate) padded_lookalikes: BTreeMap<u64, String>,
+    /// The lines whose external id could stand for another account, once they were looked up.
+    pub(crate) ambiguous_lines: Option<BTreeSet<u64>>,
 }
 
 pub struct Entry {
@@ -91,7 +98,7 @@ impl Payroll {
         client: Client,
         payer: Account,
         batch_name: &str,
-        PayrollFile { mut rows, skipped_rows }: PayrollFile,
+        PayrollFile { mut rows, skipped_rows, padded_ids }: PayrollFile,
         now: SystemTime,
     ) -> Result<Self, ClientError> {
         let batch_client = client.create_payroll_client(payer.id, batch_name);
@@ -115,6 +122,7 @@ impl Payroll {
         for entries in entries.chunks_mut(LOOKUP_ROW_COUNT) {
             resolve_external_ids(&client, entries).await?;
         }
+        let padded_lookalikes = resolve_padded_ids(&client, &mut entries, &padded_ids).await?;
         let get_payment = |entry: &Entry| (entry.account.unwrap_or(UNRESOLVED), entry.row.amount);
         let local_time = now.duration_since(UNIX_EPOCH).unwrap_or_default();
         let (content, chunks) = compute_content(entries.par_iter().map(get_payment).collect());
@@ -131,6 +139,8 @@ impl Payroll {
             recent_since_unix_ms: page.recent_since_unix_ms,
             unix_ms: page.unix_ms.max(local_time.as_millis() as u64),
             is_open: false,
+            padded_lookalikes,
+            ambiguous_lines: None,
             client,
             batch_client,
             payer,
@@ -382,4 +392,32 @@ async fn resolve_external_ids(client: &Client, entries: &mut [Entry]) -> Result<
         entry.account = found.filter(|&found| entry.account.is_none_or(|given| given == found));
     }
     Ok(())
+}
+
+/// Gives a row the account that has its external id with the white space, unless another account
+/// has it without. Returns the ids of the rows that name both.
+async fn resolve_padded_ids(
+    client: &Client,
+    entries: &mut [Entry],
+    padded_ids: &[(u64, CompactString)],
+) -> Result<BTreeMap<u64, String>, ClientError> {
+    let cells = padded_ids.iter().map(|(_, cell)| &cell[..]).enumerate();
+    let mut lookalikes = BTreeMap::new();
+    for (index, id, account) in find_padded_accounts(client, cells).await? {
+        let (line, ref cell) = padded_ids[index];
+        let entry = &mut entries[entries.partition_point(|entry| entry.row.line < line)];
+        match &mut entry.row.payee {
+            Payee::ExternalId(_) if entry.account.is_some() => {
+                lookalikes.insert(line, id.into());
+            }
+            Payee::ExternalId(own_id) if cell == id => {
+                (*own_id, entry.account) = (id.into(), Some(account));
+            }
+            Payee::Both(given, own_id) if *given == account => {
+                (*own_id, entry.account) = (id.into(), Some(account));
+            }
+            _ => {}
+        }
+    }
+    Ok(lookalikes)
 }

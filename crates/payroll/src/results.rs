@@ -6,8 +6,12 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bursa_protocol::{Amount, PayrollPayments, RejectReason, TransferResult};
 
+use crate::sheet::Sheet;
 use crate::spreadsheet::escape_cell;
 use crate::{Entry, Payroll, RowState};
+
+const RESULTS_HEADER: [&str; 9] =
+    ["line", "reference", "account", "external_id", "amount", "status", "reason", "fee", "id"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RowResult {
@@ -102,25 +106,19 @@ impl Payroll {
     pub fn write_results(&self, output: impl Write) -> csv::Result<()> {
         let currency = self.client.get_currency();
         let mut writer = csv::Writer::from_writer(output);
-        writer.write_record([
-            "line",
-            "reference",
-            "account",
-            "external_id",
-            "amount",
-            "status",
-            "reason",
-            "fee",
-            "id",
-        ])?;
+        writer.write_record(RESULTS_HEADER)?;
         for entry @ Entry { row, .. } in &self.entries {
             let result = entry.get_result();
-            let account = entry.account.or(row.payee.get_account());
+            // An account would settle an ambiguous external id, and so bypass its guard.
+            let is_ambiguous = entry.state == RowState::Pending && self.may_be_ambiguous(row);
+            let account = entry.account.filter(|_| !is_ambiguous).or(row.payee.get_account());
+            let padded_id = self.padded_lookalikes.get(&row.line).filter(|_| is_ambiguous);
+            let external_id = padded_id.map(|id| &id[..]).or(row.payee.get_external_id());
             writer.write_record([
                 &row.line.to_string(),
                 &*escape_cell(&row.reference),
                 &account.map(|account| account.to_string()).unwrap_or_default(),
-                &escape_cell(row.payee.get_external_id().unwrap_or_default()),
+                &escape_cell(external_id.unwrap_or_default()),
                 &currency.format_amount(row.amount),
                 result.status,
                 result.reason.unwrap_or_default(),
@@ -130,6 +128,11 @@ impl Payroll {
         }
         Ok(writer.flush()?)
     }
+}
+
+/// Whether `sheet` has the columns of [`Payroll::write_results`], in any order.
+pub(crate) fn is_results_file(sheet: &Sheet) -> bool {
+    RESULTS_HEADER.iter().all(|name| sheet.get_column_names().iter().any(|other| other == name))
 }
 
 /// Returns the day in UTC, as `2027-01-31`.

@@ -8,6 +8,7 @@ use crate::control_totals::ControlTotals;
 use crate::currency_check::CurrencyCheck;
 use crate::joined_rows::JoinedRowDetector;
 use crate::reference::create_row_key;
+use crate::results::is_results_file;
 use crate::sheet::{Sheet, SheetRow};
 use crate::skipped_rows::UsedCells;
 use crate::split_amount::SplitDetector;
@@ -15,6 +16,7 @@ use crate::spreadsheet::{
     check_identifier, has_digit, has_nonzero_digit, is_total_label, parse_external_id,
     unescape_cell,
 };
+use crate::truncation::TruncationDetector;
 use crate::{
     DecimalSeparator, FileOptions, Payee, PayrollFile, Problem, Row, SkipReason, SkippedRow,
 };
@@ -27,10 +29,14 @@ pub struct RowParser<'a> {
     amount_column: usize,
     amounts: AmountParser,
     currency_check: CurrencyCheck,
-    split_detector: Option<SplitDetector>,
+    is_results_file: bool,
+    /// The delimiter implies a decimal point, but the options give a decimal comma.
+    has_separator_conflict: bool,
+    pub split_detector: Option<SplitDetector>,
+    /// That of the amount, then those of the payee columns.
+    pub truncation_detectors: Vec<TruncationDetector>,
     pub file: PayrollFile,
     pub control_totals: ControlTotals,
-    pub possible_splits: Vec<Problem>,
     pub joined_row_detector: JoinedRowDetector,
 }
 
@@ -62,9 +68,15 @@ impl<'a> RowParser<'a> {
             amounts: AmountParser::new(options.currency, separator),
             currency_check: CurrencyCheck::new(sheet, amount_column, &used_columns),
             split_detector: SplitDetector::new(sheet, amount_column, &used_columns, options),
+            is_results_file: is_results_file(sheet),
+            has_separator_conflict: is_point_implied && separator == Some(DecimalSeparator::Comma),
             file,
             control_totals: ControlTotals::default(),
-            possible_splits: Vec::new(),
+            truncation_detectors: Vec::from_iter(
+                [AMOUNT, ACCOUNT, EXTERNAL_ID].into_iter().filter_map(|name| {
+                    Some(TruncationDetector::new(sheet.find_column(name)?, name, name == AMOUNT))
+                }),
+            ),
             joined_row_detector: JoinedRowDetector::new(
                 sheet,
                 reference_column,
@@ -139,6 +151,8 @@ impl<'a> RowParser<'a> {
                 problems.extend(self.currency_check.check_row(row));
                 self.detect_damage(row);
                 self.control_totals.add_payment(amount);
+                let padded_id = self.external_id_column.and_then(|it| row.get_padded_cell(it));
+                self.file.padded_ids.extend(padded_id.map(|id| (line, unescape_cell(id).into())));
                 self.file.rows.push(Row { line, reference: reference.into(), payee, amount });
             }
             (reference, payee, amount) => {
@@ -149,8 +163,8 @@ impl<'a> RowParser<'a> {
 
     fn detect_damage(&mut self, row: &SheetRow) {
         self.joined_row_detector.add_row(row);
-        let detector = self.split_detector.as_ref();
-        self.possible_splits.extend(detector.and_then(|detector| detector.check_row(row)));
+        self.split_detector.iter_mut().for_each(|detector| detector.add_row(row));
+        self.truncation_detectors.iter_mut().for_each(|detector| detector.add_row(row));
     }
 
     /// A format must not change the key: a CSV export holds the shown text, and would get other ids.
@@ -168,9 +182,16 @@ impl<'a> RowParser<'a> {
     /// The stored value must be a valid amount, and its format must show that amount.
     fn parse_amount(&self, row: &SheetRow) -> Result<Amount, Problem> {
         let column = self.amount_column;
-        let parse_text = |text| match row.is_numeric(column) {
-            true => self.amounts.parse_number(text),
-            false => self.amounts.parse_cell(text),
+        let parse_text = |text| {
+            if row.is_numeric(column) || (self.is_results_file && self.amounts.is_canonical(text)) {
+                self.amounts.parse_number(text)
+            } else if self.has_separator_conflict && self.amounts.is_canonical(text) {
+                Err("is ambiguous: a comma-separated file implies a decimal point, but \
+                     --decimal-separator is comma; omit that flag, or the thousands separator"
+                    .into())
+            } else {
+                self.amounts.parse_cell(text)
+            }
         };
         let (stored, shown) = (row.get_cell(column), row.get_shown_cell(column));
         let amount = parse_text(stored)

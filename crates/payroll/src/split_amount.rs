@@ -11,11 +11,15 @@ use regex::Regex;
 use crate::amount::{AmountParser, has_cents};
 use crate::currency_label::CURRENCY_SYMBOLS;
 use crate::sheet::{Sheet, SheetRow, is_text_column};
-use crate::spreadsheet::compile_pattern;
+use crate::spreadsheet::{compile_pattern, has_nonzero_digit};
+use crate::truncation::count_decimals;
 use crate::{DecimalSeparator, FileOptions, Problem};
 
 /// Enough for `1,23,45,678.00`.
 const JOINED_CELL_COUNT_MAX: usize = 4;
+
+/// Bounds the memory for a file in which every amount is whole.
+const SUSPECT_COUNT_MAX: usize = 100;
 
 const ADVICE: &str = "correct or quote the value, or if the cells are separate, pass --expected-total or --trust-columns";
 
@@ -30,6 +34,22 @@ pub struct SplitDetector {
     restores_zeros: bool,
     currency: Currency,
     separators: Vec<DecimalSeparator>,
+    problems: Vec<Problem>,
+    cents: CentsEvidence,
+}
+
+/// A whole amount before a numeric cell is ordinary, so it counts as split from its cents only if
+/// the other rows set it apart.
+#[derive(Default)]
+struct CentsEvidence {
+    /// Whole amounts that two digits follow.
+    suspects: Vec<Problem>,
+    other_row_count: usize,
+    /// The other rows whose amount has cents.
+    cents_count: usize,
+    /// An amount such as `12.50` shows that the writer never omits decimals.
+    has_trailing_zero: bool,
+    is_next_column_used: bool,
 }
 
 impl SplitDetector {
@@ -47,7 +67,7 @@ impl SplitDetector {
             (true, false) => &[","],
             (_, true) => &[",", " "],
             // A workbook stores 100.00 as 100, which would join with most numeric columns.
-            (false, false) if sheet.is_workbook() => return None,
+            (false, false) if sheet.is_workbook() => &[],
             (false, false) => &[" "],
         };
         Some(Self {
@@ -60,10 +80,58 @@ impl SplitDetector {
             // An author may write cents even if the ledger has none.
             currency: Currency { decimals: options.currency.decimals.max(2) },
             separators: options.decimal_separator.map_or(both_separators, |given| vec![given]),
+            problems: Vec::new(),
+            cents: CentsEvidence::default(),
         })
     }
 
-    pub fn check_row(&self, row: &SheetRow) -> Option<Problem> {
+    pub fn add_row(&mut self, row: &SheetRow) {
+        let [amount, next] = [0, 1].map(|offset| row.get_cell(self.amount_column + offset));
+        if let Some(problem) = self.check_row(row) {
+            return self.problems.push(problem);
+        }
+        if !has_nonzero_digit(amount) {
+            return;
+        }
+        // A workbook stores neither the zero of `05` nor that of `12.50`.
+        let digit_count_min = if row.is_numeric(self.amount_column) { 1 } else { 2 };
+        let decimal_count = count_decimals(amount);
+        let is_whole = !(1..=2).contains(&decimal_count);
+        let cents = &mut self.cents;
+        if is_whole
+            && (digit_count_min..=2).contains(&next.len())
+            && next.bytes().all(|byte| byte.is_ascii_digit())
+            && row.get_cell_count() > self.last_used_column + 1
+            && row.is_adjacent_to_next(self.amount_column)
+        {
+            let cause = format_args!(
+                "has no decimals, unlike in the other rows, so {next:?} in the next cell could be \
+                 its cents; {ADVICE}"
+            );
+            if cents.suspects.len() < SUSPECT_COUNT_MAX && has_nonzero_digit(next) {
+                cents.suspects.push(Problem::for_cell(row.line, "amount", amount, cause));
+            }
+        } else {
+            cents.other_row_count += 1;
+            cents.cents_count += usize::from(!is_whole);
+            cents.has_trailing_zero |= decimal_count == 2
+                && amount.trim_end_matches(|last: char| !last.is_ascii_digit()).ends_with('0');
+            cents.is_next_column_used |= !next.is_empty();
+        }
+    }
+
+    pub fn into_problems(mut self) -> Vec<Problem> {
+        let cents = &mut self.cents;
+        if cents.other_row_count > 0
+            && cents.cents_count == cents.other_row_count
+            && (cents.has_trailing_zero || !cents.is_next_column_used)
+        {
+            self.problems.append(&mut cents.suspects);
+        }
+        self.problems
+    }
+
+    fn check_row(&self, row: &SheetRow) -> Option<Problem> {
         let [amount, next] = [0, 1].map(|offset| row.get_cell(self.amount_column + offset));
         // With one cell less, the row must still reach the last column that is used.
         let spare_cell_count = row.get_cell_count().saturating_sub(self.last_used_column + 1);

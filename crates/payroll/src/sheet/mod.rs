@@ -17,10 +17,10 @@ pub use self::layout::{Column, ColumnKind};
 use self::layout::{Layout, normalize_name};
 use self::text::TextSheet;
 pub use self::text::{DELIMITERS, split_line};
-pub use self::workbook::Defect;
 #[cfg(test)]
 pub use self::workbook::format_stored_number;
 use self::workbook::{ColumnRole, ResolvedCell, UsedColumn, Workbook, format_cell_name};
+pub use self::workbook::{Defect, is_workbook};
 use crate::Problem;
 use crate::spreadsheet::trim_cell;
 
@@ -83,7 +83,7 @@ impl<'a> Sheet<'a> {
         columns: &[Column],
     ) -> Result<Self, Problem> {
         let search = HeaderSearch::new(columns);
-        let (source, layout) = if workbook::is_workbook(bytes) {
+        let (source, layout) = if is_workbook(bytes) {
             let (workbook, layout) = Workbook::open(bytes, sheet_name, search)?;
             (Source::Workbook(workbook.into()), layout)
         } else if sheet_name.is_some() {
@@ -202,6 +202,12 @@ impl SheetRow<'_> {
         trim_cell(self.cells.get(column).unwrap_or_default())
     }
 
+    /// Returns the stored value, if [`Self::get_cell`] has removed white space from it.
+    pub fn get_padded_cell(&self, column: usize) -> Option<&str> {
+        let cell = self.cells.get(column)?;
+        (1..cell.len()).contains(&trim_cell(cell).len()).then_some(cell)
+    }
+
     /// As [`Self::get_cell`], but with the number format of a used cell applied.
     pub fn get_shown_cell(&self, column: usize) -> &str {
         let cell = self.find_resolved_cell(column);
@@ -247,6 +253,13 @@ impl SheetRow<'_> {
     /// Whether the row is a line of text that ends before `column`, as in a truncated file.
     pub fn ends_before(&self, column: usize) -> bool {
         matches!(self.origin, Origin::Text { .. }) && self.cells.len() <= column
+    }
+
+    /// Whether the cell is the end of a text file, with no closing quote or line break after it.
+    pub fn ends_file_inside(&self, column: usize) -> bool {
+        let is_open = |source: &str| !source.ends_with(['\r', '\n', '"', '\u{1A}']);
+        self.cells.len() == column + 1
+            && matches!(self.origin, Origin::Text { source, .. } if is_open(source))
     }
 
     pub fn get_cell_count(&self) -> usize {

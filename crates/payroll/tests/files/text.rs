@@ -1,4 +1,5 @@
-use bursa_payroll::{DecimalSeparator, FileOptions};
+use bursa_client::Currency;
+use bursa_payroll::{DecimalSeparator, FileOptions, read_rows};
 
 use crate::{OPTIONS, assert_refused, read_amounts};
 
@@ -189,4 +190,107 @@ fn references_that_look_the_same_are_duplicates() {
         let text = format!("{HEADER}\nE-1,e1,1\n{reference},e2,1\n");
         assert_refused(text, "line 3", "duplicates the reference on line 2");
     }
+}
+
+const RESULTS_HEADER: &str = "line,reference,account,external_id,amount,status,reason,fee,id";
+
+#[test]
+fn a_results_file_gives_the_same_rows_under_any_options() {
+    let headers = ["reference=id", "amount=Net Pay", "account=line", "external_id="];
+    let headers = headers.map(|header| header.parse().unwrap());
+    let separators = [None, Some(DecimalSeparator::Point), Some(DecimalSeparator::Comma)];
+    for (decimals, decimal_separator) in (0..=6).flat_map(|it| separators.map(|other| (it, other)))
+    {
+        let currency = Currency { decimals };
+        let amounts = [12_500_u64, 850_250, 7, 1_234_567_000];
+        let rows = (2..).zip(amounts).map(|(line, amount)| {
+            let amount = currency.format_amount(amount);
+            format!("{line},E{line},1{line},,{amount},pending,,,04b0ef4a-329c-827d-{line}\n")
+        });
+        let text = format!("{RESULTS_HEADER}\n{}", String::from_iter(rows));
+        let expected = read_rows(text.as_bytes(), &FileOptions::new(currency)).unwrap().rows;
+        assert_eq!(Vec::from_iter(expected.iter().map(|row| row.amount)), amounts);
+        for column_headers in headers.chunks(1).chain([&[][..]]) {
+            for (sheet_name, delimiter) in [(None, ","), (Some("January"), ","), (None, ";")] {
+                let options = FileOptions {
+                    currency,
+                    decimal_separator,
+                    column_headers,
+                    sheet_name,
+                    ..OPTIONS
+                };
+                let file = read_rows(text.replace(',', delimiter).as_bytes(), &options);
+                assert_eq!(file.unwrap().rows, expected, "{options:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_decimal_comma_does_not_multiply_an_amount_that_the_delimiter_gives_a_point() {
+    let (currency, decimal_separator) = (Currency { decimals: 3 }, Some(DecimalSeparator::Comma));
+    let options = FileOptions { currency, decimal_separator, ..OPTIONS };
+    let message = read_amounts(format!("{HEADER}\na,e1,12.500\n"), &options).unwrap_err();
+    assert!(message.contains("is ambiguous"), "{message}");
+    assert_eq!(read_amounts(format!("{HEADER}\na,e1,\"12,500\"\n"), &options), Ok(vec![12_500]));
+}
+
+#[test]
+fn a_file_that_is_cut_off_inside_its_last_value_is_refused() {
+    let files = [
+        ("reference,account,amount\na,1,10.25\nb,2,", "1234.56"),
+        ("reference;account;amount\r\na;1;10,25\r\nb;2;", "1.234,56"),
+        ("reference,account,amount\na,1,2500\nb,2,3100\nc,3,", "2750"),
+        ("reference,amount,account\na,1.00,1001\nb,2.00,1002\nc,3.00,", "1003"),
+        ("reference,amount,external_id\na,1.00,emp-110\nb,2.00,emp-111\nc,3.00,emp-", "112"),
+    ];
+    for (start, value) in files {
+        assert!(read_amounts(format!("{start}{value}"), &OPTIONS).is_ok(), "{start}{value}");
+        for length in 1..value.len() {
+            let text = format!("{start}{}", &value[..length]);
+            // Only this cut leaves as many decimals as the other rows have.
+            if !text.ends_with(";1.23") {
+                assert_refused(text, "line", "");
+            }
+        }
+    }
+    let text = "reference,account,amount,note\na,1,5,x\nb,2,70.5,y\nc,3,12";
+    assert_refused(text, "line 4: amount", "may be cut off");
+    assert_eq!(read_amounts(format!("{text}\n"), &OPTIONS), Ok(vec![500, 7050, 1200]));
+    assert!(read_amounts(text, &FileOptions { expected_total: Some(8750), ..OPTIONS }).is_ok());
+}
+
+#[test]
+fn cents_in_a_numeric_column_are_refused_if_the_other_amounts_have_cents() {
+    let create_text = |rows| format!("reference;external_id;amount;hours\n{rows}\nb;e2;1234;50\n");
+    for rows in ["a;e1;900,00;40", "a;e1;900,25", "a;e1;900.25;40\nc;e3;7.10;38"] {
+        assert_refused(create_text(rows), "line", "could be its cents");
+    }
+    for rows in ["a;e1;900;40", "a;e1;900,25;40", "a;e1;900,5;40\nc;e3;70"] {
+        assert_eq!(read_amounts(create_text(rows), &OPTIONS).unwrap().pop(), Some(123_400));
+    }
+}
+
+#[test]
+fn a_lost_line_break_among_plain_numbers_is_refused_if_its_values_stand_out() {
+    let text = "reference,account,amount,hours,days,tax\n1001,507,900.00,40,20,12.50\n\
+                1005,312,800.00,1009,644,700.00\n1012,208,600.00,40,21,10.00\n";
+    assert_refused(text, "line 3", "a second payment");
+    assert!(read_amounts(text.replace("1009,644", "160,22"), &OPTIONS).is_ok());
+}
+
+/// Each damaged file is byte for byte an intact one, which must be paid.
+#[test]
+#[should_panic(expected = "3 damaged files are read as other payments")]
+fn known_issue_some_damage_gives_an_ordinary_file() {
+    let damaged_files = [
+        // The last amount was 1250.
+        "reference,account,amount\na,1,80\nb,2,900\nc,3,125",
+        // The amount was 1234,50.
+        "reference;account;amount;hours\na;1;900;40\nb;2;1234;50\n",
+        // The last three values of the first row were a row.
+        "reference,account,amount,hours,days,tax\n31,17,900.00,38,20,700.00\n45,12,800.00,40,21,150.00\n",
+    ];
+    let count = damaged_files.iter().filter(|text| read_amounts(text, &OPTIONS).is_ok()).count();
+    assert!(count == 0, "{count} damaged files are read as other payments");
 }

@@ -441,3 +441,30 @@ fn a_truncated_or_legacy_workbook_is_refused() {
         assert_refused(bytes, "cannot read the workbook", "save it as .xlsx");
     }
 }
+
+#[test]
+fn a_number_that_is_too_wide_for_its_column_is_refused() {
+    let create_workbook = |column, width, number: f64, format: Format| {
+        edit_workbook(|sheet| {
+            sheet.set_column_width(column, width)?.write_with_format(4, column, number, &format)
+        })
+    };
+    let money = || create_format("#,##0.00");
+    for bytes in [
+        create_workbook(3, 5, 1500.0, money()),
+        create_workbook(3, 12, 1500.0, money().set_font_size(28)),
+        create_workbook(3, 4, 1500.25, Format::new()),
+        create_workbook(2, 4, 1_234_567.0, Format::new()),
+    ] {
+        assert_refused(bytes, "line 5", "is too wide for its column");
+    }
+    assert_unchanged(&create_workbook(3, 7, 1500.0, money()));
+    assert_unchanged(&create_workbook(3, 4, 1500.0, money().set_shrink()));
+    assert_unchanged(&create_workbook(3, 5, 1_500.000_000_000_36, Format::new()));
+}
+
+#[test]
+fn cents_in_a_numeric_column_that_no_other_row_fills_are_refused() {
+    let bytes = edit_workbook(|sheet| Ok(sheet.clear_cell(3, 4)));
+    assert_refused(bytes, "line 5", "could be its cents");
+}

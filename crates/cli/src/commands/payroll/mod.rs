@@ -1,14 +1,15 @@
 //! `bursa payroll`: its arguments, and the steps of each action.
 
 mod batches;
+mod interrupts;
 mod report;
+mod results_file;
 
-use std::fs::File;
-use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context as _, ensure};
+use anyhow::Context as _;
 use bursa_payroll::{
     ColumnHeader, DecimalSeparator, FileOptions, Overrides, PaymentOptions, Payroll, Problem,
     RowState, read_rows,
@@ -16,9 +17,10 @@ use bursa_payroll::{
 use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
 
+use self::interrupts::{Interrupts, print_notice};
 use self::report::{print_check, print_run, print_status};
+use self::results_file::ResultsFile;
 use crate::account_argument::{AccountArgument, create_not_found};
 use crate::context::{ClientOptions, Context, parse_duration};
 use crate::exit::Exit;
@@ -162,31 +164,28 @@ impl Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let context = arguments.client.connect().await?;
+    let client = &arguments.client;
     let source = match &arguments.action {
-        Action::List { from } => return batches::list_batches(&context, from).await,
+        Action::List { from } => {
+            return batches::list_batches(&client.connect().await?, from).await;
+        }
         Action::Show(batch) => {
-            return batches::show_batch(&context, &batch.from, &batch.name).await;
+            return batches::show_batch(&client.connect().await?, &batch.from, &batch.name).await;
         }
-        Action::Check { source, .. } | Action::Run { source, .. } | Action::Status { source } => {
-            source
+        Action::Run { source, checks, options } => {
+            return run_payroll(client, source, checks, options).await;
         }
+        Action::Check { source, .. } | Action::Status { source } => source,
     };
-    let mut payroll = match source.load_payroll(&context).await? {
-        Ok(payroll) => payroll,
-        Err(problems) => {
-            print_problems(&context, &problems)?;
-            let is_check = matches!(arguments.action, Action::Check { .. });
-            return Ok(if is_check { Exit::Failed } else { Exit::BadInput });
+    let (context, payroll) = source.load_payroll(client, read_input_file(&source.file)?).await?;
+    match (payroll, &arguments.action) {
+        (Err(problems), Action::Check { .. }) => refuse_run(&context, problems),
+        (Err(problems), _) => Ok(print_problems(&context, &problems).map(|()| Exit::BadInput)?),
+        (Ok(mut payroll), Action::Check { checks, .. }) => {
+            check_payroll(&context, &mut payroll, source, checks).await
         }
-    };
-    match &arguments.action {
-        Action::Check { checks, .. } => check_payroll(&context, &mut payroll, source, checks).await,
-        Action::Run { checks, options, .. } => {
-            run_payroll(&context, &mut payroll, source, checks, options).await
-        }
-        _ => {
-            write_results(&payroll, source.create_results_file()?)?;
+        (Ok(payroll), _) => {
+            write_results(&payroll, source.prepare_results_file()?)?;
             print_status(&context, &payroll)
         }
     }
@@ -195,8 +194,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
 impl Source {
     async fn load_payroll(
         &self,
-        context: &Context,
-    ) -> anyhow::Result<Result<Payroll, Vec<Problem>>> {
+        client: &ClientOptions,
+        bytes: Vec<u8>,
+    ) -> anyhow::Result<(Context, Result<Payroll, Vec<Problem>>)> {
+        let context = client.connect().await?;
         let parse_total = |text| context.parse_amount("--expected-total", text);
         let options = FileOptions {
             currency: context.currency,
@@ -207,29 +208,21 @@ impl Source {
             expected_row_count: self.expected_rows,
             expected_total: self.expected_total.as_deref().map(parse_total).transpose()?,
         };
-        let file = match read_rows(&read_input_file(&self.file)?, &options) {
+        let file = match read_rows(&bytes, &options) {
             Ok(file) => file,
-            Err(problems) => return Ok(Err(problems)),
+            Err(problems) => return Ok((context, Err(problems))),
         };
+        drop(bytes);
         let from = self.batch.from.resolve_id(&context.client).await?;
         let payer =
             context.client.get_account(from).await?.ok_or_else(|| create_not_found(from))?;
-        Ok(Ok(Payroll::load(
-            context.client.clone(),
-            payer,
-            &self.batch.name,
-            file,
-            SystemTime::now(),
-        )
-        .await?))
+        let (client, name) = (context.client.clone(), &self.batch.name);
+        let payroll = Payroll::load(client, payer, name, file, SystemTime::now()).await?;
+        Ok((context, Ok(payroll)))
     }
 
-    fn create_results_file(&self) -> anyhow::Result<Option<File>> {
-        let Some(path) = &self.results else { return Ok(None) };
-        let resolve = |path: &Path| path.canonicalize().ok();
-        let is_input = resolve(path).is_some_and(|path| resolve(&self.file) == Some(path));
-        ensure!(!is_input, "--results {} would overwrite the payroll file", path.display());
-        Ok(Some(File::create(path).with_context(|| format!("cannot create {}", path.display()))?))
+    fn prepare_results_file(&self) -> anyhow::Result<Option<ResultsFile>> {
+        self.results.as_ref().map(|path| ResultsFile::prepare(path, &self.file)).transpose()
     }
 }
 
@@ -260,7 +253,7 @@ async fn check_payroll(
     let mut problems = checks.find_refusals(payroll).await?;
     problems.extend(payroll.check_replay_age());
     problems.extend(payroll.find_problems().await?);
-    write_results(payroll, source.create_results_file()?)?;
+    write_results(payroll, source.prepare_results_file()?)?;
     if !problems.is_empty() {
         return refuse_run(context, problems);
     }
@@ -269,17 +262,78 @@ async fn check_payroll(
 }
 
 async fn run_payroll(
-    context: &Context,
-    payroll: &mut Payroll,
+    client: &ClientOptions,
     source: &Source,
     checks: &CheckOptions,
     options: &RunOptions,
 ) -> anyhow::Result<Exit> {
+    // A read of a pipe blocks, so a signal must still end the process.
+    let bytes = read_input_file(&source.file)?;
+    let results_file = source.prepare_results_file()?;
+    let mut interrupts = Interrupts::install_handlers()?;
+    let announce_stop =
+        || print_notice("Stopping once the rows are looked up. Interrupt again to stop at once.");
+    let loading = source.load_payroll(client, bytes);
+    let (context, mut payroll) =
+        match interrupts.run_until_second_signal(loading, announce_stop).await {
+            Some(Ok((context, Ok(payroll)))) => (context, payroll),
+            Some(Ok((context, Err(problems)))) => {
+                return Ok(print_problems(&context, &problems).map(|()| Exit::BadInput)?);
+            }
+            Some(Err(error)) if !interrupts.is_stopping() => return Err(error),
+            _ => {
+                print_notice("The run was interrupted before it had any results, and paid nobody.");
+                return Ok(Exit::Interrupted);
+            }
+        };
     let payment_options = PaymentOptions {
         max_fee: context.parse_amount("--max-fee", &options.max_fee)?,
         stall_timeout: options.stall_timeout,
         allows_repeated_payee: checks.allow_repeated_payee,
     };
+    let opening = open_batch(&context, &mut payroll, checks, options);
+    let outcome = match interrupts.run_until_signal(opening).await.transpose()? {
+        Some(Opening::Refused(exit)) => return Ok(exit),
+        Some(Opening::Conflicting(conflicts)) => {
+            write_results(&payroll, results_file)?;
+            return refuse_run(&context, conflicts);
+        }
+        Some(Opening::Open) => pay_rows(&mut payroll, payment_options, &mut interrupts).await,
+        None => Ok(()),
+    };
+    let written = write_results(&payroll, results_file);
+    let exit = print_run(&context, &payroll);
+    if interrupts.is_stopping() {
+        // The signal may have ended the reader of the output too, which must not hide its exit code.
+        for error in [written.err(), outcome.err()].into_iter().flatten() {
+            print_notice(&format!("error: {error:#}"));
+        }
+        print_notice(&format!("The run was interrupted; {RESUME_ADVICE}."));
+        return Ok(Exit::Interrupted);
+    }
+    outcome.with_context(|| format!("the run stopped; {RESUME_ADVICE}"))?;
+    if let Some(Err(error)) = interrupts.run_until_signal(payroll.complete_batch()).await {
+        print_notice(&format!(
+            "Every row is paid, but the batch stays listed as incomplete until you repeat the command: {error}"
+        ));
+    }
+    written.and(if interrupts.is_stopping() { Ok(Exit::Interrupted) } else { exit })
+}
+
+enum Opening {
+    Open,
+    /// The check has failed, and its problems are printed.
+    Refused(Exit),
+    /// The payer's shard has refused the batch because of a concurrent run.
+    Conflicting(Vec<Problem>),
+}
+
+async fn open_batch(
+    context: &Context,
+    payroll: &mut Payroll,
+    checks: &CheckOptions,
+    options: &RunOptions,
+) -> anyhow::Result<Opening> {
     payroll.claim_restored_debits().await?;
     let mut problems = checks.find_refusals(payroll).await?;
     // A row that was paid with other values suggests that all references have shifted.
@@ -292,65 +346,32 @@ async fn run_payroll(
     if !problems.is_empty() {
         let exit = refuse_run(context, problems)?;
         if is_partial_safe {
-            eprintln!("To pay the other rows anyway, pass --allow-partial.");
+            print_notice("To pay the other rows anyway, pass --allow-partial.");
         }
-        return Ok(exit);
+        return Ok(Opening::Refused(exit));
     }
-    // Created first, so that a bad path fails before any money moves.
-    let results_file = source.create_results_file()?;
     let conflicts = payroll.open_batch(checks.get_overrides()).await?;
-    if !conflicts.is_empty() {
-        write_results(payroll, results_file)?;
-        return refuse_run(context, conflicts);
-    }
-
-    let outcome = pay_until_interrupted(payroll, payment_options).await;
-    write_results(payroll, results_file)?;
-    let exit = print_run(context, payroll)?;
-    if outcome.with_context(|| format!("the run stopped; {RESUME_ADVICE}"))? {
-        eprintln!("The run was interrupted; {RESUME_ADVICE}.");
-        return Ok(Exit::Interrupted);
-    }
-    if let Err(error) = payroll.complete_batch().await {
-        eprintln!(
-            "Every row is paid, but the batch stays listed as incomplete until you repeat the command: {error}"
-        );
-    }
-    Ok(exit)
+    Ok(if conflicts.is_empty() { Opening::Open } else { Opening::Conflicting(conflicts) })
 }
 
-/// Returns whether a signal stopped the run. The first one waits for the rows in flight, and the
-/// second leaves their outcome unknown.
-async fn pay_until_interrupted(
+/// The first signal waits for the rows in flight, and the second leaves their outcome unknown.
+async fn pay_rows(
     payroll: &mut Payroll,
     options: PaymentOptions,
-) -> anyhow::Result<bool> {
+    interrupts: &mut Interrupts,
+) -> anyhow::Result<()> {
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} rows, {eta} left")?;
     let progress = ProgressBar::new(payroll.get_pending_entries().count() as u64).with_style(style);
-    let (mut interrupts, mut terminations) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let is_stopping = AtomicBool::new(false);
-    let wait_for_second_signal = async {
-        loop {
-            tokio::select! {
-                _ = interrupts.recv() => {}
-                _ = terminations.recv() => {}
-            }
-            if is_stopping.swap(true, Ordering::Relaxed) {
-                return Ok(());
-            }
-            progress.finish_and_clear();
-            eprintln!("Stopping after the rows in flight. Interrupt again to stop at once.");
-        }
+    let announce_stop = || {
+        progress.finish_and_clear();
+        print_notice("Stopping after the rows in flight. Interrupt again to stop at once.");
     };
-    let outcome = tokio::select! {
-        outcome = payroll.pay_rows(options, &is_stopping, |row_count| progress.inc(row_count as u64)) => outcome,
-        outcome = wait_for_second_signal => outcome,
-    };
+    let is_stopping = Arc::clone(&interrupts.is_stopping);
+    let payments = payroll.pay_rows(options, &is_stopping, |count| progress.inc(count as u64));
+    let outcome = interrupts.run_until_second_signal(payments, announce_stop).await;
     progress.finish_and_clear();
-    outcome?;
-    Ok(is_stopping.into_inner())
+    Ok(outcome.unwrap_or(Ok(()))?)
 }
 
 fn refuse_run(context: &Context, mut problems: Vec<Problem>) -> anyhow::Result<Exit> {
@@ -359,9 +380,8 @@ fn refuse_run(context: &Context, mut problems: Vec<Problem>) -> anyhow::Result<E
     Ok(Exit::Failed)
 }
 
-fn write_results(payroll: &Payroll, file: Option<File>) -> anyhow::Result<()> {
-    file.map_or(Ok(()), |file| payroll.write_results(file))
-        .context("cannot write the --results file")
+fn write_results(payroll: &Payroll, file: Option<ResultsFile>) -> anyhow::Result<()> {
+    file.map_or(Ok(()), |file| file.write_results(payroll))
 }
 
 fn create_separator_parser() -> impl TypedValueParser<Value = DecimalSeparator> {

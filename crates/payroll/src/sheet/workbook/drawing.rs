@@ -76,8 +76,16 @@ impl Axis {
         Ok(())
     }
 
+    pub fn get_size(&self, number: u32) -> u32 {
+        self.find_run(number).size
+    }
+
+    fn find_run(&self, number: u32) -> Run {
+        self.runs[self.runs.partition_point(|run| run.first <= number) - 1]
+    }
+
     fn get_offset(&self, number: u32) -> u64 {
-        let run = self.runs[self.runs.partition_point(|run| run.first <= number) - 1];
+        let run = self.find_run(number);
         run.offset + u64::from(number - run.first) * u64::from(run.size)
     }
 

@@ -13,7 +13,7 @@ const ROW_POINTS_MIN: f64 = 5.0;
 const COLUMN_WIDTH_MIN: f64 = 2.5;
 
 const DEFAULT_ROW_POINTS: f64 = 15.0;
-const DEFAULT_COLUMN_WIDTH: f64 = 9.15;
+pub const DEFAULT_COLUMN_WIDTH: f64 = 9.15;
 
 pub struct Grid {
     /// In ascending order, without empty ones.

@@ -43,6 +43,8 @@ pub struct Styles {
 pub struct CellStyle {
     pub number_format: Rc<NumberFormat>,
     pub defect: Option<Defect>,
+    /// The font's size relative to the default font, or zero if the text shrinks to fit.
+    pub font_scale: f64,
 }
 
 /// The colors of the theme, by the index that styles use.
@@ -52,7 +54,7 @@ pub struct Theme(Vec<Rgb>);
 #[derive(Clone, Copy, Default)]
 pub struct Appearance {
     is_struck: bool,
-    is_tiny: bool,
+    font_points: Option<f64>,
     has_number_format: bool,
     has_no_pattern: bool,
     is_solid: bool,
@@ -102,7 +104,17 @@ impl Styles {
                         });
                     let number_format = (number_formats.entry(format_id))
                         .or_insert_with(|| NumberFormat::from_builtin_id(format_id).into());
-                    styles.cell_styles.push(CellStyle::new(font, fill, number_format.clone()));
+                    let default_points = fonts.first().and_then(|font| font.font_points);
+                    let font_scale = font.font_points.zip(default_points).map(|(own, it)| own / it);
+                    let (format, font_scale) = (number_format.clone(), font_scale.unwrap_or(1.0));
+                    styles.cell_styles.push(CellStyle::new(font, fill, format, font_scale));
+                    return Ok(());
+                }
+                ("cellXfs", "alignment") => {
+                    let fits_any_width = attributes.get_bool("shrinkToFit") == Some(true);
+                    if let Some(style) = styles.cell_styles.last_mut().filter(|_| fits_any_width) {
+                        style.font_scale = 0.0;
+                    }
                     return Ok(());
                 }
                 ("fonts", _) => &mut fonts,
@@ -130,7 +142,12 @@ impl Styles {
 }
 
 impl CellStyle {
-    fn new(font: Appearance, fill: Appearance, number_format: Rc<NumberFormat>) -> Self {
+    fn new(
+        font: Appearance,
+        fill: Appearance,
+        number_format: Rc<NumberFormat>,
+        font_scale: f64,
+    ) -> Self {
         // A cell's solid fill has the pattern's color, and a differential fill only a background.
         let fill_color = match fill {
             Appearance { is_solid: true, pattern_color, .. } => pattern_color,
@@ -140,7 +157,7 @@ impl CellStyle {
         let mut colors = number_format.get_color_indexes().into_iter().map(get_palette_color);
         let find_defect = |text_color| Appearance { text_color, fill_color, ..font }.find_defect();
         let defect = find_defect(font.text_color).or_else(|| colors.find_map(find_defect));
-        Self { number_format, defect }
+        Self { number_format, defect, font_scale }
     }
 }
 
@@ -149,9 +166,7 @@ impl Appearance {
     pub fn apply_element(&mut self, name: &str, attributes: Attributes, theme: &Theme) {
         match name {
             "strike" => self.is_struck = attributes.get_bool("val").unwrap_or(true),
-            "sz" => {
-                self.is_tiny = attributes.parse("val").is_some_and(|size| FONT_POINTS_MIN > size)
-            }
+            "sz" => self.font_points = attributes.parse("val"),
             "numFmt" => {
                 let code = attributes.get("formatCode").unwrap_or_default();
                 self.has_number_format =
@@ -178,8 +193,9 @@ impl Appearance {
             (Some(text), Some(fill)) => (0..3).any(|i| text[i].abs_diff(fill[i]) >= CONTRAST_MIN),
             _ => self.text_color != self.fill_color,
         };
+        let is_tiny = self.font_points.is_some_and(|points| points < FONT_POINTS_MIN);
         (self.is_struck.then_some(Defect::StruckThrough))
-            .or((self.is_tiny || !has_contrast).then_some(Defect::Invisible))
+            .or((is_tiny || !has_contrast).then_some(Defect::Invisible))
     }
 
     /// Whether a conditional rule with this format changes what a cell says.

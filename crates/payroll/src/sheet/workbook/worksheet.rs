@@ -5,11 +5,15 @@ use std::ops::ControlFlow;
 
 use csv::StringRecord;
 
+use super::drawing::EMU_PER_DIGIT;
 use super::number_format::{NumberFormat, format_date, format_stored_number};
-use super::parser::{Grid, StoredCell, StoredRow, Value};
+use super::parser::{DEFAULT_COLUMN_WIDTH, Grid, StoredCell, StoredRow, Value};
 use super::{Defect, SharedParts};
 use crate::sheet::{Origin, SheetRow};
 use crate::spreadsheet::trim_cell;
+
+/// Writers differ by this many digits in the standard width of a column.
+const STANDARD_WIDTH_TOLERANCE: f64 = 0.75;
 
 pub struct Worksheet {
     pub name: String,
@@ -79,6 +83,13 @@ impl Worksheet {
         ControlFlow::Continue(())
     }
 
+    /// A spreadsheet may fit a column of the standard width to its numbers when it opens the file.
+    fn exceeds_column(&self, column_index: usize, text_width: f64) -> bool {
+        let size = self.grid.column_axis.get_size(column_index as u32 + 1);
+        let width = f64::from(size) / EMU_PER_DIGIT;
+        text_width > width && (width - DEFAULT_COLUMN_WIDTH).abs() > STANDARD_WIDTH_TOLERANCE
+    }
+
     fn resolve_cell(
         &self,
         shared: &SharedParts,
@@ -91,6 +102,7 @@ impl Worksheet {
         let cell = cell.copied().unwrap_or_default();
         let style = shared.styles.get_cell_style(cell.style_index);
         let format = style.map_or(&NumberFormat::General, |style| &style.number_format);
+        let mut is_too_wide = false;
         let (shown_text, value_defect) = match (cell.value, format) {
             (Value::Missing, _) => (None, cell.is_formula.then_some(Defect::MissingResult)),
             (_, NumberFormat::Unsupported) => (None, Some(Defect::UnsupportedFormat)),
@@ -101,6 +113,9 @@ impl Worksheet {
             }
             (Value::Number(number), _) => {
                 let shown_text = format.format_number(number, stored_text);
+                let font_scale = style.map_or(1.0, |style| style.font_scale);
+                let text = shown_text.as_deref().unwrap_or_else(|| trim_float_error(stored_text));
+                is_too_wide = self.exceeds_column(column_index, font_scale * measure_text(text));
                 (shown_text.filter(|text| !is_plain_spelling(text.trim(), stored_text)), None)
             }
             (Value::Text(text), _) => (format.format_text(stored_text), text.defect),
@@ -108,6 +123,7 @@ impl Worksheet {
         let shown_text = shown_text.map(|text| String::from(trim_cell(&text)));
         let defects = [
             value_defect,
+            is_too_wide.then_some(Defect::TooWide),
             region_defect,
             style.and_then(|style| style.defect),
             (cell.is_formula && self.grid.has_stale_results).then_some(Defect::StaleResult),
@@ -131,6 +147,25 @@ impl Worksheet {
             defect: defects.into_iter().flatten().filter(is_relevant).min(),
         }
     }
+}
+
+/// Returns a lower bound on the width of `text`, in digits. It leaves out the cell's padding, since
+/// fonts differ.
+fn measure_text(text: &str) -> f64 {
+    let get_width = |character: char| match character {
+        '.' | ',' | '\'' | '-' | '(' | ')' => 0.4,
+        _ if character.is_whitespace() => 0.0,
+        _ if character.is_alphabetic() => 0.6,
+        _ => 1.0,
+    };
+    text.chars().map(get_width).sum()
+}
+
+/// The General format rounds decimals to fit, which hides nothing if they are floating-point error.
+fn trim_float_error(number: &str) -> &str {
+    let Some((integer, fraction)) = number.split_once('.') else { return number };
+    let error_start = ["0000", "9999"].iter().filter_map(|digits| fraction.find(digits)).min();
+    error_start.map_or(number, |start| &number[..integer.len() + 1 + start])
 }
 
 fn format_stored_value<'a>(cell: &StoredCell, shared: &'a SharedParts) -> Cow<'a, str> {
