@@ -49,6 +49,11 @@ impl Currency {
         }
         text
     }
+
+    pub fn format_signed_amount(self, amount: i128) -> String {
+        let sign = if amount < 0 { "-" } else { "" };
+        format!("{sign}{}", self.format_amount(amount.unsigned_abs()))
+    }
 }
 
 #[cfg(test)]

@@ -127,9 +127,9 @@ impl Accounts {
         account == ISSUER_ACCOUNT && get_shard(account, self.shard_count) == self.shard
     }
 
-    /// Returns the money in circulation on the issuer's shard, and zero on the others.
+    /// Returns [`AuditCapture::supply`].
     pub fn get_supply(&self) -> Amount {
-        self.get_balance(ISSUER_ACCOUNT).map_or(0, |balance| SUPPLY_MAX.saturating_sub(balance))
+        self.get_balance(ISSUER_ACCOUNT).map_or(0, |balance| SUPPLY_MAX.wrapping_sub(balance))
     }
 
     #[inline]

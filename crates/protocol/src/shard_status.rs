@@ -79,7 +79,8 @@ pub struct AuditCapture {
     /// Sum over ordinary accounts.
     pub balances: u128,
     pub fees: Amount,
-    /// `SUPPLY_MAX` less the issuer's balance on shard 0; zero on other shards.
+    /// `SUPPLY_MAX` less the issuer's balance on shard 0; zero on other shards. In two's complement,
+    /// since the stored layout is unsigned.
     pub supply: Amount,
     /// What the recovery account has paid on this shard. Format 1 could also leave a negative value.
     pub recovery_adjustment: i128,
@@ -101,7 +102,8 @@ pub struct OutboxCapture {
 /// Totals at one consistent cut.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Audit {
-    pub supply: u128,
+    /// Negative once the burns include more of `recovery_adjustment` than was minted.
+    pub supply: i128,
     pub balances: u128,
     pub fees: u128,
     pub in_flight: u128,
@@ -114,7 +116,7 @@ impl Audit {
     pub fn from_captures(captures: &[AuditCapture]) -> Self {
         let mut audit = Self::default();
         for (source, capture) in captures.iter().enumerate() {
-            audit.supply += u128::from(capture.supply);
+            audit.supply += i128::from(capture.supply.cast_signed());
             audit.balances += capture.balances;
             audit.closed_balances += capture.closed_balances;
             audit.fees += u128::from(capture.fees);
@@ -135,7 +137,7 @@ impl Audit {
 
     /// Whether the money sums to the supply.
     pub fn is_balanced(&self) -> bool {
-        self.supply.checked_add_signed(self.recovery_adjustment)
-            == Some(self.balances + self.fees + self.in_flight)
+        u128::try_from(self.supply + self.recovery_adjustment)
+            == Ok(self.balances + self.fees + self.in_flight)
     }
 }

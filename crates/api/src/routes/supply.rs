@@ -140,7 +140,7 @@ pub(super) struct AuditView {
 impl From<Audit> for AuditView {
     fn from(audit: Audit) -> Self {
         Self {
-            supply: Decimal(audit.supply.cast_signed()),
+            supply: Decimal(audit.supply),
             balances: Decimal(audit.balances.cast_signed()),
             fees: Decimal(audit.fees.cast_signed()),
             in_flight: Decimal(audit.in_flight.cast_signed()),

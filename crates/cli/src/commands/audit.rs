@@ -30,7 +30,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
 
 pub fn format_audit(audit: &Audit, currency: Currency) -> String {
     let mut fields = vec![
-        ("supply", currency.format_amount(audit.supply)),
+        ("supply", currency.format_signed_amount(audit.supply)),
         ("balances", currency.format_amount(audit.balances)),
         ("fees", currency.format_amount(audit.fees)),
         ("in flight", currency.format_amount(audit.in_flight)),

@@ -110,6 +110,11 @@ fn a_recovery_needs_a_key_and_rewinds_no_revocation_and_deletes_no_commit() {
         String::from_utf8_lossy(&map_bytes).contains("leaked")
             && status.replicas[1].event_count == 1
     });
+    // A recovery from a leader keeps the payment once a later entry has stored its commit index.
+    let get_applied_index =
+        || cluster.block_on(cluster.client.get_node_status(2)).unwrap().replicas[1].applied_index;
+    let expected_index = get_applied_index() + 4;
+    wait_until("node 2 has applied further entries", || get_applied_index() >= expected_index);
     cluster.nodes.kill_node(2).unwrap();
     cluster.run_command("token revoke leaked").assert_code(0);
     let lost_transfers = create_transfers(1, 3, 7, 3);

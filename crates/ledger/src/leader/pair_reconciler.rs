@@ -15,7 +15,7 @@ use crate::entry::PairUpdate;
 use crate::ledger::{Ledger, RecoveryStep};
 use crate::message::{Body, EndState, PairState, Serial, StateReport};
 use crate::planted_bugs::{PlantedBug, is_planted};
-use crate::receipt::{CopiedReceipt, Position, fold_checksum};
+use crate::receipt::{CopiedReceipt, Position, Receipt, fold_checksum};
 use crate::stream::{PageRequest, Side, StreamPage, StreamPoint, StreamRead};
 
 #[derive(Clone, Debug)]
@@ -209,14 +209,19 @@ impl PairReconciler {
         self.get_difference(side).is_some_and(|difference| difference.missing.is_empty())
     }
 
-    /// Removes and returns the oldest missing receipts, up to `limit`.
+    /// Whether the receipts that this shard lacks as `side` are known.
+    pub fn is_compared(&mut self, side: Side) -> bool {
+        self.get_difference(side).is_some()
+    }
+
+    /// Removes and returns the oldest missing receipts, up to the first that `accept` refuses.
     pub fn take_missing_receipts(
         &mut self,
         side: Side,
-        limit: usize,
+        mut accept: impl FnMut(&Receipt) -> bool,
     ) -> Option<Vec<CopiedReceipt>> {
         let missing = &mut self.get_difference(side)?.missing;
-        let count = limit.min(missing.len());
+        let count = missing.iter().take_while(|(_, copy)| accept(&copy.receipt)).count();
         if count == 0 {
             return None;
         }

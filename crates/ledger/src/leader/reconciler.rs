@@ -12,7 +12,7 @@ use crate::entry::{AccountUpdate, Header, PairUpdate};
 use crate::ledger::{ENTRY_COPIES_MAX, Ledger, RecoveryStep};
 use crate::message::{Body, Serial, StateReport};
 use crate::planted_bugs::{PlantedBug, is_planted};
-use crate::receipt::fold_checksum;
+use crate::receipt::{Receipt, fold_checksum};
 use crate::stream::{PageRequest, Side, StreamPage, StreamRead};
 
 /// After a recovery, account ids continue from this many per millisecond of the recovery clock.
@@ -171,10 +171,12 @@ impl Reconciler {
             let indexes = lost.start..lost.end.min(lost.start + ENTRY_COPIES_MAX as u64);
             return vec![RecoveryStep::RecreateAccounts { indexes }];
         }
-        for side in [Side::Destination, Side::Source] {
-            if !self.pairs.values_mut().all(|pair| pair.has_all_receipts(side)) {
-                return self.plan_copies(side);
-            }
+        if !self.pairs.values_mut().all(|pair| pair.has_all_receipts(Side::Destination)) {
+            let credits = self.plan_funded_copies(ledger, Side::Destination);
+            return if credits.is_empty() { self.plan_early_debits(ledger) } else { credits };
+        }
+        if !self.pairs.values_mut().all(|pair| pair.has_all_receipts(Side::Source)) {
+            return self.plan_copies(Side::Source, ENTRY_COPIES_MAX, |_| true);
         }
         let known_ends = self.pairs.values().map(PairReconciler::get_known_account_end);
         let known_end = known_ends.fold(ledger.accounts.get_index_end(), u64::max);
@@ -185,11 +187,45 @@ impl Reconciler {
         vec![RecoveryStep::FinishCopying { first_account_index }]
     }
 
-    fn plan_copies(&mut self, side: Side) -> Vec<RecoveryStep> {
-        let mut remaining_count = ENTRY_COPIES_MAX;
+    /// The next credit of each pair may overflow a balance, which the debits that preceded it had
+    /// lowered. Those that are funded come first, so that the order causes no shortfall.
+    fn plan_early_debits(&mut self, ledger: &Ledger) -> Vec<RecoveryStep> {
+        let is_compared =
+            |pair: &mut PairReconciler| Side::ALL.into_iter().all(|side| pair.is_compared(side));
+        if !self.pairs.values_mut().all(is_compared) {
+            return Vec::new();
+        }
+        let debits = self.plan_funded_copies(ledger, Side::Source);
+        if debits.is_empty() { self.plan_copies(Side::Source, 1, |_| true) } else { debits }
+    }
+
+    /// Stops each pair at its first receipt that would overdraw or overflow a balance.
+    fn plan_funded_copies(&mut self, ledger: &Ledger, side: Side) -> Vec<RecoveryStep> {
+        let mut balances = BTreeMap::new();
+        self.plan_copies(side, ENTRY_COPIES_MAX, |receipt| {
+            let account = if side == Side::Source { receipt.from } else { receipt.to };
+            let get_balance = || ledger.get_account(account).map_or(0, |it| it.balance);
+            let balance = balances.entry(account).or_insert_with(get_balance);
+            let next_balance = match side {
+                Side::Source => balance.checked_sub(receipt.amount),
+                Side::Destination => balance.checked_add(receipt.amount),
+            };
+            next_balance.inspect(|&next| *balance = next).is_some()
+        })
+    }
+
+    fn plan_copies(
+        &mut self,
+        side: Side,
+        mut remaining_count: usize,
+        mut accept: impl FnMut(&Receipt) -> bool,
+    ) -> Vec<RecoveryStep> {
         let plan_copy = |(&peer, pair): (&ShardId, &mut PairReconciler)| {
-            let receipts = pair.take_missing_receipts(side, remaining_count)?;
-            remaining_count -= receipts.len();
+            let receipts = pair.take_missing_receipts(side, |receipt| {
+                let is_accepted = remaining_count > 0 && accept(receipt);
+                remaining_count -= usize::from(is_accepted);
+                is_accepted
+            })?;
             Some(RecoveryStep::CopyReceipts { side, peer, receipts })
         };
         self.pairs.iter_mut().filter_map(plan_copy).collect()
@@ -208,7 +244,7 @@ impl Reconciler {
         {
             return vec![RecoveryStep::Stop { witness }];
         }
-        let mut steps = self.plan_copies(Side::Destination);
+        let mut steps = self.plan_funded_copies(ledger, Side::Destination);
         // A source that was rewound must not pay an account whose closure it had confirmed.
         let pairs = self.pairs.iter_mut().filter(|(peer, _)| !copier.is_behind(**peer));
         steps.extend(pairs.filter_map(|(_, pair)| pair.plan_source_resume(ledger)));

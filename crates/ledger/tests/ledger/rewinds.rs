@@ -337,3 +337,47 @@ fn a_shard_takes_no_account_count_from_a_recovery_that_it_has_not_resumed_with()
     );
     assert_eq!(execute_transfer(&mut cluster, create_transfer(2, 0, 1, 5)), "credited");
 }
+
+/// Five payments of this amount exceed `Amount::MAX`.
+const LARGE_AMOUNT: Amount = 4_000_000_000_000_000_000;
+
+/// Mints `LARGE_AMOUNT` to the first account of `cycle`, sends it around five times, and recovers
+/// shard 1 from before that.
+fn recover_from_large_cycles(shard_count: u32, cycle: &[AccountId]) -> Cluster {
+    let mut cluster = create_cluster(shard_count);
+    execute_transfer(&mut cluster, create_transfer(1, ISSUER_ACCOUNT, cycle[0], LARGE_AMOUNT));
+    let backup = cluster.shards[1].clone();
+    for index in 0..5 * cycle.len() {
+        let [from, to] = [index, index + 1].map(|index| cycle[index % cycle.len()]);
+        let transfer = create_transfer(index as u64 + 1, from, to, LARGE_AMOUNT);
+        assert_eq!(execute_transfer(&mut cluster, transfer), "credited");
+    }
+    recover_shard(&mut cluster, 1, backup);
+    cluster
+}
+
+#[test]
+fn lost_credits_whose_sum_overflows_a_balance_are_interleaved_with_its_debits() {
+    for (shard_count, cycle) in [(2, &[0, 1][..]), (3, &[0, 1, 2]), (3, &[0, 1, 2, 4])] {
+        let mut cluster = recover_from_large_cycles(shard_count, cycle);
+        assert_reconciled(&mut cluster, 0);
+        assert_eq!([0, 1].map(|id| cluster.get_balance(id)), [BALANCE + LARGE_AMOUNT, BALANCE]);
+    }
+}
+
+#[test]
+fn the_audit_holds_when_the_replayed_burns_exceed_the_surviving_supply() {
+    let mut cluster = create_cluster(2);
+    let (genesis_supply, backup) = (cluster.run_audit(1).supply, cluster.shards[0].clone());
+    let amount = genesis_supply as Amount + 60;
+    execute_transfer(&mut cluster, create_transfer(1, ISSUER_ACCOUNT, 0, amount + 40));
+    execute_transfer(&mut cluster, create_transfer(1, 0, 1, BALANCE + amount + 40));
+    execute_transfer(&mut cluster, create_transfer(1, 1, ISSUER_ACCOUNT, amount));
+    recover_shard(&mut cluster, 0, backup);
+    assert_reconciled(&mut cluster, i128::from(amount) + 40);
+
+    // This burns money that the recovery account created.
+    execute_transfer(&mut cluster, create_transfer(2, 1, ISSUER_ACCOUNT, 40));
+    let audit = cluster.run_audit(cluster.network.sent.len() as u64 + 1);
+    assert_eq!((audit.is_ok(), audit.supply), (true, -100));
+}

@@ -153,11 +153,13 @@ impl ShardExecutor {
 
     /// Returns whether a job was started.
     pub(super) fn start_retention(&mut self, context: &NodeContext) -> bool {
-        // A recovery from this replica continues its log, and leaves out what lies beyond a gap.
+        // A recovery from this replica leaves out what lies beyond a gap or its last known commit.
         let is_due =
             self.consensus.state.get_disposal_mut().is_some_and(|it| it.is_retention_due())
-                || self.files.recovery_request.is_some()
-                    && self.consensus.get_detached_entries().next().is_some();
+                || self.files.recovery_request.is_some_and(|pending| {
+                    pending.has_omitted_events
+                        || self.consensus.get_detached_entries().next().is_some()
+                });
         if !is_due {
             return false;
         }
@@ -193,6 +195,9 @@ impl ShardExecutor {
         );
         self.output.count(|counters| counters.histories_retained += 1);
         self.consensus.discard_fragments();
+        if let Some(pending) = &mut self.files.recovery_request {
+            pending.has_omitted_events = false;
+        }
         if let Some(disposal) = self.consensus.state.get_disposal_mut() {
             disposal.record_retention();
         }

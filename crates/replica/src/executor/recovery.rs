@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bursa_ledger::{Ledger, PlantedBug, RequestId, is_planted};
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, ClusterMap, HistoryPoint, LogCondition, LogEnd, RecoveryPhase, RecoveryPlan,
-    Response, Time,
+    CLUSTER_MAP_SHARD, ClusterMap, HistoryPoint, LogCondition, LogEnd, REPLICA_COUNT,
+    RecoveryPhase, RecoveryPlan, Response, Time,
 };
 use rand::Rng;
 
@@ -31,10 +31,13 @@ pub struct PendingRecovery {
     term: u64,
     /// The end of the history that it continues.
     end: HistoryPoint,
+    /// The log has events beyond `end`, which may have been committed and are not retained yet.
+    pub has_omitted_events: bool,
 }
 
 impl ShardExecutor {
-    /// Makes this replica the shard's only voter, with its whole log taken as committed.
+    /// Makes this replica the shard's only voter. It leaves out the entries that may be in its log
+    /// alone, since a later leader may have cancelled or rejected their transfers.
     pub(super) fn request_recovery(
         &mut self,
         request: Option<RequestId>,
@@ -58,13 +61,16 @@ impl ShardExecutor {
         let (mut intact_end, intact_account_count) =
             (machine.get_end(), machine.ledger.get_summary().account_count);
         let was_reconciling = machine.ledger.get_recovery_phase().is_reconciling();
-        self.apply_log_through(u64::MAX)?;
+        if plan.is_lossless || self.is_log_on_majority(highest_term) {
+            self.apply_log_through(u64::MAX)?;
+        }
+        let log_end = self.predict_log_end().expect("the plan was checked");
 
         let map = self.get_map(context).clone();
         let machine = self.machine.as_mut().expect("the plan was checked");
         let (end, plan_time) = (machine.get_end(), Time { unix_ms: plan.unix_ms, ..context.now });
         if is_planted(PlantedBug::ReportAtLogEnd) {
-            intact_end = end;
+            intact_end = log_end;
         }
         if was_reconciling {
             machine.ledger.revert_reopening();
@@ -82,7 +88,9 @@ impl ShardExecutor {
             machine.map = Some(Arc::new(ClusterMap { version, ..ClusterMap::clone(&map) }));
         }
         let term = draw_recovery_epoch_start(highest_term, plan_time, &mut self.rng);
-        self.files.recovery_request = Some(PendingRecovery { request, term, end });
+        let has_omitted_events = log_end.event_count > end.event_count;
+        self.files.recovery_request =
+            Some(PendingRecovery { request, term, end, has_omitted_events });
         Ok(())
     }
 
@@ -120,6 +128,17 @@ impl ShardExecutor {
         indexes.fold(self.get_last_commit().index, u64::max)
     }
 
+    /// Whether this voter received its last entry from the leader of `highest_term`. The two are a
+    /// majority, so the entry may have been confirmed before this replica could learn of that.
+    fn is_log_on_majority(&self, highest_term: u64) -> bool {
+        let raft = &self.consensus.raft;
+        let (id, membership) = (raft.get_id(), raft.get_membership());
+        raft.get_log().get_last().term == highest_term
+            && raft.get_durable_state(ReplicaValidity::Valid).vote != id
+            && membership.is_committed_voter(id)
+            && membership.voters.len() <= REPLICA_COUNT
+    }
+
     fn get_last_commit(&self) -> LogPosition {
         let entries = self.consensus.raft.get_unapplied_entries();
         let last_entry = entries.take(self.consensus.raft.get_applicable_count() as usize).last();
@@ -152,19 +171,14 @@ impl ShardExecutor {
     /// Returns what a recovery from this replica would start from, if the shard may need one.
     pub(super) fn get_log_end(&self, context: &NodeContext) -> Option<LogEnd> {
         let is_needed = self.consensus.get_leader_node().is_none() || self.is_rewound();
-        let machine =
-            self.machine.as_ref().filter(|_| self.consensus.state.can_apply() && is_needed)?;
-        let entries = self
-            .consensus
-            .raft
-            .get_unapplied_entries()
-            .filter(|entry| entry.kind == EntryKind::Ledger);
+        if !self.consensus.state.can_apply() || !is_needed {
+            return None;
+        }
         Some(LogEnd {
             replica_id: self.consensus.raft.get_id(),
             last_entry: self.consensus.raft.get_log().get_last(),
             last_commit: self.get_last_commit(),
-            state: entries
-                .fold(machine.get_end(), |end, entry| Ledger::predict_end(end, &entry.data)),
+            state: self.predict_log_end()?,
             condition: match self.consensus.state.get_validity() {
                 _ if self.consensus.raft.has_gap() => LogCondition::Incomplete,
                 ReplicaValidity::Valid => LogCondition::Intact,
@@ -173,6 +187,14 @@ impl ShardExecutor {
             },
             observed_unix_ms: context.now.unix_ms,
         })
+    }
+
+    /// Returns the end of the history after every entry of the log.
+    fn predict_log_end(&self) -> Option<HistoryPoint> {
+        let entries = self.consensus.raft.get_unapplied_entries();
+        let entries = entries.filter(|entry| entry.kind == EntryKind::Ledger);
+        let applied_end = self.machine.as_ref()?.get_end();
+        Some(entries.fold(applied_end, |end, entry| Ledger::predict_end(end, &entry.data)))
     }
 
     pub(super) fn start_recovery(&mut self, pending: PendingRecovery, context: &NodeContext) {

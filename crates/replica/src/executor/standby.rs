@@ -18,6 +18,7 @@ pub struct Standby {
     /// The commit index at the last tick, and the last one that was persisted or needed no sync.
     observed_commit_index: u64,
     persisted_commit_index: u64,
+    persisted_event_count: u64,
 }
 
 impl ShardExecutor {
@@ -39,7 +40,8 @@ impl ShardExecutor {
     }
 
     /// A commit index goes to disk with the next entry. If none has come for a whole tick, it gets
-    /// a sync of its own, so that a restart does not make the replica forget saved receipts.
+    /// a sync of its own, so that a restart does not make the replica forget saved receipts, and a
+    /// recovery from a leader keeps the last transfers.
     fn persist_idle_commit(&mut self) {
         let commit_index = self.consensus.raft.get_commit_index();
         let previous = std::mem::replace(&mut self.standby.observed_commit_index, commit_index);
@@ -49,7 +51,13 @@ impl ShardExecutor {
             && let Some(machine) = &self.machine
         {
             self.standby.persisted_commit_index = commit_index;
-            if machine.ledger.get_summary().outbox_receipts > 0 {
+            let event_count = machine.history.get_event_count();
+            let has_new_events =
+                std::mem::replace(&mut self.standby.persisted_event_count, event_count)
+                    < event_count;
+            if has_new_events && self.is_leading()
+                || machine.ledger.get_summary().outbox_receipts > 0
+            {
                 self.write_state();
             }
         }

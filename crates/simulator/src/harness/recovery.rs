@@ -61,11 +61,14 @@ impl Harness {
         };
         let replica = survey.replicas.iter().find(|&&(other, _)| other == node);
         let log_end = replica.and_then(|(_, replica)| replica.log_end);
+        let applied_count = replica.map_or(0, |(_, replica)| replica.event_count);
+        let commit = plan.commits.iter().max();
+        let is_log_kept = plan.is_lossless || commit == Some(&plan.last_entry);
         self.cluster.counters.add("paths/lossless recoveries", plan.is_lossless.into());
         let response =
             self.request_node(node, Request::RecoverShard { shard, plan: plan.into() })?;
         let is_expected = matches!((&response, log_end), (Response::ShardRecovered(report), Some(end))
-            if report.event_count >= end.state.event_count);
+            if report.event_count >= if is_log_kept { end.state.event_count } else { applied_count });
         require!(is_expected, "recovery", "node {node} had {log_end:?}, and answered {response:?}");
         self.cluster.counters.add("paths/recoveries", 1);
         Ok(node)

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{Event, NodeId, Wait};
+use bursa_protocol::{
+    Event, LedgerOperation, NodeId, Operation, Request, Response, TransferResult, Wait,
+};
 use bursa_replica::{RetainedHistory, list_retained_histories};
 use bursa_simulator::{Loss, Stop, create_transfer_operation};
 
-use crate::rewinds::{assert_recovery, recover_stopped_shards};
-use crate::scenario::{Scenario, create_options};
+use crate::rewinds::{assert_recovery, recover_from_survivor, recover_stopped_shards};
+use crate::scenario::{INITIAL_BALANCE, Scenario, create_options};
 
 fn read_retained_events(scenario: &Scenario, node: NodeId) -> Vec<Vec<Event>> {
     let (disk, config) = (scenario.cluster.get_disk(node), scenario.cluster.get_map().ledger);
@@ -149,12 +151,55 @@ fn a_losing_history_is_retained_although_the_winner_has_its_last_event() {
     let nodes = [follower, other_follower];
     nodes.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
     scenario.cluster.set_isolated(survivor, false);
-    scenario.recover_shard_from(0, survivor).unwrap();
+    // The plan keeps the whole log, as that of `resume-shard` does.
+    let (_, mut plan) = scenario.plan_recovery(0, &[survivor]).unwrap();
+    plan.is_lossless = true;
+    scenario.request_node(survivor, Request::RecoverShard { shard: 0, plan: plan.into() }).unwrap();
     let history = scenario.cluster.get_history(survivor, 0).unwrap();
     assert_eq!(history.get_events(2, 1).unwrap(), expected[2..]);
     nodes.into_iter().for_each(|node| scenario.cluster.start_node(node));
     assert_recovery(&mut scenario);
     assert_eq!(read_retained_events(&scenario, follower), [expected]);
+}
+
+#[test]
+fn a_recovery_retains_an_uncommitted_transfer_and_does_not_pay_it() {
+    // The payee is on the other shard, and then on the payer's.
+    for payee in [1, 2] {
+        let mut scenario = Scenario::new(2, 6);
+        let [survivor, follower, other_follower] = scenario.get_replica_nodes(0);
+        // No entry is in flight just after an answer.
+        scenario.get_balance(0);
+        scenario.cluster.set_isolated(survivor, true);
+        let cancelled = scenario.create_transfer(0, payee, 1000);
+        scenario.send_to_node(survivor, 0, create_transfer_operation(vec![cancelled], Wait::Saved));
+        scenario.advance(Duration::from_secs(3));
+        let cancel = LedgerOperation::Cancel { from: 0, id: cancelled.id };
+        let response = scenario.execute(0, Operation::Ledger(cancel));
+        assert!(matches!(response, Response::Cancelled(TransferResult::Rejected { .. })));
+        scenario.settle_new_transfers(0, 1, 1);
+
+        recover_from_survivor(&mut scenario, 0, survivor, [follower, other_follower]);
+        assert_eq!(scenario.get_balance(0), INITIAL_BALANCE - 1);
+        let retained = read_retained_events(&scenario, survivor).concat();
+        assert_eq!(Vec::from_iter(retained.iter().map(|event| event.record.id)), [cancelled.id]);
+        assert_recovery(&mut scenario);
+    }
+}
+
+#[test]
+fn a_recovery_from_a_killed_leader_keeps_what_it_confirmed_two_ticks_earlier() {
+    let mut options = create_options(1, 3);
+    options.ledger.block_interval_ms = 3_600_000;
+    let mut scenario = Scenario::with_options(options);
+    let transfers = scenario.settle_new_transfers(0, 1, 1);
+    let nodes @ [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.advance(Duration::from_millis(220));
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    nodes.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.start_node(leader);
+    recover_stopped_shards(&mut scenario);
+    scenario.assert_replayed(&transfers);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::membership::update_map;
 use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options};
 
 /// Erases both `lost` replicas of `shard`, and rebuilds the shard from `survivor`.
-fn recover_from_survivor(
+pub fn recover_from_survivor(
     scenario: &mut Scenario,
     shard: ShardId,
     survivor: NodeId,

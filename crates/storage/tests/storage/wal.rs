@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
 use bursa_storage::{
-    BLOCK_BYTES, CopyMode, Disk, MemoryDisk, OsDisk, StorageError, Wal, WalDamage, WalLayout,
-    WalOptions, WalRecord,
+    BLOCK_BYTES, CopyMode, Disk, MemoryDisk, OpenMode, OsDisk, StorageError, Wal, WalDamage,
+    WalLayout, WalOptions, WalRecord,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -432,6 +432,26 @@ fn read_errors_that_hide_the_end_change_nothing() {
     assert!(!model.open().err().unwrap().is_damage());
     model.disk.clear_read_errors();
     assert_eq!(find_lost_appends(&model), [0; 0]);
+}
+
+#[test]
+fn an_unreadable_block_without_needed_data_loses_no_record() {
+    for seed in 0..8 {
+        let model = create_used_model(seed);
+        for name in model.disk.list_files().unwrap().iter().filter(|name| name.starts_with("wal-"))
+        {
+            let length =
+                model.disk.open_file(name, OpenMode::Cached).unwrap().get_length().unwrap();
+            for block in 0..length / BLOCK_BYTES as u64 {
+                let (erased, unreadable) = (model.fork(), model.fork());
+                erase_block(&erased, name, block as usize);
+                unreadable.disk.add_read_errors(name, block..block + 1).unwrap();
+                let [expected, actual] = [erased, unreadable].map(|it| it.open().unwrap().1);
+                assert!(actual.records == expected.records, "block {block} of {name}");
+                assert_eq!(actual.damage, expected.damage, "block {block} of {name}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -165,8 +165,7 @@ fn format_summary(context: &Context, summary: &Summary) -> String {
         ];
         let adjustment = Some(("recovery adjustment", totals.recovery_adjustment));
         for (name, amount) in amounts.into_iter().chain(adjustment.filter(|it| it.1 != 0)) {
-            let sign = if amount < 0 { "-" } else { "" };
-            fields.push((name, format!("{sign}{}", context.format_amount(amount.unsigned_abs()))));
+            fields.push((name, context.currency.format_signed_amount(amount)));
         }
     }
     format_fields(fields)

@@ -175,7 +175,7 @@ impl Report<'_> {
                  Start each node as in: bursa node --data-dir {}\n\
                  Before any client connects, pay what came after the cut with `bursa resend`.",
                 hosts.len(),
-                currency.format_amount(audit.supply),
+                currency.format_signed_amount(audit.supply),
                 currency.format_amount(audit.in_flight),
                 get_client_config_path(data_directory).display(),
                 get_node_directory(data_directory, 0).display()
