@@ -249,7 +249,10 @@ impl ConsensusReplica {
         let connected = fragments.find_connected(|position| raft.contains_entry(position));
         let partial = raft.get_unmet_promise().and_then(|promise| {
             let &last_entry = connected.range(..promise.last_entry).next_back()?;
-            Some(LogPromise { last_entry, commit_index: 0 })
+            // An entry of an earlier term may be one that the promised log had superseded.
+            let is_prefix = last_entry.term == promise.last_entry.term;
+            let commit_index = if is_prefix { promise.commit_index } else { 0 };
+            Some(LogPromise { last_entry, commit_index })
         });
         let reachable = self.get_promises().filter(|goal| connected.contains(&goal.last_entry));
         let Some(goal) = (reachable.chain(partial))

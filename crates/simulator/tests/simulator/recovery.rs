@@ -1,5 +1,6 @@
 //! Nodes that return with empty, old or damaged disks.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bursa_protocol::{
@@ -7,7 +8,7 @@ use bursa_protocol::{
 };
 use bursa_simulator::Stop;
 use bursa_storage::{
-    BLOCK_BYTES, CopyMode, Disk, DiskImage, MemoryDisk, parse_segment_name, read_file,
+    BLOCK_BYTES, CopyMode, Disk, DiskImage, MemoryDisk, OpenMode, parse_segment_name, read_file,
 };
 
 use crate::membership::update_map;
@@ -209,6 +210,61 @@ fn a_replica_with_an_earlier_gap_is_repaired_by_one_that_lags() {
     commit.assert_intact();
     commit.scenario.cluster.start_node(commit.a);
     commit.scenario.assert_convergence();
+}
+
+/// Returns each block of the WAL's data files that is not empty, as its file and its index.
+fn list_wal_blocks(disk: &MemoryDisk) -> BTreeSet<(String, usize)> {
+    let mut blocks = BTreeSet::new();
+    for name in disk.list_files().unwrap().into_iter().filter(|name| name.starts_with("wal-0")) {
+        let file = disk.open_file(&name, OpenMode::Cached).unwrap();
+        let mut bytes = vec![0; file.get_length().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        let used = bytes.chunks(BLOCK_BYTES).enumerate().filter(|(_, it)| *it != [0; BLOCK_BYTES]);
+        blocks.extend(used.map(|(index, _)| (name.clone(), index)));
+    }
+    blocks
+}
+
+/// The only snapshot precedes the replacement of both followers. Its replica must apply those
+/// changes before it knows whom to ask about the lost end of its log.
+#[test]
+fn a_repaired_log_with_membership_changes_gives_up_its_uncommitted_end() {
+    let mut options = create_options(1, 3);
+    (options.node.wal_bytes_max, options.node.log_cache_bytes) = (64 << 20, 1 << 20);
+    let mut scenario = Scenario::with_options(options);
+    let [leader, followers @ ..] = scenario.get_replica_nodes(0);
+    let disk = scenario.cluster.get_disk(leader).clone();
+    let transfers = scenario.settle_new_transfers(0, 1, 5);
+    for node in followers {
+        scenario.cluster.stop_node(node, Stop::Kill);
+        scenario.cluster.get_disk(node).wipe();
+        scenario.cluster.start_node(node);
+        scenario.assert_convergence();
+    }
+    let earlier_blocks = list_wal_blocks(&disk);
+    scenario.advance(Duration::from_secs(1));
+    let mut lost_blocks = &list_wal_blocks(&disk) - &earlier_blocks;
+    scenario.cluster.stop_node(followers[0], Stop::Kill);
+    scenario.cluster.get_disk(followers[0]).wipe();
+    scenario.cluster.start_node(followers[0]);
+    scenario.assert_convergence();
+
+    scenario.get_balance(0);
+    followers.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    let earlier_blocks = list_wal_blocks(&disk);
+    let uncommitted = scenario.create_transfers(0, 1, 1);
+    scenario.send_transfers(&uncommitted, Wait::Saved);
+    scenario.advance(Duration::from_millis(50));
+    scenario.cluster.stop_node(leader, Stop::Kill);
+    lost_blocks.append(&mut (&list_wal_blocks(&disk) - &earlier_blocks));
+    for (name, index) in lost_blocks {
+        disk.corrupt_file(&name, |bytes| bytes[index * BLOCK_BYTES..][..BLOCK_BYTES].fill(0))
+            .unwrap();
+    }
+    followers.into_iter().for_each(|node| erase_snapshot(scenario.cluster.get_disk(node)));
+    (0..3).for_each(|node| scenario.cluster.start_node(node));
+    scenario.assert_replayed(&transfers);
+    scenario.assert_convergence();
 }
 
 #[test]
