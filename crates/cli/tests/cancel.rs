@@ -5,7 +5,7 @@ mod support;
 use bursa_client::{ClientError, create_transfer_id};
 use bursa_protocol::{AccountId, Transfer, TransferId, TransferResult, Wait};
 use serde_json::{Value, json};
-use support::TestCluster;
+use support::{TestCluster, TestDirectory, wait_until};
 
 fn cancel_over_http(cluster: &TestCluster, account: &str, id: TransferId) -> (u16, Value) {
     let config = cluster.nodes.get_client_config();
@@ -101,4 +101,23 @@ fn limited_tokens_cancel_without_reading_other_accounts() {
     cluster.run_json(&format!("cancel 1 {unused} --config employer"), 0);
     cluster.run_json(&format!("cancel 1 {mint} --config employer"), 1);
     cluster.run_json(&format!("cancel issuer {unused} --config minter"), 0);
+}
+
+#[test]
+#[should_panic(expected = "the payee's cancel reports a saved transfer as never paid")]
+fn known_issue_cancel_misses_a_receipt_in_the_outbox_of_a_dead_shard() {
+    let flags = "--shards 2 --accounts 4 --initial-balance 100";
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
+    let placement = cluster.client.get_map().placement.clone();
+    let [first, transfer] = [(); 2].map(|()| create_transfer(0, 1));
+    cluster.block_on(cluster.client.transfer(vec![first], Wait::Credited)).unwrap();
+    placement[1].iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
+    let results = cluster.block_on(cluster.client.transfer(vec![transfer], Wait::Saved)).unwrap();
+    assert!(matches!(results[0], TransferResult::Saved { .. }), "{results:?}");
+    placement[0].iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
+    placement[1].iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
+    wait_until("shard 1 serves", || cluster.run_command("balance 1").code == 0);
+
+    let result = cluster.block_on(cluster.client.cancel(transfer.to, transfer.id));
+    assert!(result.is_err(), "the payee's cancel reports a saved transfer as never paid");
 }

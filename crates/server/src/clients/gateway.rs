@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use tokio::sync::watch;
 
 use super::{Principal, Sessions};
-use crate::peer::{Network, Purpose};
+use crate::peer::Network;
 
 /// Without pacing, nearly every forwarded request costs a TLS record, two system calls and a
 /// wake-up at the leader (journal/http-gateway.md).
@@ -49,7 +49,7 @@ impl Connector for GatewayConnector {
         }
         let (network, info) = (Arc::clone(&self.network), info.clone());
         Box::pin(async move {
-            let stream = network.dialer.dial_peer(node, &info, Purpose::Gateway).await?;
+            let stream = network.dial_gateway(node, &info).await?;
             Ok(Connection::with_pacing(stream, WRITE_INTERVAL))
         })
     }

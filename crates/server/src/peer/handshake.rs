@@ -40,17 +40,20 @@ pub type IncomingStream = server::TlsStream<BufReader<PeerSocket>>;
 pub enum Purpose {
     Packets(Lane),
     Gateway,
+    /// A gateway connection that the accepting node relays to another.
+    Tunnel,
 }
 
 impl Purpose {
     /// Indexed by wire code.
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::Packets(Lane::Control),
         Self::Packets(Lane::Data),
         Self::Gateway,
         Self::Packets(Lane::Backlog),
         Self::Packets(Lane::Bulk),
         Self::Packets(Lane::Large),
+        Self::Tunnel,
     ];
 
     fn get_code(self) -> u32 {
@@ -58,7 +61,7 @@ impl Purpose {
     }
 
     fn get_silence_timeout(self) -> Duration {
-        if self == Self::Gateway { GATEWAY_SILENCE_TIMEOUT } else { SILENCE_TIMEOUT }
+        if matches!(self, Self::Packets(_)) { SILENCE_TIMEOUT } else { GATEWAY_SILENCE_TIMEOUT }
     }
 }
 

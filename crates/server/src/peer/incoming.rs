@@ -72,6 +72,12 @@ impl Acceptor {
                     None => receiver.await,
                 }
             }
+            Purpose::Tunnel => {
+                let network = Arc::clone(&self.network);
+                self.client_runtime
+                    .spawn(async move { network.serve_tunnel(peer, stream).await })
+                    .await?
+            }
             Purpose::Gateway => {
                 let session =
                     Arc::clone(&self.sessions).serve_stream(Principal::Node(peer), memory, stream);

@@ -7,6 +7,7 @@ mod handshake;
 mod incoming;
 mod link;
 mod partition;
+mod tunnel;
 
 use std::sync::Arc;
 
