@@ -90,7 +90,6 @@ with other payments in an earlier version of the detector. I fixed some of those
 
 ## Left open
 
-- A file that is cut off inside its last amount, and a file that is wholly in another currency.
-- Split cents before a numeric column in a file without commas (`1234;50` under `hours`), and any split before a numeric
-  column of a workbook. Ordinary files look the same.
-- A lost line break among plain numbers, in columns that most rows fill.
+- A file that is wholly in another currency.
+- A cut, split cents or a lost line break that the other rows do not set apart. [K9](bugs/K9-damaged-payroll-files.md) has what is
+  detected, and why the rest cannot be.

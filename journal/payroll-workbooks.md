@@ -27,7 +27,7 @@ first one for each used cell. The cost is size: `sheet/workbook/` has about 1,55
 - **References** are refused if the format changes the key. Using the shown text would give a half-paid batch of 0.2.0 new
   ids. Using the stored number would give the sheet and its CSV export different ids.
 - **Conditional formats** are formulas. A rule counts if its format could change the content, whether or not it matches.
-- **`####`** in a narrow column is accepted above a width of 2.5. Libraries leave the default width, so refusing it would
+- **`####`** is [refused](bugs/W2-number-too-wide-for-its-column.md), except in a column of the standard width. Libraries leave the default width, so refusing it would
   refuse most generated files, and it shows no other value.
 - **Drawings** count where they reach over 4 pixels into a used cell. A test of the cell's center would miss a line that
   strikes a row through. openpyxl anchors a picture by its size, so row heights are kept: with default heights, a logo in a

@@ -16,6 +16,7 @@ pub struct TruncationDetector {
     is_amount: bool,
     row_count: usize,
     length_min: usize,
+    length_max: usize,
     decimal_count_min: usize,
     cell_count_min: usize,
     pub problem: Option<Problem>,
@@ -29,6 +30,7 @@ impl TruncationDetector {
             is_amount,
             row_count: 0,
             length_min: usize::MAX,
+            length_max: 0,
             decimal_count_min: usize::MAX,
             cell_count_min: usize::MAX,
             problem: None,
@@ -55,13 +57,16 @@ impl TruncationDetector {
         }
         self.row_count += 1;
         self.length_min = self.length_min.min(cell.len());
+        self.length_max = self.length_max.max(cell.len());
         self.decimal_count_min = self.decimal_count_min.min(decimal_count);
         self.cell_count_min = self.cell_count_min.min(row.get_cell_count());
     }
 
     fn is_short(&self, row: &SheetRow, cell: &str, decimal_count: usize) -> bool {
         let has_enough_rows = self.row_count >= COMPARED_ROW_COUNT_MIN;
-        let is_shortest = has_enough_rows && cell.len() < self.length_min;
+        // Among values of several lengths, one digit less is ordinary.
+        let margin = usize::from(self.length_min < self.length_max);
+        let is_shortest = has_enough_rows && cell.len() + margin < self.length_min;
         if !self.is_amount {
             // A part of a name is rarely another account, unlike a part of a number.
             return is_shortest && cell.ends_with(|last: char| last.is_ascii_digit());

@@ -46,7 +46,7 @@ pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
         }
         _ => check_range("the batch length", request.get_length(), 0..=BATCH_LENGTH_MAX),
     }?;
-    Ok(weight + request.batch_name.len() / NAME_BYTES_PER_WEIGHT)
+    Ok(weight.max(request.batch_name.len() / NAME_BYTES_PER_WEIGHT))
 }
 
 /// Adds the request's write to `header`, and returns the answer to send once that is applied.

@@ -254,6 +254,7 @@ fn a_file_that_is_cut_off_inside_its_last_value_is_refused() {
             }
         }
     }
+    assert!(read_amounts("amount,reference,account\n5,a,21\n6,b,122\n7,c,3", &OPTIONS).is_ok());
     let text = "reference,account,amount,note\na,1,5,x\nb,2,70.5,y\nc,3,12";
     assert_refused(text, "line 4: amount", "may be cut off");
     assert_eq!(read_amounts(format!("{text}\n"), &OPTIONS), Ok(vec![500, 7050, 1200]));
