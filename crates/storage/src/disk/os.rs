@@ -43,7 +43,11 @@ impl Disk for OsDisk {
     fn list_files(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for entry in add_path(&self.path, fs::read_dir(&self.path))? {
-            names.extend(entry?.file_name().into_string());
+            let entry = entry?;
+            // The root of a volume has `lost+found`, which only root can open.
+            if !entry.file_type().is_ok_and(|file_type| file_type.is_dir()) {
+                names.extend(entry.file_name().into_string());
+            }
         }
         names.sort_unstable();
         Ok(names)

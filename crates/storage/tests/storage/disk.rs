@@ -43,6 +43,13 @@ fn check_file_operations(disk: &dyn Disk) {
 }
 
 #[test]
+fn a_subdirectory_is_not_listed_as_a_file() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::create_dir(directory.path().join("lost+found")).unwrap();
+    check_file_operations(&OsDisk::open(directory.path()).unwrap());
+}
+
+#[test]
 fn both_disks_behave_alike() {
     check_file_operations(&MemoryDisk::new());
     let directory = tempfile::tempdir().unwrap();
