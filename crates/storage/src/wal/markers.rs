@@ -8,6 +8,8 @@
 //!
 //! An append does not sync its marker, so it costs no disk write. A power loss leaves markers
 //! older, missing or unreadable, and none of these counts as evidence.
+//!
+//! On a disk with no free block, a marker is an empty file with its contents in its name.
 
 use std::sync::Arc;
 
@@ -20,11 +22,33 @@ use crate::{Disk, OpenMode, StorageError};
 /// They are replaced in turn, so a copy of a running node's files holds at least one whole marker.
 pub const MARKER_FILES: [&str; 2] = ["marker-0", "marker-1"];
 
+pub fn is_marker_file(name: &str) -> bool {
+    MARKER_FILES.iter().any(|prefix| name.starts_with(prefix))
+}
+
 #[derive(FromBytes, IntoBytes, Immutable, Unaligned)]
 #[repr(C)]
 struct Marker {
     file_identity: U128,
     extent: Extent,
+}
+
+impl Marker {
+    fn format_name(&self, prefix: &str) -> String {
+        let Extent { start, end, fingerprint } = self.extent;
+        format!("{prefix}-{}-{start}-{end}-{fingerprint}", self.file_identity)
+    }
+
+    fn parse_name(name: &str) -> Option<Self> {
+        let mut fields = name.split('-').skip(2);
+        let file_identity = U128::new(fields.next()?.parse().ok()?);
+        let extent = Extent {
+            start: U64::new(fields.next()?.parse().ok()?),
+            end: U64::new(fields.next()?.parse().ok()?),
+            fingerprint: U32::new(fields.next()?.parse().ok()?),
+        };
+        Some(Self { file_identity, extent })
+    }
 }
 
 /// The appends that the WAL held at one moment.
@@ -50,13 +74,22 @@ pub struct Markers {
     stored_extents: Vec<Extent>,
     /// The markers on disk show a restore.
     has_evidence: bool,
+    /// The markers that were written to a full disk.
+    empty_files: Vec<String>,
 }
 
 impl Markers {
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, StorageError> {
-        let mut markers =
-            Self { disk, next_index: None, stored_extents: Vec::new(), has_evidence: false };
-        for name in MARKER_FILES {
+        let mut empty_files = disk.list_files()?;
+        empty_files.retain(|name| is_marker_file(name) && Marker::parse_name(name).is_some());
+        let mut markers = Self {
+            disk,
+            next_index: None,
+            stored_extents: Vec::new(),
+            has_evidence: false,
+            empty_files,
+        };
+        for name in MARKER_FILES.into_iter().chain(markers.empty_files.iter().map(String::as_str)) {
             let Some(marker) = markers.read_marker(name)? else { continue };
             match marker.file_identity == markers.disk.get_file_identity(name)? {
                 true => markers.stored_extents.push(marker.extent),
@@ -104,6 +137,9 @@ impl Markers {
     }
 
     fn read_marker(&self, name: &str) -> Result<Option<Marker>, StorageError> {
+        if let Some(marker) = Marker::parse_name(name) {
+            return Ok(Some(marker));
+        }
         let mut bytes = [0; Checksummed::<Marker>::BYTES];
         let file = self.disk.open_file(name, OpenMode::Cached);
         let result = file.and_then(|file| file.read_at(0, &mut bytes));
@@ -115,11 +151,23 @@ impl Markers {
     }
 
     /// Does not rename a new file over the old one, since ext4 would then write it out at once.
-    fn replace_marker(&self, name: &str, extent: Extent) -> Result<(), StorageError> {
+    fn replace_marker(&mut self, name: &str, extent: Extent) -> Result<(), StorageError> {
+        for empty_file in self.empty_files.extract_if(.., |file| file.starts_with(name)) {
+            crate::remove_file_if_present(&*self.disk, &empty_file)?;
+        }
         crate::remove_file_if_present(&*self.disk, name)?;
         let file = self.disk.open_file(name, OpenMode::CreateCached)?;
         let file_identity = self.disk.get_file_identity(name)?.into();
-        let marker = Checksummed::new(Marker { file_identity, extent });
-        Ok(file.write_at(0, marker.as_bytes())?)
+        let marker = Marker { file_identity, extent };
+        let bytes = Checksummed::new(Marker { ..marker });
+        match file.write_at(0, bytes.as_bytes()).map_err(StorageError::from) {
+            Err(error) if error.is_disk_full() => {
+                let empty_file = marker.format_name(name);
+                self.disk.rename_file(name, &empty_file)?;
+                self.empty_files.push(empty_file);
+                Ok(())
+            }
+            result => result,
+        }
     }
 }

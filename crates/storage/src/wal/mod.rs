@@ -21,7 +21,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::bounds::{BOUNDS_FILE, Bounds, BoundsFile};
-use self::markers::{Extent, MARKER_FILES, Markers};
+use self::markers::{Extent, Markers, is_marker_file};
 use self::pool::{DataFile, FilePool};
 pub use self::scrub::WalLayout;
 pub use self::summary::WalSummary;
@@ -109,8 +109,10 @@ impl Wal {
     pub fn create(disk: Arc<dyn Disk>, options: WalOptions) -> Result<Self, StorageError> {
         // The earlier log must be gone for good before the new one exists, in any crash.
         for name in disk.list_files()? {
-            let is_marker = MARKER_FILES.contains(&name.as_str());
-            if name == BOUNDS_FILE || is_marker || DataFile::parse_number(&name).is_some() {
+            if name == BOUNDS_FILE
+                || is_marker_file(&name)
+                || DataFile::parse_number(&name).is_some()
+            {
                 disk.remove_file(&name)?;
             }
         }

@@ -81,6 +81,27 @@ fn the_first_append_erases_the_evidence_of_any_copy_mode() {
 }
 
 #[test]
+fn a_copy_from_a_full_disk_is_detected() {
+    for mode in CopyMode::list_all() {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut wal = create_wal(disk.clone());
+        disk.set_capacity(Some(0));
+        (0..2).for_each(|_| append_record(&mut wal));
+        let image = disk.get_image();
+        append_record(&mut wal);
+        assert!(!is_restored(disk.clone()), "{mode:?}");
+        disk.copy_files(&image, mode, |_| true);
+        assert!(is_restored(disk.clone()), "{mode:?}");
+
+        disk.set_capacity(None);
+        append_record(&mut Wal::open(disk.clone(), WalOptions::default()).unwrap().0);
+        let files = disk.list_files().unwrap();
+        assert_eq!(files.iter().filter(|name| name.starts_with("marker-")).count(), 2);
+        assert!(!is_restored(disk), "{mode:?}");
+    }
+}
+
+#[test]
 fn a_power_loss_at_any_write_is_not_a_restore() {
     for seed in 0..500 {
         let disk = Arc::new(MemoryDisk::new());
