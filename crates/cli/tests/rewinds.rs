@@ -118,6 +118,25 @@ fn take_image(directory: &TestDirectory, node: NodeId) {
     assert!(command.status().unwrap().success());
 }
 
+/// Takes an image of each of the six nodes.
+fn take_all_images(cluster: &mut TestCluster) {
+    let nodes = Vec::from_iter(0..6);
+    stop_nodes(cluster, &nodes);
+    nodes.iter().for_each(|&node| take_image(&cluster.directory, node));
+    start_nodes(cluster, &nodes);
+}
+
+/// Stops `nodes`, and takes the watermarks that they have stored back to their images. They are then
+/// like nodes of a larger cluster that are not witnesses: only their shard can tell a rollback.
+fn stop_and_forget_watermarks(cluster: &mut TestCluster, nodes: &[NodeId]) {
+    stop_nodes(cluster, nodes);
+    for &node in nodes {
+        let [old, current] =
+            ["image/node", "state/node"].map(|name| get_node_path(&cluster.directory, node, name));
+        fs::rename(old, current).unwrap();
+    }
+}
+
 fn restore_images(cluster: &mut TestCluster, nodes: &[NodeId]) {
     for &node in nodes {
         cluster.nodes.wipe_node(node).unwrap();
@@ -286,13 +305,11 @@ fn a_restored_shard_saves_nothing_until_its_peers_are_back() {
 fn a_rolled_back_shard_stops_at_first_contact_and_pays_everything_after_its_recovery() {
     let (mut cluster, nodes) = start_cluster(6);
     let other_nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
-    stop_nodes(&mut cluster, &nodes);
-    nodes.iter().for_each(|&node| take_image(&cluster.directory, node));
-    start_nodes(&mut cluster, &nodes);
+    take_all_images(&mut cluster);
     let mut transfers = create_transfers(1, 0, 1, 5);
     settle_transfers(&cluster, &transfers);
 
-    stop_nodes(&mut cluster, &other_nodes);
+    stop_and_forget_watermarks(&mut cluster, &other_nodes);
     restore_images(&mut cluster, &nodes);
     transfers.extend(create_transfers(1, 0, 1, 20));
     let results =

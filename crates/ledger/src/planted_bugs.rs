@@ -45,6 +45,10 @@ pub enum PlantedBug {
     HistoryNotRetained,
     /// A follower does not tell a recovery command that it has a leader.
     FollowerHidesLeader,
+    /// A node that continues on a copy does not tell its witnesses that the original is behind.
+    ReplacedDiskTrusted,
+    /// A node asks its witnesses only about its latest start.
+    EarlierStartsUnchecked,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -1,21 +1,30 @@
 //! Detects a rolled-back disk before the node votes or answers.
 //!
-//! Every node reports its durable [`DiskWatermark`] to its Raft peers, which persist it. At start a
-//! node asks for those watermarks, and one above its own proves that it has lost writes. It then
-//! raises its boot epoch and has the peers persist that, so that any earlier image is behind from
-//! then on.
+//! Every node reports its durable [`DiskWatermark`] to its witnesses, which persist it. At start a
+//! node asks for those watermarks, and one above its own proves that it has lost writes. It keeps
+//! asking a witness that is down, also after further restarts. It raises its boot epoch and has the
+//! witnesses persist that, so that any earlier image is behind from then on. A node that continues
+//! on a copy of its files has them record that the original is behind as well.
+
+mod start_checks;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bursa_protocol::NodeId;
+use bursa_ledger::{PlantedBug, is_planted};
+use bursa_protocol::{NodeId, ShardId};
+use bursa_storage::StorageError;
 use rand::Rng;
 
+pub use self::start_checks::StartChecks;
+use self::witnesses::choose_witnesses;
 use crate::JobClass;
+use crate::executor::ExecutorSummary;
 use crate::host::Host;
 use crate::io::Outcome;
 use crate::message::{DiskWatermark, Message};
-use crate::node_file::NodeFile;
+use crate::node_file::{NodeFile, REPLACED_INCARNATIONS_MAX};
 use crate::raft_types::get_recovery_epoch;
 use crate::wal_queue::AppendSequence;
 
@@ -23,18 +32,24 @@ use crate::wal_queue::AppendSequence;
 const PHASE_TIMEOUT: Duration = Duration::from_millis(1000);
 
 const WATERMARK_WRITE_INTERVAL: Duration = Duration::from_millis(500);
-const DISK_INCARNATIONS_PER_PEER_MAX: usize = 4;
+const DISK_INCARNATIONS_PER_PEER_MAX: usize = 2 * REPLACED_INCARNATIONS_MAX;
 
 pub struct Boot {
     phase: Phase,
+    /// Its `start_checks` are those of this start and of the earlier ones that it found pending.
     file: NodeFile,
-    is_restored: bool,
-    /// The disk's watermark at start, which the peers' watermarks are compared with.
-    start_watermark: DiskWatermark,
+    needs_new_incarnation: bool,
+    /// The node file was lost and the WAL was not, so only the witnesses know its earlier incarnations.
+    is_origin_unknown: bool,
     /// The disk incarnation and epoch that are on disk.
     durable: (u64, u64),
+    /// The checks that a restart now could find.
+    stored_checks: StartChecks,
     nonce: u64,
-    answered_peers: BTreeSet<NodeId>,
+    witnesses: BTreeSet<NodeId>,
+    has_active_replica: bool,
+    /// A witness has proven a rollback, which a replica has yet to be told of.
+    is_rolling_back: bool,
     /// The file may be written once this is durable, since it erases the evidence against
     /// replicas whose loss of trust is still on its way to the WAL.
     required_sequence: AppendSequence,
@@ -58,40 +73,64 @@ pub struct DiskOrigin {
     /// Absent if it is missing or damaged.
     pub file: Option<NodeFile>,
     pub is_restored: bool,
+    pub is_new_wal: bool,
+    /// The operator has said that the files may be old.
+    pub is_distrusted: bool,
 }
 
 impl Boot {
-    pub fn new(
-        DiskOrigin { file, is_restored }: DiskOrigin,
-        is_new_wal: bool,
-        host: &mut Host,
-    ) -> Self {
-        let is_new_disk_incarnation = is_new_wal || file.is_none();
-        let mut file = file.unwrap_or_default();
-        if is_new_disk_incarnation {
+    pub fn new(origin: &DiskOrigin, host: &mut Host) -> Self {
+        let mut file = origin.file.clone().unwrap_or_default();
+        file.owner = Some((host.context.map.cluster_id, host.context.node));
+        if origin.file.is_none() {
             file.disk_incarnation = host.rng.random();
+        } else if origin.is_new_wal {
+            file.replace_incarnation(host.rng.random());
         }
         for (&shard, &term) in &file.recovery_terms {
             host.context.router.record_term(shard, term);
         }
         Self {
             phase: Phase::Checking { deadline: host.get_time() + PHASE_TIMEOUT },
-            start_watermark: DiskWatermark {
-                disk_incarnation: file.disk_incarnation,
-                boot_epoch: file.boot_epoch,
-                wal_position: host.context.wal.position,
-            },
+            needs_new_incarnation: origin.is_restored || origin.is_distrusted,
+            is_origin_unknown: origin.file.is_none() && !origin.is_new_wal,
             durable: (file.disk_incarnation, file.boot_epoch),
+            stored_checks: file.start_checks.clone(),
             nonce: host.rng.random(),
-            answered_peers: BTreeSet::new(),
+            witnesses: BTreeSet::new(),
+            has_active_replica: false,
+            is_rolling_back: false,
             required_sequence: 0,
             write_at: None,
             writing: None,
             has_write_failed: false,
             written_watermarks: file.watermarks.clone(),
             file,
-            is_restored,
         }
+    }
+
+    /// Persists the disk's watermark before the first append can raise it.
+    pub fn record_start(
+        &mut self,
+        is_restored: bool,
+        summaries: &[ExecutorSummary],
+        host: &Host,
+    ) -> Result<(), StorageError> {
+        if is_planted(PlantedBug::EarlierStartsUnchecked) {
+            self.file.start_checks = StartChecks::default();
+        }
+        self.file.start_checks.push(self.get_watermark(host), list_loaded_shards(summaries));
+        let (file, wal_position) = (self.prepare_file(), host.context.wal.position);
+        match file.write(&*host.context.store.disk, wal_position, is_restored) {
+            Ok(()) => {
+                (self.stored_checks, self.file.wal_position) =
+                    (file.start_checks, Some(wal_position))
+            }
+            // A node with a full disk must still serve.
+            Err(error) if error.is_disk_full() => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
     }
 
     pub fn is_running(&self) -> bool {
@@ -102,55 +141,120 @@ impl Boot {
         self.durable.1
     }
 
-    /// Returns the watermark to report to `peer`. A peer gets none before it has answered, so that
-    /// its answer, however late, is about earlier boots.
-    pub fn get_watermark_for(&self, peer: NodeId, host: &Host) -> Option<DiskWatermark> {
-        let is_raised = matches!(self.phase, Phase::Announcing { .. } | Phase::Running);
+    fn get_watermark(&self, host: &Host) -> DiskWatermark {
         let (disk_incarnation, boot_epoch) = self.durable;
-        (is_raised && self.answered_peers.contains(&peer)).then_some(DiskWatermark {
-            disk_incarnation,
-            boot_epoch,
-            wal_position: host.context.wal.position,
-        })
+        DiskWatermark { disk_incarnation, boot_epoch, wal_position: host.context.wal.position }
     }
 
-    pub fn send_query(&self, peer: NodeId, host: &mut Host) {
-        if !self.answered_peers.contains(&peer) {
-            host.send(
-                peer,
-                Message::WatermarkQuery {
-                    nonce: self.nonce,
-                    disk_incarnation: self.start_watermark.disk_incarnation,
-                },
-            );
+    /// Whether `peer` could yet prove that the replica of `shard` was rolled back. The two must not
+    /// form a majority until then.
+    pub fn is_awaiting(&self, peer: NodeId, shard: ShardId) -> bool {
+        self.witnesses.contains(&peer) && self.file.start_checks.is_awaiting(peer, shard)
+    }
+
+    /// A witness gets no watermark while this start or a later one could ask it about an earlier
+    /// one, which would then seem to be behind.
+    fn can_report_to(&self, peer: NodeId) -> bool {
+        self.file.start_checks.has_answered(peer)
+            && self.stored_checks.has_answered(peer)
+            && self.writing.as_ref().is_none_or(|file| file.start_checks.has_answered(peer))
+    }
+
+    pub fn update_witnesses(&mut self, raft_peers: &BTreeSet<NodeId>, host: &Host) {
+        self.witnesses = choose_witnesses(raft_peers, &host.context);
+    }
+
+    /// Sends each witness the query or the watermark.
+    pub fn tick(&mut self, summaries: &[ExecutorSummary], host: &mut Host) {
+        if self.file.start_checks.retain_shards(&list_loaded_shards(summaries)) {
+            self.required_sequence = host.wal.get_last_sequence();
+            self.write_at = Some(host.get_time());
+        }
+        self.has_active_replica = summaries.iter().any(|summary| summary.is_active);
+        for &peer in &self.witnesses {
+            self.send_query(peer, host);
+            self.send_watermark(peer, host);
         }
     }
 
-    pub fn answer_query(&self, peer: NodeId, nonce: u64, disk_incarnation: u64, host: &mut Host) {
-        let watermark = find_watermark(&self.file.watermarks, peer, disk_incarnation);
-        host.send(peer, Message::WatermarkReply { nonce, watermark });
+    fn send_watermark(&self, peer: NodeId, host: &mut Host) {
+        let is_raised = matches!(self.phase, Phase::Announcing { .. } | Phase::Running);
+        if !is_raised || !self.can_report_to(peer) {
+            return;
+        }
+        // Until a replica acts on the copy, the operator may return to the original.
+        let has_replaced = self.has_active_replica
+            && self.durable.0 == self.file.disk_incarnation
+            && !is_planted(PlantedBug::ReplacedDiskTrusted);
+        let replaced_incarnations =
+            if has_replaced { self.file.replaced_incarnations.clone() } else { Vec::new() };
+        let watermark = self.get_watermark(host);
+        host.send(peer, Message::Watermark { watermark, replaced_incarnations });
     }
 
-    /// Returns whether the reply proves that the disk was rolled back. The caller must then
-    /// mark the replicas that it loaded as lost, and call [`Self::start_new_disk_incarnation`].
+    fn send_query(&self, peer: NodeId, host: &mut Host) {
+        if !self.file.start_checks.has_answered(peer) {
+            host.send(peer, Message::WatermarkQuery { nonce: self.nonce });
+        }
+    }
+
+    /// The peer has just started, so this node's own query need not wait for the next tick.
+    pub fn answer_query(&self, peer: NodeId, nonce: u64, host: &mut Host) {
+        let watermarks = self.file.watermarks.get(&peer).cloned().unwrap_or_default();
+        host.send(peer, Message::WatermarkReply { nonce, watermarks });
+        if self.witnesses.contains(&peer) {
+            self.send_query(peer, host);
+        }
+    }
+
+    /// If the reply proves that the disk was rolled back, returns the shards whose replicas the
+    /// caller must mark as lost before it calls [`Self::finish_rollback`].
     pub fn receive_reply(
         &mut self,
         peer: NodeId,
         nonce: u64,
-        watermark: Option<DiskWatermark>,
-    ) -> bool {
-        nonce == self.nonce
-            && self.answered_peers.insert(peer)
-            && watermark > Some(self.start_watermark)
+        watermarks: &[DiskWatermark],
+        host: &Host,
+    ) -> Option<BTreeSet<ShardId>> {
+        if nonce != self.nonce || self.file.start_checks.has_answered(peer) {
+            return None;
+        }
+        for watermark in watermarks.iter().filter(|_| self.is_origin_unknown) {
+            self.file.record_replaced_incarnation(watermark.disk_incarnation);
+        }
+        self.write_at = Some(host.get_time());
+        let lost_shards = self.file.start_checks.record_answer(peer, watermarks);
+        self.is_rolling_back |= lost_shards.is_some();
+        lost_shards
     }
 
-    pub fn start_new_disk_incarnation(&mut self, host: &mut Host) {
-        self.file.disk_incarnation = host.rng.random();
+    pub fn is_rolling_back(&self) -> bool {
+        self.is_rolling_back
+    }
+
+    pub fn finish_rollback(&mut self, host: &mut Host) {
+        self.is_rolling_back = false;
+        self.file.replace_incarnation(host.rng.random());
         self.required_sequence = host.wal.get_last_sequence();
         self.write_at = Some(host.get_time());
     }
 
-    pub fn record_peer_watermark(&mut self, peer: NodeId, watermark: DiskWatermark, host: &Host) {
+    /// Records the watermark of `peer`, and that any disk of `replaced_incarnations` is behind.
+    pub fn record_peer_report(
+        &mut self,
+        peer: NodeId,
+        watermark: DiskWatermark,
+        replaced_incarnations: &[u64],
+        host: &Host,
+    ) {
+        for &disk_incarnation in replaced_incarnations {
+            let end = DiskWatermark { disk_incarnation, boot_epoch: u64::MAX, wal_position: 0 };
+            self.record_peer_watermark(peer, end, host);
+        }
+        self.record_peer_watermark(peer, watermark, host);
+    }
+
+    fn record_peer_watermark(&mut self, peer: NodeId, watermark: DiskWatermark, host: &Host) {
         let watermarks = self.file.watermarks.entry(peer).or_default();
         let is_new_epoch = match watermarks
             .iter_mut()
@@ -192,17 +296,22 @@ impl Boot {
     }
 
     /// Advances the phases and writes the node file. Returns whether the phase changed.
+    ///
+    /// Only Raft peers are waited for. Before a shard serves it waits for the other shards, and
+    /// their nodes have answered by then.
     pub fn poll(&mut self, raft_peers: &BTreeSet<NodeId>, host: &mut Host) -> bool {
         let now = host.get_time();
         let is_down = |peer: &NodeId| host.context.peers.get(*peer).is_down;
+        let has_answered = |peer: &NodeId| self.file.start_checks.has_answered(*peer);
         let next_phase = match &self.phase {
             Phase::Checking { deadline }
-                if now >= *deadline || raft_peers.difference(&self.answered_peers).all(is_down) =>
+                if now >= *deadline
+                    || raft_peers.iter().all(|peer| has_answered(peer) || is_down(peer)) =>
             {
-                if self.is_restored {
+                if self.needs_new_incarnation {
                     // Its epochs would otherwise repeat those of the history that the restore
                     // abandoned, and a peer that remembers them would report a rollback.
-                    self.file.disk_incarnation = host.rng.random();
+                    self.file.replace_incarnation(host.rng.random());
                 }
                 self.file.boot_epoch += 1;
                 self.required_sequence = host.wal.get_last_sequence();
@@ -214,7 +323,7 @@ impl Boot {
             {
                 Some(Phase::Announcing {
                     deadline: now + PHASE_TIMEOUT,
-                    waiting_peers: self.answered_peers.clone(),
+                    waiting_peers: raft_peers.iter().copied().filter(has_answered).collect(),
                 })
             }
             // A node with a full disk must still serve. Its WAL position keeps rising meanwhile.
@@ -237,36 +346,53 @@ impl Boot {
         has_changed
     }
 
+    fn prepare_file(&self) -> NodeFile {
+        let mut file = self.file.clone();
+        file.start_checks = file.start_checks.select_pending(&self.witnesses);
+        file
+    }
+
     fn start_write(&mut self, host: &mut Host) {
         let is_due = self.write_at.is_some_and(|time| host.get_time() >= time);
         let is_checked = !matches!(self.phase, Phase::Checking { .. });
         if is_due
             && is_checked
+            && !self.is_rolling_back
             && self.writing.is_none()
             && host.context.wal.is_durable(self.required_sequence)
         {
-            let (disk, file) = (host.context.store.disk.clone(), self.file.clone());
+            let (disk, file) = (host.context.store.disk.clone(), self.prepare_file());
             let wal_position = host.context.wal.position;
             self.file.wal_position = Some(wal_position);
             (self.writing, self.write_at) = (Some(file.clone()), None);
             host.run_job(JobClass::Background, move || {
-                Outcome::NodeFileWritten(file.write(&*disk, wal_position))
+                Outcome::NodeFileWritten(file.write(&*disk, wal_position, false))
             });
         }
     }
 
-    pub fn complete_write(&mut self, is_written: bool, host: &mut Host) {
+    pub fn complete_write(&mut self, result: Result<(), StorageError>, host: &mut Host) {
         let file = self.writing.take().expect("a write was started");
-        if !is_written {
+        if let Err(error) = result {
+            tracing::warn!(%error, "writing the node file failed");
+            if !error.is_disk_full() {
+                // The failure may have come after the rename.
+                self.stored_checks.merge(file.start_checks);
+            }
             self.has_write_failed = true;
             self.file.wal_position = file.wal_position;
             self.write_at = Some(host.get_time() + WATERMARK_WRITE_INTERVAL);
             return;
         }
         self.durable = (file.disk_incarnation, file.boot_epoch);
+        let old_checks = std::mem::replace(&mut self.stored_checks, file.start_checks);
+        for &peer in self.witnesses.iter().filter(|&&peer| !old_checks.has_answered(peer)) {
+            self.send_watermark(peer, host);
+        }
         for (&peer, watermarks) in &file.watermarks {
+            let written = self.written_watermarks.get(&peer).map_or(&[][..], Vec::as_slice);
             for &DiskWatermark { disk_incarnation, boot_epoch, .. } in watermarks {
-                if find_watermark(&self.written_watermarks, peer, disk_incarnation)
+                if find_watermark(written, disk_incarnation)
                     .is_none_or(|old| old.boot_epoch < boot_epoch)
                 {
                     host.send(peer, Message::WatermarkPersisted { disk_incarnation, boot_epoch });
@@ -277,14 +403,11 @@ impl Boot {
     }
 }
 
-fn find_watermark(
-    watermarks: &BTreeMap<NodeId, Vec<DiskWatermark>>,
-    peer: NodeId,
-    disk_incarnation: u64,
-) -> Option<DiskWatermark> {
-    watermarks
-        .get(&peer)?
-        .iter()
-        .find(|watermark| watermark.disk_incarnation == disk_incarnation)
-        .copied()
+fn list_loaded_shards(summaries: &[ExecutorSummary]) -> BTreeSet<ShardId> {
+    let loaded = summaries.iter().filter(|summary| summary.is_loaded);
+    loaded.map(|summary| summary.status.shard).collect()
+}
+
+fn find_watermark(watermarks: &[DiskWatermark], disk_incarnation: u64) -> Option<DiskWatermark> {
+    watermarks.iter().find(|watermark| watermark.disk_incarnation == disk_incarnation).copied()
 }

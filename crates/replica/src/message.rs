@@ -59,14 +59,19 @@ pub enum Message {
         message: RoutedMessage,
     },
     Health(Health),
-    /// Asks for the highest watermark of `disk_incarnation` that the peer has seen. `nonce` names this boot.
+    /// Asks for the highest watermark that the peer has seen of each disk incarnation. `nonce` names this boot.
     WatermarkQuery {
         nonce: u64,
-        disk_incarnation: u64,
     },
     WatermarkReply {
         nonce: u64,
-        watermark: Option<DiskWatermark>,
+        watermarks: Vec<DiskWatermark>,
+    },
+    /// Withheld until the peer has answered the `WatermarkQuery`.
+    Watermark {
+        watermark: DiskWatermark,
+        /// The node's replicas have continued from these, so any disk of one is behind.
+        replaced_incarnations: Vec<u64>,
     },
     /// The peer has persisted a watermark of this boot epoch.
     WatermarkPersisted {
@@ -87,8 +92,6 @@ pub struct DiskWatermark {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Health {
-    /// Withheld until the peer has answered this boot's `WatermarkQuery`.
-    pub watermark: Option<DiskWatermark>,
     /// Zero while the node doubts its map, which makes the peer send its own.
     pub map_revision: MapRevision,
     pub disk_full: bool,

@@ -54,8 +54,6 @@ pub struct Node {
     stored_map_revision: MapRevision,
     /// The revision of the map that was last pushed to the Raft peers.
     pushed_map_revision: MapRevision,
-    /// A peer has proven a rollback, which a replica has yet to be told of.
-    is_rolling_back: bool,
     is_writing_map: bool,
     is_measuring_disk: bool,
     fatal_error: Option<StorageError>,
@@ -223,11 +221,7 @@ impl Node {
                 host.update_wal_status();
             }
             Outcome::WalScrubbed(outcome) => self.complete_wal_scrub(outcome),
-            Outcome::NodeFileWritten(result) => {
-                let result = result
-                    .inspect_err(|error| tracing::warn!(%error, "writing the node file failed"));
-                self.boot.complete_write(result.is_ok(), host);
-            }
+            Outcome::NodeFileWritten(result) => self.boot.complete_write(result, host),
             Outcome::MapFileWritten { revision, result } => {
                 self.is_writing_map = false;
                 match result {

@@ -22,6 +22,9 @@ struct TestNode {
     node: Node,
     now: Time,
     sent_messages: Vec<ShardMessage>,
+    query_nonce: u64,
+    /// Does not answer the watermark query.
+    silent_peer: Option<NodeId>,
 }
 
 const fn get_id(node: NodeId) -> ReplicaId {
@@ -39,7 +42,14 @@ impl TestNode {
         let options = NodeOptions::default();
         let config = NodeConfig { node: 0, initial_map, recover: false, seed: 1, options };
         let now = Time { monotonic: Duration::ZERO, unix_ms: 0 };
-        Self { node: Node::open(config, disk, now).unwrap(), now, sent_messages: Vec::new() }
+        let node = Node::open(config, disk, now).unwrap();
+        Self { node, now, sent_messages: Vec::new(), query_nonce: 0, silent_peer: None }
+    }
+
+    fn answer_watermark_query(&mut self, peer: NodeId) {
+        let reply = Message::WatermarkReply { nonce: self.query_nonce, watermarks: Vec::new() };
+        self.node
+            .handle(Input::Packet { peer, packet: Packet { messages: vec![reply] } }, self.now);
     }
 
     /// Runs until node 0 has sent a message that `select` accepts.
@@ -62,12 +72,19 @@ impl TestNode {
         for effect in effects {
             match effect {
                 Effect::Run(job) => self.node.handle(Input::Completion(job.run()), self.now),
-                Effect::Send { packet, .. } => {
-                    let messages = packet.messages.into_iter();
-                    self.sent_messages.extend(messages.filter_map(|message| match message {
-                        Message::Shard { message, .. } => Some(message),
-                        _ => None,
-                    }));
+                Effect::Send { peer, packet, .. } => {
+                    for message in packet.messages {
+                        match message {
+                            Message::Shard { message, .. } => self.sent_messages.push(message),
+                            Message::WatermarkQuery { nonce } => {
+                                self.query_nonce = nonce;
+                                if self.silent_peer != Some(peer) {
+                                    self.answer_watermark_query(peer);
+                                }
+                            }
+                            _ => {}
+                        }
+                    }
                 }
                 _ => {}
             }
@@ -152,6 +169,21 @@ fn a_restored_replica_does_not_vote_again_in_the_current_term() {
     }
     assert!(!node.request_vote(2, 5));
     assert!(node.request_vote(2, 6));
+}
+
+/// The voter may know of a rollback, and its answer may be slower than its vote.
+#[test]
+fn a_vote_counts_only_once_the_voter_has_answered_the_watermark_query() {
+    let mut node = TestNode::start(false);
+    node.silent_peer = Some(2);
+    node.wait_for_raft_message(RaftMessageKind::PreVote);
+    node.receive_raft_message(1, RaftMessageKind::PreVoteResponse, 2);
+    node.wait_for_raft_message(RaftMessageKind::Vote);
+    node.receive_raft_message(2, RaftMessageKind::VoteResponse, 2);
+    assert_ne!(node.get_role(), Role::Leader);
+    node.answer_watermark_query(2);
+    node.receive_raft_message(2, RaftMessageKind::VoteResponse, 2);
+    assert_eq!(node.get_role(), Role::Leader);
 }
 
 /// A voter that has not applied the removal still needs this replica for a majority.

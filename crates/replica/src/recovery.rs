@@ -102,6 +102,11 @@ impl RecoveryStateMachine {
         self.is_loaded = false;
     }
 
+    /// Whether [`StateLossEvidence::DiskRollback`] concerns the state.
+    pub fn is_loaded(&self) -> bool {
+        self.is_loaded && self.get_validity() != ReplicaValidity::Lost
+    }
+
     /// Returns whether the replica's validity has changed, which the caller must persist.
     pub fn record_evidence(&mut self, evidence: StateLossEvidence) -> bool {
         use StateLossEvidence::*;

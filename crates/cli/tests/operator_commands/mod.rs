@@ -212,11 +212,18 @@ fn a_rolled_back_shard_serves_nothing_before_its_running_peer_has_answered() {
         let nodes = cluster.client.get_map().get_replica_nodes(1).to_vec();
         if is_started_first {
             settle_new_transfer(&cluster, 1, 0, 1);
-            stop_nodes(&mut cluster, &nodes);
-            nodes.iter().for_each(|&node| take_image(&cluster.directory, node));
-            start_nodes(&mut cluster, &nodes);
+            take_all_images(&mut cluster);
         }
         let paid = settle_new_transfer(&cluster, 1, 0, 5)[0];
+        let other_nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
+        stop_nodes(&mut cluster, &nodes);
+        stop_and_forget_watermarks(&mut cluster, &other_nodes);
+        start_nodes(&mut cluster, &other_nodes);
+        wait_until("shard 0 has a leader", || {
+            let status = cluster.run_command("status --json").stdout;
+            serde_json::from_str::<Value>(&status)
+                .is_ok_and(|it| it["shards"][0]["leader"].is_u64())
+        });
         restore_images(&mut cluster, &nodes);
 
         let reused = Transfer { amount: 9, ..paid };

@@ -13,6 +13,10 @@ pub struct ExecutorSummary {
     pub report: Option<ShardReport>,
     /// With repetitions.
     pub peer_nodes: Vec<NodeId>,
+    /// A rollback before the node's start would cost the replica its vote.
+    pub is_loaded: bool,
+    /// It has state, and takes part in consensus.
+    pub is_active: bool,
     pub is_ready: bool,
     pub is_catching_up: bool,
     pub can_hand_over: bool,
@@ -46,6 +50,8 @@ impl ShardExecutor {
             status: self.get_status(context),
             report: self.get_report(context),
             peer_nodes: self.get_peer_nodes(context).collect(),
+            is_loaded: self.consensus.state.is_loaded(),
+            is_active: self.machine.is_some() && self.consensus.state.is_active(),
             is_ready: self.is_ready(),
             is_catching_up: self.is_catching_up(),
             can_hand_over: self.can_hand_over(),

@@ -2,15 +2,14 @@
 
 use std::time::Duration;
 
-use bursa_protocol::wire::encode_value;
 use bursa_protocol::{
     CLUSTER_MAP_SHARD, IdIndexState, MapRevision, NodeId, NodeState, ReplicaStatus,
 };
-use bursa_storage::{adjust_reserved_space, write_file};
+use bursa_storage::adjust_reserved_space;
 use rand::seq::IteratorRandom;
 
 use super::Node;
-use super::open::MAP_FILE;
+use super::open::write_map;
 use crate::JobClass;
 use crate::executor::{ExecutorSummary, ShardInput, TICK_INTERVAL};
 use crate::host::Host;
@@ -42,6 +41,7 @@ impl Node {
         let event_count = summaries.iter().map(|summary| summary.status.event_count).sum();
         self.pacer.record_event_count(event_count, self.host.get_time());
         self.adjust_bulk_rate();
+        self.boot.tick(summaries, &mut self.host);
         self.send_health(summaries);
         self.store_map();
         self.boot.record_recovery_terms(&self.host);
@@ -70,6 +70,7 @@ impl Node {
 
     pub(super) fn update_raft_peers(&mut self, summaries: &[ExecutorSummary]) {
         self.raft_peers = summaries.iter().flat_map(|summary| summary.peer_nodes.clone()).collect();
+        self.boot.update_witnesses(&self.raft_peers, &self.host);
     }
 
     /// Creates the replicas that the map has newly placed here.
@@ -97,7 +98,6 @@ impl Node {
             .map(|summary| (summary.status.shard, summary.status.id_index))
             .filter(|&(_, state)| state != IdIndexState::Complete);
         let health = Health {
-            watermark: None,
             map_revision: if host.is_map_unverified {
                 MapRevision::default()
             } else {
@@ -111,14 +111,7 @@ impl Node {
             id_indexes: id_indexes.collect(),
         };
         for &peer in &self.raft_peers {
-            self.boot.send_query(peer, host);
-            host.send(
-                peer,
-                Message::Health(Health {
-                    watermark: self.boot.get_watermark_for(peer, host),
-                    ..health.clone()
-                }),
-            );
+            host.send(peer, Message::Health(health.clone()));
         }
 
         let is_report_tick = self.tick_count.is_multiple_of(TICKS_PER_REPORT);
@@ -183,17 +176,17 @@ impl Node {
         }
     }
 
+    /// A restart trusts a stored map.
     fn store_map(&mut self) {
-        if self.stored_map_revision < self.host.context.map.get_revision() && !self.is_writing_map {
+        if self.stored_map_revision < self.host.context.map.get_revision()
+            && !self.host.is_map_unverified
+            && !self.is_writing_map
+        {
             self.is_writing_map = true;
             let (disk, map) = (self.host.context.store.disk.clone(), self.host.context.map.clone());
-            self.host.run_job(JobClass::Background, move || {
-                let mut payload = Vec::new();
-                encode_value(&map, &mut payload);
-                Outcome::MapFileWritten {
-                    revision: map.get_revision(),
-                    result: write_file(&*disk, MAP_FILE, &payload),
-                }
+            self.host.run_job(JobClass::Background, move || Outcome::MapFileWritten {
+                revision: map.get_revision(),
+                result: write_map(&*disk, &map),
             });
         }
     }

@@ -30,7 +30,7 @@ impl Node {
         let host = &mut self.host;
         match message {
             Message::Shard { shard, message } => {
-                if self.boot.is_running() {
+                if self.boot.is_running() && !self.boot.is_awaiting(peer, shard) {
                     self.dispatch(shard, ShardInput::Message { peer, message });
                 }
             }
@@ -51,14 +51,18 @@ impl Node {
                 host.enqueue_message(hop, message, false);
             }
             Message::Health(health) => self.receive_health(peer, health),
-            Message::WatermarkQuery { nonce, disk_incarnation } => {
-                self.boot.answer_query(peer, nonce, disk_incarnation, host);
+            Message::WatermarkQuery { nonce } => {
+                self.boot.answer_query(peer, nonce, host);
                 self.broadcast(|| ShardInput::PeerRestart(peer));
             }
-            Message::WatermarkReply { nonce, watermark } => {
-                if self.boot.receive_reply(peer, nonce, watermark) {
-                    self.begin_rollback();
+            Message::WatermarkReply { nonce, watermarks } => {
+                if let Some(shards) = self.boot.receive_reply(peer, nonce, &watermarks, host) {
+                    shards.into_iter().for_each(|shard| self.dispatch(shard, ShardInput::Rollback));
+                    self.finish_rollback();
                 }
+            }
+            Message::Watermark { watermark, replaced_incarnations } => {
+                self.boot.record_peer_report(peer, watermark, &replaced_incarnations, host)
             }
             Message::WatermarkPersisted { disk_incarnation, boot_epoch } => {
                 self.boot.receive_persisted(peer, disk_incarnation, boot_epoch)
@@ -72,9 +76,6 @@ impl Node {
 
     fn receive_health(&mut self, peer: NodeId, health: Health) {
         let now = self.host.get_time();
-        if let Some(watermark) = health.watermark {
-            self.boot.record_peer_watermark(peer, watermark, &self.host);
-        }
         self.send_map_if_newer(peer, health.map_revision);
         self.host.context.peers.record_health(peer, health, now);
     }

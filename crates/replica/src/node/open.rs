@@ -6,13 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::{PlantedBug, is_planted};
+use bursa_protocol::wire::encode_value;
 use bursa_protocol::{ClusterMap, LatencyHistogram, NodeCounters, NodeId, ShardId, Time};
 use bursa_storage::{
     Disk, HistoryCache, OpenMode, StorageError, Wal, WalOptions, WalRecovery, read_file,
-    remove_temporary_files, upgrade_reserved_space,
+    remove_temporary_files, upgrade_reserved_space, write_file,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use uuid::Uuid;
 
 use super::Node;
 use super::load::load_replicas;
@@ -36,7 +38,7 @@ use crate::wal_record::{
 };
 use crate::{Effect, NodeConfig};
 
-pub const MAP_FILE: &str = "cluster-map";
+const MAP_FILE: &str = "cluster-map";
 
 /// Writes the state of a first voter of each shard that `map` places on `node`: an empty shard,
 /// unless a restore has written its snapshot. Only `init` and `restore` may call this: a node that
@@ -59,7 +61,15 @@ pub fn create_state(
         records.push(encode_state(shard, DurableState::for_genesis(replica)));
     }
     append_records(&mut wal, &records)?;
-    NodeFile::default().write(&*disk, wal.get_position())
+    write_map(&*disk, map)?;
+    NodeFile::for_first_state(map.cluster_id, node).write(&*disk, wal.get_position(), false)
+}
+
+/// The file also names the cluster, in case the node file is damaged.
+pub fn write_map(disk: &dyn Disk, map: &ClusterMap) -> Result<(), StorageError> {
+    let mut payload = Vec::new();
+    encode_value(map, &mut payload);
+    write_file(disk, MAP_FILE, &payload)
 }
 
 /// `state` is an encoded state machine, or empty for the genesis state.
@@ -89,12 +99,16 @@ impl Node {
     /// replicas are repaired, or rejoin their groups under new ids.
     pub fn open(config: NodeConfig, disk: Arc<dyn Disk>, now: Time) -> Result<Self, StorageError> {
         let NodeConfig { node, initial_map, recover, seed, options } = config;
+        // Nothing is written before the directory is known to be this node's.
+        let file = NodeFile::read(&*disk)?;
+        file.iter().try_for_each(|file| file.check_owner(initial_map.cluster_id, node))?;
+        let stored_map = read_map(&*disk, initial_map.cluster_id)?;
+        let stored_map_revision = stored_map.as_ref().map(|map| map.get_revision());
+        let map = stored_map.filter(|map| map.version > initial_map.version).unwrap_or(initial_map);
         remove_temporary_files(&*disk)?;
-        let map = read_map(&*disk, initial_map)?;
         let (wal, recovery) = open_wal(&disk, options.wal)?;
-        let origin = read_origin(&*disk, wal.get_position(), recovery.is_restored)?;
+        let origin = read_origin(&*disk, file, wal.get_position(), &recovery, recover)?;
         upgrade_reserved_space(&*disk)?;
-        let is_new_wal = recovery.is_end_unknown;
         let cache = Arc::new(HistoryCache::new(options.history_cache_bytes));
         let bulk_pacer = BulkPacer::new(options.bulk_bytes_per_second_min);
         let pacer = Pacer::new(options.entry_interval, map.ledger.get_block_interval());
@@ -140,12 +154,16 @@ impl Node {
             (false, false) => ReplicaValidity::Valid,
         };
         host.counters.damaged_files_found += u64::from(recovery.damage_end > 0);
-        let stored_map_revision = host.context.map.get_revision();
         let replicas = load_replicas(recovery, validity, &mut host)?;
-        host.is_map_unverified = is_new_wal && replicas.is_empty();
+        // An erased node has only the map of its configuration, however often it restarts.
+        host.is_map_unverified = stored_map_revision.is_none()
+            && replicas
+                .values()
+                .flatten()
+                .all(|replica| replica.machine.is_none() && replica.entries.is_empty());
         let mut node = Self {
-            boot: Boot::new(origin, is_new_wal, &mut host),
-            stored_map_revision,
+            boot: Boot::new(&origin, &mut host),
+            stored_map_revision: stored_map_revision.unwrap_or_default(),
             pushed_map_revision: Default::default(),
             host,
             replicas: BTreeMap::new(),
@@ -156,7 +174,6 @@ impl Node {
             raft_peers: BTreeSet::new(),
             next_tick: Duration::ZERO,
             tick_count: 0,
-            is_rolling_back: false,
             is_writing_map: false,
             is_measuring_disk: false,
             fatal_error: None,
@@ -167,18 +184,21 @@ impl Node {
         node.pushed_map_revision = node.get_map().get_revision();
         node.update_replica_set();
         // `Boot::poll` runs before the first tick, and waits for no watermark if `raft_peers` is empty.
-        node.update_raft_peers(&node.get_summaries());
+        let summaries = node.get_summaries();
+        node.update_raft_peers(&summaries);
+        node.boot.record_start(origin.is_restored, &summaries, &node.host)?;
         Ok(node)
     }
 }
 
 fn read_origin(
     disk: &dyn Disk,
+    file: Option<NodeFile>,
     wal_end: u64,
-    is_wal_restored: bool,
+    recovery: &WalRecovery,
+    is_distrusted: bool,
 ) -> Result<DiskOrigin, StorageError> {
-    let file = NodeFile::read(disk)?;
-    let is_restored = is_wal_restored
+    let is_restored = recovery.is_restored
         || file.as_ref().map_or(Ok(true), |file| file.detect_restore(disk, wal_end))?;
     if is_restored {
         // Copy tools do not sync, and the replicas are about to depend on these files.
@@ -186,13 +206,10 @@ fn read_origin(
             disk.open_file(&name, OpenMode::Cached)?.sync()?;
         }
     }
-    Ok(DiskOrigin { file, is_restored })
+    Ok(DiskOrigin { file, is_restored, is_new_wal: recovery.is_end_unknown, is_distrusted })
 }
 
-fn read_map(
-    disk: &dyn Disk,
-    initial_map: Arc<ClusterMap>,
-) -> Result<Arc<ClusterMap>, StorageError> {
+fn read_map(disk: &dyn Disk, cluster_id: Uuid) -> Result<Option<Arc<ClusterMap>>, StorageError> {
     let stored_map: Option<Arc<ClusterMap>> = match read_file(disk, MAP_FILE) {
         Ok(payload) => decode_map(&payload).ok(),
         // It is a cache, which the peers refill.
@@ -200,13 +217,12 @@ fn read_map(
         Err(error) => return Err(error),
     };
     match stored_map {
-        Some(map) if map.cluster_id != initial_map.cluster_id => Err(io::Error::other(format!(
-            "the state directory belongs to cluster {}",
+        Some(map) if map.cluster_id != cluster_id => Err(io::Error::other(format!(
+            "the state directory belongs to cluster {}, not {cluster_id}",
             map.cluster_id
         ))
         .into()),
-        Some(map) if map.version > initial_map.version => Ok(map),
-        _ => Ok(initial_map),
+        map => Ok(map),
     }
 }
 

@@ -71,17 +71,12 @@ impl Node {
         self.finish_rollback();
     }
 
-    pub(super) fn begin_rollback(&mut self) {
-        self.is_rolling_back = true;
-        self.broadcast(|| ShardInput::Rollback);
-        self.finish_rollback();
-    }
-
-    /// The new disk incarnation erases the evidence, so every replica must have acted on it.
-    fn finish_rollback(&mut self) {
-        if self.is_rolling_back && !self.replicas.values().any(ExecutorSlot::has_queued_rollback) {
-            self.is_rolling_back = false;
-            self.boot.start_new_disk_incarnation(&mut self.host);
+    /// The next node file erases the evidence, so every replica must have acted on it.
+    pub(super) fn finish_rollback(&mut self) {
+        if self.boot.is_rolling_back()
+            && !self.replicas.values().any(ExecutorSlot::has_queued_rollback)
+        {
+            self.boot.finish_rollback(&mut self.host);
         }
     }
 

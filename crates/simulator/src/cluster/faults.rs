@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{ClusterMap, NodeId, Role, ShardId};
-use bursa_replica::{Input, Node, NodeConfig};
+use bursa_replica::{Input, Node, NodeConfig, NodeOptions};
 use bursa_storage::StorageError;
 use rand::Rng;
 
@@ -33,6 +33,11 @@ impl Cluster {
     /// Does nothing if the node is running. It stays down if its disk is too full to start.
     pub fn start_node(&mut self, node: NodeId) {
         self.start_process(node, false);
+    }
+
+    /// Returns the options of the nodes that start from now on.
+    pub fn get_node_options_mut(&mut self) -> &mut NodeOptions {
+        &mut self.options.node
     }
 
     /// Starts the node as `bursa node --recover` does.

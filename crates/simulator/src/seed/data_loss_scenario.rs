@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{ClusterMap, NodeId, NodeState, REPLICA_COUNT, Request, ShardId};
-use bursa_storage::DiskImage;
+use bursa_replica::create_state;
+use bursa_storage::{DiskImage, MemoryDisk};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
@@ -25,6 +26,7 @@ pub enum DataLossScenario {
     RestoreFormerMembers,
     RecoverBesideMajority,
     RestoreFiles,
+    RedeployFirstState,
     RollBackDisks,
     RecoverDuringFaults,
     LoseTwoNodes,
@@ -66,7 +68,8 @@ impl SeedRun {
                 [RestoreFiles, RollBackDisks, RecoverDuringFaults, LoseTwoNodes],
                 [LoseTwoNodes, LoseTwoNodes, LoseTwoNodes, PresumeTwoNodesLost],
             ];
-            let drawn = pick(&mut self.rng, scenarios.as_flattened());
+            let drawn =
+                pick(&mut self.rng, &[scenarios.as_flattened(), &[RedeployFirstState]].concat());
             self.run_data_loss_scenario(chosen.unwrap_or(drawn), &image)?;
         }
 
@@ -99,6 +102,7 @@ impl SeedRun {
             RestoreFormerMembers => self.restore_former_members(image),
             RecoverBesideMajority => self.run_recovery_commands_beside_majority(),
             RestoreFiles => self.restore_files(image),
+            RedeployFirstState => self.redeploy_first_state(),
             RollBackDisks => self.roll_back_disks(image),
             RecoverDuringFaults => self.run_recovery_commands_during_faults(),
             LoseTwoNodes => self.lose_two_nodes(false).map(drop),
@@ -265,18 +269,41 @@ impl SeedRun {
         if !self.get_shards().all(keeps_state) {
             return Ok(());
         }
+        self.harness.cluster.counters.add("faults/old files on a majority", 1);
+        if nodes.len() == image.disks.len() {
+            self.harness.cluster.rewind_map(image.map.clone());
+        }
+        self.copy_files(image, nodes)
+    }
+
+    fn copy_files(&mut self, image: &ClusterImage, nodes: Vec<NodeId>) -> Verdict {
         self.expect_loss_on(&nodes, 1, Loss::Noticed)?;
         let cluster = &mut self.harness.cluster;
-        cluster.counters.add("faults/old files on a majority", 1);
-        if nodes.len() == image.disks.len() {
-            cluster.rewind_map(image.map.clone());
-        }
         nodes.iter().for_each(|&node| cluster.stop_node(node, Stop::Kill));
         for node in nodes {
             cluster.get_disk(node).copy_image(image.disks[&node].clone());
             cluster.start_node(node);
         }
         self.run_for_up_to(2 * OPERATOR_DELAY)
+    }
+
+    /// Copies what `init` wrote onto the nodes of one shard, while another node can tell.
+    fn redeploy_first_state(&mut self) -> Verdict {
+        let map = self.harness.cluster.get_map().clone();
+        let has_witness = map.nodes.len() > REPLICA_COUNT
+            && self.harness.cluster.get_node_options_mut().outside_witness_count > 0;
+        if map.version > 1 || !has_witness {
+            return Ok(());
+        }
+        let create_image = |node| {
+            let disk = MemoryDisk::new();
+            create_state(Arc::new(disk.clone()), node, &map).expect("a new disk has no faults");
+            (node, disk.get_image())
+        };
+        let disks = self.draw_replica_nodes().into_iter().map(create_image).collect();
+        let image = ClusterImage { map, disks };
+        self.harness.cluster.counters.add("faults/redeployed first state", 1);
+        self.copy_files(&image, image.disks.keys().copied().collect())
     }
 
     /// A shard's only replica may be on one of `nodes`, and have moved there after `image`. Only a
@@ -301,6 +328,10 @@ impl SeedRun {
         let cluster = &mut self.harness.cluster;
         cluster.counters.add("faults/block-level rollback of a shard", 1);
         nodes.iter().for_each(|&node| cluster.stop_node(node, Stop::Kill));
+        // As if the outside witnesses were down, which leaves it to the other shards to notice.
+        if self.rng.random_ratio(3, 4) {
+            cluster.get_node_options_mut().outside_witness_count = 0;
+        }
         for node in nodes {
             cluster.get_disk(node).restore_image(image.disks[&node].clone());
             cluster.start_node(node);

@@ -43,6 +43,8 @@ const FAULTS: &[(&str, Fault)] = &[
     ("faults/erase as soon as healthy", SeedRun::erase_nodes_in_turn),
     ("faults/old files copied into place", SeedRun::restore_backup),
     ("faults/block-level rollback", SeedRun::roll_back_disk),
+    ("faults/restarts after a rollback", SeedRun::restart_after_rollback),
+    ("faults/start on the original of moved files", SeedRun::start_on_original_files),
     ("faults/bit flip", SeedRun::flip_bit),
     ("faults/damage on all replicas", SeedRun::damage_all_replicas),
     ("faults/WAL damage on every node", SeedRun::damage_all_wals),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bursa_protocol::{NodeId, REPLICA_COUNT, Role};
-use bursa_storage::{Disk, read_file, split_segment_name};
+use bursa_storage::{Disk, DiskImage, read_file, split_segment_name};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
@@ -154,28 +154,81 @@ impl SeedRun {
     /// Files keep their identities, so only the peers' marks reveal this. No other fault may keep
     /// the marks from being persisted, or the last peer from reporting one.
     pub(super) fn roll_back_disk(&mut self, node: NodeId) -> Verdict<bool> {
+        let Some(image) = self.take_outdated_image(node)? else { return Ok(false) };
+        self.start_from_image(node, image, 0)
+    }
+
+    /// No peer answers the first starts from the image.
+    pub(super) fn restart_after_rollback(&mut self, node: NodeId) -> Verdict<bool> {
+        let Some(image) = self.take_outdated_image(node)? else { return Ok(false) };
+        let restart_count = self.rng.random_range(1..=3);
+        self.start_from_image(node, image, restart_count)
+    }
+
+    /// The node runs on a copy of its files, and then starts on the original.
+    pub(super) fn start_on_original_files(&mut self, node: NodeId) -> Verdict<bool> {
+        if !self.choose_target_if_healthy(node) {
+            return Ok(false);
+        }
+        let cluster = &mut self.harness.cluster;
+        cluster.stop_node(node, Stop::Kill);
+        let original = cluster.get_disk(node).get_image();
+        cluster.get_disk(node).copy_image(original.clone());
+        cluster.start_node(node);
+        self.run_with_load(ELECTION_TIME)?;
+        if self.harness.find_unhealthy_shard().is_some() {
+            return Ok(false);
+        }
+        self.start_from_image(node, original, 0)
+    }
+
+    fn choose_target_if_healthy(&mut self, node: NodeId) -> bool {
         self.perform_all_repairs();
         self.update_target_node();
-        let is_healthy =
-            self.loss.target_node.is_none() && self.harness.find_unhealthy_shard().is_none();
-        if !is_healthy || self.loss.choose_target_node(node).is_none() {
-            return Ok(false);
+        self.loss.target_node.is_none()
+            && self.harness.find_unhealthy_shard().is_none()
+            && self.loss.choose_target_node(node).is_some()
+    }
+
+    /// Returns an image of the disk of `node`, which has since come further.
+    fn take_outdated_image(&mut self, node: NodeId) -> Verdict<Option<DiskImage>> {
+        if !self.choose_target_if_healthy(node) {
+            return Ok(None);
         }
         let image = self.harness.cluster.get_disk(node).get_image();
         let append_count = self.count_appends(node);
         let block_interval = self.harness.checker.model.config.get_block_interval();
         self.run_with_load(2 * block_interval)?;
         // The mark must pass the image, which may already hold the first of these appends.
-        if self.count_appends(node) < append_count + 2 {
-            return Ok(false);
-        }
+        Ok((self.count_appends(node) >= append_count + 2).then_some(image))
+    }
+
+    /// Rolls the disk back past a minority commit. The node first restarts `restart_count` times
+    /// while it is cut off.
+    fn start_from_image(
+        &mut self,
+        node: NodeId,
+        image: DiskImage,
+        restart_count: u32,
+    ) -> Verdict<bool> {
         self.run_with_load(MARK_EXCHANGE_TIME)?;
         let Some(absent_peer) = self.commit_on_minority(node)? else { return Ok(false) };
+        self.harness.cluster.stop_node(node, Stop::Kill);
+        self.harness.cluster.get_disk(node).restore_image(image);
+        for _ in 0..restart_count {
+            self.harness.cluster.set_isolated(node, true);
+            self.harness.cluster.start_node(node);
+            let duration = self.rng.random_range(Duration::ZERO..ELECTION_TIME);
+            self.run_with_load(duration)?;
+            let stop = self.draw_stop();
+            self.harness.cluster.stop_node(node, stop);
+            self.harness.cluster.set_isolated(node, false);
+        }
+        self.harness.cluster.start_node(node);
+        if self.rng.random_ratio(3, 4) {
+            self.run_with_load(ELECTION_TIME)?;
+        }
         self.stop_and_restart(absent_peer, Stop::PowerLoss);
-        let cluster = &mut self.harness.cluster;
-        cluster.stop_node(node, Stop::Kill);
-        cluster.get_disk(node).restore_image(image);
-        cluster.start_node(node);
         self.run_with_load(MARK_EXCHANGE_TIME)?;
         Ok(true)
     }

@@ -21,4 +21,5 @@ mod routing;
 mod scenario;
 mod seeds;
 mod tokens;
+mod witnesses;
 mod workloads;

@@ -255,6 +255,18 @@ fn a_trusted_restore() {
     assert_detected_with(None, overrides, LOST_COMMIT);
 }
 
+#[test]
+fn trusted_originals_of_moved_files() {
+    let focus = Faults(&["faults/start on the original of moved files"]);
+    assert_detected_in(PlantedBug::ReplacedDiskTrusted, focus, 1, LOST_COMMIT);
+}
+
+#[test]
+fn a_restart_that_hides_a_rollback() {
+    let focus = Faults(&["faults/restarts after a rollback"]);
+    assert_detected_in(PlantedBug::EarlierStartsUnchecked, focus, 1, LOST_COMMIT);
+}
+
 /// Each node reports voters with leaders, although a promotion may be half done.
 #[test]
 fn an_early_report_of_health() {

@@ -204,7 +204,7 @@ fn repeat_term_after_rollback(
 }
 
 fn list_repeated_terms(entry_count: usize, is_close_reported: bool) -> Vec<Scenario> {
-    let image_delays = (500..700).step_by(10).map(Duration::from_millis);
+    let image_delays = (500..700).step_by(2).map(Duration::from_millis);
     let scenarios: Vec<_> = image_delays
         .filter_map(|delay| repeat_term_after_rollback(delay, entry_count, is_close_reported))
         .collect();
@@ -259,15 +259,17 @@ fn a_peer_that_was_replaced_while_absent_still_reports_lost_commits() {
     let mut options = create_options(1, 4);
     options.node.dead_node_timeout = Duration::from_secs(8);
     let mut scenario = Scenario::with_options(options);
-    let [a, b, c] = scenario.get_replica_nodes(0);
-    scenario.cluster.stop_node(c, Stop::Kill);
+    let [a, b, _] = scenario.get_replica_nodes(0);
+    // The fourth node is a witness too.
+    let absent_nodes = Vec::from_iter((0..4).filter(|node| ![a, b].contains(node)));
+    absent_nodes.iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::Kill));
     let image = scenario.cluster.get_disk(a).get_image();
     scenario.settle_new_transfers(0, 2, 16);
     scenario.advance(Duration::from_millis(300));
     scenario.cluster.stop_node(b, Stop::Kill);
     scenario.expect_loss([0], Loss::Unnoticed).unwrap();
     restart_with(&mut scenario, a, |disk| disk.restore_image(image));
-    scenario.cluster.start_node(c);
+    absent_nodes.iter().for_each(|&node| scenario.cluster.start_node(node));
     scenario.wait_until(|harness| {
         !harness.cluster.get_map().get_replica_nodes(0).contains(&b)
             && harness.find_unhealthy_shard().is_none()

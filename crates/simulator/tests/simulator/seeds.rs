@@ -20,6 +20,7 @@ const EXPECTED_COUNTERS: &[&str] = &[
     "faults/old files on a majority",
     "faults/recovery command beside a majority",
     "faults/recovery command during a fault",
+    "faults/redeployed first state",
     "network/duplicated packets",
     "network/lost packets",
     "network/reordered packets",

@@ -54,6 +54,24 @@ fn a_shard_that_was_down_commits_a_revocation_and_keeps_it_without_any_cache() {
 }
 
 #[test]
+fn an_erased_node_doubts_its_first_map_through_any_restarts() {
+    let mut scenario = Scenario::new(2, 3);
+    revoke_first_token(&mut scenario);
+    scenario.advance(Duration::from_secs(1));
+    (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.get_disk(2).wipe();
+    for _ in 0..3 {
+        scenario.cluster.stop_node(2, Stop::Kill);
+        scenario.cluster.start_node(2);
+        scenario.advance(Duration::from_secs(3));
+        assert!(!scenario.cluster.get_node(2).unwrap().is_map_confirmed());
+    }
+    (0..2).for_each(|node| scenario.cluster.start_node(node));
+    scenario.wait_until(|harness| harness.cluster.get_node(2).unwrap().is_map_confirmed());
+    assert!(scenario.cluster.get_node(2).unwrap().get_map().tokens[0].is_revoked);
+}
+
+#[test]
 fn no_transfer_of_a_token_is_saved_after_its_revocation_is_confirmed() {
     let mut scenario = Scenario::new(3, 9);
     let (leader, destination_nodes) =

@@ -1,0 +1,271 @@
+//! A node's own starts must not erase what its witnesses know about its disk.
+
+use std::time::Duration;
+
+use bursa_protocol::{NodeId, ShardId};
+use bursa_simulator::{ClusterOptions, Harness, Loss, Stop, create_node_info};
+use bursa_storage::{CopyMode, DiskImage, MemoryDisk};
+
+use crate::membership::update_map;
+use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options};
+
+/// Long enough for a witness to persist a watermark.
+const REPORT_TIME: Duration = Duration::from_secs(2);
+
+fn stop_nodes(scenario: &mut Scenario, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::Kill));
+}
+
+fn start_nodes(scenario: &mut Scenario, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| scenario.cluster.start_node(node));
+}
+
+/// Restarts `node` on a copy of its files, and returns the original.
+fn move_files(scenario: &mut Scenario, node: NodeId) -> DiskImage {
+    scenario.cluster.stop_node(node, Stop::Kill);
+    let original = scenario.cluster.get_disk(node).get_image();
+    scenario.cluster.get_disk(node).copy_image(original.clone());
+    scenario.cluster.start_node(node);
+    original
+}
+
+#[track_caller]
+fn assert_no_leader(scenario: &mut Scenario, shard: ShardId) {
+    scenario.advance(Duration::from_secs(10));
+    assert_eq!(scenario.cluster.find_leader(shard), None, "a rolled-back shard has a leader");
+}
+
+/// Nodes 0 and 1 commit transfers while node 2 is down. All stop, and `restore` rolls node 0 back.
+/// Nodes 0 and 2 must then wait for node 1.
+#[track_caller]
+fn assert_rollback_is_detected(mut scenario: Scenario, restore: impl FnOnce(&mut Scenario)) {
+    scenario.settle_new_transfers(0, 1, 16);
+    scenario.advance(REPORT_TIME);
+    stop_nodes(&mut scenario, &[2]);
+    let transfers = scenario.settle_new_transfers(0, 2, 8);
+    stop_nodes(&mut scenario, &[0, 1]);
+    restore(&mut scenario);
+    start_nodes(&mut scenario, &[0, 2]);
+    assert_no_leader(&mut scenario, 0);
+    start_nodes(&mut scenario, &[1]);
+    scenario.assert_replayed(&transfers);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn the_original_of_moved_files_is_not_trusted() {
+    for (move_count, has_node_file) in [(1, true), (3, true), (20, true), (1, false)] {
+        let mut scenario = Scenario::new(1, 3);
+        scenario.advance(REPORT_TIME);
+        let original = move_files(&mut scenario, 0);
+        if !has_node_file {
+            stop_nodes(&mut scenario, &[0]);
+            scenario.cluster.get_disk(0).lose_file("node");
+            start_nodes(&mut scenario, &[0]);
+        }
+        for _ in 1..move_count {
+            scenario.wait_until(Harness::is_healthy);
+            move_files(&mut scenario, 0);
+        }
+        scenario.wait_until(Harness::is_healthy);
+        assert_rollback_is_detected(scenario, |it| it.cluster.get_disk(0).restore_image(original));
+    }
+}
+
+/// The short starts end before the boot epoch is raised, but each appends to the WAL.
+#[test]
+fn no_restarts_hide_a_rollback_from_a_witness_that_was_down() {
+    for (restart_count, uptime_ms) in [(1, 3000), (5, 1500), (300, 20)] {
+        for stop in [Stop::Kill, Stop::PowerLoss] {
+            let scenario = Scenario::new(1, 3);
+            let image = scenario.cluster.get_disk(0).get_image();
+            assert_rollback_is_detected(scenario, |scenario| {
+                scenario.cluster.get_disk(0).restore_image(image);
+                for _ in 0..restart_count {
+                    scenario.cluster.start_node(0);
+                    scenario.advance(Duration::from_millis(uptime_ms));
+                    scenario.cluster.stop_node(0, stop);
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn no_restarts_make_old_copies_pass_for_moved_ones() {
+    let mut scenario = Scenario::new(1, 4);
+    let nodes = scenario.get_replica_nodes(0);
+    let witness = (0..4).find(|node| !nodes.contains(node)).unwrap();
+    scenario.advance(REPORT_TIME);
+    let images = nodes.map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+    scenario.settle_new_transfers(0, 1, 8);
+    scenario.advance(REPORT_TIME);
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    stop_nodes(&mut scenario, &[0, 1, 2, 3]);
+    images.into_iter().for_each(|(node, image)| scenario.cluster.get_disk(node).copy_image(image));
+    for _ in 0..2 {
+        stop_nodes(&mut scenario, &nodes);
+        start_nodes(&mut scenario, &nodes);
+        scenario.advance(Duration::from_secs(5));
+    }
+    start_nodes(&mut scenario, &[witness]);
+    scenario.advance(REPORT_TIME);
+    assert!(!scenario.plan_recovery(0, &[0, 1, 2, 3]).unwrap().1.is_lossless);
+}
+
+/// No other shard holds a trace of transfers within the shard.
+#[test]
+fn a_node_outside_the_shard_exposes_a_rollback_of_its_disks() {
+    for restarted_count in [2, 3] {
+        let mut scenario = Scenario::new(2, 6);
+        let nodes = scenario.get_replica_nodes(1);
+        let images = nodes.map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+        scenario.settle_new_transfers(1, 3, 8);
+        scenario.advance(REPORT_TIME);
+        scenario.expect_loss([1], Loss::Noticed).unwrap();
+        stop_nodes(&mut scenario, &nodes);
+        for (node, image) in images.into_iter().take(restarted_count) {
+            scenario.cluster.get_disk(node).restore_image(image);
+            scenario.cluster.start_node(node);
+        }
+        assert_no_leader(&mut scenario, 1);
+        start_nodes(&mut scenario, &nodes);
+        scenario.verify_recovery(TIMEOUT).unwrap();
+    }
+}
+
+/// The witnesses have restarted too, so they know of no leader of the shard.
+#[test]
+fn a_redeployed_first_state_does_not_serve() {
+    let mut scenario = Scenario::without_waiting(create_options(2, 6));
+    let first_states = Vec::from_iter((0..6).map(|node| move_files(&mut scenario, node)));
+    scenario.settle_new_transfers(1, 3, 8);
+    scenario.advance(REPORT_TIME);
+    let nodes = scenario.get_replica_nodes(1);
+    scenario.expect_loss([1], Loss::Noticed).unwrap();
+    stop_nodes(&mut scenario, &[0, 1, 2, 3, 4, 5]);
+    for node in nodes {
+        scenario.cluster.get_disk(node).copy_image(first_states[node as usize].clone());
+    }
+    start_nodes(&mut scenario, &[0, 1, 2, 3, 4, 5]);
+    assert_no_leader(&mut scenario, 1);
+    scenario.verify_recovery(TIMEOUT).unwrap();
+}
+
+/// The documented start after a restore of images, where no witness is left.
+#[test]
+fn a_start_with_recover_on_three_images_keeps_what_they_hold() {
+    let mut scenario = Scenario::new(2, 3);
+    let transfers = scenario.settle_new_transfers(1, 3, 100);
+    scenario.advance(REPORT_TIME);
+    let images = [0, 1, 2].map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+    scenario.settle_new_transfers(1, 5, 8);
+    scenario.expect_loss([0, 1], Loss::Noticed).unwrap();
+    stop_nodes(&mut scenario, &[0, 1, 2]);
+    for (node, image) in images {
+        scenario.cluster.get_disk(node).restore_image(image);
+        scenario.cluster.recover_node(node);
+    }
+    assert_no_leader(&mut scenario, 1);
+    scenario.verify_recovery(TIMEOUT).unwrap();
+    scenario.assert_replayed(&transfers);
+}
+
+#[test]
+fn a_move_that_was_never_resumed_can_be_undone() {
+    let mut scenario = Scenario::new(2, 6);
+    let transfers = scenario.settle_new_transfers(1, 3, 8);
+    let nodes = scenario.get_replica_nodes(1);
+    stop_nodes(&mut scenario, &nodes);
+    let originals = nodes.map(|node| (node, move_files(&mut scenario, node)));
+    assert_no_leader(&mut scenario, 1);
+    stop_nodes(&mut scenario, &nodes);
+    for (node, original) in originals {
+        scenario.cluster.get_disk(node).restore_image(original);
+    }
+    start_nodes(&mut scenario, &nodes);
+    scenario.assert_replayed(&transfers);
+    scenario.assert_convergence();
+}
+
+/// Its late answer is about replicas that the recovery has replaced.
+#[test]
+fn a_witness_that_returns_after_the_recovery_costs_no_vote() {
+    let mut scenario = Scenario::new(1, 4);
+    let nodes = scenario.get_replica_nodes(0);
+    let witness = (0..4).find(|node| !nodes.contains(node)).unwrap();
+    scenario.advance(REPORT_TIME);
+    let images = nodes.map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+    scenario.advance(REPORT_TIME);
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    stop_nodes(&mut scenario, &[0, 1, 2, 3]);
+    images.into_iter().for_each(|(node, image)| scenario.cluster.get_disk(node).copy_image(image));
+    start_nodes(&mut scenario, &nodes);
+    assert_no_leader(&mut scenario, 0);
+    scenario.recover_shard(0).unwrap();
+    scenario.advance(Duration::from_secs(10));
+    let transfers = scenario.settle_new_transfers(0, 1, 8);
+
+    stop_nodes(&mut scenario, &nodes);
+    start_nodes(&mut scenario, &[0, 1, 2, 3]);
+    scenario.wait_until(|harness| harness.cluster.get_node_status(witness).unwrap().ready);
+    scenario.advance(REPORT_TIME);
+    scenario.assert_replayed(&transfers);
+}
+
+#[test]
+fn the_first_node_of_a_grown_cluster_rejoins_with_an_empty_disk() {
+    let mut scenario = Scenario::new(2, 1);
+    let transfers = scenario.settle_new_transfers(0, 1, 8);
+    update_map(&mut scenario, |map| map.nodes.extend((1..3).map(create_node_info)));
+    scenario.wait_until(Harness::is_healthy);
+    stop_nodes(&mut scenario, &[0]);
+    scenario.cluster.get_disk(0).wipe();
+    for _ in 0..2 {
+        stop_nodes(&mut scenario, &[0]);
+        start_nodes(&mut scenario, &[0]);
+        scenario.advance(Duration::from_millis(1));
+    }
+    scenario.wait_until(Harness::is_healthy);
+    scenario.assert_replayed(&transfers);
+}
+
+/// Node 2 has been down since before the copy, and node 1 is down now. Nodes 0 and 2 then hold the
+/// bytes that a power loss at the time of the copy leaves, after which they must serve.
+fn assert_unwitnessed_rollback_loses_nothing(
+    seed: u64,
+    restore: impl FnOnce(&MemoryDisk, DiskImage),
+) {
+    let mut scenario = Scenario::with_options(ClusterOptions { seed, ..create_options(1, 3) });
+    stop_nodes(&mut scenario, &[2]);
+    scenario.settle_new_transfers(0, 1, 8);
+    scenario.advance(REPORT_TIME);
+    let image = scenario.cluster.get_disk(0).get_image();
+    scenario.settle_new_transfers(0, 2, 1);
+    scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+    (0..2).for_each(|node| scenario.cluster.stop_node(node, Stop::PowerLoss));
+    restore(scenario.cluster.get_disk(0), image);
+    start_nodes(&mut scenario, &[0, 2]);
+    scenario.advance(Duration::from_secs(5));
+    if scenario.cluster.find_leader(0).is_some() {
+        assert_eq!(scenario.get_balance(2), INITIAL_BALANCE + 1, "the shard serves an old state");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the shard serves an old state")]
+fn known_issue_a_disk_image_serves_while_every_witness_is_down() {
+    assert_unwitnessed_rollback_loses_nothing(1, MemoryDisk::restore_image);
+}
+
+/// Some of the power losses leave exactly the markers of the copy, whose inodes the overwrite keeps.
+#[test]
+#[should_panic(expected = "the shard serves an old state")]
+fn known_issue_an_overwrite_after_a_power_loss_serves_while_every_witness_is_down() {
+    let mode = CopyMode { is_in_place: true, skips_unchanged: false, deletes_others: true };
+    for seed in 0..2000 {
+        assert_unwitnessed_rollback_loses_nothing(seed, |disk, copy| {
+            disk.copy_files(&copy, mode, |_| true)
+        });
+    }
+}
