@@ -13,7 +13,7 @@ use bursa_protocol::{
     AccountId, Amount, Event, PAGE_LENGTH_MAX, RecordKind, RejectReason, ShardId, Transfer,
     TransferId, TransferResult, Wait, get_shard,
 };
-use bursa_server::LocalCluster;
+use bursa_server::{Authority, LocalCluster};
 use bursa_storage::{Disk, OsDisk, read_file, write_file};
 use serde_json::Value;
 use support::{EXECUTABLE, TestCluster, TestDirectory};
@@ -59,7 +59,7 @@ const PAYROLL_TRANSFER: Transfer = Transfer {
     max_fee: 0,
 };
 
-/// A fixture has no credentials, so they and the ports come from a new cluster. `destination` is
+/// A fixture has no credentials, so it gets a new CA, and the token and ports of a new cluster. `destination` is
 /// relative to the data directory.
 fn unpack_fixture(name: &str, node_count: usize, destination: &str) -> TestDirectory {
     let directory = TestDirectory::init_cluster(node_count, "");
@@ -76,7 +76,19 @@ fn unpack_fixture(name: &str, node_count: usize, destination: &str) -> TestDirec
         .arg(directory.get_data_directory().join(destination))
         .status();
     assert!(status.unwrap().success());
+    let cluster_id = read_map(0)["map"]["cluster_id"].as_str().unwrap().parse().unwrap();
+    let authority = Authority::generate(cluster_id, Default::default()).unwrap();
+    directory.write_file("bursa-data/ca.key", authority.get_key_pem());
+    directory.write_file("bursa-data/ca.pem", &authority.certificate_pem);
     for node in 0..node_count {
+        let credentials = authority.issue_credentials(node as u32, "127.0.0.1").unwrap();
+        for (name, text) in [
+            ("ca.pem", credentials.ca_certificate_pem),
+            ("node.pem", credentials.certificate_pem),
+            ("node.key", credentials.key_pem),
+        ] {
+            fs::write(get_node_path(&directory, node, name), text).unwrap();
+        }
         let mut map = read_map(node);
         let ports = (0..node_count).flat_map(|node| {
             ["client_port", "peer_port"].map(|port| format!("/map/nodes/{node}/{port}"))

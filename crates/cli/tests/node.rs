@@ -141,6 +141,35 @@ fn a_bad_node_directory_is_named_in_the_error() {
 }
 
 #[test]
+fn files_of_another_cluster_or_node_are_refused() {
+    let (directory, other) =
+        (TestDirectory::init_cluster(2, FLAGS), TestDirectory::init_cluster(2, FLAGS));
+    let node_path = directory.get_data_directory().join("node-0");
+    let other_path = other.get_data_directory().join("node-0");
+    for (source, names, message) in [
+        (&other_path, &["cluster.json"][..], "ca.pem is not the CA of cluster"),
+        (&other_path, &["ca.pem", "node.pem", "node.key"], "ca.pem is not the CA of cluster"),
+        (&other_path, &["node.pem", "node.key"], "ca.pem did not issue node.pem"),
+        (&other_path, &["state"], "the state directory belongs to cluster"),
+        (&other_path, &["state/node"], "the state directory belongs to cluster"),
+        (&other_path, &["state/cluster-map"], "the state directory belongs to cluster"),
+        (&node_path.with_file_name("node-1"), &["state/node"], "belongs to node 1, not 0"),
+    ] {
+        let swap_files = || {
+            for name in names {
+                let temporary_path = node_path.with_file_name("swapped");
+                fs::rename(node_path.join(name), &temporary_path).unwrap();
+                fs::rename(source.join(name), node_path.join(name)).unwrap();
+                fs::rename(temporary_path, source.join(name)).unwrap();
+            }
+        };
+        swap_files();
+        directory.run_command(RUN_NODE).assert_code(2).assert_contains(message);
+        swap_files();
+    }
+}
+
+#[test]
 fn a_second_process_or_a_port_in_use_is_refused() {
     let mut cluster = start_single_node();
     cluster.run_command(RUN_NODE).assert_code(2).assert_contains("in use by another process");
@@ -261,8 +290,9 @@ fn a_node_of_another_cluster_is_refused() {
         let path = format!("bursa-data/node-0/{file}");
         cluster.directory.write_file(&path, foreign.read_file(&path));
     }
-    cluster.nodes.start_node(0).unwrap();
     wait_until("node 1 refuses node 0", || {
+        // The node itself would not start, but this command dials its peers with its key.
+        cluster.run_command("cluster retained --data-dir bursa-data/node-0 list --timeout 1s");
         let log = fs::read_to_string(cluster.nodes.get_log_path(1)).unwrap();
         log.lines().any(|line| line.contains("peer port") && line.contains("certificate"))
     });

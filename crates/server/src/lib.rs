@@ -26,8 +26,8 @@ pub use operator::OperatorKey;
 pub use ports::find_free_base_port;
 pub use process::run_node;
 pub use setup::{
-    ADMIN_TOKEN_NAME, Host, InitOptions, NodeProvisioner, OpenNodeDisk, TlsNames, Tuning,
-    get_client_config_path, get_node_directory, holds_cluster, init_cluster, init_cluster_with,
-    record_removed_nodes, write_tuning,
+    ADMIN_TOKEN_NAME, Authority, Host, InitOptions, NodeProvisioner, OpenNodeDisk, TlsNames,
+    Tuning, get_client_config_path, get_node_directory, holds_cluster, init_cluster,
+    init_cluster_with, record_removed_nodes, write_tuning,
 };
 pub use usage::measure_process;

@@ -26,7 +26,7 @@ use crate::peer::{Links, Network, Partition, serve_peers};
 use crate::setup::{NodeDirectory, get_state_directory};
 use crate::socket::bind_listener;
 use crate::supervisor::{self, SUPERVISED_VARIABLE};
-use crate::tls::Tls;
+use crate::tls::{Tls, verify_cluster};
 use crate::usage::{UsageMonitor, measure_memory_limit};
 
 /// The memory for requests, and as much for pages. HTTP and the binary protocol each have both.
@@ -62,6 +62,7 @@ const EXIT_DELAY: Duration = Duration::from_millis(50);
 pub fn run_node(node_directory: &Path, recover: bool) -> anyhow::Result<()> {
     let directory = NodeDirectory::load(node_directory)?;
     let tls = Tls::new(directory.settings.node, &directory.credentials)?;
+    verify_cluster(&directory.credentials, directory.initial_map.cluster_id)?;
     std::mem::forget(directory.acquire_lock()?);
     let log = LogQueue::install(directory.settings.log_format)?;
     let Err(error) = serve_node(node_directory, directory, tls, recover) else {

@@ -85,8 +85,12 @@ fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
+pub fn get_authority_name(cluster_id: Uuid) -> String {
+    format!("Bursa cluster {cluster_id}")
+}
+
 fn create_ca_parameters(cluster_id: Uuid) -> anyhow::Result<CertificateParams> {
-    let mut parameters = create_parameters(&format!("Bursa cluster {cluster_id}"), Vec::new())?;
+    let mut parameters = create_parameters(&get_authority_name(cluster_id), Vec::new())?;
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     Ok(parameters)

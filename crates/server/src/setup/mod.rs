@@ -16,7 +16,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail};
 use bursa_protocol::NodeId;
 
-pub use certificates::Credentials;
+pub(crate) use certificates::get_authority_name;
+pub use certificates::{Authority, Credentials};
 pub use host::{Host, parse_endpoint};
 pub use init::{
     ADMIN_TOKEN_NAME, InitOptions, OpenNodeDisk, holds_cluster, init_cluster, init_cluster_with,
