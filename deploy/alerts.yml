@@ -32,7 +32,8 @@ groups:
         annotations:
           summary: "{{ $value }} shard(s) have no leader."
 
-      # The bound covers arrival to credit. Doubling it allows for delivery and the acknowledgement.
+      # The bound covers save to credit, in the destination's blocks. This age is in the source's blocks
+      # and lasts until the acknowledgement, so the threshold is twice the bound.
       - alert: BursaReceiptOverdue
         expr: >
           max by (shard) (bursa_shard_oldest_receipt_age_blocks)

@@ -8,6 +8,7 @@ mod closures;
 mod copies;
 mod delay;
 mod details;
+mod fees;
 mod holds;
 mod model;
 mod past;
@@ -33,6 +34,7 @@ use self::closures::ClosureHistory;
 pub use self::copies::{CopyTracker, MountedDisk, take_inventories};
 use self::delay::BacklogTrace;
 use self::details::DetailChecker;
+use self::fees::FeeChecker;
 use self::holds::HoldChecker;
 pub use self::model::{Model, TransferKey};
 pub use self::recovery::Loss;
@@ -50,6 +52,7 @@ pub struct Checker {
     keys: BTreeMap<TransferKey, KeyHistory>,
     details: DetailChecker,
     holds: HoldChecker,
+    fees: FeeChecker,
     external_ids: BTreeMap<String, AccountId>,
     closures: ClosureHistory,
     /// By epoch and shard.
@@ -93,6 +96,7 @@ impl Checker {
             keys: BTreeMap::new(),
             details: DetailChecker::default(),
             holds: HoldChecker::default(),
+            fees: FeeChecker::default(),
             external_ids: BTreeMap::new(),
             closures: ClosureHistory::default(),
             audit_captures: BTreeMap::new(),
@@ -135,6 +139,9 @@ impl Checker {
             }
             _ => {}
         }
+        if let Operation::Ledger(operation) = &operation {
+            self.fees.record_bids(shard, id, operation);
+        }
         self.last_request = id;
         let first_version = self.model.get_version(shard);
         self.open_requests.insert(id, OpenRequest { id, shard, operation, first_version, results });
@@ -170,6 +177,9 @@ impl Checker {
         }
         let Some(mut request) = self.open_requests.remove(&id) else { return Ok(()) };
         self.counters.add("checks/responses", 1);
+        if let Response::Transfers(updates) = response {
+            self.fees.record_results(request.shard, id, updates);
+        }
         match response {
             Response::Failed(RequestError::Invalid(message))
                 if !matches!(request.operation, Operation::UpdateClusterMap(_)) =>

@@ -2,6 +2,7 @@
 
 use bursa_protocol::*;
 
+use super::auction::{BidStatus, Reservations};
 use super::decisions::{Attempt, Decisions, Funds};
 use super::outlink::{Outlink, WaitingAttempt};
 use crate::ledger::Ledger;
@@ -60,7 +61,7 @@ impl<'a> AdmissionControl<'a> {
         } else if self.is_unavailable() {
             self.refuse(decisions, attempt, RetryReason::DestinationUnavailable);
         } else {
-            let waiting = WaitingAttempt { attempt: *attempt, arrival_height: self.height };
+            let waiting = WaitingAttempt::new(attempt, self.height);
             self.link.queue.push_unverified(self.link.retransmitter.get_next_number(), waiting);
         }
     }
@@ -70,9 +71,9 @@ impl<'a> AdmissionControl<'a> {
         self.link.is_known_payee(self.ledger, self.peer, payee)
     }
 
+    #[inline]
     fn is_unavailable(&self) -> bool {
-        self.link.retransmitter.get_silence_blocks(self.height)
-            >= self.ledger.limits.wait_timeout_blocks
+        self.link.is_unavailable(self.ledger)
     }
 
     #[inline(always)]
@@ -89,7 +90,10 @@ impl<'a> AdmissionControl<'a> {
         if decisions.is_reservation() {
             return decisions.reserve(attempt, funds);
         }
-        self.link.demand.count_offer(self.height);
+        let status = self.link.queue.demand.get_status(&attempt.transfer, funds);
+        if status == BidStatus::Funded {
+            self.link.demand.count_offer(self.height);
+        }
         let bid = self.get_bid(attempt, funds);
         if self.rule.mode == AdmissionMode::Windowless {
             return self.offer_without_window(decisions, attempt, bid, funds);
@@ -97,19 +101,27 @@ impl<'a> AdmissionControl<'a> {
 
         let has_window = self.link.get_remaining_window() > 0;
         match self.link.get_base_fee(self.height) {
-            None if has_window && self.link.queue.get_waiting_count() == 0 => {
-                self.save(decisions, attempt, 0, funds);
-            }
             None if !has_window && self.is_unavailable() => {
                 self.refuse(decisions, attempt, RetryReason::DestinationUnavailable);
+            }
+            None if has_window && self.link.queue.get_waiting_count() == 0 => {
+                self.save(decisions, attempt, 0, funds);
             }
             Some(base_fee) if bid < base_fee => {
                 self.refuse(decisions, attempt, RetryReason::FeeTooLow);
             }
-            _ => self
-                .link
-                .queue
-                .push_waiting(bid, WaitingAttempt { attempt: *attempt, arrival_height }),
+            _ => {
+                let counted_amount = (status == BidStatus::Funded)
+                    .then(|| decisions.get_required_balance(&attempt.transfer));
+                let attempt = *attempt;
+                self.link.queue.push_waiting(WaitingAttempt {
+                    attempt,
+                    arrival_height,
+                    bid,
+                    status,
+                    counted_amount,
+                });
+            }
         }
     }
 
@@ -175,8 +187,10 @@ impl<'a> AdmissionControl<'a> {
             && (waiting_count <= SHORT_QUEUE_LENGTH
                 || window >= waiting_count / ALLOCATION_DIVISOR);
         // A congested pair waits for the seal, so that early attempts cannot preempt higher bids.
-        if is_seal || (base_fee.is_none() && is_window_large) {
-            self.allocate_window(decisions, base_fee);
+        match base_fee {
+            Some(base_fee) if is_seal => self.run_auction(decisions, base_fee),
+            None if is_seal || is_window_large => self.allocate_free_window(decisions),
+            _ => {}
         }
         if is_seal {
             self.expire_waiting(decisions, base_fee.is_some());
@@ -190,8 +204,9 @@ impl<'a> AdmissionControl<'a> {
     /// last. Some losers stay, since they set its price.
     fn refuse_excess(&mut self, decisions: &mut Decisions, window: usize) {
         let window = window.max(self.link.queue.last_window).max(SHORT_QUEUE_LENGTH);
-        if self.link.queue.get_waiting_count() / 2 > window {
-            let excess = self.link.queue.take_excess(window + window / 4);
+        let void_count = self.link.queue.get_void_count();
+        if (self.link.queue.get_waiting_count() - void_count) / 2 > window {
+            let excess = self.link.queue.take_excess(window + window / 4 + void_count);
             self.refuse_losers(decisions, &excess);
         }
     }
@@ -231,33 +246,83 @@ impl<'a> AdmissionControl<'a> {
         })
     }
 
-    /// Gives the window to the highest bids. If the destination is congested, they pay the highest
-    /// losing bid, and at least `base_fee`.
-    fn allocate_window(&mut self, decisions: &mut Decisions, base_fee: Option<Amount>) {
+    /// Gives the window of a destination that is not congested to the highest bids.
+    fn allocate_free_window(&mut self, decisions: &mut Decisions) {
         self.link.queue.last_window = self.get_window();
         // A winner that turns out to be settled or unfunded passes its window to the next round.
         while self.link.queue.get_waiting_count() > 0 && self.get_window() > 0 {
-            let window = self.get_window();
-            let winners = self.link.queue.take_winners(window, base_fee.is_some());
-            let highest_losing_bid = self.link.queue.get_highest_bid().unwrap_or(0);
-            let fee = base_fee.map_or(0, |base_fee| base_fee.max(highest_losing_bid));
-            self.resolve(decisions, &winners, |control, decisions, waiting| {
-                match decisions.check_funds(&waiting.attempt.transfer) {
-                    Ok(funds) if fee <= control.get_bid(&waiting.attempt, funds) => {
-                        control.save(decisions, &waiting.attempt, fee, funds);
-                    }
-                    Ok(_) => decisions.refuse(&waiting.attempt, RetryReason::FeeTooLow, fee),
-                    Err(reason) => decisions.reject(&waiting.attempt, reason),
-                }
-            });
+            let winners = self.link.queue.take_winners(self.get_window(), None);
+            self.save_winners(decisions, &winners, 0);
         }
         self.link.queue.record_losers();
     }
 
+    /// Gives the window to the highest bids. All pay the highest funded bid that loses, and at least
+    /// `base_fee`.
+    fn run_auction(&mut self, decisions: &mut Decisions, base_fee: Amount) {
+        self.link.queue.last_window = self.get_window();
+        let excluded = self.verify_bids(decisions);
+        let winners = self.link.queue.take_winners(self.get_window(), Some(base_fee));
+        let clearing_fee = self.link.queue.get_funded_bids().next().unwrap_or(0);
+        self.link.queue.clearing_fee = clearing_fee;
+        self.link.queue.record_losers();
+        self.save_winners(decisions, &winners, base_fee.max(clearing_fee));
+        // The winners have settled the ids of some, and have spent the funds of others.
+        self.resolve_funded(decisions, &excluded, |control, _, waiting, _| {
+            control.link.queue.push_waiting(*waiting);
+        });
+    }
+
+    /// Leaves only attempts in the queue that can win together, each with the bid that its payer can
+    /// afford now. Answers those that are settled or unfunded, and returns the others.
+    fn verify_bids(&mut self, decisions: &mut Decisions) -> Vec<WaitingAttempt> {
+        let (mut reservations, mut excluded) = (Reservations::default(), Vec::new());
+        let attempts = self.link.queue.take_winners(usize::MAX, None);
+        self.resolve_funded(decisions, &attempts, |control, decisions, waiting, funds| {
+            let bid = control.get_bid(&waiting.attempt, funds);
+            match reservations.add_bid(decisions, &waiting.attempt.transfer, bid, funds) {
+                Ok((bid, status)) => {
+                    control.link.queue.push_waiting(WaitingAttempt { bid, status, ..*waiting })
+                }
+                Err(status) => excluded.push(WaitingAttempt { bid, status, ..*waiting }),
+            }
+        });
+        excluded
+    }
+
+    fn save_winners(&mut self, decisions: &mut Decisions, winners: &[WaitingAttempt], fee: Amount) {
+        self.resolve_funded(decisions, winners, |control, decisions, waiting, funds| {
+            match fee <= control.get_bid(&waiting.attempt, funds) {
+                true => control.save(decisions, &waiting.attempt, fee, funds),
+                false => decisions.refuse(&waiting.attempt, RetryReason::FeeTooLow, fee),
+            }
+        });
+    }
+
+    /// Like [`Self::resolve`], but rejects each attempt that its payer can no longer fund.
+    fn resolve_funded(
+        &mut self,
+        decisions: &mut Decisions,
+        attempts: &[WaitingAttempt],
+        mut decide: impl FnMut(&mut Self, &mut Decisions, &WaitingAttempt, Funds),
+    ) {
+        self.resolve(decisions, attempts, |control, decisions, waiting| {
+            match decisions.check_funds(&waiting.attempt.transfer) {
+                Ok(funds) => decide(control, decisions, waiting, funds),
+                Err(reason) => decisions.reject(&waiting.attempt, reason),
+            }
+        });
+    }
+
     fn expire_waiting(&mut self, decisions: &mut Decisions, is_congested: bool) {
         let (height, timeout) = (self.height, self.ledger.limits.wait_timeout_blocks);
-        let window_timeout = if is_congested { AUCTION_COUNT_MAX - 1 } else { timeout };
-        let expired = self.link.queue.take_expired(height, window_timeout, timeout);
+        let current_fee = self.link.get_current_fee(height);
+        let get_window_timeout = |waiting: &WaitingAttempt| {
+            // It has not lost on price, and its payer's winners have paid less than they reserved.
+            let is_deferred = waiting.status == BidStatus::Underfunded && waiting.bid > current_fee;
+            if is_congested && !is_deferred { AUCTION_COUNT_MAX - 1 } else { timeout }
+        };
+        let expired = self.link.queue.take_expired(height, get_window_timeout, timeout);
         self.refuse_losers(decisions, &expired)
     }
 
@@ -274,7 +339,7 @@ impl<'a> AdmissionControl<'a> {
         self.resolve(decisions, losers, |control, decisions, waiting| {
             let reason = if is_silent {
                 RetryReason::DestinationUnavailable
-            } else if waiting.attempt.transfer.max_fee < current_fee {
+            } else if waiting.bid < current_fee {
                 RetryReason::FeeTooLow
             } else {
                 RetryReason::Congested

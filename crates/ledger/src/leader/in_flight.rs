@@ -38,9 +38,10 @@ impl PendingQuery {
     /// Returns `None` while the query waits for another shard.
     pub fn answer(&self, ledger: &Ledger, sender: &Sender, closer: &Closer) -> Option<Response> {
         self.query.answer(ledger, sender, closer).or_else(|| {
-            let message = "the other shard of the pair did not answer in time";
-            (ledger.get_height() >= self.deadline_height)
-                .then(|| Response::Failed(RequestError::Unavailable(message.into())))
+            let is_expired = ledger.get_height() >= self.deadline_height;
+            let peer = self.query.get_awaited_shard(ledger).filter(|_| is_expired)?;
+            let message = format!("shard {peer} did not answer shard {} in time", ledger.shard);
+            Some(Response::Failed(RequestError::Unavailable(message)))
         })
     }
 }

@@ -172,8 +172,13 @@ impl Inlink {
         let Some(demand) = delivery.demand.filter(is_latest) else { return 0 };
         (self.demand, self.demand_height) = (demand, height);
         self.sent_end = delivery.first_sequence + delivery.receipts.len() as u64;
+        // An earlier leader of this shard may have counted the first report.
+        if previous.serial == Serial::default() {
+            return 0;
+        }
         let counted = if demand.height == previous.height { previous.offered_count } else { 0 };
-        demand.offered_count.saturating_sub(counted)
+        self.demand.offered_count = demand.offered_count.max(counted);
+        self.demand.offered_count - counted
     }
 
     /// Marks what has arrived so far as covered by the entry that is being built.

@@ -1,6 +1,7 @@
 //! The volatile state of one leadership term, which decides what each log entry holds.
 
 mod admission;
+mod auction;
 mod balance_overlay;
 mod claims;
 mod closures;
@@ -27,8 +28,9 @@ mod sender;
 mod shard_set;
 mod source_demand;
 mod speculative_state;
+mod waiting_demand;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +59,9 @@ use crate::stream::{Side, StreamPage, StreamRead};
 
 /// The most operations other than transfers in the intake, weighted by their size.
 const OPERATION_WEIGHT_MAX: usize = 1 << 16;
+
+/// The most operations that wait for other shards.
+const WAITING_QUERIES_MAX: usize = 1 << 16;
 
 /// Call [`Leader::build_entry`] while [`Leader::can_build_entry`], and [`Leader::complete_entry`]
 /// after applying each entry, in order. If an entry is not applied, drop the leader.
@@ -111,6 +116,13 @@ impl Leader {
         let round_trip_blocks =
             if options.seal_only { 0 } else { ledger.limits.round_trip_blocks as u32 };
         let round_trip_limit = ledger.config.get_block_interval() * round_trip_blocks;
+        let mut sender = Sender::new(ledger, &options, nonce);
+        if ledger.get_height() > 0 {
+            // The previous leader's clock may be ahead, so at least an election's time has passed.
+            let stalled_ms = now.unix_ms.saturating_sub(ledger.get_stamp().unix_ms);
+            let stalled_blocks = stalled_ms.div_ceil(ledger.config.block_interval_ms.into());
+            sender.start_catch_up(ledger, stalled_blocks.max(ledger.limits.wait_timeout_blocks));
+        }
         Self {
             config: ledger.config,
             shard: ledger.shard,
@@ -125,7 +137,7 @@ impl Leader {
             speculative_state: SpeculativeState::default(),
             requests: OpenRequests::new(ledger.config.shard_count),
             queries: Vec::new(),
-            sender: Sender::new(ledger, &options, nonce),
+            sender,
             receiver: Receiver::new(ledger, &options, nonce),
             reconciler: Reconciler::new(ledger, nonce),
             refunds: Refunds::new(nonce),
@@ -165,7 +177,7 @@ impl Leader {
         }
         let limits = IntakeLimits {
             transfer_count: self.options.intake_transfers_max,
-            operation_weight: OPERATION_WEIGHT_MAX.saturating_sub(self.queries.len()),
+            operation_weight: OPERATION_WEIGHT_MAX,
         };
         self.intake.push_request(request, operation, prefetched, weight, limits)
     }
@@ -318,6 +330,10 @@ impl Leader {
             audit_epoch: self.audit_epoch.max(ledger.audit.epoch),
             ..Header::default()
         };
+        let overdue_ms = now.monotonic.saturating_sub(self.get_next_seal()).as_millis() as u64;
+        if let missed_count @ 1.. = overdue_ms / u64::from(self.config.block_interval_ms) {
+            self.sender.start_catch_up(ledger, missed_count + 1);
+        }
         let mut receipts = self.receiver.take_receipts(ledger, &mut header);
         if now.monotonic >= self.get_next_seal() && self.receiver.can_seal() {
             let next_seal = get_next_seal(&self.config, now);
@@ -536,13 +552,24 @@ impl Leader {
     }
 
     fn answer_queries(&mut self, ledger: &Ledger, added: Vec<PendingQuery>, output: &mut Output) {
+        let mut waiting_counts = BTreeMap::<_, usize>::new();
         for query in std::mem::take(&mut self.queries).into_iter().chain(added) {
             if let Some(operation) = query.query.get_resubmission(ledger) {
                 self.submit(query.request, operation, output);
             } else if let Some(response) = query.answer(ledger, &self.sender, &self.closer) {
                 output.responses.push((query.request, response));
             } else {
-                self.queries.push(query);
+                let count =
+                    waiting_counts.entry(query.query.get_awaited_shard(ledger)).or_default();
+                // A silent shard takes at most half of the room that the others leave.
+                if *count < WAITING_QUERIES_MAX - self.queries.len() {
+                    *count += 1;
+                    self.queries.push(query);
+                } else {
+                    output
+                        .responses
+                        .push((query.request, Response::Failed(RequestError::Overloaded)));
+                }
             }
         }
     }

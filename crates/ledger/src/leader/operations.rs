@@ -260,6 +260,17 @@ impl Query {
         ledger.is_known_account(request.sweep_to).then_some(LedgerOperation::CloseAccount(request))
     }
 
+    /// Returns the shard for which [`Self::answer`] can wait.
+    pub fn get_awaited_shard(&self, ledger: &Ledger) -> Option<ShardId> {
+        match *self {
+            Self::GetQuote { destination: peer, .. } | Self::ResumePair { peer, .. } => Some(peer),
+            Self::VerifySweepTarget { request, .. } => {
+                Some(get_shard(request.sweep_to, ledger.config.shard_count))
+            }
+            _ => None,
+        }
+    }
+
     /// Returns `None` while the query waits for another shard.
     pub fn answer(&self, ledger: &Ledger, sender: &Sender, closer: &Closer) -> Option<Response> {
         let find_account = |external_id: &String| ledger.accounts.find_account(external_id);

@@ -76,6 +76,13 @@ impl Outlink {
             || payee == ISSUER_ACCOUNT
     }
 
+    /// Whether the destination has been silent for longer than an election takes.
+    #[inline]
+    pub fn is_unavailable(&self, ledger: &Ledger) -> bool {
+        self.retransmitter.get_silence_blocks(ledger.get_height())
+            >= ledger.limits.wait_timeout_blocks
+    }
+
     /// Returns how many receipts wait for window.
     fn get_waiting_count(&self) -> u64 {
         self.queue.get_waiting_count() as u64 + self.waiting_leg_count
@@ -197,11 +204,16 @@ impl Outlink {
         let range = self.retransmitter.take_unsent(self.acknowledged..saved_end, limit);
         let limits = &ledger.limits;
         let window = limits.base_window + self.get_extra_window(limits);
+        // Reports that queue up behind a stalled link or leader would all count for one block.
+        let is_stalled = self.retransmitter.get_silence_blocks(ledger.get_stamp().height)
+            > self.retransmitter.get_round_trip_blocks();
+        let offered_count =
+            if is_stalled { 0 } else { self.demand.get_report(ledger.get_height()) };
         for mut delivery in Delivery::split_outbox(pair, range) {
             delivery.demand = Some(Demand {
                 serial: Serial { nonce, number: self.retransmitter.take_number() },
                 requested_limit: self.next_send + self.window.released + window,
-                offered_count: self.demand.count,
+                offered_count,
                 height: self.demand.height,
                 losing_bids: self.queue.losing_bids,
             });

@@ -74,10 +74,7 @@ impl Receiver {
             serial: Serial { nonce, number: 0 },
             links,
             congestion: Congestion::new(ledger, options.policy, backlog),
-            fair_share: FairShare::for_equal_demands(
-                ledger.limits.quota,
-                ledger.config.shard_count - 1,
-            ),
+            fair_share: FairShare::UNLIMITED,
             next_height: ledger.get_height(),
             backlog,
             unlogged_count: 0,

@@ -11,6 +11,7 @@ use super::decisions::{Attempt, Decisions};
 use super::load::RecentFees;
 use super::outlink::{Outlink, is_contradiction};
 use super::shard_set::ShardSet;
+use super::waiting_demand::WaitingDemand;
 use super::{LeaderOptions, Output};
 use crate::entry::{Header, PairUpdate};
 use crate::ledger::Ledger;
@@ -38,6 +39,7 @@ pub struct Sender {
     due: ShardSet,
     waiting_count: usize,
     splits: Vec<WaitingSplit>,
+    split_demand: WaitingDemand,
     pub recent_fees: RecentFees,
 }
 
@@ -57,6 +59,7 @@ impl Sender {
             due: ShardSet::default(),
             waiting_count: 0,
             splits: Vec::new(),
+            split_demand: WaitingDemand::default(),
             recent_fees: RecentFees::default(),
         };
         // Any pair may show that this shard was rewound, even one that looks idle or new.
@@ -70,6 +73,16 @@ impl Sender {
     pub fn have_peers_confirmed(&self, ledger: &Ledger) -> bool {
         let is_confirmed = |link: &Outlink| link.retransmitter.is_confirmed(1) && !link.is_halted;
         ledger.get_peers().all(|peer| is_confirmed(&self.links[peer as usize]))
+    }
+
+    /// Reports the next offers as if they had accumulated over `stalled_blocks` more blocks, so that
+    /// catching up looks neither like congestion nor like more than a fair share.
+    pub fn start_catch_up(&mut self, ledger: &Ledger, stalled_blocks: u64) {
+        let height = ledger.get_height();
+        let end_height = height + ledger.limits.wait_timeout_blocks + 1;
+        for link in &mut self.links {
+            link.demand.start_catch_up(stalled_blocks, height, end_height);
+        }
     }
 
     pub fn has_work(&self) -> bool {
@@ -144,7 +157,8 @@ impl Sender {
         let height = ledger.get_height();
         let auction_blocks = u64::from(link.get_base_fee(height).is_some());
         Quote {
-            fee: link.get_current_fee(height),
+            // Before the first auction, only the bids that wait indicate its price.
+            fee: link.get_current_fee(height).max(auction_blocks * link.queue.losing_bids.median),
             expected_delay_blocks: auction_blocks + link.backlog.div_ceil(ledger.limits.quota),
             delay_bound_blocks: ledger.limits.delay_bound_blocks,
         }
@@ -219,6 +233,7 @@ impl Sender {
         let (ledger, is_seal) = (decisions.ledger, header.seal.is_some());
         if is_seal {
             self.changed.extend(self.active.take());
+            self.split_demand.trim_capacity();
         }
         if !self.splits.is_empty() {
             self.serve_splits(decisions, is_seal, is_disk_full);

@@ -42,10 +42,8 @@ impl SourceDemand {
 }
 
 impl FairShare {
-    /// Returns the lowest share possible, for a leader that has no measurements yet.
-    pub fn for_equal_demands(quota: u64, source_count: u32) -> Self {
-        Self(quota * RATE_SCALE / u64::from(source_count.max(1)))
-    }
+    /// For a leader that has no measurements yet, and so must charge nobody.
+    pub const UNLIMITED: Self = Self(u64::MAX);
 
     pub fn compute<'a>(quota: u64, demands: impl Iterator<Item = &'a SourceDemand>) -> Self {
         let capacity = quota * RATE_SCALE;

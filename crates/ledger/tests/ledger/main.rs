@@ -7,6 +7,7 @@ mod admission;
 mod arrival;
 mod closures;
 mod details;
+mod fees;
 mod harness;
 mod holds;
 mod payroll;

@@ -67,7 +67,7 @@ impl AccountState {
         Self { balance, held, frozen, status }
     }
 
-    const fn get_available(self) -> Amount {
+    pub const fn get_available(self) -> Amount {
         self.balance.saturating_sub(self.held)
     }
 }

@@ -117,6 +117,7 @@ impl Checker {
         }
         let Some(summary) = replica.summary else { return Ok(()) };
         require!(summary.halted_pair_count == 0, "healthy pair", "shard {shard} halted a pair");
+        self.fees.record_base_fee(shard, summary.base_fee);
         trace.delay_bound_blocks = summary.delay_bound_blocks;
         let state = (replica.state_digest, replica.event_count, summary);
         let expected = *trace.states.entry(applied_index).or_insert(state);
@@ -178,6 +179,7 @@ impl Checker {
         first_index: usize,
     ) -> Verdict {
         let events = self.read_events(node, shard, history, first_index)?.unwrap_or_default();
+        let first_new_index = self.model.get_version(shard);
         for (index, event) in (first_index..).zip(events) {
             match self.model.get_events(shard).get(index) {
                 Some(&expected) => require!(
@@ -188,7 +190,7 @@ impl Checker {
                 None => self.append_event(shard, event)?,
             }
         }
-        Ok(())
+        self.check_fees(shard, first_new_index)
     }
 
     fn append_event(&mut self, shard: ShardId, event: Event) -> Verdict {

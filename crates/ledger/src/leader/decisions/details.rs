@@ -1,8 +1,11 @@
 //! What a transfer's details add to its decision: their record, and the limit of a refund.
 
+use std::sync::Arc;
+
 use bursa_protocol::*;
 
 use super::{Attempt, Decisions};
+use crate::leader::claims::BatchTag;
 use crate::leader::refunds::RefundVerdict;
 use crate::refund_read::Original;
 
@@ -64,7 +67,18 @@ impl Decisions<'_> {
         }
     }
 
-    fn get_original(&self, transfer: &Transfer) -> Option<Original> {
+    /// Returns the batch of the payroll row that is being decided, if it pays each payee only once.
+    pub fn get_exclusive_batch(&self) -> Option<Arc<BatchTag>> {
+        let tag = self.pending_claim.as_ref().map(|claim| &claim.tag);
+        tag.filter(|tag| !tag.allows_repeated_payee).cloned()
+    }
+
+    /// Returns the part of `transfer.amount` that comes from its payer's available balance.
+    pub fn get_required_balance(&self, transfer: &Transfer) -> Amount {
+        transfer.amount.saturating_sub(self.get_captured_funds())
+    }
+
+    pub fn get_original(&self, transfer: &Transfer) -> Option<Original> {
         Some(Original::from_refund(transfer, self.details.as_ref()?.refund_of?))
     }
 }

@@ -1,7 +1,7 @@
 //! The attempts that wait, unsaved, for one destination, and their order of priority.
 //!
-//! Attempts are bucketed by bid as they arrive. An auction takes whole buckets, orders only the one
-//! that the window splits, and leaves the losers where they are. See journal/waiting-path.md.
+//! Attempts are bucketed by bid as they arrive. An allocation takes whole buckets, orders only the
+//! one that the window splits, and leaves the losers where they are. See journal/waiting-path.md.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, VecDeque};
 use bursa_protocol::Amount;
 use hashbrown::HashMap;
 
+use crate::leader::auction::BidStatus;
 use crate::leader::decisions::Attempt;
+use crate::leader::waiting_demand::WaitingDemand;
 use crate::message::LosingBids;
 
 /// With this many attempts per unit of window, most are refused whatever their order.
@@ -20,10 +22,13 @@ pub struct AdmissionQueue {
     /// Funded attempts that wait for window, by bid. No bucket is empty.
     buckets: BTreeMap<Amount, Bucket>,
     waiting_count: usize,
+    /// How many of them are not `Funded`.
+    void_count: usize,
+    pub demand: WaitingDemand,
     /// Attempts that wait for a fresh account count, each with the number of the delivery whose
     /// feedback has one.
     unverified: Vec<(u64, WaitingAttempt)>,
-    /// The highest losing bid of the latest auction.
+    /// The highest funded bid that lost the latest auction.
     pub clearing_fee: Amount,
     pub losing_bids: LosingBids,
     /// What the latest auction had to allocate.
@@ -34,6 +39,18 @@ pub struct AdmissionQueue {
 pub struct WaitingAttempt {
     pub attempt: Attempt,
     pub arrival_height: u64,
+    pub bid: Amount,
+    /// As of its arrival, or of the latest auction.
+    pub status: BidStatus,
+    /// See [`WaitingDemand::add_attempt`].
+    pub counted_amount: Option<Amount>,
+}
+
+impl WaitingAttempt {
+    pub fn new(attempt: &Attempt, arrival_height: u64) -> Self {
+        let (bid, status) = (attempt.transfer.max_fee, BidStatus::Funded);
+        Self { attempt: *attempt, arrival_height, bid, status, counted_amount: None }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -55,12 +72,18 @@ impl AdmissionQueue {
         self.waiting_count
     }
 
+    pub fn get_void_count(&self) -> usize {
+        self.void_count
+    }
+
     pub fn has_unverified(&self) -> bool {
         !self.unverified.is_empty()
     }
 
-    pub fn push_waiting(&mut self, bid: Amount, waiting: WaitingAttempt) {
-        let bucket = self.buckets.entry(bid).or_default();
+    pub fn push_waiting(&mut self, waiting: WaitingAttempt) {
+        self.demand.add_attempt(&waiting.attempt.transfer, waiting.counted_amount);
+        self.void_count += usize::from(waiting.status != BidStatus::Funded);
+        let bucket = self.buckets.entry(waiting.bid).or_default();
         bucket.attempts.push_back(waiting);
         bucket.is_ordered = false;
         self.waiting_count += 1;
@@ -72,15 +95,16 @@ impl AdmissionQueue {
 
     pub fn clear_auction_result(&mut self) {
         (self.clearing_fee, self.losing_bids) = Default::default();
+        self.demand.trim_capacity();
     }
 
-    /// Takes up to `window` attempts with the highest priority. Each has bid at least the
-    /// [`Self::get_highest_bid`] of those that remain.
-    pub fn take_winners(&mut self, window: usize, is_congested: bool) -> Vec<WaitingAttempt> {
-        let is_overloaded = is_congested && self.waiting_count / OVERLOAD_RATIO > window;
+    /// Takes up to `window` attempts with the highest priority, of those that bid at least `base_fee`.
+    pub fn take_winners(&mut self, window: usize, base_fee: Option<Amount>) -> Vec<WaitingAttempt> {
+        let is_overloaded = base_fee.is_some() && self.waiting_count / OVERLOAD_RATIO > window;
         let mut winners = Vec::with_capacity(window.min(self.waiting_count));
         while winners.len() < window
             && let Some(mut highest) = self.buckets.last_entry()
+            && base_fee <= Some(*highest.key())
         {
             let (bucket, count) = (highest.get_mut(), window - winners.len());
             if bucket.attempts.len() <= count {
@@ -90,24 +114,30 @@ impl AdmissionQueue {
                 winners.extend(bucket.attempts.drain(..count));
             }
         }
-        self.waiting_count -= winners.len();
+        self.record_removals(&winners);
         winners
     }
 
-    pub fn get_highest_bid(&self) -> Option<Amount> {
-        self.buckets.last_key_value().map(|(&bid, _)| bid)
+    fn record_removals(&mut self, attempts: &[WaitingAttempt]) {
+        self.waiting_count -= attempts.len();
+        for waiting in attempts {
+            self.demand.remove_attempt(&waiting.attempt.transfer, waiting.counted_amount);
+            self.void_count -= usize::from(waiting.status != BidStatus::Funded);
+        }
     }
 
-    /// Records the attempts that still wait as the losers of an auction.
+    /// Returns the bids of the `Funded` attempts, highest first.
+    pub fn get_funded_bids(&self) -> impl Iterator<Item = Amount> {
+        let attempts = self.buckets.values().rev().flat_map(|bucket| &bucket.attempts);
+        attempts.filter(|waiting| waiting.status == BidStatus::Funded).map(|waiting| waiting.bid)
+    }
+
+    /// Records the funded attempts that still wait as the losers of an allocation.
     pub fn record_losers(&mut self) {
-        let mut higher_count = 0;
-        let median = self.buckets.iter().rev().find(|(_, bucket)| {
-            higher_count += bucket.attempts.len();
-            higher_count > self.waiting_count / 2
-        });
-        if let Some((highest, (&median, _))) = self.get_highest_bid().zip(median) {
-            self.clearing_fee = highest;
-            self.losing_bids = LosingBids { count: self.waiting_count as u64, median };
+        let count = self.waiting_count - self.void_count;
+        let median = self.get_funded_bids().nth(count / 2);
+        if let Some(median) = median {
+            self.losing_bids = LosingBids { count: count as u64, median };
         }
     }
 
@@ -126,7 +156,7 @@ impl AdmissionQueue {
                 excess.extend(bucket.attempts.drain(bucket.attempts.len() - count..));
             }
         }
-        self.waiting_count -= excess_count;
+        self.record_removals(&excess);
         excess
     }
 
@@ -139,21 +169,24 @@ impl AdmissionQueue {
     pub fn take_expired(
         &mut self,
         height: u64,
-        window_timeout_blocks: u64,
+        get_window_timeout_blocks: impl Fn(&WaitingAttempt) -> u64,
         verification_timeout_blocks: u64,
     ) -> Vec<WaitingAttempt> {
         let mut expired = Vec::new();
-        let mut keep = |waiting: &WaitingAttempt, timeout_blocks| {
-            let is_expired = height - waiting.arrival_height >= timeout_blocks;
-            expired.extend(is_expired.then_some(*waiting));
-            !is_expired
-        };
         self.buckets.retain(|_, bucket| {
-            bucket.attempts.retain(|waiting| keep(waiting, window_timeout_blocks));
+            bucket.attempts.retain(|waiting| {
+                let is_expired =
+                    height - waiting.arrival_height >= get_window_timeout_blocks(waiting);
+                expired.extend(is_expired.then_some(*waiting));
+                !is_expired
+            });
             !bucket.attempts.is_empty()
         });
-        self.waiting_count = self.buckets.values().map(|bucket| bucket.attempts.len()).sum();
-        self.unverified.retain(|(_, waiting)| keep(waiting, verification_timeout_blocks));
+        self.record_removals(&expired);
+        let is_expired = |(_, waiting): &mut (u64, WaitingAttempt)| {
+            height - waiting.arrival_height >= verification_timeout_blocks
+        };
+        expired.extend(self.unverified.extract_if(.., is_expired).map(|(_, waiting)| waiting));
         expired
     }
 
@@ -213,7 +246,7 @@ mod tests {
         for &(from, max_fee) in bids {
             let transfer = Transfer { id: Default::default(), from, to: 0, amount: 1, max_fee };
             let attempt = Attempt { transfer, slot: Default::default() };
-            queue.push_waiting(max_fee, WaitingAttempt { attempt, arrival_height: 0 });
+            queue.push_waiting(WaitingAttempt::new(&attempt, 0));
         }
         queue
     }
@@ -225,11 +258,11 @@ mod tests {
     #[test]
     fn higher_bids_win_and_equal_bids_take_turns() {
         let mut queue = create_queue(&[(1, 5), (1, 5), (1, 5), (2, 5), (3, 9), (4, 0), (5, 1)]);
-        assert_eq!(get_payers(queue.take_winners(3, true)), [3, 2, 1]);
+        assert_eq!(get_payers(queue.take_winners(3, Some(0))), [3, 2, 1]);
         queue.record_losers();
         assert_eq!(
-            (queue.clearing_fee, queue.losing_bids),
-            (5, LosingBids { count: 4, median: 1 })
+            (queue.get_funded_bids().next(), queue.losing_bids),
+            (Some(5), LosingBids { count: 4, median: 1 })
         );
         assert_eq!(get_payers(queue.take_excess(1)), [4, 5, 1]);
         assert_eq!((queue.get_length(), queue.take_all().len(), queue.get_length()), (1, 1, 0));

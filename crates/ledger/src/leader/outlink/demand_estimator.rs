@@ -7,7 +7,10 @@ const RATE_SCALE: u64 = 256;
 pub struct DemandEstimator {
     /// The last block that had an offer, and its offers so far.
     pub height: u64,
-    pub count: u64,
+    count: u64,
+    /// The offers of the blocks before `catch_up_end` may have accumulated over this many blocks.
+    catch_up_blocks: u64,
+    catch_up_end: u64,
     /// A moving average of `count`, times `RATE_SCALE`.
     rate: u64,
     /// The sweeps that found no window in the entry being built, and at the last seal.
@@ -20,8 +23,24 @@ impl DemandEstimator {
     pub fn count_offer(&mut self, height: u64) {
         if self.height != height {
             (self.height, self.count) = (height, 0);
+            if height >= self.catch_up_end {
+                self.catch_up_blocks = 0;
+            }
         }
         self.count += 1;
+    }
+
+    /// Clients hold their requests while the shard is stalled, and send them before `end_height`.
+    pub fn start_catch_up(&mut self, stalled_blocks: u64, height: u64, end_height: u64) {
+        let previous_blocks = if height < self.catch_up_end { self.catch_up_blocks } else { 0 };
+        (self.catch_up_blocks, self.catch_up_end) =
+            (previous_blocks.max(stalled_blocks), end_height);
+    }
+
+    /// Returns the offers per block to report for `self.height` while block `open_height` is open.
+    pub fn get_report(&self, open_height: u64) -> u64 {
+        let is_current = open_height <= self.height + 1;
+        if is_current { self.count / (1 + self.catch_up_blocks) } else { 0 }
     }
 
     pub fn seal_block(&mut self, height: u64) {

@@ -10,6 +10,7 @@ use bursa_protocol::*;
 
 use super::Sender;
 use crate::leader::admission::AUCTION_COUNT_MAX;
+use crate::leader::auction::BidStatus;
 use crate::leader::decisions::{Attempt, Decisions, UnpaidLeg};
 use crate::ledger::Ledger;
 
@@ -26,6 +27,8 @@ pub struct WaitingSplit {
     arrival_height: u64,
     /// The number of legs to each other shard. Empty until the split has been found funded.
     leg_counts: BTreeMap<ShardId, u64>,
+    /// Present if its legs were counted as demand.
+    counted_amount: Option<Amount>,
     /// By destination, the probe whose feedback has an account count from after the arrival.
     probes: BTreeMap<ShardId, u64>,
     /// The destination that it waits for.
@@ -65,6 +68,7 @@ impl Sender {
             paid_legs,
             arrival_height,
             leg_counts,
+            counted_amount: None,
             probes,
             blocker: None,
         };
@@ -87,6 +91,9 @@ impl Sender {
         });
         for (&peer, count) in due.iter().flat_map(|split| &split.leg_counts) {
             self.links[peer as usize].waiting_leg_count -= count;
+        }
+        for split in &due {
+            self.split_demand.remove_attempt(&split.attempt.transfer, split.counted_amount);
         }
         let mut turn = Turn { is_seal, reserved_windows: BTreeMap::new() };
         let splits = Vec::from_iter(due.iter().map(|split| (split.attempt, &split.paid_legs[..])));
@@ -153,13 +160,18 @@ impl Sender {
             legs.iter().map(|leg| decisions.check_funds(&Transfer { amount, ..leg.transfer }));
         let funds =
             checks.min_by_key(|funds| (funds.is_ok(), funds.err())).expect("a leg is unpaid");
-        let fee_max = funds.map_err(Obstacle::Reject)?.remaining_balance.min(transfer.max_fee);
+        let funds = funds.map_err(Obstacle::Reject)?;
+        let fee_max = funds.remaining_balance.min(transfer.max_fee);
         let is_remote = |leg: &&mut UnpaidLeg| leg.destination != ledger.shard;
         let height = ledger.get_height();
         if split.leg_counts.is_empty() {
+            let is_demand = self.split_demand.get_status(&transfer, funds) == BidStatus::Funded;
+            split.counted_amount = is_demand.then_some(amount);
             for leg in legs.iter_mut().filter(is_remote) {
                 *split.leg_counts.entry(leg.destination).or_default() += 1;
-                self.links[leg.destination as usize].demand.count_offer(height);
+                if is_demand {
+                    self.links[leg.destination as usize].demand.count_offer(height);
+                }
             }
         }
         self.changed.extend(split.leg_counts.keys().copied());
@@ -284,6 +296,7 @@ impl Sender {
                 self.due.insert(peer);
             }
         }
+        self.split_demand.add_attempt(&split.attempt.transfer, split.counted_amount);
         self.splits.push(split);
     }
 }

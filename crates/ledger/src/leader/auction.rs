@@ -1,0 +1,71 @@
+//! Which of the waiting bids are real: those that could all be paid if they won together.
+
+use std::sync::Arc;
+
+use bursa_protocol::{AccountId, Amount, Transfer, TransferId};
+use hashbrown::{HashMap, HashSet};
+
+use super::claims::BatchTag;
+use super::decisions::{Decisions, Funds};
+use crate::refund_read::Original;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BidStatus {
+    /// It sets the price if it is the highest that loses.
+    Funded,
+    /// Its payer cannot cover it besides the amounts and the bids of the payer's earlier attempts.
+    Underfunded,
+    /// An earlier attempt has its id, its payroll payee or the rest of its refund's original.
+    Duplicate,
+}
+
+/// What the attempts of one auction would use up. Add them in order of priority.
+#[derive(Default)]
+pub struct Reservations {
+    ids: HashSet<(AccountId, TransferId)>,
+    payers: HashMap<AccountId, PayerReservation>,
+    payees: HashSet<(Arc<BatchTag>, AccountId)>,
+    refunds: HashMap<Original, Amount>,
+}
+
+#[derive(Default)]
+struct PayerReservation {
+    attempt_count: u64,
+    amounts: Amount,
+    bids: Amount,
+}
+
+impl Reservations {
+    /// Adds `transfer`, which `decisions` is deciding. Returns its `bid`, lowered to a fee that its
+    /// payer can pay on this and on each earlier attempt, or else the reason that it cannot win.
+    pub fn add_bid(
+        &mut self,
+        decisions: &Decisions,
+        transfer: &Transfer,
+        bid: Amount,
+        funds: Funds,
+    ) -> Result<(Amount, BidStatus), BidStatus> {
+        let id = (transfer.from, transfer.id);
+        let payee = decisions.get_exclusive_batch().map(|tag| (tag, transfer.to));
+        let refund = decisions.get_original(transfer).map(|original| {
+            (original, self.refunds.get(&original).unwrap_or(&0) + transfer.amount)
+        });
+        if self.ids.contains(&id)
+            || payee.as_ref().is_some_and(|payee| self.payees.contains(payee))
+            || refund.is_some_and(|(it, total)| decisions.refunds.check_amount(&it, total).is_err())
+        {
+            return Err(BidStatus::Duplicate);
+        }
+        let payer = self.payers.entry(transfer.from).or_default();
+        let spare = funds.remaining_balance.checked_sub(payer.amounts);
+        let spare = spare.ok_or(BidStatus::Underfunded)?;
+        payer.attempt_count += 1;
+        payer.amounts += decisions.get_required_balance(transfer);
+        let bid = bid.min(spare / payer.attempt_count);
+        payer.bids = payer.bids.saturating_add(bid);
+        self.ids.insert(id);
+        self.payees.extend(payee);
+        self.refunds.extend(refund);
+        Ok((bid, if payer.bids <= spare { BidStatus::Funded } else { BidStatus::Underfunded }))
+    }
+}
