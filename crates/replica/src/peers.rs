@@ -13,6 +13,9 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Packets that a dead peer left on its other lane may arrive for this long.
 const DRAIN_TIME: Duration = Duration::from_millis(500);
 
+/// A peer that became unfit twice within this time is flapping.
+const FLAPPING_WINDOW: Duration = Duration::from_secs(300);
+
 #[derive(Clone, Default)]
 pub struct Peers {
     /// Indexed by node, and grown on demand.
@@ -34,6 +37,8 @@ pub struct Peer {
     /// When a part of a snapshot or a segment last arrived from it.
     pub last_part_received: Duration,
     can_lead_since: Option<Duration>,
+    /// The last two times that it became unfit to lead, the earlier one first.
+    unfit_times: [Option<Duration>; 2],
 }
 
 impl Peers {
@@ -54,6 +59,9 @@ impl Peers {
         peer.is_down = false;
         peer.disk_full = health.disk_full;
         peer.is_congested = health.is_congested;
+        if peer.can_lead_since.is_some() && !health.can_lead {
+            peer.unfit_times = [peer.unfit_times[1], Some(now)];
+        }
         peer.can_lead_since = health.can_lead.then(|| peer.can_lead_since.unwrap_or(now));
         match health.id_indexes.is_empty() {
             true => self.id_indexes.remove(&node),
@@ -82,6 +90,10 @@ impl Peer {
 
     pub fn is_reachable(&self, now: Duration) -> bool {
         !self.is_down && self.last_received.is_some_and(|time| now < time + SILENCE_TIMEOUT)
+    }
+
+    pub fn is_flapping(&self, now: Duration) -> bool {
+        self.unfit_times[0].is_some_and(|time| now < time + FLAPPING_WINDOW)
     }
 
     /// Whether the peer has been fit to lead for at least `duration`.

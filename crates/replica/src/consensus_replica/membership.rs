@@ -28,6 +28,10 @@ const SUCCESSOR_FITNESS_DURATION: Duration = Duration::from_secs(3);
 /// for the stall timeout at a time, which is shorter.
 const URGENT_FITNESS_DURATION: Duration = Duration::from_millis(1500);
 
+/// A node whose disk stalls now and then is a better leader only than one with a stall that has
+/// lasted this much longer than the stall timeout.
+const LONG_STALL_DURATION: Duration = Duration::from_secs(4);
+
 /// A handover that fails blocks proposals for an election timeout, so attempts are spaced.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -196,11 +200,16 @@ impl ConsensusReplica {
         let get_rank =
             |node| placement.iter().position(|&placed| placed == node).unwrap_or(placement.len());
         let must_leave = !context.can_lead();
+        let is_short_stall = context.wal.is_stalled(now)
+            && !context.wal.is_stalled(now.saturating_sub(LONG_STALL_DURATION))
+            && !context.is_disk_full();
         let get_id_index = |voter| self.get_member_id_index(voter, own_id_index, context);
         let is_better = |voter: ReplicaId| {
             let peer = context.peers.get(get_node(voter));
             if context.is_shutting_down {
                 peer.can_lead_for(Duration::ZERO, now)
+            } else if is_short_stall && peer.is_flapping(now) {
+                false
             } else if must_leave
                 || own_id_index == IdIndexState::Missing && get_id_index(voter) < own_id_index
             {

@@ -121,8 +121,9 @@ impl Paths {
         relay.unwrap_or(corners[0].min(corners[1]))
     }
 
-    /// Returns where a first hop passes a message from `peer`. A detour turns here, so that it
-    /// reaches `target` on another link than either corner's, and a reply retraces it.
+    /// Returns where a first hop passes a message from `peer`. Without a connection of its own to
+    /// `target`, a detour turns here, so that it arrives on another link than either corner's, and a
+    /// reply retraces it.
     pub fn choose_second_hop(
         &self,
         peer: NodeId,
@@ -131,7 +132,7 @@ impl Paths {
         now: Duration,
     ) -> NodeId {
         let turn = self.get_second_hop(peer, self.node, target);
-        [turn, target].into_iter().find(|&hop| peers.get(hop).is_reachable(now)).unwrap_or(turn)
+        [target, turn].into_iter().find(|&hop| peers.get(hop).is_reachable(now)).unwrap_or(turn)
     }
 
     fn get_second_hop(&self, source: NodeId, first_hop: NodeId, target: NodeId) -> NodeId {

@@ -147,6 +147,25 @@ fn uniformly_slow_disks_still_make_progress() {
 }
 
 #[test]
+fn leaderships_stay_while_every_disk_is_slow() {
+    // An append takes two syncs. One of over 5 s counts as a failed disk, and does move leaderships.
+    for delay_max_ms in [600, 1100, 1500, 2400] {
+        let mut scenario = Scenario::new(8, 3);
+        let get_terms = |scenario: &Scenario| {
+            (0..8).map(|shard| scenario.get_replica(0, shard).term).sum::<u64>()
+        };
+        for node in scenario.cluster.get_node_ids() {
+            scenario.cluster.set_disk_delay(node, Duration::from_millis(delay_max_ms));
+        }
+        // Each node must first be seen to stall twice.
+        scenario.advance(Duration::from_secs(120));
+        let first_terms = get_terms(&scenario);
+        scenario.advance(Duration::from_secs(120));
+        assert_eq!(get_terms(&scenario), first_terms, "with delays of up to {delay_max_ms} ms");
+    }
+}
+
+#[test]
 fn nodes_that_restart_with_no_free_byte_serve_reads_until_space_returns() {
     let mut options = create_options(4, 3);
     options.node.wal_bytes_max = NodeOptions::default().wal_bytes_max;

@@ -108,6 +108,33 @@ fn leaders_with_a_blocked_link_between_them_take_a_detour() {
 }
 
 #[test]
+fn a_relay_uses_its_own_connection_to_the_target() {
+    let mut options = create_options(8, 7);
+    options.node.routing = Routing::Relay;
+    let mut scenario = Scenario::with_options(options);
+    scenario.advance(Duration::from_secs(2));
+    // Every path along the grid is blocked. Node 5 shares shards with both ends.
+    let duration = measure_settlement(&mut scenario, [6, 1], &[(0, 1), (1, 4), (1, 6), (2, 6)]);
+    assert!(duration < Duration::from_secs(5), "{duration:?}");
+}
+
+/// The survivor cannot tell this entry from one that a later leader has replaced.
+#[test]
+#[should_panic(expected = "the receipt waits for a majority of its source")]
+fn known_issue_a_lone_source_replica_that_missed_the_commit_delivers_nothing() {
+    let mut scenario = Scenario::new(2, 6);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.network.drops_pair_messages = true;
+    scenario.cluster.network.set_blocked(leader, survivor, true);
+    let transfer = scenario.create_transfer(0, 1, 5);
+    assert!(matches!(scenario.submit_transfers(&[transfer])[..], [TransferResult::Saved { .. }]));
+    [leader, follower].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.network.clear_faults();
+    scenario.advance(Duration::from_secs(20));
+    assert!(is_credited(&scenario, &transfer), "the receipt waits for a majority of its source");
+}
+
+#[test]
 fn a_second_blocked_link_is_avoided_while_another_path_is_in_use() {
     for delay_ms in (0..800).step_by(100) {
         let mut scenario = create_grid(16);
