@@ -214,6 +214,11 @@ impl PairReconciler {
         self.get_difference(side).is_some()
     }
 
+    /// Returns the receipts that this shard lacks as `side`, if they are known.
+    pub fn get_missing_receipts(&mut self, side: Side) -> Option<impl Iterator<Item = &Receipt>> {
+        Some(self.get_difference(side)?.missing.iter().map(|(_, copy)| &copy.receipt))
+    }
+
     /// Removes and returns the oldest missing receipts, up to the first that `accept` refuses.
     pub fn take_missing_receipts(
         &mut self,

@@ -1,9 +1,12 @@
 //! Reconciles a shard's halted pairs, and takes a recovered shard through its phases.
 
+mod held_funds;
+
 use std::collections::BTreeMap;
 
-use bursa_protocol::{ACCOUNTS_PER_SHARD_MAX, RecoveryPhase, ShardId, Time};
+use bursa_protocol::{ACCOUNTS_PER_SHARD_MAX, HoldState, RecoveryPhase, ShardId, Time};
 
+use self::held_funds::HeldFunds;
 use super::Output;
 use super::closures::Copier;
 use super::comparison::Location;
@@ -176,7 +179,7 @@ impl Reconciler {
             return if credits.is_empty() { self.plan_early_debits(ledger) } else { credits };
         }
         if !self.pairs.values_mut().all(|pair| pair.has_all_receipts(Side::Source)) {
-            return self.plan_copies(Side::Source, ENTRY_COPIES_MAX, |_| true);
+            return self.plan_debits(ledger, now);
         }
         let known_ends = self.pairs.values().map(PairReconciler::get_known_account_end);
         let known_end = known_ends.fold(ledger.accounts.get_index_end(), u64::max);
@@ -185,6 +188,25 @@ impl Reconciler {
             false => choose_first_account_index(ledger, known_end, now, self.serial.nonce),
         };
         vec![RecoveryStep::FinishCopying { first_account_index }]
+    }
+
+    /// A hold that has released funds ends before the debits that need them.
+    fn plan_debits(&mut self, ledger: &Ledger, now: Time) -> Vec<RecoveryStep> {
+        let pairs = self.pairs.values_mut().map(|pair| pair.get_missing_receipts(Side::Source));
+        let Some(missing) = pairs.collect::<Option<Vec<_>>>() else { return Vec::new() };
+        let mut funds = HeldFunds::new(ledger, missing.into_iter().flatten());
+        let holds = funds.find_expired_holds(now.unix_ms.max(ledger.get_stamp().unix_ms));
+        if !holds.is_empty() {
+            return vec![RecoveryStep::ReleaseHolds { state: HoldState::Expired, holds }];
+        }
+        let debits = self.plan_copies(Side::Source, ENTRY_COPIES_MAX, |it| funds.accept_debit(it));
+        match funds.awaited_hold.filter(|_| debits.is_empty()) {
+            // The capture is behind an unfunded debit. Its payment makes the hold `captured` later.
+            Some(hold) => {
+                vec![RecoveryStep::ReleaseHolds { state: HoldState::Voided, holds: vec![hold] }]
+            }
+            None => debits,
+        }
     }
 
     /// The next credit of each pair may overflow a balance, which the debits that preceded it had

@@ -5,7 +5,6 @@ use bursa_protocol::*;
 use super::Ledger;
 use super::apply::{Result, create_violation, ensure};
 use crate::holds::{HoldRecords, OpenHold};
-use crate::receipt::Receipt;
 
 impl Ledger {
     /// In an entry, the `fee` of a new hold is its lifetime. The history gets a `fee` of zero.
@@ -30,18 +29,19 @@ impl Ledger {
         self.apply_posting(record.get_hold_posting(), record)
     }
 
-    /// Ends the hold whose capture a recovery is about to restore as `receipt`, if there is one.
-    pub(super) fn restore_capture(
+    /// Ends a hold for a recovery, and returns whether it was open.
+    pub(super) fn end_open_hold(
         &mut self,
-        receipt: &Receipt,
+        from: AccountId,
+        id: TransferId,
+        state: HoldState,
         records: &mut RecordBatch,
-    ) -> Result {
-        let Record { from, id, .. } = receipt.to_record(RecordKind::Debit, 0);
-        let Some(hold) = self.holds.find_hold(from, id) else { return Ok(()) };
-        let mut record = hold.to_record(HoldState::Captured, from, id);
+    ) -> Result<bool> {
+        let Some(hold) = self.holds.find_hold(from, id) else { return Ok(false) };
+        let mut record = hold.to_record(state, from, id);
         self.apply_hold(&mut record)?;
         records.push(record);
-        Ok(())
+        Ok(true)
     }
 
     /// Removes the open holds from `indexes`, which are in [`crate::get_transfer_ids`]. The leader

@@ -89,6 +89,11 @@ pub enum RecoveryStep {
         peer: ShardId,
         receipts: Vec<CopiedReceipt>,
     },
+    /// Ends open `holds`, each named by its payer and id, without a payment.
+    ReleaseHolds {
+        state: HoldState,
+        holds: Vec<(AccountId, TransferId)>,
+    },
 }
 
 impl RecoveryStep {
@@ -105,7 +110,10 @@ impl RecoveryStep {
             Self::CopyReceipts { side: own_side, peer: own_peer, .. } => {
                 (side, peer) == (own_side, own_peer)
             }
-            Self::RecreateAccounts { .. } | Self::FinishCopying { .. } | Self::Reopen => false,
+            Self::RecreateAccounts { .. }
+            | Self::FinishCopying { .. }
+            | Self::ReleaseHolds { .. }
+            | Self::Reopen => false,
         }
     }
 }
@@ -289,6 +297,12 @@ impl Ledger {
                 let receipts = receipts.iter().map(|copy| (&copy.receipt, copy.get_details()));
                 self.copy_receipts(*side, *peer, receipts, records)?;
             }
+            (&ReleaseHolds { state, ref holds }, Copying) => {
+                for &(from, id) in holds {
+                    let was_open = self.end_open_hold(from, id, state, records)?;
+                    ensure!(was_open, "hold {id} of account {from} is not open");
+                }
+            }
             (&FinishCopying { first_account_index }, Copying) => {
                 self.check_account_index(first_account_index)?;
                 self.accounts.skip_to(first_account_index);
@@ -423,7 +437,14 @@ impl Ledger {
         records: &mut RecordBatch,
     ) -> Result {
         self.prepare_receipt(receipt, [self.shard, destination], records)?;
-        self.restore_capture(receipt, records)?;
+        let sequence = self.outgoing[destination as usize].get_next_send();
+        let debit = receipt.to_record(RecordKind::Debit, sequence);
+        let is_capture = self.end_open_hold(debit.from, debit.id, HoldState::Captured, records)?;
+        let sweep_to = self.closures.get_account(debit.from).map(|account| account.sweep_to);
+        // A closing account pays only captures and sweeps.
+        if !is_capture && sweep_to == Some(debit.to) {
+            self.closures.add_sweep(debit.from, debit.amount, Some((destination, sequence)));
+        }
         let balance = self.accounts.get_balance_mut(receipt.from).expect("it was prepared");
         let shortfall = receipt.amount.saturating_sub(*balance);
         *balance = balance.saturating_sub(receipt.amount);
@@ -438,8 +459,6 @@ impl Ledger {
                 Receipt { from: RECOVERY_ACCOUNT, to: receipt.from, amount: shortfall, ..*receipt };
             records.push(payment.to_record(RecordKind::Shortfall, 0));
         }
-        let debit = receipt
-            .to_record(RecordKind::Debit, self.outgoing[destination as usize].get_next_send());
         if is_payroll_id(debit.id) && details.is_empty() {
             let unix_ms = self.get_stamp().unix_ms;
             Arc::make_mut(&mut self.payroll).add_restored_debit(receipt.from, receipt.to, unix_ms);

@@ -343,6 +343,21 @@ fn a_shard_that_lost_closures_closes_other_accounts_and_sweeps_none_twice() {
 }
 
 #[test]
+fn a_closure_counts_a_restored_sweep_but_no_restored_capture() {
+    let mut cluster = create_cluster(2);
+    let hold = Transfer { max_fee: 600_000, ..create_transfer(1, 0, 1, BALANCE) };
+    execute_hold(&mut cluster, HoldAction::Create, hold);
+    start_closure(&mut cluster, 0, 1);
+    let backup = cluster.shards[0].clone();
+    execute_hold(&mut cluster, HoldAction::Capture, create_transfer(1, 0, 0, 400));
+    wait_until_closed(&mut cluster, 0);
+    cluster.shards[0] = backup;
+    cluster.recover_shard(0);
+    wait_until_closed(&mut cluster, 0);
+    assert_eq!(get_closure(&mut cluster, 0).swept, BALANCE - 400);
+}
+
+#[test]
 fn closures_complete_through_lost_and_repeated_messages() {
     let mut cluster = create_cluster(4);
     let network = &mut cluster.network;

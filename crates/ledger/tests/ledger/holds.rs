@@ -368,3 +368,60 @@ fn a_recovery_restores_a_lost_capture_and_ends_its_hold() {
     assert!(!kinds.any(|kind| kind == RecordKind::Hold(HoldState::Expired)));
     assert_eq!(cluster.run_audit(1).recovery_adjustment, 0);
 }
+
+/// Recovers shard 0 from `backup`, and returns the audit's adjustment and the endings of holds.
+fn recover_from_backup(cluster: &mut Cluster, backup: Shard) -> (i128, Vec<HoldState>) {
+    cluster.shards[0] = backup;
+    cluster.recover_shard(0);
+    cluster.run_blocks(12);
+    cluster.assert_reconciled();
+    let endings = cluster.shards[0].history.records.iter().filter_map(|record| match record.kind {
+        RecordKind::Hold(state) if state != HoldState::Held => Some(state),
+        _ => None,
+    });
+    let endings = endings.collect();
+    (cluster.run_audit(1).recovery_adjustment, endings)
+}
+
+#[test]
+fn a_recovery_restores_a_partial_capture_before_the_debit_that_it_funded() {
+    for (merchant, payee) in [(1, 2), (2, 1)] {
+        let mut cluster = Cluster::new(3, 100);
+        execute_row(&mut cluster, create_hold(1, merchant, BALANCE));
+        let backup = cluster.shards[0].clone();
+        execute_row(&mut cluster, create_capture(1, 100));
+        get_transfer_outcome(&mut cluster, create_transfer(2, 0, payee, BALANCE - 100));
+        assert_eq!(recover_from_backup(&mut cluster, backup), (0, vec![HoldState::Captured]));
+        assert_eq!(get_funds(&cluster), (0, 0));
+    }
+}
+
+#[test]
+fn a_recovery_releases_a_hold_whose_capture_follows_an_unfunded_debit() {
+    for (merchant, payee) in [(1, 2), (2, 1)] {
+        let mut cluster = Cluster::new(3, 100);
+        execute_row(&mut cluster, create_hold(1, merchant, BALANCE - 100));
+        let backup = cluster.shards[0].clone();
+        // If the last debit is restored first, it takes the funds of the first.
+        get_transfer_outcome(&mut cluster, create_transfer(2, 0, merchant, 100));
+        execute_row(&mut cluster, create_capture(1, 1));
+        get_transfer_outcome(&mut cluster, create_transfer(3, 0, payee, 100));
+        assert_eq!(recover_from_backup(&mut cluster, backup).0, 0);
+        assert_eq!(get_funds(&cluster), (BALANCE - 201, 0));
+        assert_eq!(get_outcome(&mut cluster, create_void(1)), "hold_captured");
+    }
+}
+
+#[test]
+fn a_recovery_expires_a_due_hold_before_the_debit_that_it_funded() {
+    let mut cluster = Cluster::new(2, 100);
+    for row in [create_short_hold(1, 2_000), create_hold(2, 1, 50)] {
+        execute_row(&mut cluster, row);
+    }
+    let backup = cluster.shards[0].clone();
+    cluster.run_blocks(8);
+    let transfer = create_transfer(3, 0, 1, BALANCE - 50);
+    assert_eq!(get_transfer_outcome(&mut cluster, transfer), "credited");
+    assert_eq!(recover_from_backup(&mut cluster, backup), (0, vec![HoldState::Expired]));
+    assert_eq!(get_funds(&cluster), (50, 50));
+}
