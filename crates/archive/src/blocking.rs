@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use crate::directory::write_object;
-use crate::error::{convert_bucket_error, convert_directory_error};
+use crate::error::{convert_bucket_error, convert_directory_error, get_status};
 
 /// A client waits for these reads.
 const RANGE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -30,6 +30,8 @@ const BYTES_PER_SECOND_MIN: u64 = 16 << 10;
 
 /// Bounds the sockets, or the threads and files, of ranged reads.
 const CONCURRENT_RANGES_MAX: usize = 64;
+
+const RANGE_NOT_SATISFIABLE: u16 = 416;
 
 pub struct BlockingStore {
     backend: Backend,
@@ -83,7 +85,7 @@ impl ObjectStore for BlockingStore {
             async move {
                 let read = async {
                     let _permit = permits.acquire().await;
-                    backend.store.get_range(&path, range).await
+                    backend.get_range(&path, range).await
                 };
                 backend.run_request(RANGE_TIMEOUT, read).await
             }
@@ -137,6 +139,19 @@ impl Backend {
             contents.extend_from_slice(&chunk);
         }
         Ok(contents.into())
+    }
+
+    /// Returns nothing for a range that starts past the end, since a truncated object is no outage.
+    async fn get_range(&self, path: &Path, range: Range<u64>) -> object_store::Result<Bytes> {
+        let error = match self.store.get_range(path, range.clone()).await {
+            Err(error @ object_store::Error::Generic { .. }) => error,
+            result => return result,
+        };
+        let is_past_end = match self.directory {
+            Some(_) => self.store.head(path).await.is_ok_and(|it| it.size <= range.start),
+            None => get_status(&error) == Some(RANGE_NOT_SATISFIABLE),
+        };
+        if is_past_end { Ok(Bytes::new()) } else { Err(error) }
     }
 
     async fn list_objects(self, directory: Path) -> io::Result<Vec<String>> {

@@ -55,6 +55,10 @@ pub fn convert_bucket_error(error: object_store::Error) -> io::Error {
     io::Error::new(get_error_kind(&error), message)
 }
 
+pub fn get_status(error: &object_store::Error) -> Option<u16> {
+    Some(find_source::<RetryError>(error)?.status()?.as_u16())
+}
+
 fn get_error_kind(error: &object_store::Error) -> io::ErrorKind {
     match error {
         object_store::Error::NotFound { .. } => io::ErrorKind::NotFound,

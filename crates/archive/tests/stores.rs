@@ -27,6 +27,7 @@ fn check_store(store: &dyn ObjectStore) {
     let ranges: Vec<_> =
         ranges.into_iter().map(|range| range.map_err(|error| error.kind())).collect();
     assert_eq!(ranges, [Ok("234".into()), Err(ErrorKind::NotFound), Ok(Bytes::from("89"))]);
+    assert_eq!(store.get_ranges(&[("a/b", 10..20)]).remove(0).unwrap(), "");
 
     // S3 lists 1,000 objects per response, and matches a prefix in the middle of a name too.
     let names: Vec<_> = (0..1010).map(|index| format!("many/{}/{index:04}", index / 500)).collect();
@@ -86,7 +87,11 @@ fn serve_statuses(statuses: &'static [u16]) -> String {
     thread::spawn(move || {
         for (status, mut stream) in statuses.iter().zip(listener.incoming().flatten()) {
             let mut request = Vec::new();
-            while !request.ends_with(b"\r\n\r\nbody") {
+            while !request.ends_with(if request.starts_with(b"GET") {
+                b"\r\n\r\n"
+            } else {
+                b"body"
+            }) {
                 request.push(0);
                 stream.read_exact(std::slice::from_mut(request.last_mut().unwrap())).unwrap();
             }
@@ -108,6 +113,12 @@ fn the_errors_that_s3_says_to_retry_are_retried_and_no_others() {
     assert_eq!(create(&[412, 200]), Err(ErrorKind::AlreadyExists));
     assert_eq!(create(&[403, 200]), Err(ErrorKind::Other));
     assert_eq!(create(&[507; 8]), Err(ErrorKind::Other));
+}
+
+#[test]
+fn a_range_past_the_end_of_a_truncated_object_is_no_outage() {
+    let store = open_bucket(&serve_statuses(&[416]));
+    assert_eq!(store.get_ranges(&[("a", 10..20)]).remove(0).unwrap(), "");
 }
 
 #[test]

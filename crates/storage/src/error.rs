@@ -34,6 +34,10 @@ impl StorageError {
         matches!(self, Self::Damaged { .. })
     }
 
+    pub fn is_object_damage(&self) -> bool {
+        matches!(self, Self::DamagedObject { .. })
+    }
+
     pub fn is_archived(&self) -> bool {
         matches!(self, Self::Archived)
     }

@@ -74,8 +74,9 @@ impl Client {
             return Ok(None);
         };
 
-        let next_fields = match page.events.first().filter(|_| page.events.len() == limit as usize)
-        {
+        // A page may be shorter than `limit`, so only one without a new event is the last.
+        let has_new_event = page.events.len() > usize::from(anchor.is_some());
+        let next_fields = match page.events.first().filter(|_| has_new_event) {
             Some(oldest) => {
                 let after_oldest = get_position(account, &page, 1);
                 [after_oldest.event_index, after_oldest.balance, oldest.get_checksum().value]

@@ -150,7 +150,10 @@ impl ShardExecutor {
     ) {
         match outcome {
             PipelineOutcome::Prefetch(outcome) => {
-                let errors = self.pipeline.as_mut().map(|it| it.complete_prefetch(outcome));
+                let errors = self
+                    .pipeline
+                    .as_mut()
+                    .map(|it| it.complete_prefetch(outcome, context.get_time()));
                 errors.iter().flatten().for_each(|error| self.record_read_error(error, context));
             }
             PipelineOutcome::HistoryRead { request, result: Ok(answer) } => {

@@ -18,7 +18,8 @@ use crate::context::NodeContext;
 use crate::state_machine::{BackupKey, Cut};
 use crate::{JobClass, OpenStore};
 
-/// A backup whose client has been silent for this long is dropped, with the state that it holds.
+/// A backup whose client has been silent for this long is dropped, with the state that it holds. So
+/// is one whose replica is before the cut, and has applied nothing for this long.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Each may hold a copy of the ledger. A further one replaces the one whose client is most overdue.
@@ -33,6 +34,8 @@ pub struct Backups {
 
 struct Backup {
     deadline: Duration,
+    /// The replica's applied index when the client last asked for the upload.
+    polled_index: Option<u64>,
     /// Present once the upload has started.
     progress: Option<BackupProgress>,
 }
@@ -83,7 +86,7 @@ impl Backups {
         }
         machine.cuts.insert(key, Cut::Armed);
         let deadline = now + CLIENT_TIMEOUT;
-        self.backups.insert(key, Backup { deadline, progress: None });
+        self.backups.insert(key, Backup { deadline, polled_index: None, progress: None });
         BackupProgress::Pending
     }
 
@@ -98,7 +101,12 @@ impl Backups {
     ) -> BackupProgress {
         let lost = || BackupProgress::Failed("the replica has lost its state at the cut".into());
         let Some(backup) = self.backups.get_mut(&key) else { return lost() };
-        backup.deadline = context.get_time() + CLIENT_TIMEOUT;
+        // A replica that is cut off from its leader never reaches the cut, and must give up.
+        let cut = replica.machine.as_ref().and_then(|machine| machine.cuts.get(&key));
+        let previous_index = backup.polled_index.replace(replica.applied_index);
+        if previous_index != backup.polled_index || !matches!(cut, Some(Cut::Armed)) {
+            backup.deadline = context.get_time() + CLIENT_TIMEOUT;
+        }
         if let Some(progress) = &backup.progress {
             return progress.clone();
         }
@@ -114,6 +122,8 @@ impl Backups {
             }
             backup.progress = Some(BackupProgress::Pending);
             let (shard, cluster_id) = (replica.shard, context.map.cluster_id);
+            let (UploadTarget::Backup { url } | UploadTarget::Archive { url, .. }) = &target;
+            tracing::info!(shard, backup = %key.backup, url, "copying the shard to a store");
             let open_store = context.options.open_store.clone();
             let upload = Upload { shard, checkpoint, target, check, cluster_id, open_store };
             output.run_job(JobClass::Archive, move || {

@@ -1,10 +1,10 @@
-//! Reads a replica's snapshot and segments in the background, to find damage while another copy is
-//! still intact.
+//! Reads a replica's snapshot, segments and id index in the background, to find damage while another
+//! copy is still intact.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use bursa_storage::{Disk, Segment, StorageError, read_file};
+use bursa_storage::{Disk, IdScrubJob, IdScrubPosition, Segment, StorageError, read_file};
 use rand::Rng;
 
 use super::output::{MaintenanceOutcome, MaintenanceOutput};
@@ -27,6 +27,8 @@ pub enum ScrubTarget {
 #[derive(Default)]
 pub struct DiskScrubber {
     cursor: ScrubCursor,
+    /// Present until the pass has read the id index, which follows the segments.
+    id_position: Option<IdScrubPosition>,
 }
 
 /// The segments that the current pass has yet to read.
@@ -84,10 +86,12 @@ impl DiskScrubber {
         let Some(permit) = context.limits.disk_scrubs.try_acquire() else { return };
         let manifest = machine.history.get_manifest();
         let numbers = manifest.get_first_local()..manifest.get_segment_count();
-        let is_new_pass = self.cursor.start_pass(numbers, replica.rng, context);
-        if !is_new_pass && self.cursor.is_finished() {
-            return;
+        let is_new_pass =
+            self.id_position.is_none() && self.cursor.start_pass(numbers, replica.rng, context);
+        if is_new_pass {
+            self.id_position = Some(IdScrubPosition::default());
         }
+        let Some(mut id_position) = self.id_position else { return };
         let (view, mut segments, mut byte_count) = (machine.history.get_view(), Vec::new(), 0);
         while byte_count < JOB_BYTES_MAX
             && segments.len() < JOB_SEGMENTS_MAX
@@ -97,7 +101,18 @@ impl DiskScrubber {
             byte_count += segment.as_ref().map_or(0, Segment::get_payload_bytes);
             segments.extend(segment);
         }
-        if self.cursor.is_finished() {
+        let mut id_jobs = Vec::new();
+        while byte_count < JOB_BYTES_MAX
+            && self.cursor.is_finished()
+            && let Some(job) = machine.history.plan_id_scrub(id_position)
+        {
+            (id_position, byte_count) = (job.get_end(), byte_count + job.get_size_bytes());
+            id_jobs.push(job);
+        }
+        let is_finished =
+            self.cursor.is_finished() && machine.history.plan_id_scrub(id_position).is_none();
+        self.id_position = (!is_finished).then_some(id_position);
+        if is_finished {
             output.add_count(|counters| &mut counters.scrub_passes, 1);
         }
         let snapshot =
@@ -105,12 +120,17 @@ impl DiskScrubber {
         let disk = context.store.disk.clone();
         output.run_job(JobClass::Background, move || {
             let _permit = permit;
-            MaintenanceOutcome::DiskScrub(scrub_files(&*disk, snapshot, &segments))
+            MaintenanceOutcome::DiskScrub(scrub_files(&*disk, snapshot, &segments, id_jobs))
         });
     }
 }
 
-fn scrub_files(disk: &dyn Disk, snapshot: Option<String>, segments: &[Segment]) -> ScrubOutcome {
+fn scrub_files(
+    disk: &dyn Disk,
+    snapshot: Option<String>,
+    segments: &[Segment],
+    id_jobs: Vec<IdScrubJob>,
+) -> ScrubOutcome {
     let mut outcome = ScrubOutcome::default();
     match snapshot.map(|name| read_file(disk, &name)).transpose() {
         Ok(payload) => outcome.byte_count = payload.map_or(0, |payload| payload.len()),
@@ -119,6 +139,10 @@ fn scrub_files(disk: &dyn Disk, snapshot: Option<String>, segments: &[Segment]) 
     for segment in segments {
         outcome.byte_count += segment.get_payload_bytes();
         outcome.segment_errors.extend(segment.read_payload(disk).err());
+    }
+    for job in id_jobs {
+        outcome.byte_count += job.get_size_bytes();
+        outcome.segment_errors.extend(job.run(disk).err());
     }
     outcome
 }

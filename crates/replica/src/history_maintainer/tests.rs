@@ -294,3 +294,14 @@ fn a_backup_expires_with_its_cut_unless_its_client_polls() {
     assert!(!replica.is_backup_pending(2));
     assert_eq!(replica.machine.cuts.len(), 1);
 }
+
+#[test]
+fn a_backup_fails_if_its_replica_applies_nothing_before_the_cut() {
+    let mut replica = TestReplica::new();
+    replica.send_backup_step(1, BackupStep::Arm);
+    let poll_after_delay = |_| {
+        replica.run_for(Duration::from_secs(9));
+        replica.is_backup_pending(1)
+    };
+    assert_eq!([(); 4].map(poll_after_delay), [true, true, true, false]);
+}

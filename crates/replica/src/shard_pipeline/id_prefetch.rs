@@ -6,7 +6,7 @@
 
 mod lookup_queue;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +33,11 @@ const QUEUED_IDS_MAX: usize = 1 << 18;
 /// segments in memory.
 const TIMEOUT: Duration = Duration::from_secs(4);
 
+/// How long the other ids of a request wait for those that need the archive, which are then
+/// unreadable. A gateway merges the batches of many clients into one request. The client resends the
+/// unreadable ids by themselves, and so with the whole `TIMEOUT`.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_millis(250);
+
 /// Lives for one term of leadership.
 #[derive(Default)]
 pub struct IdPrefetch {
@@ -43,6 +48,8 @@ pub struct IdPrefetch {
     next_serial: u64,
     /// Indexed by [`Lane`].
     lanes: [LaneState; Lane::ALL.len()],
+    /// The serial of each request that `ARCHIVE_TIMEOUT` ends, after its deadline. The earliest is first.
+    archive_deadlines: VecDeque<(Duration, u64)>,
     finished: Vec<FinishedRequest>,
 }
 
@@ -83,6 +90,10 @@ struct PendingRequest {
     /// Whether memory or a job has answered, for each of `ids`.
     is_answered: Vec<bool>,
     unanswered_count: usize,
+    /// The ids that have gone to [`Lane::Archive`].
+    archive_id_count: usize,
+    /// The unanswered ids that have not.
+    local_id_count: usize,
     /// `first_event` is the lowest end of the searches that answer for its ids.
     prefetched: PrefetchedIds,
 }
@@ -132,6 +143,8 @@ impl IdPrefetch {
             deadline: now + TIMEOUT,
             is_answered,
             unanswered_count: indexes.len(),
+            archive_id_count: 0,
+            local_id_count: indexes.len(),
             ids,
             prefetched: PrefetchedIds { first_event, found: Vec::new() },
         };
@@ -186,7 +199,7 @@ impl IdPrefetch {
     }
 
     /// Returns the errors that the job met.
-    pub fn complete_job(&mut self, outcome: PrefetchOutcome) -> Vec<StorageError> {
+    pub fn complete_job(&mut self, outcome: PrefetchOutcome, now: Duration) -> Vec<StorageError> {
         let PrefetchOutcome { batch: PrefetchBatch { identity, lane, slots }, mut matches } =
             outcome;
         if !Arc::ptr_eq(&identity, &self.identity) {
@@ -202,7 +215,7 @@ impl IdPrefetch {
             });
         for slots in slots.chunk_by(|left, right| left.0 == right.0) {
             let indexes = slots.iter().map(|&(_, index)| index);
-            self.record_answers(slots[0].0, indexes.zip(answers.by_ref()));
+            self.record_answers(slots[0].0, lane, indexes.zip(answers.by_ref()), now);
         }
         errors
     }
@@ -211,7 +224,9 @@ impl IdPrefetch {
     fn record_answers<'a>(
         &mut self,
         serial: u64,
+        lane: Lane,
         answers: impl Iterator<Item = (u32, (Progress, &'a [(usize, Event)]))>,
+        now: Duration,
     ) {
         let Some(request) = self.requests.get_mut(&serial) else {
             // It has timed out or was displaced.
@@ -219,6 +234,9 @@ impl IdPrefetch {
         };
         let mut requeued: [Vec<u32>; Lane::ALL.len()] = Default::default();
         for (index, (progress, events)) in answers {
+            if lane != Lane::Archive && !matches!(progress, Progress::Requeue(Lane::Deferred)) {
+                request.local_id_count -= 1;
+            }
             let settled = events.iter().map(|(_, event)| PrefetchedId::Settled(event.into()));
             match progress {
                 Progress::Searched => request.record_answer(index, settled),
@@ -228,16 +246,27 @@ impl IdPrefetch {
                 Progress::Requeue(lane) => requeued[lane as usize].push(index),
             }
         }
+        request.archive_id_count += requeued[Lane::Archive as usize].len();
         for (lane, indexes) in self.lanes.iter_mut().zip(requeued) {
             lane.queue.push(request.ids[0].0, serial, indexes);
         }
         if request.unanswered_count == 0 {
             self.finish_request(serial);
+        } else if lane != Lane::Archive
+            && request.local_id_count == 0
+            && request.archive_id_count < request.ids.len()
+        {
+            self.archive_deadlines.push_back((now + ARCHIVE_TIMEOUT, serial));
         }
     }
 
     /// Finishes the requests that have timed out. `event_count` is the history's.
     pub fn expire_requests(&mut self, now: Duration, event_count: u64) {
+        while let Some((_, serial)) = self.archive_deadlines.pop_front_if(|it| it.0 <= now) {
+            if self.requests.contains_key(&serial) {
+                self.finish_request(serial);
+            }
+        }
         while let Some(mut first) = self.requests.first_entry()
             && first.get().deadline <= now
         {

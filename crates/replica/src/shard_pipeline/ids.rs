@@ -1,5 +1,7 @@
 //! Runs a leader's prefetches for id deduplication.
 
+use std::time::Duration;
+
 use bursa_ledger::{PrefetchedIds, RequestId, get_transfer_ids};
 use bursa_protocol::{LedgerOperation, RequestError, Response};
 use bursa_storage::StorageError;
@@ -30,8 +32,12 @@ impl ShardPipeline {
     }
 
     /// Returns the job's read errors.
-    pub fn complete_prefetch(&mut self, outcome: PrefetchOutcome) -> Vec<StorageError> {
-        let mut errors = self.id_prefetch.complete_job(outcome);
+    pub fn complete_prefetch(
+        &mut self,
+        outcome: PrefetchOutcome,
+        now: Duration,
+    ) -> Vec<StorageError> {
+        let mut errors = self.id_prefetch.complete_job(outcome, now);
         errors.dedup_by_key(|error| error.to_string());
         errors
     }

@@ -96,11 +96,11 @@ impl AccountReader {
             cursor => cursor,
         };
         let Some(start) = start else { return Ok(UNFINISHED) };
-        let events =
-            view.get_account_events(self.account, start.event_index..indexes.end, limit)?;
+        let (events, may_have_more) =
+            view.get_account_page(self.account, start.event_index..indexes.end, limit)?;
         let balance = self.fold_postings(&events, start.balance, Posting::apply_to);
         let event_index = match events.last() {
-            Some(last) if events.len() == limit => last.index + 1,
+            Some(last) if may_have_more => last.index + 1,
             _ => indexes.end.max(start.event_index),
         };
         let next_cursor = StatementCursor { event_index, balance };
@@ -121,8 +121,8 @@ impl AccountReader {
             cursor => cursor,
         };
         let Some(end) = end else { return Ok(UNFINISHED) };
-        let events =
-            view.get_last_account_events(self.account, indexes.start..end.event_index, limit)?;
+        let (events, _) =
+            view.get_last_account_page(self.account, indexes.start..end.event_index, limit)?;
         let opening_balance = self.fold_postings(&events, end.balance, Posting::revert_from);
         Ok(Response::Statement(Some(StatementPage { opening_balance, events, next_cursor: end })))
     }

@@ -8,7 +8,8 @@ use bursa_protocol::{
 };
 use bursa_simulator::{Call, ClusterOptions, Harness, Stop, create_detailed_operation};
 use bursa_storage::{
-    Disk, ObjectStore, StoreFault, get_segment_name, parse_segment_name, write_file,
+    Disk, ObjectStore, StoreFault, get_segment_name, parse_id_index_name, parse_segment_name,
+    write_file,
 };
 
 use crate::membership::update_map;
@@ -318,5 +319,31 @@ fn a_lagging_node_deletes_the_files_that_were_archived_while_it_was_down() {
     scenario.cluster.start_node(2);
     scenario.wait_until(|harness| count_segment_files(harness) == 0 && harness.is_healthy());
     assert_eq!(get_counters(&scenario, 2).snapshots_installed, 1);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn a_new_transfer_does_not_wait_for_an_archived_id_of_the_same_request() {
+    let (mut scenario, transfers) = create_archived_scenario();
+    scenario.cluster.archive_delay = Duration::from_secs(1);
+    let new_transfer = scenario.create_transfer(0, 1, 1);
+    scenario.send_transfers(&[transfers[0], new_transfer], Wait::Saved);
+    scenario.advance(Duration::from_millis(500));
+    assert!(is_committed(&scenario, &new_transfer));
+    scenario.assert_replayed(&transfers[..1]);
+}
+
+#[test]
+fn the_scrubber_finds_a_damaged_run_of_the_id_index() {
+    let (mut scenario, _) = create_scenario(|_| {});
+    let list_runs = |harness: &Harness| {
+        let mut files = harness.cluster.get_disk(1).list_files().unwrap();
+        files.retain(|file| parse_id_index_name(file).is_some() && !file.ends_with("manifest"));
+        files
+    };
+    let run = list_runs(&scenario).remove(0);
+    scenario.advance(Duration::from_secs(5));
+    scenario.cluster.get_disk(1).corrupt_file(&run, |bytes| bytes[10] ^= 1).unwrap();
+    scenario.wait_until(|harness| !list_runs(harness).contains(&run));
     scenario.assert_convergence();
 }

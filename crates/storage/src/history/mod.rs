@@ -25,7 +25,7 @@ use bursa_protocol::{AccountId, Amount, RecordBatch, ShardId, Stamp};
 
 pub use self::archive::{Archive, CopyReport, parse_object_name};
 pub use self::cache::HistoryCache;
-pub use self::ids::{IdIndexJob, IdIndexOutcome, parse_id_index_name};
+pub use self::ids::{IdIndexJob, IdIndexOutcome, IdScrubJob, IdScrubPosition, parse_id_index_name};
 use self::ids::{MemoryIndex, MergedIndex, RecentBlocks};
 use self::layout::Layout;
 pub use self::lookup::{IdLookup, IdMatches, IdSearcher};
@@ -191,6 +191,11 @@ impl History {
 
     pub fn get_view(&self) -> HistoryView {
         self.view.clone()
+    }
+
+    /// Returns the job that verifies the id index from `position` on, or `None` at its end.
+    pub fn plan_id_scrub(&self, position: IdScrubPosition) -> Option<IdScrubJob> {
+        self.merged.plan_scrub(position)
     }
 
     fn has_full_segment(&self) -> bool {

@@ -22,11 +22,18 @@ use super::query_cache::QueryCache;
 use super::segment::{IndexKind, Segment, SegmentReader, Source, search_indexes, visit_blocks};
 use super::selector::Selector;
 use super::{Layout, SegmentInfo};
-use crate::{Disk, OpenMode, StorageError};
+use crate::{Disk, OpenMode, StorageError, list_objects};
 
 /// The most segments that a query has open, and the most blocks that it reads at once.
 const WINDOW_LENGTH_MAX: usize = 64;
 const WINDOW_LENGTH_MIN: usize = 4;
+
+/// A page that needs the archive ends after about this many blocks. Each window of blocks costs two
+/// round trips, and a page must be answered within one request's timeout.
+const ARCHIVE_PAGE_BLOCK_COUNT: usize = 8 * WINDOW_LENGTH_MAX;
+
+/// A page of the API's default length never ends early.
+const SHORT_PAGE_LENGTH_MIN: usize = 1000;
 
 /// The full blocks of a segment in memory. Copied on write while a view shares them.
 pub type SegmentBlocks = Arc<Vec<SealedBlock>>;
@@ -106,6 +113,7 @@ impl HistoryView {
 
     /// Returns up to `limit` consecutive events, starting at `first_index`.
     pub fn get_events(&self, first_index: u64, limit: usize) -> Result<Vec<Event>, StorageError> {
+        let limit = Limit::new(limit, usize::MAX);
         let mut query = Query::new(Selector::All, first_index..u64::MAX, limit);
         let (first_segment, mut first_block, _) = self.layout.locate_event(first_index);
         for number in first_segment..self.get_segment_count() {
@@ -120,7 +128,7 @@ impl HistoryView {
                 WINDOW_LENGTH_MIN,
             )?;
         }
-        Ok(query.finish(self))
+        Ok(query.finish(self).0)
     }
 
     /// Returns the first `limit` events among `indexes` that changed the balance of
@@ -131,6 +139,30 @@ impl HistoryView {
         indexes: Range<u64>,
         limit: usize,
     ) -> Result<Vec<Event>, StorageError> {
+        Ok(self.search_account(account, indexes, Limit::new(limit, usize::MAX))?.0)
+    }
+
+    /// Like [`Self::get_account_events`], but may return fewer events if it reads the archive. Also
+    /// returns whether `indexes` may have further ones.
+    pub fn get_account_page(
+        &self,
+        account: AccountId,
+        indexes: Range<u64>,
+        limit: usize,
+    ) -> Result<(Vec<Event>, bool), StorageError> {
+        self.search_account(account, indexes, Limit::new(limit, self.get_page_block_count()))
+    }
+
+    fn get_page_block_count(&self) -> usize {
+        if self.archive.is_some() { ARCHIVE_PAGE_BLOCK_COUNT } else { usize::MAX }
+    }
+
+    fn search_account(
+        &self,
+        account: AccountId,
+        indexes: Range<u64>,
+        limit: Limit,
+    ) -> Result<(Vec<Event>, bool), StorageError> {
         let selector = Selector::Account { account, shard: self.shard };
         let Range { start: mut first_segment, end: end_segment } = self.locate_segments(&indexes);
         let mut query = Query::new(selector, indexes, limit);
@@ -164,10 +196,12 @@ impl HistoryView {
         segments: &[&SegmentInfo],
         account: AccountId,
     ) -> Result<(), StorageError> {
-        let readers = self.open_segments(segments)?;
-        let mut blocks = find_account_blocks(&readers, account)?;
-        blocks.retain(|(reader, block)| self.is_block_among(reader, *block, &query.indexes));
-        query.add_stored_blocks(&blocks, self.get_first_window_length())
+        query.read_window(segments, &|query, segments| {
+            let readers = self.open_segments(segments)?;
+            let mut blocks = find_account_blocks(&readers, account)?;
+            blocks.retain(|(reader, block)| self.is_block_among(reader, *block, &query.indexes));
+            query.add_stored_blocks(&blocks, self.get_first_window_length())
+        })
     }
 
     /// Returns the written segments that have one of `indexes`.
@@ -290,8 +324,7 @@ impl HistoryView {
             return Ok(Some(child.get_object_name()));
         }
         let Some(archive) = &self.archive else { return Ok(None) };
-        let names = archive.get_store().list(&segment.get_directory());
-        Ok(names.map_err(StorageError::StoreUnavailable)?.pop())
+        Ok(list_objects(archive.get_store(), &segment.get_directory())?.pop())
     }
 
     pub(super) fn get_archive(&self) -> Result<&Archive, StorageError> {
@@ -303,26 +336,90 @@ impl HistoryView {
     }
 }
 
-/// Collects the first `limit` matching events from blocks that are given in order.
+/// When a query ends.
+#[derive(Clone, Copy)]
+struct Limit {
+    event_count: usize,
+    remaining_block_count: usize,
+}
+
+impl Limit {
+    fn new(event_count: usize, remaining_block_count: usize) -> Self {
+        Self { event_count, remaining_block_count }
+    }
+
+    fn charge_blocks(&mut self, block_count: usize) {
+        self.remaining_block_count = self.remaining_block_count.saturating_sub(block_count);
+    }
+
+    fn is_reached(self, events: &[Event]) -> bool {
+        events.len() == self.event_count
+            || self.remaining_block_count == 0 && events.len() >= SHORT_PAGE_LENGTH_MIN
+    }
+}
+
+/// A query that reads ahead, in windows of segments or of blocks.
+trait WindowedQuery: Sized {
+    const IS_DESCENDING: bool;
+
+    fn get_progress(&mut self) -> (&mut Vec<Event>, &mut Limit);
+
+    fn is_complete(&self) -> bool;
+
+    /// Runs `read` on `window`. After damage, repeats it on each half, so that the query fails only
+    /// if it needs the damaged item.
+    fn read_window<T>(
+        &mut self,
+        window: &[T],
+        read: &impl Fn(&mut Self, &[T]) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        let (events, &mut limit) = self.get_progress();
+        let event_count = events.len();
+        match read(self, window) {
+            Err(error) if window.len() > 1 && (error.is_damage() || error.is_object_damage()) => {}
+            result => return result,
+        }
+        let progress = self.get_progress();
+        progress.0.truncate(event_count);
+        *progress.1 = limit;
+        let (first, second) = window.split_at(window.len() / 2);
+        for half in if Self::IS_DESCENDING { [second, first] } else { [first, second] } {
+            if !self.is_complete() {
+                self.read_window(half, read)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Collects the first matching events from blocks that are given in order.
 struct Query {
     selector: Selector,
     indexes: Range<u64>,
-    limit: usize,
+    limit: Limit,
     events: Vec<Event>,
 }
 
-impl Query {
-    fn new(selector: Selector, indexes: Range<u64>, limit: usize) -> Self {
-        Self { selector, indexes, limit, events: Vec::new() }
+impl WindowedQuery for Query {
+    const IS_DESCENDING: bool = false;
+
+    fn get_progress(&mut self) -> (&mut Vec<Event>, &mut Limit) {
+        (&mut self.events, &mut self.limit)
     }
 
     fn is_complete(&self) -> bool {
-        self.events.len() == self.limit
+        self.limit.is_reached(&self.events)
+    }
+}
+
+impl Query {
+    fn new(selector: Selector, indexes: Range<u64>, limit: Limit) -> Self {
+        Self { selector, indexes, limit, events: Vec::new() }
     }
 
     fn add_events(&mut self, events: impl Iterator<Item = Event>) {
         let events = events.take_while(|event| event.index < self.indexes.end);
-        self.events.extend(events.take(self.limit - self.events.len()));
+        self.events.extend(events.take(self.limit.event_count - self.events.len()));
     }
 
     fn add_stored_blocks(
@@ -334,21 +431,25 @@ impl Query {
             if self.is_complete() {
                 break;
             }
-            visit_blocks(window, |block| {
-                self.add_events(block.find_events(self.indexes.start, self.selector))
+            self.read_window(window, &|query, blocks| {
+                query.limit.charge_blocks(blocks.len());
+                visit_blocks(blocks, |block| {
+                    query.add_events(block.find_events(query.indexes.start, query.selector))
+                })
             })?;
         }
         Ok(())
     }
 
-    /// Continues with the events in memory.
-    fn finish(mut self, view: &HistoryView) -> Vec<Event> {
+    /// Continues with the events in memory. Also returns whether the query has reached its limit.
+    fn finish(mut self, view: &HistoryView) -> (Vec<Event>, bool) {
         for block in view.get_unwritten_blocks() {
             if !self.is_complete() && block.is_among(&self.indexes) {
                 self.add_events(block.parse().find_events(self.indexes.start, self.selector));
             }
         }
-        self.events
+        let is_complete = self.is_complete();
+        (self.events, is_complete)
     }
 }
 

@@ -73,6 +73,17 @@ pub fn put_object(
     Ok(digest)
 }
 
+/// Returns the objects that [`put_object`] may have written below `directory`, sorted. It leaves out
+/// stray files, such as those of an editor or of an interrupted copy.
+pub fn list_objects(store: &dyn ObjectStore, directory: &str) -> Result<Vec<String>, StorageError> {
+    let is_digest = |text: &str| {
+        text.len() == 2 * size_of::<ObjectDigest>() && text.bytes().all(|it| it.is_ascii_hexdigit())
+    };
+    let mut names = store.list(directory).map_err(StorageError::StoreUnavailable)?;
+    names.retain(|name| name.rsplit('/').next().is_some_and(is_digest));
+    Ok(names)
+}
+
 /// Returns the contents of an object that [`put_object`] wrote, verified against its name.
 pub fn get_object(store: &dyn ObjectStore, name: &str) -> Result<Bytes, StorageError> {
     let contents = store.get(name).map_err(|error| StorageError::from_object_error(name, error))?;

@@ -324,3 +324,155 @@ fn a_segment_is_not_uploaded_while_new_ids_are_in_its_range() {
     };
     assert_eq!([now_ms, now_ms + 8999, now_ms + 9000].map(&mut upload_at), [1, 1, 3]);
 }
+
+#[test]
+fn a_damaged_or_missing_manifest_node_is_rebuilt_from_its_children() {
+    for evicted_count in [0, 100, u64::MAX] {
+        let mut archived = ArchivedModel::with_segments(0, 256);
+        archived.evict_segments(evicted_count);
+        let objects = archived.store.edit_objects(|objects| objects.clone());
+        let names = archived.store.list("manifests").unwrap();
+        let (first_leaf, root) = (&names[0], &names[1]);
+        assert!(root.contains("00000000-00000255"), "{root}");
+        for damaged_names in [&[first_leaf][..], &[root], &[first_leaf, root]] {
+            for is_missing in [false, true] {
+                for &name in damaged_names {
+                    match is_missing {
+                        true => drop(archived.store.edit_objects(|objects| objects.remove(name))),
+                        false => archived.flip_bit(name, objects[name].len() - 100),
+                    }
+                }
+                archived.get_view().verify_archived(3).unwrap();
+                assert!(archived.store.edit_objects(|actual| *actual == objects));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_backup_derives_a_manifest_node_that_the_archive_has_lost() {
+    let (mut archived, backup) =
+        (ArchivedModel::with_segments(0, 17), MemoryObjectStore::default());
+    archived.evict_segments(u64::MAX);
+    let names = archived.store.list("manifests").unwrap();
+    archived.store.edit_objects(|objects| objects.remove(&names[0]));
+    archived.get_view().copy_objects(&backup).unwrap();
+    assert_eq!(backup.list("manifests").unwrap(), names);
+}
+
+#[test]
+fn a_manifest_node_is_rebuilt_among_the_segments_of_another_history() {
+    let first = ArchivedModel::with_segments(0, 16);
+    let mut second = ArchivedModel { store: first.store.clone(), ..ArchivedModel::new(1, 10) };
+    second.model.stamp.unix_ms = first.model.stamp.unix_ms + 1;
+    second.model.append(160);
+    second.upload_all();
+    first.store.edit_objects(|objects| objects.retain(|name, _| !name.starts_with("manifests/")));
+    for mut archived in [first, second] {
+        archived.evict_segments(u64::MAX);
+        archived.get_view().verify_archived(0).unwrap();
+        assert_eq!(archived.get_view().get_events(0, 1000).unwrap(), archived.model.events);
+    }
+}
+
+#[test]
+fn a_damaged_evicted_segment_blocks_no_upload_and_hides_no_statement_line() {
+    let mut archived = ArchivedModel::with_segments(0, 2);
+    archived.evict_segments(u64::MAX);
+    let name = archived.list_objects().remove(1);
+    archived.flip_bit(&name, 3);
+    archived.model.append(10 * 256);
+    archived.upload_all();
+    assert_eq!(archived.model.history.get_manifest().get_archived_count(), 258);
+    let read_statements = |archived: &ArchivedModel| {
+        let view = archived.get_view();
+        Vec::from_iter((0..40).map(|it| view.get_account_events(it, 0..u64::MAX, usize::MAX).ok()))
+    };
+    archived.evict_segments(u64::MAX);
+    let statements_before_repair = read_statements(&archived);
+
+    archived.flip_bit(&name, 3);
+    let expected_view = archived.get_view().download_segments().unwrap();
+    let statements = statements_before_repair.into_iter().zip(read_statements(&archived));
+    for (account, (before_repair, after_repair)) in (0..).zip(statements) {
+        let expected = expected_view.get_account_events(account, 0..u64::MAX, usize::MAX).ok();
+        assert!(before_repair.is_none() || before_repair == expected, "account {account}");
+        assert_eq!(after_repair, expected);
+    }
+
+    // The nodes that were built around the damage can be rebuilt too.
+    let objects = archived.store.edit_objects(|objects| objects.clone());
+    for name in &archived.list_objects()[..2] {
+        archived.store.edit_objects(|objects| objects.remove(name));
+        archived.get_view().verify_archived(0).unwrap();
+        assert!(archived.store.edit_objects(|actual| *actual == objects));
+    }
+}
+
+#[test]
+fn an_object_and_a_file_with_different_damaged_pages_repair_the_object() {
+    let mut archived = ArchivedModel::new(0, 1024);
+    archived.model.append(1024);
+    archived.upload_all();
+    let (view, name) = (archived.get_view(), archived.list_objects().remove(0));
+    let segment = view.find_local_segment(0).unwrap();
+    let pages = segment.locate_pages(&archived.store.get(&name).unwrap());
+    let flip = |bytes: &mut [u8]| bytes[pages[1][0].start] ^= 1;
+    archived.model.disk.corrupt_file(&segment.info.get_file_name(), flip).unwrap();
+    archived.flip_bit(&name, 3);
+    assert_eq!(view.verify_archived(0).unwrap().1, [name]);
+}
+
+#[test]
+fn a_page_of_archived_lines_takes_a_bounded_number_of_reads_and_skips_none() {
+    const ACCOUNT: u64 = 3;
+    let mut archived = ArchivedModel::with_segments(0, 4096);
+    archived.evict_segments(u64::MAX);
+    let view = archived.get_view();
+    let expected = view.get_account_events(ACCOUNT, 0..u64::MAX, usize::MAX).unwrap();
+    for is_descending in [false, true] {
+        let (mut indexes, mut lines, mut may_have_more) = (0..u64::MAX, Vec::new(), true);
+        while may_have_more {
+            let (request_count, page) = (archived.store.get_request_count(), indexes.clone());
+            let events;
+            (events, may_have_more) = match is_descending {
+                false => view.get_account_page(ACCOUNT, page, usize::MAX).unwrap(),
+                true => view.get_last_account_page(ACCOUNT, page, usize::MAX).unwrap(),
+            };
+            let read_count = archived.store.get_request_count() - request_count;
+            assert!(read_count <= 5000, "{read_count} reads for {} lines", events.len());
+            match (is_descending, &events[..]) {
+                (false, [.., last]) => indexes.start = last.index + 1,
+                (true, [first, ..]) => indexes.end = first.index,
+                _ => {}
+            }
+            lines.extend(events);
+        }
+        lines.sort_by_key(|event| event.index);
+        assert_eq!(lines, expected);
+    }
+}
+
+#[test]
+fn damage_near_the_blocks_and_segments_of_a_page_does_not_fail_it() {
+    const ACCOUNT: u64 = 3;
+    let mut archived = ArchivedModel::new(0, 1024);
+    archived.model.append(3 * 1024);
+    archived.upload_all();
+    let view = archived.get_view();
+    let lines = view.get_account_events(ACCOUNT, 0..u64::MAX, usize::MAX).unwrap();
+    let disk = &archived.model.disk;
+    let segment = view.find_local_segment(0).unwrap();
+    let pages = segment.locate_pages(&segment.read_payload(disk).unwrap());
+    let flip = |bytes: &mut [u8]| bytes[pages[1][0].start] ^= 1;
+    disk.corrupt_file(&segment.info.get_file_name(), flip).unwrap();
+    disk.truncate_file(&get_segment_name(SHARD, 1), 0).unwrap();
+
+    assert_eq!(view.get_events(0, 1).unwrap(), archived.model.events[..1]);
+    assert_eq!(view.get_account_events(ACCOUNT, 0..u64::MAX, 1).unwrap(), lines[..1]);
+    let last_line = view.get_last_account_events(ACCOUNT, 0..u64::MAX, 1).unwrap();
+    assert_eq!(last_line, lines[lines.len() - 1..]);
+    assert!(view.get_events(0, 1024).unwrap_err().is_damage());
+    assert!(view.get_account_events(ACCOUNT, 0..1024, usize::MAX).unwrap_err().is_damage());
+    assert!(view.get_last_account_events(ACCOUNT, 0..2048, 1).unwrap_err().is_damage());
+}

@@ -357,3 +357,19 @@ fn a_merge_waits_for_disk_space() {
     model.run_index_jobs(usize::MAX).unwrap();
     assert_eq!(get_index_files(&model).len(), 2);
 }
+
+#[test]
+fn an_index_that_is_ahead_of_its_history_loads_on_a_full_disk() {
+    let mut model = create_indexed_model(500, 0, 2000);
+    let snapshot = model.encode_snapshot();
+    append_random_ids(&mut model, 1000);
+    model.restore(&snapshot).unwrap();
+    model.disk.set_capacity(Some(0));
+    model.run_index_jobs(1).unwrap();
+    assert!(model.history.is_id_index_loaded());
+    assert!(search_written_ids(&mut model).failures.is_empty());
+
+    model.disk.set_capacity(None);
+    model.run_index_jobs(usize::MAX).unwrap();
+    assert!(get_index_files(&model).iter().any(|file| file.ends_with("manifest")));
+}

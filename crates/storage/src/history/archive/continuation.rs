@@ -7,12 +7,11 @@ use std::collections::BTreeMap;
 
 use bursa_protocol::{Event, RecordKind};
 
-use super::objects::list_objects;
 use super::parse_object_name;
 use crate::history::HistoryView;
 use crate::history::block::EncodedBlock;
 use crate::history::selector::Selector;
-use crate::{ObjectStore, StorageError, get_object};
+use crate::{ObjectStore, StorageError, get_object, list_objects};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Continuation {
@@ -51,8 +50,8 @@ impl HistoryView {
                 segments.push(name.clone());
             }
         }
-        let is_identified =
-            !known_events.is_empty() || list_objects(archive, "markers")?.len() == 1;
+        let is_identified = !known_events.is_empty()
+            || archive.list("markers").map_err(StorageError::StoreUnavailable)?.len() == 1;
         if segments.len() > 1 || !is_identified {
             segments.clear();
         }

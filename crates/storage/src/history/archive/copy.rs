@@ -6,10 +6,10 @@ use std::io;
 use bursa_protocol::ObjectCheck;
 use bytes::Bytes;
 
-use super::objects::{HistoryObject, list_objects};
+use super::objects::HistoryObject;
 use crate::history::HistoryView;
-use crate::history::manifest::SegmentManifest;
-use crate::{ObjectStore, StorageError, put_object, write_file};
+use crate::history::manifest::{Child, SegmentManifest};
+use crate::{ObjectStore, StorageError, list_objects, put_object, write_file};
 
 /// What a copy has written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -69,7 +69,7 @@ impl HistoryView {
 
     /// Prefers the local file, which spares a download. A segment that is unarchived in this view
     /// may have been archived and evicted since the view was taken.
-    fn read_source_object(&self, object: &HistoryObject) -> Result<Bytes, StorageError> {
+    pub(super) fn read_source_object(&self, object: &HistoryObject) -> Result<Bytes, StorageError> {
         let local_segment =
             object.as_segment().and_then(|segment| self.find_local_segment(segment.get_number()));
         let local_error = match local_segment.map(|segment| segment.read_payload(&*self.disk)) {
@@ -80,8 +80,15 @@ impl HistoryView {
             self.read_object(archive.get_store(), object)
                 .map_err(|error| archive.classify_error(error))
         });
-        // The replica can repair its own file from a peer.
-        archived.map_err(|error| local_error.unwrap_or(error))
+        match (archived, object) {
+            (Err(error), HistoryObject::Archived(Child::Node(info)))
+                if error.is_object_damage() =>
+            {
+                self.rebuild_node(info)?.ok_or(error)
+            }
+            // The replica can repair its own file from a peer.
+            (result, _) => result.map_err(|error| local_error.unwrap_or(error)),
+        }
     }
 
     /// Writes the file of every segment to the view's disk, and returns a view that needs no

@@ -3,6 +3,7 @@
 mod continuation;
 mod copy;
 mod objects;
+mod rebuild;
 mod upload;
 mod verify;
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::history::manifest::{Child, Node};
 use crate::history::{HistoryView, SegmentInfo};
-use crate::{ObjectStore, StorageError, get_object};
+use crate::{ObjectStore, StorageError, get_object, list_objects};
 
 pub(super) enum HistoryObject {
     /// The manifest has its name.
@@ -90,11 +90,4 @@ impl HistoryView {
         }
         Err(damage)
     }
-}
-
-pub(super) fn list_objects(
-    store: &dyn ObjectStore,
-    directory: &str,
-) -> Result<Vec<String>, StorageError> {
-    store.list(directory).map_err(StorageError::StoreUnavailable)
 }

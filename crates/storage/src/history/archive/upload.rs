@@ -3,10 +3,13 @@
 use bursa_protocol::{AccountId, RecordBatch};
 
 use crate::history::HistoryView;
+use crate::history::SegmentInfo;
 use crate::history::key::get_changed_accounts;
-use crate::history::manifest::{AccountCollector, Child, ManifestUpdate, Node, NodeInfo, Upload};
-use crate::history::segment::visit_blocks;
-use crate::{ObjectDigest, ObjectStore, StorageError, get_object, put_object};
+use crate::history::manifest::{
+    AccountCollector, AccountEntry, Child, ManifestUpdate, Node, NodeInfo, Upload,
+};
+use crate::history::segment::{SegmentReader, Source, visit_blocks};
+use crate::{ObjectDigest, ObjectStore, OpenMode, StorageError, get_object, put_object};
 
 impl HistoryView {
     /// Uploads the next segments or the next node, and returns the update for the log to commit.
@@ -32,7 +35,7 @@ impl HistoryView {
     }
 
     /// Uploads the verified file of segment `number`.
-    pub(super) fn upload_segment(
+    fn upload_segment(
         &self,
         store: &dyn ObjectStore,
         number: u64,
@@ -41,44 +44,83 @@ impl HistoryView {
         put_object(store, &segment.info.get_directory(), segment.read_payload(&*self.disk)?.into())
     }
 
-    /// The same children always give the same object.
+    /// The same intact children always give the same object.
     pub(super) fn upload_node(&self, children: Vec<Child>) -> Result<NodeInfo, StorageError> {
-        let mut accounts = AccountCollector::new(self.shard, self.open_block.get_shard_count());
-        for (index, child) in children.iter().enumerate() {
-            self.visit_accounts(child, |account| accounts.add_account(account, index))?;
-        }
-        let (info, contents) = Node::encode(self.shard, children, &accounts.into_entries());
+        let (accounts, unindexed_children) = self.collect_accounts(&children)?;
+        let (info, contents) = Node::encode(self.shard, children, &accounts, unindexed_children);
         put_object(self.get_archive()?.get_store(), &info.get_directory(), contents.into())?;
         Ok(info)
     }
 
-    /// Visits each account whose balance `child` changed, at least once.
+    /// Returns the account index of `children`, and a bit for each child that it does not cover. A
+    /// damaged child is left out, since every later upload would otherwise wait for its repair.
+    pub(super) fn collect_accounts(
+        &self,
+        children: &[Child],
+    ) -> Result<(Vec<AccountEntry>, u16), StorageError> {
+        let mut accounts = AccountCollector::new(self.shard, self.open_block.get_shard_count());
+        let mut unindexed_children = 0;
+        for (index, child) in children.iter().enumerate() {
+            let is_indexed =
+                match self.visit_accounts(child, |account| accounts.add_account(account, index)) {
+                    Err(error) if error.is_object_damage() => false,
+                    result => result?,
+                };
+            unindexed_children |= u16::from(!is_indexed) << index;
+        }
+        Ok((accounts.into_entries(), unindexed_children))
+    }
+
+    /// Visits each account whose balance `child` changed, at least once. Returns `false` if `child`
+    /// does not list them all. Reads no parent of `child`, which may be the node that is being rebuilt.
     fn visit_accounts(
         &self,
         child: &Child,
         mut visit: impl FnMut(AccountId),
-    ) -> Result<(), StorageError> {
+    ) -> Result<bool, StorageError> {
+        let archive = self.archive.clone().ok_or(StorageError::Archived)?;
+        let name = child.get_object_name();
         match child {
             Child::Segment(segment, _) => {
-                let (reader, mut records) = (self.open_segment(segment)?, RecordBatch::default());
-                let blocks = (0..self.layout.get_block_count()).map(|block| (&reader, block));
-                visit_blocks(&blocks.collect::<Vec<_>>(), |block| {
-                    block.decode_keys(&mut records);
-                    let changes = records.iter().flat_map(|r| get_changed_accounts(&r, self.shard));
-                    changes.filter(|change| change.1).for_each(|change| visit(change.0));
-                })?;
+                let file_name = segment.get_file_name();
+                let file = self.disk.open_file(&file_name, OpenMode::Cached);
+                let local = file.map(|file| Source::File { name: file_name, file });
+                if !local
+                    .is_ok_and(|it| self.visit_segment_accounts(segment, it, &mut visit).is_ok())
+                {
+                    self.visit_segment_accounts(segment, Source::Object { name, archive }, visit)?;
+                }
+                Ok(true)
             }
             Child::Node(info) => {
-                let name = info.get_object_name();
-                let contents = get_object(self.get_archive()?.get_store(), &name)?;
-                for page in &self.load_nodes(&[info])?[0].account_index.pages {
+                let contents = get_object(archive.get_store(), &name)
+                    .map_err(|error| archive.classify_error(error))?;
+                let node = self.load_nodes(&[info])?.remove(0);
+                for page in &node.account_index.pages {
                     let bytes = contents.get(page.extent.start as usize..page.extent.end as usize);
                     let entries = (page.decode(bytes.unwrap_or_default()))
                         .map_err(|error| StorageError::damaged_object(&name, error))?;
                     entries.for_each(|(account, _)| visit(account));
                 }
+                Ok(node.unindexed_children == 0)
             }
         }
-        Ok(())
+    }
+
+    fn visit_segment_accounts(
+        &self,
+        segment: &SegmentInfo,
+        source: Source,
+        mut visit: impl FnMut(AccountId),
+    ) -> Result<(), StorageError> {
+        let reader = SegmentReader::new(segment, self.layout, source);
+        let blocks =
+            Vec::from_iter((0..self.layout.get_block_count()).map(|block| (&reader, block)));
+        let mut records = RecordBatch::default();
+        visit_blocks(&blocks, |block| {
+            block.decode_keys(&mut records);
+            let changes = records.iter().flat_map(|r| get_changed_accounts(&r, self.shard));
+            changes.filter(|change| change.1).for_each(|change| visit(change.0));
+        })
     }
 }

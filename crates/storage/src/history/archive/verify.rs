@@ -5,10 +5,12 @@ use std::io;
 use bytes::Bytes;
 
 use super::Archive;
-use crate::history::HistoryView;
+use super::objects::HistoryObject;
+use super::rebuild::skip_damage;
 use crate::history::manifest::Child;
-use crate::history::segment::Segment;
-use crate::{StorageError, get_object};
+use crate::history::segment::{Segment, read_segment_copy};
+use crate::history::{HistoryView, SegmentInfo};
+use crate::{StorageError, get_object, put_object};
 
 impl HistoryView {
     /// Verifies the object of the archived segment `number`, and those of the nodes that end with
@@ -19,14 +21,18 @@ impl HistoryView {
         let archive = self.get_archive()?;
         archive.check_marker()?;
         let (mut byte_count, mut repaired_objects) = (0, Vec::new());
-        let path = self.get_path(number)?;
+        let mut repair_object = |child: &Child, damage| {
+            self.upload_again(child).ok().filter(|&is_repaired| is_repaired).ok_or(damage)?;
+            repaired_objects.push(child.get_object_name());
+            Ok::<_, StorageError>(())
+        };
+        let path = self.get_path_with(number, &mut repair_object)?;
         assert!(!path.is_empty(), "segment {number} of shard {} is not archived", self.shard);
         for child in path.iter().rev().filter(|child| child.get_segments().end == number + 1) {
             let name = child.get_object_name();
             let contents = match get_object(archive.get_store(), &name) {
                 Err(damage @ StorageError::DamagedObject { .. }) => {
-                    self.upload_again(child).map_err(|_| damage)?;
-                    repaired_objects.push(name.clone());
+                    repair_object(child, damage)?;
                     get_object(archive.get_store(), &name)?
                 }
                 result => result?,
@@ -36,15 +42,41 @@ impl HistoryView {
         Ok((byte_count, repaired_objects))
     }
 
-    fn upload_again(&self, child: &Child) -> Result<(), StorageError> {
+    /// Succeeds once the archive has the written segment `number` intact, or the local file cannot
+    /// complete it. The view need not know that the segment is archived. Returns whether it uploaded.
+    pub fn ensure_archived(&self, number: u64) -> Result<bool, StorageError> {
+        let archive = self.get_archive()?;
+        archive.check_marker()?;
+        let Some(segment) = skip_damage(self.get_segment(number))? else { return Ok(false) };
+        let object = HistoryObject::Unarchived(segment.clone());
+        let is_uploaded = skip_damage(self.read_object(archive.get_store(), &object))?.is_none()
+            && self.upload_merged_segment(segment)?;
+        if is_uploaded {
+            self.read_object(archive.get_store(), &object)?;
+        }
+        Ok(is_uploaded)
+    }
+
+    /// Returns `false` if the object cannot be derived from what this replica can read.
+    fn upload_again(&self, child: &Child) -> Result<bool, StorageError> {
         match child {
-            Child::Segment(segment, _) => {
-                self.upload_segment(self.get_archive()?.get_store(), segment.get_number()).map(drop)
-            }
+            Child::Segment(segment, _) => self.upload_merged_segment(segment.clone()),
             Child::Node(info) => {
-                self.upload_node(self.load_nodes(&[info])?[0].children.clone()).map(drop)
+                let Some(contents) = self.rebuild_node(info)? else { return Ok(false) };
+                put_object(self.get_archive()?.get_store(), &info.get_directory(), contents)?;
+                Ok(true)
             }
         }
+    }
+
+    /// Takes each page from the local file or from the damaged object, whichever has it.
+    fn upload_merged_segment(&self, info: SegmentInfo) -> Result<bool, StorageError> {
+        let (archive, segment) = (self.get_archive()?, self.describe_segment(info));
+        let mut copies = archive.find_copies(&segment).map_err(StorageError::StoreUnavailable)?;
+        copies.push(read_segment_copy(&*self.disk, self.shard, segment.info.get_number())?);
+        let Some(payload) = segment.merge_copies(&copies) else { return Ok(false) };
+        put_object(archive.get_store(), &segment.info.get_directory(), payload.into())?;
+        Ok(true)
     }
 }
 

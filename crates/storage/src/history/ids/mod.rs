@@ -16,4 +16,4 @@ mod unpartitioned;
 pub use self::memory_index::MemoryIndex;
 pub use self::merged::{IdIndexJob, IdIndexOutcome, MergedIndex, MergedView};
 pub use self::recent_blocks::RecentBlocks;
-pub use self::run::parse_id_index_name;
+pub use self::run::{IdScrubJob, IdScrubPosition, parse_id_index_name};

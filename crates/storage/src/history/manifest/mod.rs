@@ -14,7 +14,7 @@ use bursa_protocol::ShardId;
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use serde::{Deserialize, Serialize};
 
-pub use self::account_index::AccountCollector;
+pub use self::account_index::{AccountCollector, AccountEntry};
 pub use self::node::{Child, FAN_OUT, Node, NodeInfo};
 use super::key::{IdRange, ORDERED_SKEW_MS_MAX};
 use super::segment::IndexKind;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bursa_protocol::ShardId;
-use bursa_protocol::wire::{DecodeError, decode_value, encode_value};
+use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
 use serde::{Deserialize, Serialize};
 
 use super::account_index::{AccountEntry, AccountIndex};
@@ -36,6 +36,10 @@ pub struct NodeInfo {
 pub struct Node {
     pub children: Vec<Child>,
     pub account_index: AccountIndex,
+    /// A bit for each child that `account_index` leaves out, because it was damaged when the node was
+    /// built. Such a child may have any account. Follows the other fields, unless it is zero.
+    #[serde(skip)]
+    pub unindexed_children: u16,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,8 +50,11 @@ pub enum Child {
 
 impl NodeInfo {
     pub(in crate::history) fn get_directory(&self) -> String {
-        let Range { start, end } = self.segments;
-        format!("manifests/{:04}/{start:08}-{:08}", self.shard, end - 1)
+        Self::format_directory(self.shard, &self.segments)
+    }
+
+    pub(in crate::history) fn format_directory(shard: ShardId, segments: &Range<u64>) -> String {
+        format!("manifests/{shard:04}/{:08}-{:08}", segments.start, segments.end - 1)
     }
 
     pub(in crate::history) fn get_object_name(&self) -> String {
@@ -79,30 +86,58 @@ impl Node {
         shard: ShardId,
         children: Vec<Child>,
         accounts: &[AccountEntry],
+        unindexed_children: u16,
     ) -> (NodeInfo, Vec<u8>) {
-        let segments = children[0].get_segments().start..children[FAN_OUT - 1].get_segments().end;
-        let id_ranges = IndexKind::IDS
-            .map(|kind| children.iter().map(|child| child.get_id_range(kind)).collect());
         let mut contents = Vec::new();
-        let account_index = AccountIndex::encode(accounts, &mut contents);
+        let indexed = accounts.iter().map(|&(account, mask)| (account, mask & !unindexed_children));
+        let indexed = Vec::from_iter(indexed.filter(|&(_, mask)| mask != 0));
+        let account_index = AccountIndex::encode(&indexed, &mut contents);
         let header_start = contents.len();
-        encode_value(&Self { children, account_index }, &mut contents);
-        let info = NodeInfo {
+        let node = Self { children, account_index, unindexed_children };
+        encode_value(&node, &mut contents);
+        if unindexed_children != 0 {
+            encode_value(&unindexed_children, &mut contents);
+        }
+        (node.describe_object(shard, &contents, header_start), contents)
+    }
+
+    /// Returns the description of the intact object `contents`, without its parent.
+    pub fn recover_info(shard: ShardId, contents: &[u8]) -> Option<NodeInfo> {
+        // The header starts with the number of children, where the last page of the index ends.
+        let mut starts = (0..contents.len()).rev().filter(|&at| contents[at] == FAN_OUT as u8);
+        starts.find_map(|start| {
+            let node = Self::decode_header(&contents[start..]).ok()?;
+            let index_end = node.account_index.pages.last().map_or(0, |page| page.extent.end);
+            (index_end == start as u64).then(|| node.describe_object(shard, contents, start))
+        })
+    }
+
+    fn describe_object(&self, shard: ShardId, contents: &[u8], header_start: usize) -> NodeInfo {
+        let children = &self.children;
+        NodeInfo {
             shard,
-            segments,
-            object: ObjectDigest::compute(&contents),
+            segments: children[0].get_segments().start..children[FAN_OUT - 1].get_segments().end,
+            object: ObjectDigest::compute(contents),
             header: header_start as u64..contents.len() as u64,
             header_checksum: compute_checksum(&[&contents[header_start..]]),
-            id_ranges,
-        };
-        (info, contents)
+            id_ranges: IndexKind::IDS
+                .map(|kind| children.iter().map(|child| child.get_id_range(kind)).collect()),
+        }
+    }
+
+    fn decode_header(mut header: &[u8]) -> Result<Self, DecodeError> {
+        let mut node: Self = take_value(&mut header)?;
+        if !header.is_empty() {
+            node.unindexed_children = decode_value(header)?;
+        }
+        Ok(node)
     }
 
     pub fn decode(info: &NodeInfo, header: &[u8], layout: Layout) -> Result<Self, DecodeError> {
         if compute_checksum(&[header]) != info.header_checksum {
             return Err(DecodeError("the header fails its checksum".into()));
         }
-        let node: Self = decode_value(header)?;
+        let node = Self::decode_header(header)?;
         let end =
             node.children.iter().try_fold(info.segments.start, |start, child| match child {
                 Child::Segment(segment, _) => {

@@ -84,11 +84,27 @@ impl HistoryView {
     /// Returns the nodes above the archived segment `number`, from the root down, and then the
     /// segment. Returns nothing if it is not archived.
     pub(in crate::history) fn get_path(&self, number: u64) -> Result<Vec<Child>, StorageError> {
+        self.get_path_with(number, |_, damage| Err(damage))
+    }
+
+    /// Like [`Self::get_path`], but passes a node whose header is damaged to `repair_node`.
+    pub(in crate::history) fn get_path_with(
+        &self,
+        number: u64,
+        mut repair_node: impl FnMut(&Child, StorageError) -> Result<(), StorageError>,
+    ) -> Result<Vec<Child>, StorageError> {
         let top =
             self.segments.get_top_level().find(|child| child.get_segments().contains(&number));
         let mut path = Vec::from_iter(top);
-        while let Some(Child::Node(info)) = path.last() {
-            let node = self.load_nodes(&[info])?.remove(0);
+        while let Some(parent @ Child::Node(info)) = path.last() {
+            let nodes = match self.load_nodes(&[info]) {
+                Err(damage) if damage.is_object_damage() => {
+                    repair_node(parent, damage)?;
+                    self.load_nodes(&[info])
+                }
+                result => result,
+            };
+            let node = nodes?.remove(0);
             let child = node.children.iter().find(|child| child.get_segments().contains(&number));
             path.push(child.expect("the children cover their parent").clone());
         }
@@ -159,7 +175,7 @@ impl<F: Fn(&Child) -> bool> TreeSearch<'_, F> {
         Ok(())
     }
 
-    /// Returns for each node a bit per child that has the account.
+    /// Returns for each node a bit per child that may have the account.
     fn read_child_masks(
         &self,
         infos: &[&NodeInfo],
@@ -175,11 +191,11 @@ impl<F: Fn(&Child) -> bool> TreeSearch<'_, F> {
         let ranges: Vec<_> =
             pages.iter().map(|(_, name, page)| (name.as_str(), page.extent.clone())).collect();
         let contents = self.view.get_archive()?.read_ranges(&ranges)?;
-        let mut masks = vec![0; nodes.len()];
+        let mut masks = Vec::from_iter(nodes.iter().map(|node| node.unindexed_children));
         for ((index, name, page), bytes) in pages.iter().zip(contents) {
             let mut entries =
                 page.decode(&bytes).map_err(|error| StorageError::damaged_object(name, error))?;
-            masks[*index] = entries.find(|entry| entry.0 == account).map_or(0, |entry| entry.1);
+            masks[*index] |= entries.find(|entry| entry.0 == account).map_or(0, |entry| entry.1);
         }
         Ok(masks)
     }

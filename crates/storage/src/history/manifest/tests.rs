@@ -44,7 +44,7 @@ fn a_month_of_segments_fits_in_kilobytes_and_an_id_costs_one_read_per_level() {
                     objects: numbers.map(|_| object).collect(),
                 },
                 Upload::Node(children) => {
-                    let (node, contents) = Node::encode(0, children, &[]);
+                    let (node, contents) = Node::encode(0, children, &[], 0);
                     // A search that strays from the probes' paths fails on a missing node.
                     if probes.iter().any(|probe| node.segments.contains(probe)) {
                         put_object(&store, &node.get_directory(), contents.into()).unwrap();

@@ -83,12 +83,9 @@ impl Segment {
         let copies: Vec<&[u8]> =
             [&local_copy[..]].into_iter().chain(copies.iter().map(|copy| &copy[..])).collect();
         let pages = self.find_pages(&copies);
-        let (payload, damaged_page_count) = if self.is_whole(&pages) {
-            (self.assemble_payload(&[], &pages), 0)
-        } else if let Some(payload) = self.rebuild_indexes(&pages) {
-            (payload, 0)
-        } else {
-            (self.assemble_payload(&local_copy, &pages), count_missing(&pages).max(1))
+        let (payload, damaged_page_count) = match self.complete_payload(&pages) {
+            Some(payload) => (payload, 0),
+            None => (self.assemble_payload(&local_copy, &pages), count_missing(&pages).max(1)),
         };
         let repaired_page_count = damaged_page_count_before.saturating_sub(damaged_page_count);
         let marker = self.get_marker_name();
@@ -102,6 +99,36 @@ impl Segment {
             remove_marker(disk, &self.info.get_file_name())?;
         }
         Ok(RepairReport { repaired_page_count, damaged_page_count })
+    }
+
+    /// Returns the intact payload, if `copies` have all its blocks between them.
+    pub(in crate::history) fn merge_copies(&self, copies: &[Bytes]) -> Option<Vec<u8>> {
+        self.complete_payload(&self.find_pages(&Vec::from_iter(copies.iter().map(|it| &it[..]))))
+    }
+
+    fn complete_payload(&self, pages: &[Option<Page>]) -> Option<Vec<u8>> {
+        match self.is_whole(pages) {
+            true => Some(self.assemble_payload(&[], pages)),
+            false => self.rebuild_indexes(pages),
+        }
+    }
+
+    /// Describes the intact `payload` of segment `number`, and returns the time of its last event.
+    pub(in crate::history) fn recover_info(
+        (shard, number): (ShardId, u64),
+        layout: Layout,
+        mut payload: &[u8],
+    ) -> Option<(SegmentInfo, u64)> {
+        let take_block = |block: usize| {
+            let (rest, first_index) = (payload, layout.get_first_index(number, block));
+            let block =
+                EncodedBlock::take(&mut payload, first_index, layout.get_block_length(block));
+            Some((&rest[..rest.len() - payload.len()], block.ok()?))
+        };
+        let blocks: Vec<_> =
+            (0..layout.get_block_count()).map(take_block).collect::<Option<_>>()?;
+        let unix_ms = blocks.last()?.1.get_runs().last()?.0.unix_ms;
+        Some((encode_segment(shard, number, blocks.into_iter(), |info, _| info), unix_ms))
     }
 
     /// Whether the file is missing, or a repair left it incomplete. Reads nothing.

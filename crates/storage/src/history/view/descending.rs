@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use bursa_protocol::{AccountId, Event};
 
-use super::{HistoryView, WINDOW_LENGTH_MIN, find_account_blocks, get_window_lengths};
+use super::{
+    HistoryView, Limit, WINDOW_LENGTH_MIN, WindowedQuery, find_account_blocks, get_window_lengths,
+};
 use crate::StorageError;
 use crate::history::SegmentInfo;
 use crate::history::segment::visit_blocks;
@@ -15,7 +17,7 @@ struct DescendingQuery<'a> {
     view: &'a HistoryView,
     account: AccountId,
     indexes: Range<u64>,
-    limit: usize,
+    limit: Limit,
     /// Newest first.
     events: Vec<Event>,
 }
@@ -29,6 +31,26 @@ impl HistoryView {
         indexes: Range<u64>,
         limit: usize,
     ) -> Result<Vec<Event>, StorageError> {
+        Ok(self.search_account_backward(account, indexes, Limit::new(limit, usize::MAX))?.0)
+    }
+
+    /// Like [`Self::get_account_page`], but returns the last events among `indexes`.
+    pub fn get_last_account_page(
+        &self,
+        account: AccountId,
+        indexes: Range<u64>,
+        limit: usize,
+    ) -> Result<(Vec<Event>, bool), StorageError> {
+        let limit = Limit::new(limit, self.get_page_block_count());
+        self.search_account_backward(account, indexes, limit)
+    }
+
+    fn search_account_backward(
+        &self,
+        account: AccountId,
+        indexes: Range<u64>,
+        limit: Limit,
+    ) -> Result<(Vec<Event>, bool), StorageError> {
         let numbers = self.locate_segments(&indexes);
         let mut query = DescendingQuery { view: self, account, indexes, limit, events: Vec::new() };
         query.search_memory();
@@ -49,15 +71,24 @@ impl HistoryView {
             query.search_segments(&Vec::from_iter(batch.iter().rev()))?;
         }
         query.events.reverse();
-        Ok(query.events)
+        let is_complete = query.is_complete();
+        Ok((query.events, is_complete))
+    }
+}
+
+impl WindowedQuery for DescendingQuery<'_> {
+    const IS_DESCENDING: bool = true;
+
+    fn get_progress(&mut self) -> (&mut Vec<Event>, &mut Limit) {
+        (&mut self.events, &mut self.limit)
+    }
+
+    fn is_complete(&self) -> bool {
+        self.limit.is_reached(&self.events)
     }
 }
 
 impl DescendingQuery<'_> {
-    fn is_complete(&self) -> bool {
-        self.events.len() == self.limit
-    }
-
     fn get_selector(&self) -> Selector {
         Selector::Account { account: self.account, shard: self.view.shard }
     }
@@ -65,7 +96,7 @@ impl DescendingQuery<'_> {
     /// `events` are oldest first, and precede those that were added before.
     fn add_events(&mut self, events: Vec<Event>) {
         let earlier = events.into_iter().rev().filter(|event| self.indexes.contains(&event.index));
-        self.events.extend(earlier.take(self.limit - self.events.len()));
+        self.events.extend(earlier.take(self.limit.event_count - self.events.len()));
     }
 
     fn search_memory(&mut self) {
@@ -78,22 +109,31 @@ impl DescendingQuery<'_> {
 
     /// `segments` are oldest first.
     fn search_segments(&mut self, segments: &[&SegmentInfo]) -> Result<(), StorageError> {
-        let (view, selector) = (self.view, self.get_selector());
         for segments in split_windows_from_end(segments) {
             if self.is_complete() {
                 break;
             }
-            let readers = view.open_segments(segments)?;
-            let mut blocks = find_account_blocks(&readers, self.account)?;
-            blocks.retain(|(reader, block)| view.is_block_among(reader, *block, &self.indexes));
-            for blocks in split_windows_from_end(&blocks) {
-                if self.is_complete() {
-                    break;
-                }
+            self.read_window(segments, &Self::search_window)?;
+        }
+        Ok(())
+    }
+
+    fn search_window(&mut self, segments: &[&SegmentInfo]) -> Result<(), StorageError> {
+        let (view, selector) = (self.view, self.get_selector());
+        let readers = view.open_segments(segments)?;
+        let mut blocks = find_account_blocks(&readers, self.account)?;
+        blocks.retain(|(reader, block)| view.is_block_among(reader, *block, &self.indexes));
+        for blocks in split_windows_from_end(&blocks) {
+            if self.is_complete() {
+                break;
+            }
+            self.read_window(blocks, &|query, blocks| {
                 let mut events = Vec::new();
                 visit_blocks(blocks, |block| events.extend(block.find_events(0, selector)))?;
-                self.add_events(events);
-            }
+                query.limit.charge_blocks(blocks.len());
+                query.add_events(events);
+                Ok(())
+            })?;
         }
         Ok(())
     }

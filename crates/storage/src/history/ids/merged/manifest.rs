@@ -10,7 +10,7 @@ use super::MergedIndex;
 use super::job::remove_files;
 use crate::history::HistoryView;
 use crate::history::ids::run::{RunFile, RunInfo, get_manifest_name, parse_id_index_name};
-use crate::{StorageError, read_file, write_file};
+use crate::{StorageError, read_file, remove_file_if_present, write_file};
 
 /// A history that restarts from its snapshot is behind its index, by default by up to 250 segments.
 pub const DIGEST_COUNT_MAX: usize = 4096;
@@ -24,6 +24,9 @@ pub struct Manifest {
     /// all earlier ones, since they differ in stamps from where they diverged.
     pub digests: VecDeque<u32>,
     pub sets: [StoredSet; 2],
+    /// The disk was full when it was loaded.
+    #[serde(skip)]
+    pub is_unsaved: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -42,6 +45,7 @@ impl Manifest {
                 runs: set.contents.runs.iter().map(|run| run.info.clone()).collect(),
                 gaps: set.contents.gaps.iter().map(|gap| gap.segments.clone()).collect(),
             }),
+            is_unsaved: false,
         }
     }
 
@@ -54,7 +58,15 @@ impl Manifest {
             Err(error) => return Err(error),
         };
         if manifest.truncate(view)? {
-            manifest.save(view)?;
+            match manifest.save(view) {
+                // The stored one must not outlive its runs, and a deletion needs no space.
+                Err(error) if error.is_disk_full() => {
+                    remove_file_if_present(&*view.disk, &name)?;
+                    view.disk.sync_directory()?;
+                    manifest.is_unsaved = true;
+                }
+                result => result?,
+            }
         }
         let runs = manifest.sets.iter().flat_map(|set| &set.runs);
         let used: Vec<_> = runs.map(|run| RunFile::new(view.shard, run.shape.serial)).collect();

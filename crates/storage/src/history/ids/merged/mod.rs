@@ -20,7 +20,7 @@ use self::job::{Product, Task};
 use self::manifest::{DIGEST_COUNT_MAX, Manifest};
 use self::run_set::RunSet;
 pub use self::search::MergedView;
-use super::run::RunFile;
+use super::run::{IdScrubJob, IdScrubPosition, RunFile};
 use crate::StorageError;
 use crate::history::key::{IdKey, IdRange, ORDERED_SKEW_MS_MAX};
 use crate::history::segment::IndexKind;
@@ -128,6 +128,10 @@ impl MergedIndex {
         MergedView(self.sets.each_ref().map(|set| set.contents.clone()))
     }
 
+    pub fn plan_scrub(&self, position: IdScrubPosition) -> Option<IdScrubJob> {
+        IdScrubJob::plan(self.sets.iter().flat_map(|set| &set.contents.runs), position)
+    }
+
     /// Lets work that has failed be tried again.
     pub fn clear_failures(&mut self) {
         self.sets.iter_mut().for_each(RunSet::clear_failures);
@@ -216,6 +220,7 @@ impl MergedIndex {
 
     fn complete_load(&mut self, view: &HistoryView, manifest: Manifest) {
         self.is_loaded = true;
+        self.is_changed |= manifest.is_unsaved;
         self.files.next_serial = manifest.next_serial;
         self.needs_archive = false;
         // The stored digests may reach further back than the segments that are described in memory.

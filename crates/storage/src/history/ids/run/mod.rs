@@ -5,6 +5,7 @@
 
 mod page;
 mod reader;
+mod scrub;
 mod writer;
 
 use std::ops::Range;
@@ -17,6 +18,7 @@ use bursa_protocol::wire::encode_value;
 use serde::{Deserialize, Serialize};
 
 pub use self::reader::{RunScanner, search_run};
+pub use self::scrub::{IdScrubJob, IdScrubPosition};
 pub use self::writer::RunWriter;
 use super::filter::Filter;
 use crate::BLOCK_BYTES;

@@ -1,10 +1,12 @@
 use std::io;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::page::Page;
 use super::{Run, RunFile, RunInfo};
+use crate::disk::AlignedBuffer;
 use crate::history::key::Probe;
 use crate::{BLOCK_BYTES, Disk, DiskFile, OpenMode, StorageError};
 
@@ -44,7 +46,7 @@ struct PageReader {
 /// Looks up `probes` with one read for each page that any of them selects.
 pub fn search_run(disk: &dyn Disk, run: &Run, mut probes: Vec<Probe>) -> RunSearch {
     let mut search = RunSearch::default();
-    let mut reader = match PageReader::open(disk, run) {
+    let mut reader = match PageReader::open(disk, run, OpenMode::Cached) {
         Ok(reader) => reader,
         Err(error) => return RunSearch { failures: vec![(error, probes)], ..search },
     };
@@ -62,10 +64,24 @@ pub fn search_run(disk: &dyn Disk, run: &Run, mut probes: Vec<Probe>) -> RunSear
     search
 }
 
+/// Reads `pages` from the device, and not from the page cache.
+pub fn verify_pages(disk: &dyn Disk, run: &Run, pages: Range<u64>) -> Result<(), StorageError> {
+    let (reader, mut buffer) =
+        (PageReader::open(disk, run, OpenMode::Direct)?, AlignedBuffer::default());
+    let [offset, length] = [pages.start, pages.end - pages.start].map(|it| it * BLOCK_BYTES as u64);
+    let bytes = (buffer.read_range(&*reader.handle, &run.file.name, offset, length))
+        .inspect_err(|error| record_damage(&run.file, error))?;
+    let mut pages = bytes.chunks(BLOCK_BYTES).zip(pages);
+    pages.try_for_each(|(bytes, number)| reader.decode_page(bytes, number).map(drop))
+}
+
 impl PageReader {
-    fn open(disk: &dyn Disk, Run { info, file, .. }: &Run) -> Result<Self, StorageError> {
-        let handle =
-            disk.open_file(&file.name, OpenMode::Cached).map_err(|error| classify(file, error))?;
+    fn open(
+        disk: &dyn Disk,
+        Run { info, file, .. }: &Run,
+        mode: OpenMode,
+    ) -> Result<Self, StorageError> {
+        let handle = disk.open_file(&file.name, mode).map_err(|error| classify(file, error))?;
         let salt = info.shape.compute_salt(file);
         Ok(Self { info: info.clone(), file: file.clone(), handle, salt, bytes: Vec::new() })
     }
@@ -158,7 +174,7 @@ impl PageReader {
 
 impl RunScanner {
     pub fn open(disk: &dyn Disk, run: &Run) -> Result<Self, StorageError> {
-        let reader = PageReader::open(disk, run)?;
+        let reader = PageReader::open(disk, run, OpenMode::Cached)?;
         Ok(Self { reader, next_page: 0, entries: Vec::new(), page_entries: Vec::new() })
     }
 
@@ -194,6 +210,10 @@ impl RunScanner {
 
 fn classify(file: &RunFile, error: io::Error) -> StorageError {
     let error = StorageError::from_required_read(&file.name, error);
-    file.is_damaged.fetch_or(error.is_damage(), Relaxed);
+    record_damage(file, &error);
     error
+}
+
+fn record_damage(file: &RunFile, error: &StorageError) {
+    file.is_damaged.fetch_or(error.is_damage(), Relaxed);
 }
