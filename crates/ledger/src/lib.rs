@@ -24,6 +24,7 @@ mod policy;
 mod receipt;
 mod receipt_details;
 mod refund_read;
+mod standby;
 mod stream;
 
 pub use leader::{
@@ -38,4 +39,5 @@ pub use planted_bugs::set_planted_bug;
 pub use planted_bugs::{PlantedBug, is_planted};
 pub use policy::{AdmissionMode, CongestionPolicy, DestinationLoad, PairLoad, WindowAndPrice};
 pub use refund_read::{RefundRead, RefundTotals};
+pub use standby::StandbySender;
 pub use stream::{StreamPage, StreamRead};

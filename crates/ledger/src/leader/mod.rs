@@ -222,6 +222,11 @@ impl Leader {
         }
     }
 
+    /// Returns the end of the receipts that have arrived from `peer`. They may not be committed.
+    pub fn get_arrived_end(&self, peer: ShardId) -> u64 {
+        self.receiver.get_arrived_end(peer)
+    }
+
     /// Takes the result of one of [`Output::stream_reads`]. Without a `page`, it is repeated.
     pub fn complete_stream_read(
         &mut self,

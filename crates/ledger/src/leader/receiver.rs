@@ -104,6 +104,11 @@ impl Receiver {
         self.unsynchronized_count == 0 && self.links.iter().all(|link| link.halt.is_none())
     }
 
+    pub fn get_arrived_end(&self, peer: ShardId) -> u64 {
+        let link = &self.links[peer as usize];
+        link.get_next_expected() + link.get_backlog()
+    }
+
     pub fn has_work(&self) -> bool {
         !self.due.is_empty() || !self.can_seal()
     }

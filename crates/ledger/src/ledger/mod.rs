@@ -310,8 +310,8 @@ impl Ledger {
             .then_some(&self.audit.capture)
     }
 
-    /// Returns the committed, unacknowledged receipts with their destinations. A replica without
-    /// a leader sends them, so that a source that has lost its majority still delivers.
+    /// Returns all committed, unacknowledged receipts with their destinations. Any replica may send
+    /// them; [`crate::StandbySender`] paces that.
     pub fn get_undelivered_messages(&self) -> Vec<(ShardId, PairMessage)> {
         self.get_peers().flat_map(|peer| self.get_undelivered_messages_to(peer)).collect()
     }
@@ -320,11 +320,24 @@ impl Ledger {
         &self,
         peer: ShardId,
     ) -> impl Iterator<Item = (ShardId, PairMessage)> {
-        let pair = self.outgoing.get(peer as usize);
-        let pair = pair.filter(|pair| pair.halt.is_none() && !pair.outbox.is_empty());
-        let deliveries = pair.into_iter().flat_map(|pair| {
-            Delivery::split_outbox(pair, pair.acknowledged.sequence..pair.get_next_send())
-        });
+        let range = self.get_undelivered_range(peer);
+        range.into_iter().flat_map(move |range| self.create_deliveries(peer, range))
+    }
+
+    /// Returns the sequences of the outbox for `peer`, unless it is empty or halted.
+    pub(crate) fn get_undelivered_range(&self, peer: ShardId) -> Option<std::ops::Range<u64>> {
+        let pair = self.outgoing.get(peer as usize)?;
+        let is_deliverable = pair.halt.is_none() && !pair.outbox.is_empty();
+        is_deliverable.then(|| pair.acknowledged.sequence..pair.get_next_send())
+    }
+
+    /// An empty `range` yields a probe.
+    pub(crate) fn create_deliveries(
+        &self,
+        peer: ShardId,
+        range: std::ops::Range<u64>,
+    ) -> impl Iterator<Item = (ShardId, PairMessage)> {
+        let deliveries = Delivery::split_outbox(&self.outgoing[peer as usize], range);
         deliveries.map(move |delivery| (peer, self.create_message(Body::Delivery(delivery))))
     }
 

@@ -16,4 +16,5 @@ mod random_faults;
 mod random_rewinds;
 mod receipts;
 mod rewinds;
+mod standby;
 mod transfer_rules;
