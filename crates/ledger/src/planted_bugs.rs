@@ -13,6 +13,8 @@ pub enum PlantedBug {
     Overdraft,
     FeeAboveMax,
     WindowIgnored,
+    /// A resend of a waiting transfer enters the auction as a bid of its own.
+    ResendSetsPrice,
     /// A hold that is due can be captured until the next seal.
     ExpiryIgnored,
     /// A capture that is resent pays a second time, as a transfer.

@@ -4,14 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use bursa_ledger::{PlantedBug, set_planted_bug};
-use bursa_protocol::{ReplicaStatus, Role};
+use bursa_protocol::{ReplicaStatus, Role, Wait};
 use bursa_replica::create_state;
 use bursa_simulator::DataLossScenario::*;
 use bursa_simulator::Focus::{self, DataLoss, Faults};
 use bursa_simulator::{Harness, MountDisk, SeedOverrides, Stop, run_seed_with};
 use bursa_storage::{Disk, DiskFile, MemoryDisk, OpenMode};
 
-use crate::scenario::{Scenario, TIMEOUT, create_options};
+use crate::scenario::{BLOCK_INTERVAL, Scenario, TIMEOUT, create_options};
 
 /// A search ends at its first detection. Any change of timing gives every seed another course, so at
 /// least 15 of these seeds must detect each bug. A bug that is rarer needs a [`Focus`]. Set
@@ -74,6 +74,37 @@ fn a_source_that_keeps_paying_a_closed_account() {
 #[test]
 fn refunds_that_total_more_than_their_original() {
     assert_detected(Some(PlantedBug::RefundsNotSummed), None, &["refunds"]);
+}
+
+/// Floods shard 1 with low bids. In each block another payer sends a batch of high bids 20 times,
+/// which together exceed the window. Returns the promise that the checker finds broken.
+fn run_flood_with_resends(bug: Option<PlantedBug>) -> Option<&'static str> {
+    set_planted_bug(bug);
+    let mut scenario = Scenario::new(2, 3);
+    let result = (0..200).try_for_each(|round| {
+        let mut send_bids = |from, count, max_fee, copy_count| {
+            let mut transfers = scenario.create_transfers(from, 1, count);
+            transfers.iter_mut().for_each(|transfer| transfer.max_fee = max_fee);
+            scenario.send_transfers(&transfers.repeat(copy_count), Wait::Saved);
+        };
+        send_bids(0, 64, 10 + round % 7, 1);
+        if round % 10 == 0 {
+            // A later batch bids less, so it cannot explain a price while it is on its way.
+            send_bids(2, 10, 500 - round, 20);
+        }
+        scenario.run_for(BLOCK_INTERVAL / 10)
+    });
+    set_planted_bug(None);
+    let events = scenario.checker.model.get_events(0);
+    assert!(events.iter().any(|event| event.record.fee > 0), "no auction charged a fee");
+    result.err().map(|violation| violation.promise)
+}
+
+/// The random load holds under one priced auction per seed, so this one is scripted.
+#[test]
+fn a_resend_that_sets_the_price() {
+    assert_eq!(run_flood_with_resends(Some(PlantedBug::ResendSetsPrice)), Some("fees"));
+    assert_eq!(run_flood_with_resends(None), None);
 }
 
 #[test]
