@@ -14,3 +14,4 @@ during the check writes the results. One during the lookup waits for it.
 
 **Test.** `a_run_whose_output_is_closed_replaces_its_results_file_when_it_is_interrupted` in
 `crates/cli/tests/payroll_batches.rs`.
+`a_run_that_is_terminated_during_its_check_writes_its_results` is beside it.

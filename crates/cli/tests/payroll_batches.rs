@@ -622,3 +622,27 @@ fn a_run_whose_output_is_closed_replaces_its_results_file_when_it_is_interrupted
     let contents = [results_during_run, std::io::read_to_string(earlier_file).unwrap()];
     assert_eq!(contents, ["earlier results"; 2]);
 }
+
+#[test]
+fn a_run_that_is_terminated_during_its_check_writes_its_results() {
+    // With 6 nodes, the two shards share no node. The check waits for the payees on shard 1.
+    let flags = "--shards 2 --accounts 6 --initial-balance 1000000";
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
+    cluster.run_command("status --wait 60s").assert_code(0);
+    for node in cluster.client.get_map().get_replica_nodes(1).to_vec() {
+        cluster.nodes.kill_node(node).unwrap();
+    }
+    cluster.directory.write_file("pay.csv", format!("reference,account,amount\n{JANUARY}"));
+    let mut command = cluster
+        .directory
+        .create_command("payroll run pay.csv --from 0 --batch b --results out.csv --timeout 600s");
+    let mut run = command.stdout(Stdio::null()).spawn().unwrap();
+    wait_until("the run handles SIGTERM", || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", run.id())).unwrap();
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
+        u64::from_str_radix(mask.trim(), 16).unwrap() & (1 << (Signal::TERM.as_raw() - 1)) != 0
+    });
+    kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
+    assert_eq!(run.wait().unwrap().code(), Some(130));
+    assert_eq!(cluster.directory.read_file("out.csv").matches("pending").count(), 3);
+}
