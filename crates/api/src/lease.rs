@@ -19,14 +19,21 @@ impl TokenLease {
 
     /// The scopes that diagnose an outage are exempt: no lease can be renewed during one.
     pub fn check_token(&self, token: &TokenInfo) -> Result<(), RequestError> {
+        match token.scope {
+            Scope::Admin | Scope::Metrics => Ok(()),
+            _ => self.check_lease(),
+        }
+    }
+
+    /// For a request that writes to a store or reveals history, which no scope exempts.
+    pub fn check_lease(&self) -> Result<(), RequestError> {
         let renewed_at = *self.0.lock().expect("no holder of the lock panics");
-        if renewed_at.is_some_and(|time| time.elapsed() < LEASE_DURATION)
-            || matches!(token.scope, Scope::Admin | Scope::Metrics)
-        {
+        if renewed_at.is_some_and(|time| time.elapsed() < LEASE_DURATION) {
             return Ok(());
         }
         Err(RequestError::Unavailable(
-            "the node is in contact with no shard, so it serves only admin and metrics tokens"
+            "the node is in contact with no shard, so it serves only admin and metrics tokens, \
+             and only with its status"
                 .into(),
         ))
     }

@@ -3,7 +3,10 @@
 mod support;
 
 use bursa_client::{Client, ClientConfig, ClientError, Revocation, create_transfer_id};
-use bursa_protocol::{ISSUER_ACCOUNT, NodeId, RequestError, Scope, Transfer, TransferResult, Wait};
+use bursa_protocol::{
+    ArchiveConfig, BackupRequest, BackupStep, ISSUER_ACCOUNT, NodeId, Request, RequestError, Scope,
+    Transfer, TransferResult, Wait,
+};
 use serde_json::{Value, json};
 use support::{TIMEOUT, TestCluster, TestDirectory, wait_until};
 
@@ -102,6 +105,49 @@ fn a_node_that_is_cut_off_saves_nothing_and_stops_serving_reads() {
         call_node(&cluster, 2, &token, "GET /v1/cluster", Value::Null) == 401
     });
     assert_eq!([0, 1, 2, 3].map(|account| cluster.get_balance(account)), [1000; 4]);
+}
+
+/// Cuts node 2 off, revokes an admin token, and returns it and its client once the lease has ended.
+fn revoke_admin_beyond_partition(cluster: &mut TestCluster) -> (String, Client) {
+    let witness = create_token(cluster, "shop", "--scope transfer");
+    let token = create_token(cluster, "former", "--scope admin");
+    let client = connect_client(cluster, &token);
+    cluster.nodes.partition_node(2).unwrap();
+    wait_until("the revocation is complete", || {
+        cluster.run_command("token revoke former").code == 0
+    });
+    wait_until("the lease ends", || {
+        call_node(cluster, 2, &witness, "GET /v1/cluster", Value::Null) == 503
+    });
+    (token, client)
+}
+
+#[test]
+fn a_node_that_is_cut_off_uses_no_store_for_a_revoked_admin() {
+    let mut cluster = TestCluster::start(INIT_FLAGS);
+    let (_, client) = revoke_admin_beyond_partition(&mut cluster);
+    let store = tempfile::tempdir().unwrap();
+    let (url, id) = (format!("file://{}", store.path().display()), create_transfer_id());
+    let config = ArchiveConfig { url, id, local_history_mib: 1 };
+    let request = BackupRequest { backup: id, audit_epoch: 1, step: BackupStep::Arm };
+    for request in [
+        Request::ProbeArchive { config, creates_marker: true },
+        Request::Backup { shard: 0, request: request.into() },
+    ] {
+        let result = cluster.block_on(client.request_node(2, request));
+        let is_refused = matches!(result, Err(ClientError::Request(RequestError::Unavailable(_))));
+        assert!(is_refused, "{result:?}");
+    }
+    assert_eq!(store.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+#[should_panic(expected = "a revoked admin token read the metrics")]
+fn known_issue_a_node_that_is_cut_off_shows_its_status_to_a_revoked_admin() {
+    let mut cluster = TestCluster::start(INIT_FLAGS);
+    let (token, _) = revoke_admin_beyond_partition(&mut cluster);
+    let status = call_node(&cluster, 2, &token, "GET /metrics", Value::Null);
+    assert_ne!(status, 200, "a revoked admin token read the metrics");
 }
 
 #[test]

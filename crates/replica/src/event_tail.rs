@@ -18,6 +18,8 @@ const READ_LENGTH_MAX: u64 = 8192;
 pub struct EventTail {
     /// The length of the history.
     pub event_count: u64,
+    /// The time of its events, or zero if there are none.
+    pub unix_ms: u64,
     checksum: u32,
 }
 
@@ -49,6 +51,6 @@ impl EventTail {
             encode_value(&event, &mut bytes);
             hasher.update(&bytes);
         }
-        Ok(Self { event_count, checksum: hasher.finalize() })
+        Ok(Self { event_count, unix_ms: last_unix_ms.unwrap_or(0), checksum: hasher.finalize() })
     }
 }

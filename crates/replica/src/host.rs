@@ -5,16 +5,19 @@ use std::time::Duration;
 
 use bursa_ledger::{PairMessage, RequestId};
 use bursa_protocol::{
-    ClusterMap, LatencyHistogram, NodeCounters, NodeId, RequestError, Response, ShardId,
+    CLUSTER_MAP_SHARD, ClusterMap, LatencyHistogram, NodeCounters, NodeId, RequestError, Response,
+    ShardId,
 };
 use rand::rngs::SmallRng;
 
 use crate::bulk::{BulkPacer, CongestionDetector};
+use crate::clone_detector::CloneDetector;
 use crate::context::NodeContext;
 use crate::io::Outcome;
 use crate::message::{LeaderHint, Message, PairEnvelope, RoutedMessage};
 use crate::outbox::Outbox;
 use crate::output::{Action, ReplicaOutput};
+use crate::raft_types::get_map_epoch;
 use crate::wal_queue::WalQueue;
 use crate::{Effect, Job, JobClass, Lane};
 
@@ -33,6 +36,7 @@ pub struct Host {
     pub credit_latency: LatencyHistogram,
     pub congestion: CongestionDetector,
     pub bulk_pacer: BulkPacer,
+    pub clone_detector: CloneDetector,
     pub rng: SmallRng,
     /// The node started without state and has not compared its map with a peer's, so the map may
     /// list tokens that were revoked.
@@ -101,6 +105,10 @@ impl Host {
     /// Continues with the newer of `map` and the current one, and with the revocations of both. Only
     /// committed maps circulate, so the highest version wins.
     pub fn adopt_map(&mut self, map: &Arc<ClusterMap>) {
+        let is_refused = |epoch| self.clone_detector.is_refused(CLUSTER_MAP_SHARD, epoch);
+        if get_map_epoch(map.version).is_some_and(is_refused) {
+            return;
+        }
         let current = &self.context.map;
         let (newer, older) =
             if map.version > current.version { (map, current) } else { (current, map) };

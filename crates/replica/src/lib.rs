@@ -7,6 +7,7 @@
 mod boot;
 mod bulk;
 mod checkpoint;
+mod clone_detector;
 mod consensus_replica;
 mod context;
 mod controller;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Lane;
+use crate::clone_detector::EpochReport;
 use crate::event_tail::EventTail;
 use crate::log_fragments::{LinkedEntry, LogGap};
 use crate::raft_group::LogPromise;
@@ -79,6 +80,7 @@ pub enum Message {
         boot_epoch: u64,
     },
     ClusterMap(Arc<ClusterMap>),
+    EpochReports(Vec<EpochReport>),
 }
 
 /// How far a node's disk has come. A disk behind its own earlier watermark was rolled back.
@@ -252,6 +254,11 @@ pub enum RoutedMessage {
         shard: ShardId,
         origin: NodeId,
     },
+    /// The recovery that started `epoch` was run on a copy of a working replica.
+    EpochRefused {
+        shard: ShardId,
+        epoch: u64,
+    },
     Report(Report),
     ReportReceived,
     /// Tests the path from `origin` that starts with `first_hop`. The reply retraces it.
@@ -269,7 +276,8 @@ pub enum RoutedMessage {
 pub struct PairEnvelope {
     pub source: ShardId,
     pub destination: ShardId,
-    /// The sending node, with its term if it leads `source`, and otherwise with term 0.
+    /// The sending node, with its term if it leads `source`, and otherwise with the first term of
+    /// its recovery epoch, in which nobody leads.
     pub origin: LeaderHint,
     /// A node that does not lead `destination` has passed it on. That happens at most once.
     pub is_forwarded: bool,
@@ -302,6 +310,19 @@ pub struct ShardReport {
     pub is_converged: bool,
 }
 
+impl ShardMessage {
+    /// Returns the term by which the message would move its receiver to another recovery epoch.
+    pub fn get_term(&self) -> Option<u64> {
+        match self {
+            Self::Raft(RaftMessage { term, .. })
+            | Self::MembershipReply(MembershipReply { term, .. })
+            | Self::SnapshotOffer(SnapshotOffer { term, .. })
+            | Self::Divergence { term } => Some(*term),
+            _ => None,
+        }
+    }
+}
+
 impl RoutedMessage {
     pub fn get_direction(&self) -> Direction {
         match self {
@@ -312,6 +333,7 @@ impl RoutedMessage {
             Self::Pair(_) | Self::Leader { .. } | Self::ReportReceived | Self::PathReply { .. } => {
                 Direction::Reply
             }
+            Self::EpochRefused { .. } => Direction::Reply,
         }
     }
 
@@ -323,7 +345,10 @@ impl RoutedMessage {
             }
             Self::FindLeader { origin, .. } => Some(*origin),
             Self::Report(report) => Some(report.node),
-            Self::Pair(_) | Self::Leader { .. } | Self::ReportReceived => None,
+            Self::Pair(_)
+            | Self::Leader { .. }
+            | Self::EpochRefused { .. }
+            | Self::ReportReceived => None,
             // A probe must not redirect the replies to other requests.
             Self::PathProbe { .. } | Self::PathReply { .. } => None,
         }

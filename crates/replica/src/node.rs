@@ -1,6 +1,7 @@
 //! One node: its replicas and everything that they share.
 
 mod archive_probe;
+mod epochs;
 mod history;
 mod load;
 mod maintenance;
@@ -30,6 +31,7 @@ use crate::executor::{ExecutorSummary, ShardInput};
 use crate::host::Host;
 use crate::io::Outcome;
 use crate::pacer::Pacer;
+use crate::raft_types::advance_to_epoch;
 
 use crate::slot::ExecutorSlot;
 use crate::{Effect, Input};
@@ -196,7 +198,9 @@ impl Node {
                     "node {node} has no replica of shard {shard}"
                 )));
             }
-            Request::RecoverShard { shard, plan } => {
+            Request::RecoverShard { shard, mut plan } => {
+                let epoch = self.host.clone_detector.get_period_end(shard, self.host.context.node);
+                plan.unix_ms = advance_to_epoch(plan.unix_ms, epoch);
                 tracing::info!(shard, action = "recover the shard", "admin action");
                 self.dispatch(shard, ShardInput::Recover { id, plan })
             }

@@ -38,13 +38,38 @@ pub const fn get_recovery_epoch(term: u64) -> u64 {
     term >> ELECTION_BITS
 }
 
+/// No replica leads in this term.
+pub const fn get_first_term(recovery_epoch: u64) -> u64 {
+    recovery_epoch << ELECTION_BITS
+}
+
+/// Returns the epoch that a recovery takes at `now`, unless it knows of a later one.
+pub fn get_clock_epoch(now: Time) -> u64 {
+    now.get_recovery_clock_ms() / EPOCH_CLOCK_STEP_MS
+}
+
+/// Returns `unix_ms`, moved forward if its clock epoch is below `epoch`.
+pub fn advance_to_epoch(unix_ms: u64, epoch: u64) -> u64 {
+    let step_count = epoch.saturating_sub(get_clock_epoch(Time { unix_ms, ..Time::default() }));
+    unix_ms.saturating_add(step_count * EPOCH_CLOCK_STEP_MS)
+}
+
+/// Returns the map version that supersedes the maps of a refused `epoch`: the middle of its range.
+pub const fn get_superseding_map_version(epoch: u64) -> u64 {
+    epoch << ELECTION_BITS | 1 << (ELECTION_BITS - 1)
+}
+
+/// Returns the epoch of the recovery that a map of `version` descends from, unless it supersedes it.
+pub fn get_map_epoch(version: u64) -> Option<u64> {
+    Some(get_recovery_epoch(version)).filter(|&epoch| version < get_superseding_map_version(epoch))
+}
+
 /// Returns the first term of an epoch after that of `known_term`.
 ///
 /// Two recoveries may know nothing of each other. The clock makes their epochs differ, and lets the
 /// later one fence the earlier. If the clock is behind, a random step still makes them differ.
 pub fn draw_recovery_epoch_start(known_term: u64, now: Time, rng: &mut impl Rng) -> u64 {
-    let (known_epoch, clock_epoch) =
-        (get_recovery_epoch(known_term), now.get_recovery_clock_ms() / EPOCH_CLOCK_STEP_MS);
+    let (known_epoch, clock_epoch) = (get_recovery_epoch(known_term), get_clock_epoch(now));
     let epoch = match clock_epoch > known_epoch {
         true => clock_epoch,
         false => known_epoch + rng.random_range(1..=1 << 20),

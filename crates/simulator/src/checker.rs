@@ -67,6 +67,8 @@ pub struct Checker {
     maps: BTreeMap<u64, Arc<ClusterMap>>,
     /// Segment files that were damaged on purpose, with their nodes.
     pub damaged_files: BTreeMap<String, BTreeSet<NodeId>>,
+    /// The recovery epochs of clones, by shard. Their replicas are not a part of any history.
+    pub clone_epochs: BTreeSet<(ShardId, u64)>,
     /// By node.
     disks: Vec<MemoryDisk>,
     /// By node.
@@ -106,6 +108,7 @@ impl Checker {
             traces: (0..config.shard_count).map(|_| ShardTrace::default()).collect(),
             maps: BTreeMap::new(),
             damaged_files: BTreeMap::new(),
+            clone_epochs: BTreeSet::new(),
             disks: Vec::new(),
             retained: BTreeMap::new(),
             last_request: 0,

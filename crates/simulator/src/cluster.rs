@@ -1,5 +1,6 @@
 //! Production nodes on simulated machines, driven by one seeded event loop.
 
+mod clone;
 mod costs;
 mod faults;
 mod ingress;
@@ -25,6 +26,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use uuid::Uuid;
 
+pub use self::clone::RecoveredClone;
 pub use self::costs::CostModel;
 pub use self::faults::Stop;
 use self::ingress::Arrival;

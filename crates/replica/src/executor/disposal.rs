@@ -12,7 +12,7 @@ use crate::context::NodeContext;
 use crate::event_tail::EventTail;
 use crate::history_maintainer::read_view;
 use crate::message::ShardMessage;
-use crate::raft_types::{EntryKind, LogEntry, get_recovery_epoch};
+use crate::raft_types::{EntryKind, LogEntry, get_first_term, get_recovery_epoch};
 use crate::recovery::{Containment, DisposalStep, StateLossEvidence, Successor};
 use crate::retained::write_retained_history;
 use crate::state_machine::StateMachine;
@@ -54,7 +54,7 @@ impl ShardExecutor {
         if step == DisposalStep::ReadTail {
             self.start_tail_read(nonce, is_same_epoch, context);
         }
-        self.send_containment_query(step);
+        self.send_disposal_message(step);
         step == DisposalStep::Discard
     }
 
@@ -83,9 +83,16 @@ impl ShardExecutor {
         });
     }
 
-    fn send_containment_query(&mut self, step: DisposalStep) {
-        if let DisposalStep::Query { node, nonce, tail } = step {
-            self.output.send(node, ShardMessage::ContainmentQuery { nonce, tail });
+    fn send_disposal_message(&mut self, step: DisposalStep) {
+        match step {
+            DisposalStep::Query { node, nonce, tail } => {
+                self.output.send(node, ShardMessage::ContainmentQuery { nonce, tail })
+            }
+            DisposalStep::StopSuccessor { node, recovery_epoch } => {
+                let term = get_first_term(recovery_epoch);
+                self.output.send(node, ShardMessage::Divergence { term })
+            }
+            DisposalStep::Wait | DisposalStep::ReadTail | DisposalStep::Discard => {}
         }
     }
 
@@ -131,7 +138,7 @@ impl ShardExecutor {
             DisposalOutcome::Tail { nonce, result: Ok(tail) } => {
                 if let Some(disposal) = self.consensus.state.get_disposal_mut() {
                     let step = disposal.record_tail(nonce, tail, context.get_time());
-                    self.send_containment_query(step);
+                    self.send_disposal_message(step);
                 }
             }
             DisposalOutcome::Tail { nonce, result: Err(_) } => {
@@ -146,7 +153,17 @@ impl ShardExecutor {
         containment: Containment,
         context: &NodeContext,
     ) {
-        if self.consensus.state.record_containment(nonce, containment) {
+        let own_epoch = self.consensus.get_recovery_epoch();
+        let disposal = self.consensus.state.get_disposal_mut();
+        if containment == Containment::Missing
+            && disposal.is_some_and(|it| it.record_late_events(nonce, own_epoch, context.now))
+        {
+            tracing::error!(
+                shard = self.shard,
+                "this replica has commits from after the shard's recovery, so the shard stops: \
+                 choose a history with `bursa cluster recover-shard --node`"
+            );
+        } else if self.consensus.state.record_containment(nonce, containment) {
             self.leave_consensus(StateLossEvidence::ConflictingCommits, context);
         }
     }

@@ -15,7 +15,9 @@ use crate::consensus_replica::LogRepair;
 use crate::context::NodeContext;
 use crate::raft_types::{
     EntryKind, LogPosition, Membership, draw_recovery_epoch_start, get_recovery_epoch,
+    get_superseding_map_version,
 };
+use crate::recovery::StateLossEvidence;
 use crate::snapshot::SnapshotHeader;
 use crate::wal_record::{DurableState, ReplicaValidity};
 
@@ -149,6 +151,18 @@ impl ShardExecutor {
         let entries = self.consensus.raft.get_unapplied_entries();
         let entries = entries.take_while(|entry| entry.position.index <= last_index);
         Vec::from_iter(entries.cloned()).iter().try_for_each(|entry| self.apply_entry(entry))
+    }
+
+    /// Ends a replica of `epoch`. The leader of the map's shard instead supersedes that epoch's map,
+    /// which any node may have adopted.
+    pub fn handle_refused_epoch(&mut self, epoch: u64, context: &NodeContext) {
+        if epoch == self.consensus.get_recovery_epoch() {
+            self.record_evidence(StateLossEvidence::RecoveredClone, context);
+        } else if self.shard == CLUSTER_MAP_SHARD {
+            self.run_pipeline(context, |pipeline, context| {
+                pipeline.raise_map_version(get_superseding_map_version(epoch), context)
+            });
+        }
     }
 
     /// Keeps a shard that resumed without loss closed while it would save on one disk only.

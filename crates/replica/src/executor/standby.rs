@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::{RETRY_INTERVAL, ShardExecutor};
 use crate::context::NodeContext;
 use crate::output::Action;
+use crate::raft_types::get_first_term;
 
 /// A replica that has had no contact with a working leader for this long delivers receipts itself.
 const STANDBY_DELAY: Duration = Duration::from_millis(300);
@@ -33,8 +34,9 @@ impl ShardExecutor {
             && context.get_time() >= self.standby.next_delivery.max(last_contact + STANDBY_DELAY)
         {
             self.standby.next_delivery = context.get_time() + RETRY_INTERVAL;
+            let term = get_first_term(self.consensus.get_recovery_epoch());
             for (destination, message) in machine.ledger.get_undelivered_messages() {
-                self.output.push(Action::SendPairMessage { term: 0, destination, message });
+                self.output.push(Action::SendPairMessage { term, destination, message });
             }
         }
     }

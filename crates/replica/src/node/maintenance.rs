@@ -42,6 +42,7 @@ impl Node {
         self.pacer.record_event_count(event_count, self.host.get_time());
         self.adjust_bulk_rate();
         self.boot.tick(summaries, &mut self.host);
+        self.tick_epochs(summaries);
         self.send_health(summaries);
         self.store_map();
         self.boot.record_recovery_terms(&self.host);

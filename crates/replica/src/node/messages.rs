@@ -8,6 +8,7 @@ use super::Node;
 use crate::context::NodeContext;
 use crate::executor::ShardInput;
 use crate::message::{Health, LeaderHint, Message, PairEnvelope, Report, RoutedMessage};
+use crate::raft_types::{get_first_term, get_recovery_epoch};
 use crate::slot::ExecutorSlot;
 use crate::{Lane, Packet};
 
@@ -30,6 +31,9 @@ impl Node {
         let host = &mut self.host;
         match message {
             Message::Shard { shard, message } => {
+                if message.get_term().is_some_and(|term| !self.admit_term(shard, term, peer)) {
+                    return;
+                }
                 if self.boot.is_running() && !self.boot.is_awaiting(peer, shard) {
                     self.dispatch(shard, ShardInput::Message { peer, message });
                 }
@@ -67,9 +71,14 @@ impl Node {
             Message::WatermarkPersisted { disk_incarnation, boot_epoch } => {
                 self.boot.receive_persisted(peer, disk_incarnation, boot_epoch)
             }
+            Message::EpochReports(reports) => {
+                reports.iter().for_each(|report| self.receive_epoch_report(peer, report))
+            }
             Message::ClusterMap(map) => {
-                host.adopt_map(&map);
-                host.is_map_unverified = false;
+                if !self.is_map_doubtful(peer, &map) {
+                    self.host.adopt_map(&map);
+                    self.host.is_map_unverified = false;
+                }
             }
         }
     }
@@ -130,9 +139,14 @@ impl Node {
                     && is_valid(envelope.destination)
                     && envelope.source != envelope.destination =>
             {
-                self.receive_pair_envelope(envelope);
+                if self.admit_term(envelope.source, envelope.origin.term, envelope.origin.node) {
+                    self.receive_pair_envelope(envelope);
+                }
             }
             RoutedMessage::Leader { shard, hint } if is_valid(shard) => {
+                if !self.admit_term(shard, hint.term, hint.node) {
+                    return;
+                }
                 let is_repeated = self.host.context.router.get_leader(shard) == hint;
                 if is_repeated && self.boot.is_running() && self.replicas.contains_key(&shard) {
                     self.dispatch(shard, ShardInput::LeaderChange(shard));
@@ -144,6 +158,9 @@ impl Node {
                 if hint.term > 0 {
                     self.host.send_routed(origin, RoutedMessage::Leader { shard, hint });
                 }
+            }
+            RoutedMessage::EpochRefused { shard, epoch } if is_valid(shard) => {
+                self.refuse_epoch(shard, epoch)
             }
             RoutedMessage::Report(report) => self.receive_report(report),
             RoutedMessage::ReportReceived => {
@@ -163,7 +180,9 @@ impl Node {
     fn receive_pair_envelope(&mut self, mut envelope: PairEnvelope) {
         let host = &mut self.host;
         let PairEnvelope { source, destination, origin, .. } = envelope;
-        host.learn_leader(source, origin);
+        if origin.term != get_first_term(get_recovery_epoch(origin.term)) {
+            host.learn_leader(source, origin);
+        }
         if envelope.message.is_answer() {
             host.context.router.record_answer(source);
         }

@@ -143,6 +143,7 @@ impl Node {
             save_latency: LatencyHistogram::default(),
             congestion: Default::default(),
             bulk_pacer,
+            clone_detector: Default::default(),
             credit_latency: LatencyHistogram::default(),
             rng: SmallRng::seed_from_u64(seed),
             is_map_unverified: false,

@@ -3,16 +3,19 @@
 
 use std::time::Duration;
 
-use bursa_protocol::NodeId;
+use bursa_protocol::{NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::event_tail::EventTail;
+use crate::raft_types::get_clock_epoch;
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Disposal {
     /// It was a working member until a leader replaced it, so that leader must hold its commits.
     was_active: bool,
+    /// It does so only once, since a wrong clock could otherwise stop every recovery.
+    has_stopped_successor: bool,
     check: Option<Check>,
 }
 
@@ -34,8 +37,13 @@ struct Check {
 #[derive(Clone, Copy)]
 enum Stage {
     ReadingTail,
-    Querying { tail: EventTail, next_query: Duration },
+    Querying {
+        tail: EventTail,
+        next_query: Duration,
+    },
     Contained,
+    /// It lacks events from after its recovery, whose loss the operator cannot have accepted.
+    Conflicting,
     Retaining,
     Retained,
 }
@@ -59,12 +67,17 @@ pub enum DisposalStep {
         nonce: u64,
         tail: EventTail,
     },
+    /// Tell `node` that the shard has diverged in its `recovery_epoch`.
+    StopSuccessor {
+        node: NodeId,
+        recovery_epoch: u64,
+    },
     Discard,
 }
 
 impl Disposal {
     pub(super) fn new(was_active: bool) -> Self {
-        Self { was_active, check: None }
+        Self { was_active, has_stopped_successor: false, check: None }
     }
 
     /// Call it for each message of `successor`. A new check gets `unused_nonce`.
@@ -86,6 +99,10 @@ impl Disposal {
         check.successor = successor;
         match check.stage {
             Stage::Contained | Stage::Retained => DisposalStep::Discard,
+            Stage::Conflicting => DisposalStep::StopSuccessor {
+                node: successor.node,
+                recovery_epoch: successor.recovery_epoch,
+            },
             _ => check.take_query(now),
         }
     }
@@ -94,6 +111,24 @@ impl Disposal {
         let Some(check) = self.find_pending_check(nonce) else { return DisposalStep::Wait };
         check.stage = Stage::Querying { tail, next_query: now };
         check.take_query(now)
+    }
+
+    /// Takes the verdict that the successor of check `nonce` lacks events of `own_epoch`. Returns
+    /// whether the last of them followed the successor's recovery, which must then stop.
+    pub fn record_late_events(&mut self, nonce: u64, own_epoch: u64, now: Time) -> bool {
+        let may_stop = !self.has_stopped_successor;
+        let Some(check) = self.find_pending_check(nonce).filter(|_| may_stop) else { return false };
+        let Stage::Querying { tail, .. } = check.stage else { return false };
+        let event_epoch = get_clock_epoch(Time { unix_ms: tail.unix_ms, ..Time::default() });
+        // A time in the future comes from a clock jump, and says nothing about the order.
+        if tail.unix_ms > now.unix_ms
+            || !(own_epoch + 1..event_epoch).contains(&check.successor.recovery_epoch)
+        {
+            return false;
+        }
+        check.stage = Stage::Conflicting;
+        self.has_stopped_successor = true;
+        true
     }
 
     /// Returns whether the verdict shows two conflicting histories of one epoch.

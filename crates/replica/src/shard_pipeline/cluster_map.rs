@@ -39,6 +39,15 @@ impl ShardPipeline {
         }
     }
 
+    /// Proposes the current map again as `version`, unless it has reached that.
+    pub fn raise_map_version(&mut self, version: u64, context: &mut PipelineContext) {
+        let current = context.get_map();
+        if self.leader.is_some() && self.map_proposal.is_none() && current.version < version {
+            let map = Arc::new(ClusterMap { version, ..ClusterMap::clone(current) });
+            self.map_proposal = context.propose_map(&map).map(|index| (index, None));
+        }
+    }
+
     /// Proposes `map` as the successor of the current one, for `request` or for the controller.
     pub(super) fn propose_next_map(
         &mut self,

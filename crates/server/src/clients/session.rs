@@ -369,6 +369,9 @@ impl Session {
             }
             // A client needs the addresses to reach any other node.
             Request::GetClusterMap => Ok(request),
+            Request::Backup { .. } | Request::ProbeArchive { creates_marker: true, .. } => {
+                self.sessions.token_lease.check_lease().map(|()| request)
+            }
             _ => self.sessions.token_lease.check_token(token).map(|()| request),
         }
     }

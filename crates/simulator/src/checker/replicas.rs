@@ -78,6 +78,10 @@ impl Checker {
                 .iter()
                 .find(|replica| replica.shard == shard)
                 .expect("it has a ledger");
+            if self.clone_epochs.contains(&(shard, get_recovery_epoch(replica.term))) {
+                *cursor = ReplicaCursor::default();
+                continue;
+            }
             let event_count = replica.event_count as usize;
             cursor.event_count = event_count;
 
@@ -103,7 +107,9 @@ impl Checker {
 
     pub fn check_replica_status(&mut self, node: NodeId, replica: &ReplicaStatus) -> Verdict {
         let &ReplicaStatus { shard, role, term, applied_index, .. } = replica;
-        if self.is_expecting_loss() {
+        if self.is_expecting_loss()
+            || self.clone_epochs.contains(&(shard, get_recovery_epoch(term)))
+        {
             return Ok(());
         }
         let trace = &mut self.traces[shard as usize];

@@ -9,7 +9,7 @@ use bursa_protocol::{
 
 use super::Harness;
 use crate::checker::Loss;
-use crate::cluster::Stop;
+use crate::cluster::{RecoveredClone, Stop};
 use crate::violation::{Verdict, require, violate};
 
 /// Long enough for every shard that has a majority to elect a leader.
@@ -28,6 +28,15 @@ impl Harness {
         shards
             .into_iter()
             .try_for_each(|shard| self.checker.expect_loss(&self.cluster, shard, loss))
+    }
+
+    /// Replaces the disk of a node with that of its recovered clone, and restarts it. The checker
+    /// expects no loss, and exempts only the clone's own replicas.
+    pub fn replace_with_clone(&mut self, clone: RecoveredClone) {
+        self.checker.clone_epochs.extend(clone.epochs);
+        self.cluster.stop_node(clone.node, Stop::Kill);
+        self.cluster.get_disk(clone.node).restore_image(clone.image);
+        self.cluster.start_node(clone.node);
     }
 
     /// Whether `shard` has no leader, or has stopped on a rewind.

@@ -25,6 +25,7 @@ const OPERATOR_DELAY: Duration = Duration::from_millis(2500);
 pub enum DataLossScenario {
     RestoreFormerMembers,
     RecoverBesideMajority,
+    RecoverClone,
     RestoreFiles,
     RedeployFirstState,
     RollBackDisks,
@@ -54,8 +55,14 @@ impl SeedRun {
     pub(super) fn run_data_loss_scenarios(&mut self, chosen: Option<DataLossScenario>) -> Verdict {
         use DataLossScenario::*;
         self.load.start_creating_customers();
-        // The checker expects no loss from these two, so they come first.
-        let lossless = [Some(RestoreFormerMembers), Some(RecoverBesideMajority), None, None];
+        // The checker expects no loss from these, so they come first.
+        let lossless = [
+            Some(RestoreFormerMembers),
+            Some(RecoverBesideMajority),
+            Some(RecoverClone),
+            None,
+            None,
+        ];
         if let Some(scenario) = pick(&mut self.rng, &lossless).filter(|_| chosen.is_none()) {
             self.run_data_loss_scenario(scenario, &self.take_cluster_image())?;
         }
@@ -101,6 +108,7 @@ impl SeedRun {
         match scenario {
             RestoreFormerMembers => self.restore_former_members(image),
             RecoverBesideMajority => self.run_recovery_commands_beside_majority(),
+            RecoverClone => self.replace_node_with_clone(),
             RestoreFiles => self.restore_files(image),
             RedeployFirstState => self.redeploy_first_state(),
             RollBackDisks => self.roll_back_disks(image),
@@ -215,6 +223,26 @@ impl SeedRun {
             }
         }
         self.harness.cluster.set_isolated(nodes[0], false);
+        self.run_with_load(OPERATOR_DELAY)?;
+        self.harness.verify_convergence(CONVERGENCE_TIMEOUT)
+    }
+
+    /// Recovers a copy of one node in isolation, and then starts that copy instead of the node.
+    fn replace_node_with_clone(&mut self) -> Verdict {
+        let node = self.draw_replica_nodes()[0];
+        let cluster = &self.harness.cluster;
+        // The node's replicas are rebuilt, which takes a majority on other nodes.
+        if cluster.get_map().placement.iter().any(|nodes| nodes.len() < REPLICA_COUNT) {
+            return Ok(());
+        }
+        let (clone, map_version) = (cluster.recover_clone(node), cluster.get_map().version);
+        self.run_with_load(clone.end_time - self.harness.get_time())?;
+        self.run_for_up_to(OPERATOR_DELAY)?;
+        if self.harness.cluster.get_map().version != map_version || !self.harness.is_healthy() {
+            return Ok(());
+        }
+        self.harness.cluster.counters.add("faults/recovered clone", 1);
+        self.harness.replace_with_clone(clone);
         self.run_with_load(OPERATOR_DELAY)?;
         self.harness.verify_convergence(CONVERGENCE_TIMEOUT)
     }

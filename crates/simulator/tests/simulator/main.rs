@@ -6,6 +6,7 @@ mod catch_up;
 mod checker;
 mod disks;
 mod failover;
+mod forks;
 mod health;
 mod history;
 mod ids;

@@ -10,8 +10,19 @@ use rustix::io::Errno;
 
 use super::{Disk, DiskFile, OpenMode};
 
-/// The delay before each repetition of a read that failed with `EIO`.
+/// The delay before each repetition of a read that failed with one of [`MEDIA_ERRORS`].
 const READ_RETRY_DELAYS_MS: [u64; 4] = [0, 10, 50, 250];
+
+/// Direct I/O passes on the block layer's status, where a buffered read has only `EIO`. File systems
+/// report their own failed checksums as `EBADMSG` or `EUCLEAN`.
+const MEDIA_ERRORS: &[Errno] = &[
+    Errno::IO,
+    Errno::NODATA,
+    Errno::ILSEQ,
+    Errno::BADMSG,
+    #[cfg(target_os = "linux")]
+    Errno::UCLEAN,
+];
 
 /// A directory of the operating system's file system.
 #[derive(Debug)]
@@ -144,16 +155,19 @@ impl DiskFile for OsFile {
     }
 }
 
-/// A controller reset or a network disk can fail a read once. Only a persistent `EIO` is damage.
+/// A controller reset or a network disk can fail a read once. Only a persistent error is damage.
 fn retry_read(mut read: impl FnMut() -> io::Result<()>) -> io::Result<()> {
     let mut delays_ms = READ_RETRY_DELAYS_MS.into_iter();
     loop {
         match read() {
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => match delays_ms.next()
+            Err(error)
+                if Errno::from_io_error(&error).is_some_and(|it| MEDIA_ERRORS.contains(&it)) =>
             {
-                Some(delay_ms) => std::thread::sleep(Duration::from_millis(delay_ms)),
-                None => return Err(io::Error::new(io::ErrorKind::InvalidData, error)),
-            },
+                match delays_ms.next() {
+                    Some(delay_ms) => std::thread::sleep(Duration::from_millis(delay_ms)),
+                    None => return Err(io::Error::new(io::ErrorKind::InvalidData, error)),
+                }
+            }
             result => return result,
         }
     }
@@ -202,10 +216,12 @@ mod tests {
     }
 
     #[test]
-    fn only_a_persistent_eio_is_damage() {
-        read_after_failures(Errno::IO, READ_RETRY_DELAYS_MS.len()).unwrap();
+    fn only_a_persistent_media_error_is_damage() {
         let get_kind = |errno| read_after_failures(errno, usize::MAX).unwrap_err().kind();
-        assert_eq!(get_kind(Errno::IO), io::ErrorKind::InvalidData);
+        for errno in [Errno::IO, Errno::NODATA, Errno::ILSEQ, Errno::BADMSG] {
+            read_after_failures(errno, READ_RETRY_DELAYS_MS.len()).unwrap();
+            assert_eq!(get_kind(errno), io::ErrorKind::InvalidData, "{errno}");
+        }
         assert_eq!(get_kind(Errno::NOMEM), io::ErrorKind::OutOfMemory);
     }
 }

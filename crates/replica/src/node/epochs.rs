@@ -1,0 +1,84 @@
+//! Keeps what a recovered clone sends from the node's replicas, router and map, and ends its epoch.
+
+use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, ShardId};
+
+use super::Node;
+use crate::clone_detector::EpochReport;
+use crate::executor::ExecutorSummary;
+use crate::message::{Message, RoutedMessage};
+use crate::raft_types::{get_map_epoch, get_recovery_epoch};
+
+impl Node {
+    /// Runs during the boot too, so that a clone is refused before it serves.
+    pub(super) fn tick_epochs(&mut self, summaries: &[ExecutorSummary]) {
+        let host = &mut self.host;
+        let statuses = summaries.iter().map(|summary| &summary.status);
+        host.clone_detector.record_statuses(host.context.node, statuses, host.context.now);
+        for &peer in &self.raft_peers {
+            let shared = summaries.iter().filter(|summary| summary.peer_nodes.contains(&peer));
+            let reports = shared.filter_map(|it| host.clone_detector.get_report(it.status.shard));
+            let message = Message::EpochReports(reports.cloned().collect());
+            host.send(peer, message);
+        }
+        for (shard, epoch) in self.host.clone_detector.list_refused_epochs() {
+            self.pass_refusal(shard, epoch);
+        }
+    }
+
+    pub(super) fn receive_epoch_report(&mut self, peer: NodeId, report: &EpochReport) {
+        let (&EpochReport { shard, epoch, .. }, now) = (report, self.host.get_time());
+        if self.host.clone_detector.is_refused(shard, epoch) {
+            self.host.send_via(peer, peer, RoutedMessage::EpochRefused { shard, epoch });
+        } else if self.host.clone_detector.receive_report(peer, report, now) {
+            self.refuse_epoch(shard, epoch);
+            for (node, _) in self.host.context.map.clone().get_members() {
+                self.host.send_routed(node, RoutedMessage::EpochRefused { shard, epoch });
+            }
+        } else if let Some(own) = self.host.clone_detector.get_report(shard)
+            && own.epoch > epoch
+        {
+            // The peer may no longer be among this replica's.
+            self.host.send(peer, Message::EpochReports(vec![own.clone()]));
+        }
+    }
+
+    pub(super) fn refuse_epoch(&mut self, shard: ShardId, epoch: u64) {
+        if self.host.clone_detector.refuse_epoch(shard, epoch) {
+            tracing::warn!(
+                shard,
+                epoch,
+                "refused a recovery that was run on a copy of a working replica; stop that copy"
+            );
+            self.host.context.router.forget_leader(shard, epoch);
+            self.pass_refusal(shard, epoch);
+        }
+    }
+
+    /// A replica that is in a job gets it at a later tick.
+    fn pass_refusal(&mut self, shard: ShardId, epoch: u64) {
+        if let Some(executor) = self.replicas.get_mut(&shard).and_then(|it| it.get_executor_mut()) {
+            executor.handle_refused_epoch(epoch, &self.host.context);
+            self.host.take_output(shard, &mut executor.output);
+        }
+    }
+
+    /// Returns whether the node may act on the claim of `node` that `shard` has reached `term`.
+    pub(super) fn admit_term(&mut self, shard: ShardId, term: u64, node: NodeId) -> bool {
+        let (epoch, host) = (get_recovery_epoch(term), &mut self.host);
+        if host.clone_detector.is_refused(shard, epoch) {
+            host.send_routed(node, RoutedMessage::EpochRefused { shard, epoch });
+            return false;
+        }
+        !host.clone_detector.is_doubtful(shard, epoch, node, host.get_time())
+    }
+
+    /// Any node passes a map on, so its sender may not be the clone.
+    pub(super) fn is_map_doubtful(&self, peer: NodeId, map: &ClusterMap) -> bool {
+        let (detector, now) = (&self.host.clone_detector, self.host.get_time());
+        get_map_epoch(map.version).is_some_and(|epoch| {
+            epoch > get_recovery_epoch(self.host.context.map.version)
+                && (detector.is_doubtful(CLUSTER_MAP_SHARD, epoch, peer, now)
+                    || detector.has_missed_no_voter(CLUSTER_MAP_SHARD, epoch, now))
+        })
+    }
+}

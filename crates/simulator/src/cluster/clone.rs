@@ -1,0 +1,66 @@
+//! A drill on a copy of one node's files, in an isolated network.
+
+use std::time::Duration;
+
+use bursa_protocol::{NodeId, Request, ShardId, ShardSurvey};
+use bursa_replica::get_recovery_epoch;
+use bursa_storage::{DiskImage, StoreFault};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::{Cluster, Stop};
+
+/// For the boot before the recovery, and again for the recovery.
+const DRILL_STEP_DURATION: Duration = Duration::from_secs(2);
+
+pub struct RecoveredClone {
+    pub node: NodeId,
+    pub image: DiskImage,
+    /// The recovery epoch of each shard that it has recovered.
+    pub epochs: Vec<(ShardId, u64)>,
+    /// The simulated time at which the drill ends. The cluster must run until then.
+    pub end_time: Duration,
+}
+
+impl Cluster {
+    /// Runs `recover-shard --all` on a copy of `node`, with that node's clock, and leaves this
+    /// cluster as it is.
+    pub fn recover_clone(&self, node: NodeId) -> RecoveredClone {
+        let mut drill = Self::new(self.options.clone());
+        drill.add_missing_machines(&self.map);
+        drill.get_node_ids().for_each(|node| drill.stop_node(node, Stop::PowerLoss));
+        drill.store.set_fault(Some(StoreFault::Down));
+        drill.run_unobserved(self.now);
+        drill.rng = StdRng::seed_from_u64(self.now.as_nanos() as u64);
+        let (machine, original) =
+            (&mut drill.machines[node as usize], &self.machines[node as usize]);
+        machine.wall_clock_offset_ms = original.wall_clock_offset_ms;
+        machine.disk.copy_image(original.disk.get_image());
+        drill.start_node(node);
+        drill.run_unobserved(DRILL_STEP_DURATION);
+
+        let status = drill.get_node_status(node).expect("the clone runs");
+        for shard in status.replicas.iter().map(|replica| replica.shard) {
+            let survey = ShardSurvey::new(&self.map, shard, [&status]);
+            if let Some((_, plan)) = survey.plan_recovery(None) {
+                drill.send_request(node, Request::RecoverShard { shard, plan: plan.into() });
+            }
+        }
+        drill.run_unobserved(DRILL_STEP_DURATION);
+        let replicas = drill.get_node_status(node).expect("the clone runs").replicas;
+        let recovered = replicas.iter().filter(|it| it.leader == Some(node));
+        let epochs = recovered.map(|it| (it.shard, get_recovery_epoch(it.term))).collect();
+        drill.stop_node(node, Stop::Kill);
+        RecoveredClone {
+            node,
+            image: drill.get_disk(node).get_image(),
+            epochs,
+            end_time: drill.now,
+        }
+    }
+
+    fn run_unobserved(&mut self, duration: Duration) {
+        let limit = self.now + duration;
+        while self.step(limit).is_some() {}
+    }
+}

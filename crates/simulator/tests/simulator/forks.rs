@@ -1,0 +1,187 @@
+//! Recoveries beside a history that goes on: drills on clones, and commands that miss a majority.
+
+use std::time::Duration;
+
+use bursa_protocol::{NodeId, Request, Role, Scope, TokenInfo, Transfer, TransferResult, Wait};
+use bursa_replica::get_recovery_epoch;
+use bursa_simulator::{Loss, Stop, create_transfer_operation};
+
+use crate::membership::update_map;
+use crate::rewinds::{assert_recovery, recover_from_survivor};
+use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT};
+
+fn get_roles(scenario: &Scenario) -> Vec<Role> {
+    scenario.get_replicas(0).iter().map(|(_, replica)| replica.role).collect()
+}
+
+/// Settles a transfer within shard 0 through `node`, whichever other node leads too.
+fn settle_through(scenario: &mut Scenario, node: NodeId) -> Vec<Transfer> {
+    let transfers = scenario.create_transfers(0, 2, 1);
+    let operation = create_transfer_operation(transfers.clone(), Wait::Saved);
+    let call = scenario.send_to_node(node, 0, operation);
+    assert!(scenario.wait_for_call(call).unwrap().is_settled());
+    transfers
+}
+
+#[test]
+fn a_recovered_clone_is_rebuilt_and_changes_neither_the_ledger_nor_the_map() {
+    for (shard_count, node_count, restarts_nodes) in [(2, 3, false), (2, 3, true), (6, 7, false)] {
+        for index in 0..3 {
+            let mut scenario = Scenario::new(shard_count, node_count);
+            scenario.settle_new_transfers(0, 1, 5);
+            let clone = scenario.cluster.recover_clone(scenario.get_replica_nodes(0)[index]);
+            assert!(clone.epochs.iter().any(|&(shard, _)| shard == 0));
+            let transfers = scenario.settle_new_transfers(0, 1, 5);
+            let token = TokenInfo::new("later".into(), Scope::Read, [1; 32]);
+            update_map(&mut scenario, |map| map.tokens.push(token.clone()));
+            let drill_duration = clone.end_time - scenario.get_time();
+            scenario.advance(drill_duration);
+            for node in scenario.cluster.get_node_ids().filter(|_| restarts_nodes) {
+                scenario.cluster.stop_node(node, Stop::Kill);
+                scenario.cluster.start_node(node);
+                scenario.assert_convergence();
+            }
+
+            scenario.replace_with_clone(clone);
+            scenario.assert_replayed(&transfers);
+            scenario.assert_convergence();
+            update_map(&mut scenario, |_| {});
+            scenario.advance(Duration::from_secs(3));
+            for node in scenario.cluster.get_node_ids() {
+                let map = scenario.cluster.get_node(node).unwrap().get_map();
+                assert!(map.tokens.contains(&token), "node {node} has {map:?}");
+            }
+        }
+    }
+}
+
+/// No process remembers that the original kept working.
+#[test]
+fn a_recovered_clone_that_returns_with_a_restart_of_all_nodes_rewinds_nothing() {
+    let mut scenario = Scenario::new(1, 3);
+    let [leader, follower, original] = scenario.get_replica_nodes(0);
+    let clone = scenario.cluster.recover_clone(original);
+    let drill_duration = clone.end_time - scenario.get_time();
+    scenario.advance(drill_duration);
+    let transfers = scenario.settle_new_transfers(0, 1, 5);
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.advance(Duration::from_secs(1));
+    scenario.replace_with_clone(clone);
+    [leader, follower].into_iter().for_each(|node| scenario.cluster.start_node(node));
+    scenario.advance(Duration::from_secs(10));
+    assert_eq!(scenario.cluster.find_leader(0), None);
+
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.recover_shard_from(0, leader).unwrap();
+    scenario.assert_replayed(&transfers);
+    assert_recovery(&mut scenario);
+}
+
+/// Recovers shard 0 on a node that is cut off from the working majority. Returns their leader and it.
+fn recover_beside_majority(scenario: &mut Scenario) -> [NodeId; 2] {
+    let [leader, _, survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.set_isolated(survivor, true);
+    scenario.advance(Duration::from_secs(3));
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.recover_shard_from(0, survivor).unwrap();
+    scenario.advance(Duration::from_secs(1));
+    [leader, survivor]
+}
+
+#[test]
+fn a_majority_that_confirmed_transfers_after_a_recovery_stops_the_shard() {
+    let mut scenario = Scenario::new(1, 3);
+    let [leader, survivor] = recover_beside_majority(&mut scenario);
+    let transfers = settle_through(&mut scenario, leader);
+    scenario.cluster.set_isolated(survivor, false);
+    scenario.advance(Duration::from_secs(10));
+    assert_eq!(scenario.cluster.find_leader(0), None);
+    assert_eq!(scenario.get_replica(survivor, 0).role, Role::Diverged);
+
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.recover_shard_from(0, leader).unwrap();
+    scenario.assert_replayed(&transfers);
+    assert_recovery(&mut scenario);
+}
+
+#[test]
+fn an_idle_majority_gives_way_to_a_recovery_even_if_its_clock_was_set_back() {
+    for clock_offset_ms in [0, -5_000] {
+        let mut scenario = Scenario::new(1, 3);
+        scenario.advance(Duration::from_secs(5));
+        let [.., survivor] = scenario.get_replica_nodes(0);
+        scenario.cluster.set_isolated(survivor, true);
+        scenario.advance(Duration::from_secs(2));
+        scenario.cluster.jump_clocks(survivor, 2 * clock_offset_ms, Duration::ZERO);
+        recover_beside_majority(&mut scenario);
+        let transfers = settle_through(&mut scenario, survivor);
+        scenario.cluster.set_isolated(survivor, false);
+        assert_recovery(&mut scenario);
+        scenario.assert_replayed(&transfers);
+    }
+}
+
+#[test]
+fn two_recoveries_that_share_an_epoch_stop_the_shard() {
+    let mut scenario = Scenario::new(1, 3);
+    let [lost_node, nodes @ ..] = scenario.get_replica_nodes(0);
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.cluster.stop_node(lost_node, Stop::Kill);
+    scenario.cluster.set_isolated(nodes[0], true);
+    scenario.advance(Duration::from_secs(3));
+    let plans = nodes.map(|node| scenario.plan_recovery(0, &[node]).unwrap());
+    for (node, plan) in plans {
+        scenario.request_node(node, Request::RecoverShard { shard: 0, plan: plan.into() }).unwrap();
+    }
+    scenario.advance(Duration::from_secs(1));
+    let epochs = nodes.map(|node| get_recovery_epoch(scenario.get_replica(node, 0).term));
+    assert_eq!(epochs[0], epochs[1]);
+    nodes.into_iter().for_each(|node| drop(settle_through(&mut scenario, node)));
+
+    scenario.cluster.set_isolated(nodes[0], false);
+    scenario.advance(TIMEOUT);
+    assert_eq!(scenario.cluster.find_leader(0), None, "{:?}", get_roles(&scenario));
+}
+
+/// Each side is what a whole cluster would be if the other were destroyed.
+#[test]
+#[should_panic(expected = "both sides of the partition spent the same funds")]
+fn known_issue_a_majority_serves_until_it_hears_of_a_recovery() {
+    let mut scenario = Scenario::new(1, 3);
+    let is_paid = recover_beside_majority(&mut scenario).map(|node| {
+        let transfer = scenario.create_transfer(0, 2, INITIAL_BALANCE);
+        let operation = create_transfer_operation(vec![transfer], Wait::Saved);
+        let call = scenario.send_to_node(node, 0, operation);
+        let results = scenario.wait_for_call(call).unwrap().get_results();
+        matches!(results[..], [Some(TransferResult::Credited { .. })])
+    });
+    assert_ne!(is_paid, [true; 2], "both sides of the partition spent the same funds");
+}
+
+#[test]
+#[should_panic(expected = "a transfer that two lost disks held is gone")]
+fn known_issue_the_loss_of_two_disks_loses_what_only_they_held() {
+    let mut scenario = Scenario::new(2, 6);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.set_isolated(survivor, true);
+    scenario.settle_new_transfers(0, 2, 1);
+    recover_from_survivor(&mut scenario, 0, survivor, [leader, follower]);
+    let balance = scenario.get_balance(2);
+    assert_eq!(balance, INITIAL_BALANCE + 1, "a transfer that two lost disks held is gone");
+}
+
+#[test]
+#[should_panic(expected = "the recovery account paid a shortfall")]
+fn known_issue_the_recovery_account_replaces_funds_that_two_lost_disks_held() {
+    let mut scenario = Scenario::new(2, 6);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.set_isolated(survivor, true);
+    scenario.settle_new_transfers(2, 0, 1);
+    let transfer = scenario.create_transfer(0, 1, INITIAL_BALANCE + 1);
+    scenario.settle_transfers(&[transfer]);
+    recover_from_survivor(&mut scenario, 0, survivor, [leader, follower]);
+    scenario.assert_replayed(&[transfer]);
+    let shortfall = scenario.get_replica(survivor, 0).summary.unwrap().recovery.shortfall;
+    assert_eq!(shortfall, 0, "the recovery account paid a shortfall");
+}

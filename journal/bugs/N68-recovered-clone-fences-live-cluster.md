@@ -1,0 +1,28 @@
+# A recovered clone stopped or rewound the live cluster
+
+Found by a model tester of node faults, on real nodes.
+
+**Symptom.** A copy of one node ran `recover-shard` in an isolated drill. Five seconds on the live network then left every shard without a leader. In
+its original's position, it rewound the cluster, which became `healthy` without a confirmed payment.
+
+**Cause.** Any message of a later recovery epoch took a replica out of consensus, and any map with a higher version replaced the current one.
+
+**Fix.** A real recovery takes its replica out of the old epoch, keeps that replica's id, and draws the epoch from its clock. Replicas now tell each other
+when each voter followed a leader, by that voter's own clock. If a voter of the later epoch followed the old one both before and after that epoch's time, it was
+copied. A working replica then refuses the epoch and tells every node. The clone's replicas are retained and rebuilt, and shard 0 commits its map again above
+the clone's version. Without that proof, [a later commit stops the shard](K5-recoveries-ordered-by-clock.md).
+
+| Option | Verdict |
+|---|---|
+| A working majority ignores later epochs | Two histories serve for good after a real recovery |
+| It always refuses them | Two old nodes that are started together would rewind weeks of the recovered shard |
+| It refuses if it has worked since before the recovery | The same, if they were only cut off. It also compares two machines' clocks. |
+| It stops on every later epoch | Any clone could stop the cluster |
+| It moves to a still higher epoch by itself | Two majorities would rewind each other in turn |
+
+**Cost.** About 60 bytes per replica, peer and tick.
+
+**What remains.** The periods are in memory. If the original was down during the drill, or all replicas have restarted at once since, the clone equals a real
+recovery. A node whose clock is set back across a restart, and which is then recovered beside a running majority, can be taken for a clone. Its history is retained.
+
+**Tests.** `a_recovered_clone_is_rebuilt_and_changes_neither_the_ledger_nor_the_map` in the simulator, whose random runs also draw a recovered clone.
