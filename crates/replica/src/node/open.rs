@@ -109,7 +109,7 @@ impl Node {
         let (wal, recovery) = open_wal(&disk, options.wal)?;
         let origin = read_origin(&*disk, file, wal.get_position(), &recovery, recover)?;
         upgrade_reserved_space(&*disk)?;
-        let cache = Arc::new(HistoryCache::new(options.history_cache_bytes));
+        let cache = Arc::new(HistoryCache::new(options.history_cache_bytes).with_hash_seed(seed));
         let bulk_pacer = BulkPacer::new(options.bulk_bytes_per_second_min);
         let pacer = Pacer::new(options.entry_interval, map.ledger.get_block_interval());
         let wal = WalQueue::new(wal, recovery.damage_end);
