@@ -101,7 +101,7 @@ impl<'a> AdmissionControl<'a> {
 
         let has_window = self.link.get_remaining_window() > 0;
         match self.link.get_base_fee(self.height) {
-            None if !has_window && self.is_unavailable() => {
+            _ if self.is_unavailable() => {
                 self.refuse(decisions, attempt, RetryReason::DestinationUnavailable);
             }
             None if has_window && self.link.queue.get_waiting_count() == 0 => {

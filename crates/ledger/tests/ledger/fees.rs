@@ -271,6 +271,26 @@ fn a_new_destination_leader_counts_no_old_offers() {
 }
 
 #[test]
+fn a_destination_that_has_long_been_silent_gets_no_further_debit() {
+    let mut cluster = Cluster::new(2, QUOTA);
+    cluster.stop_leader(1, false);
+    assert_fees(&cluster.execute_transfers(&create_bids(0..1, 0, 1, 0), Wait::Saved), 0);
+    cluster.run_blocks(8);
+    let legs = [1, 3].map(|to| Leg { to, amount: 1 }).into();
+    let split = DetailedTransfer::from_legs(TransferId::from_u128(1), 0, legs, 0).unwrap();
+    let (transfers, details) = (vec![split.transfer], vec![split.details]);
+    let request = cluster
+        .submit(0, LedgerOperation::DetailedTransfer { transfers, details, wait: Wait::Saved });
+    let mut results = cluster.wait_for_results(request);
+    results.extend(cluster.execute_transfers(&create_bids(1..2, 0, 1, 0), Wait::Saved));
+    assert_eq!(get_outcomes(&results), ["destination_unavailable"; 2]);
+
+    cluster.start_leader(1);
+    cluster.run_blocks(1);
+    assert_fees(&cluster.execute_transfers(&create_bids(1..2, 0, 1, 0), Wait::Saved), 0);
+}
+
+#[test]
 fn quotes_that_wait_for_a_dead_shard_displace_no_other_operation() {
     let mut cluster = Cluster::new(3, QUOTA);
     cluster.stop_leader(1, false);

@@ -6,7 +6,7 @@ use bursa_protocol::{
     AccountId, HistoryQuery, LedgerOperation, NodeId, Operation, RecoveryPhase, RejectReason,
     Request, Response, Role, ShardId, Transfer, TransferResult, Wait, get_external_id_shard,
 };
-use bursa_simulator::{Harness, Loss, Stop, create_transfer_operation};
+use bursa_simulator::{ClusterOptions, Harness, Loss, Stop, create_transfer_operation};
 use bursa_storage::{DiskImage, MemoryDisk, StoreFault};
 
 use crate::membership::update_map;
@@ -209,9 +209,17 @@ fn a_restored_shard_saves_nothing_on_a_single_disk_after_a_restart() {
     }
 }
 
+/// A restarted shard waits 5 s for a silent peer. With this round trip limit it then still saves
+/// transfers to that peer.
+fn create_long_timeout_options() -> ClusterOptions {
+    let mut options = create_options(2, 6);
+    options.ledger.round_trip_limit_blocks = 64;
+    options
+}
+
 #[test]
 fn a_rolled_back_shard_stops_at_first_contact_and_pays_everything_after_its_recovery() {
-    let mut scenario = Scenario::new(2, 6);
+    let mut scenario = Scenario::with_options(create_long_timeout_options());
     let nodes = scenario.get_replica_nodes(0);
     let images = take_images(&mut scenario, &nodes);
     let mut transfers = scenario.settle_new_transfers(0, 1, 5);
@@ -309,7 +317,7 @@ fn look_up_and_cancel(scenario: &mut Scenario, transfer: Transfer) -> [Response;
 fn each_payment_of_an_id_that_was_reused_across_a_rewind_is_replayed() {
     // The two payments are in one block, in segments that are far apart, and in the archive.
     for (later_count, local_history_mib) in [(0, None), (300, None), (300, Some(0))] {
-        let mut options = create_options(2, 6);
+        let mut options = create_long_timeout_options();
         options.local_history_mib = local_history_mib;
         let mut scenario = Scenario::with_options(options);
         let transfers = reuse_id_across_rewind(&mut scenario, later_count);
@@ -331,7 +339,7 @@ fn each_payment_of_an_id_that_was_reused_across_a_rewind_is_replayed() {
 
 #[test]
 fn a_restored_debit_does_not_answer_for_an_unreadable_payment_of_its_id() {
-    let mut options = create_options(2, 6);
+    let mut options = create_long_timeout_options();
     (options.local_history_mib, options.node.history_cache_bytes) = (Some(0), 0);
     let mut scenario = Scenario::with_options(options);
     let [first, restored] = reuse_id_across_rewind(&mut scenario, 300);

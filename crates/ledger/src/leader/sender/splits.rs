@@ -203,7 +203,7 @@ impl Sender {
                     .accounts
                     .get_balance(to)
                     .ok_or(Obstacle::Reject(RejectReason::UnknownAccount))?;
-            } else if link.is_halted {
+            } else if link.is_halted || link.is_unavailable(ledger) {
                 return Err(Obstacle::Refuse(RetryReason::DestinationUnavailable, 0));
             } else if !link.is_known_payee(ledger, peer, to) {
                 let probe_number =
@@ -276,7 +276,6 @@ impl Sender {
         };
         let silence_blocks = link.retransmitter.get_silence_blocks(height);
         let is_refused = is_seal && height - split.arrival_height >= timeout_blocks
-            || silence_blocks >= limits.wait_timeout_blocks
             || self.splits.len() >= WAITING_SPLITS_MAX
             || link.waiting_leg_count >= DESTINATION_LEGS_MAX;
         is_refused.then_some(match silence_blocks > limits.round_trip_blocks {
