@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    Account, AccountId, AccountStatus, Amount, Capture, DetailedTransfer, RejectReason, Transfer,
-    TransferResult, Wait, is_system_account,
+    Account, AccountId, AccountStatus, Amount, Capture, DetailedTransfer, Leg, RejectReason,
+    RetryReason, Transfer, TransferDetails, TransferId, TransferResult, Wait, is_system_account,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -32,11 +32,20 @@ pub enum ResendOutcome {
 /// The index of a transfer, and the `max_fee` to send it with.
 type Attempt = (usize, Amount);
 
+/// A transfer whose id the ledger has.
+struct SettledId {
+    index: usize,
+    may_be_capture: bool,
+    may_lack_legs: bool,
+}
+
 struct Resender<'a> {
     client: &'a Client,
     transfers: &'a [DetailedTransfer],
     /// The index of the original of each refund whose original is being resent too.
     originals: BTreeMap<usize, usize>,
+    /// By index, the unpaid legs of each split of which a recovery has restored the others.
+    missing_legs: BTreeMap<usize, Vec<Leg>>,
     outcomes: Vec<ResendOutcome>,
     /// By payer, the indexes of its unsent transfers, in order.
     queues: BTreeMap<AccountId, VecDeque<usize>>,
@@ -64,6 +73,7 @@ pub async fn resend_transfers(
         transfers,
         outcomes,
         originals: BTreeMap::new(),
+        missing_legs: BTreeMap::new(),
         queues: BTreeMap::new(),
         stalled_since: None,
     };
@@ -77,6 +87,23 @@ pub async fn resend_transfers(
     Ok(resender.outcomes)
 }
 
+/// Whether the ledger has the payment that `payee` refunds. A recovery may have restored only the
+/// legs to other payees.
+async fn is_original_paid(
+    client: &Client,
+    (from, id): (AccountId, TransferId),
+    payee: AccountId,
+) -> Result<bool, ClientError> {
+    let status = client.get_transfer(from, id).await?;
+    Ok(match status.filter(|status| status.event.record.kind.debits_payer()) {
+        Some(status) if status.event.details.leg.is_some() => {
+            let legs = client.get_legs(from, id).await?;
+            legs.iter().flatten().any(|leg| leg.event.record.to == payee)
+        }
+        status => status.is_some(),
+    })
+}
+
 impl Resender<'_> {
     /// A settled id needs no funds, and its replay shows whether it has the same payee and amount.
     /// A payment with the id and the payee of a hold was its capture, and is sent as one.
@@ -87,43 +114,82 @@ impl Resender<'_> {
                 let ids = indexes.iter().map(|&index| transfers[index].transfer.id).collect();
                 let statuses = client.get_transfers(from, ids).await?;
                 let settled = indexes.iter().zip(statuses).filter_map(|(&index, status)| {
-                    Some((index, status?.event.record.to == transfers[index].transfer.to))
+                    let (status, DetailedTransfer { transfer, details }) =
+                        (status?, &transfers[index]);
+                    let may_be_capture = status.event.record.to == transfer.to
+                        && *details == TransferDetails::default();
+                    let may_lack_legs = matches!(status.result, TransferResult::Unknown { .. });
+                    Some(SettledId { index, may_be_capture, may_lack_legs })
                 });
                 Ok::<_, ClientError>(Vec::from_iter(settled))
             })
         });
-        let mut settled: Vec<(usize, bool)> =
+        let mut settled: Vec<SettledId> =
             stream::iter(lookups).buffer_unordered(CONCURRENT_LOOKUPS_MAX).try_concat().await?;
-        settled.sort_unstable();
-        self.retain_queued(|index| settled.binary_search_by_key(&index, |it| it.0).is_err());
-        self.send_transfers(&Vec::from_iter(settled.iter().map(|&(index, _)| (index, 0)))).await?;
+        settled.sort_unstable_by_key(|it| it.index);
+        self.find_missing_legs(&settled).await?;
+        settled.retain(|it| !self.missing_legs.contains_key(&it.index));
+        self.retain_queued(|index| settled.binary_search_by_key(&index, |it| it.index).is_err());
+        self.send_transfers(&Vec::from_iter(settled.iter().map(|it| (it.index, 0)))).await?;
         let conflict =
             TransferResult::Rejected { reason: RejectReason::IdConflict, replayed: false };
-        settled.retain(|&(index, has_same_payee)| {
-            has_same_payee && self.outcomes[index] == ResendOutcome::Sent(conflict)
+        settled.retain(|it| {
+            it.may_be_capture && self.outcomes[it.index] == ResendOutcome::Sent(conflict)
         });
-        self.send_captures(&Vec::from_iter(settled.into_iter().map(|(index, _)| index))).await
+        self.send_captures(settled.iter().map(|it| it.index)).await
+    }
+
+    /// A split that lacks legs needs funds for them, so it waits for its turn like an unused id.
+    async fn find_missing_legs(&mut self, settled: &[SettledId]) -> Result<(), ClientError> {
+        let (client, transfers) = (self.client, self.transfers);
+        let lookups = settled.iter().filter(|it| it.may_lack_legs).map(|it| async move {
+            let DetailedTransfer { transfer, details } = &transfers[it.index];
+            let statuses = client.get_legs(transfer.from, transfer.id).await?;
+            let missing = details.legs.iter().zip(statuses).filter(|(_, status)| status.is_none());
+            Ok::<_, ClientError>((it.index, Vec::from_iter(missing.map(|(&leg, _)| leg))))
+        });
+        self.missing_legs =
+            stream::iter(lookups).buffer_unordered(CONCURRENT_LOOKUPS_MAX).try_collect().await?;
+        self.missing_legs.retain(|_, legs| !legs.is_empty());
+        Ok(())
     }
 
     /// The capture of an id that is not a hold's conflicts again.
-    async fn send_captures(&mut self, indexes: &[usize]) -> Result<(), ClientError> {
-        let create_capture = |&index: &usize| {
+    async fn send_captures(
+        &mut self,
+        indexes: impl Iterator<Item = usize>,
+    ) -> Result<(), ClientError> {
+        let create_capture = |index: usize| {
             let Transfer { id, from, amount, max_fee, .. } = self.transfers[index].transfer;
             (!is_system_account(from))
                 .then_some((index, Capture { id, from, amount: Some(amount), max_fee }))
         };
-        for attempts in
-            Vec::from_iter(indexes.iter().filter_map(create_capture)).chunks(CALL_LENGTH_MAX)
-        {
-            let captures = attempts.iter().map(|&(_, capture)| capture).collect();
-            let results = self.client.capture_holds(captures, Wait::Credited).await?;
-            for (&(index, capture), result) in attempts.iter().zip(results) {
-                self.outcomes[index] = ResendOutcome::Sent(result);
-                if let TransferResult::Unknown { .. } = result {
-                    self.postpone_payer(capture.from);
+        let mut pending = Vec::from_iter(indexes.filter_map(create_capture));
+        while !pending.is_empty() {
+            let (mut refused, mut delay_ms) = (Vec::new(), u32::MAX);
+            for attempts in pending.chunks(CALL_LENGTH_MAX) {
+                let captures = attempts.iter().map(|&(_, capture)| capture).collect();
+                let results = self.client.capture_holds(captures, Wait::Credited).await?;
+                for (&(index, capture), result) in attempts.iter().zip(results) {
+                    self.outcomes[index] = ResendOutcome::Sent(result);
+                    match result {
+                        TransferResult::Unknown { .. } => self.postpone_payer(capture.from),
+                        TransferResult::RetryLater { reason, retry_after_ms, .. }
+                            if reason != RetryReason::AccountFrozen =>
+                        {
+                            refused.push((index, capture));
+                            delay_ms = delay_ms.min(retry_after_ms);
+                        }
+                        _ => {}
+                    }
                 }
             }
+            if !self.wait_for_retry(refused.len(), pending.len(), delay_ms).await {
+                break;
+            }
+            pending = refused;
         }
+        self.stalled_since = None;
         Ok(())
     }
 
@@ -161,19 +227,18 @@ impl Resender<'_> {
         let ids = BTreeSet::from_iter(refunds.iter().map(|&(_, id)| id));
         let indexes = queued().map(|(index, it)| ((it.transfer.from, it.transfer.id), index));
         let indexes = BTreeMap::from_iter(indexes.filter(|(id, _)| ids.contains(id)));
-        let lookups =
-            ids.into_iter().filter(|id| !indexes.contains_key(id)).map(|(from, id)| async move {
-                let status = client.get_transfer(from, id).await?;
-                let is_paid = status.is_some_and(|status| status.event.record.kind.debits_payer());
-                Ok::<_, ClientError>(((from, id), is_paid))
-            });
+        let unlisted = refunds.iter().filter(|(_, id)| !indexes.contains_key(id));
+        let unlisted = unlisted.map(|&(index, id)| (id, transfers[index].transfer.from));
+        let lookups = BTreeSet::from_iter(unlisted).into_iter().map(|(id, payee)| async move {
+            Ok::<_, ClientError>(((id, payee), is_original_paid(client, id, payee).await?))
+        });
         let paid: BTreeMap<_, _> =
             stream::iter(lookups).buffer_unordered(CONCURRENT_LOOKUPS_MAX).try_collect().await?;
         let mut withheld = BTreeSet::new();
         for (index, id) in refunds {
             if let Some(&original) = indexes.get(&id) {
                 self.originals.insert(index, original);
-            } else if !paid[&id] {
+            } else if !paid[&(id, transfers[index].transfer.from)] {
                 self.outcomes[index] = ResendOutcome::Withheld(RejectReason::UnknownOriginal);
                 withheld.insert(index);
             }
@@ -182,9 +247,11 @@ impl Resender<'_> {
         Ok(())
     }
 
+    /// Returns the payees that the ledger checks.
     fn get_payees(&self, index: usize) -> impl Iterator<Item = AccountId> {
         let DetailedTransfer { transfer, details } = &self.transfers[index];
-        details.legs.iter().map(|leg| leg.to).chain([transfer.to])
+        let legs = self.missing_legs.get(&index).unwrap_or(&details.legs);
+        legs.iter().map(|leg| leg.to).chain([transfer.to])
     }
 
     async fn pay_funded(&mut self) -> Result<(), ClientError> {
@@ -223,13 +290,17 @@ impl Resender<'_> {
 
     fn take_funded(&mut self, payer: &Account, order: PayerOrder, funded: &mut Vec<Attempt>) {
         let queue = self.queues.get_mut(&payer.id).expect("only queued payers are fetched");
+        let get_amount = |index: usize| match self.missing_legs.get(&index) {
+            Some(legs) => legs.iter().map(|leg| leg.amount).sum(),
+            None => self.transfers[index].transfer.amount,
+        };
         // Fees come only from what no queued transfer needs, so that they leave none unfunded.
-        let amounts = queue.iter().map(|&index| self.transfers[index].transfer.amount);
+        let amounts = queue.iter().map(|&index| get_amount(index));
         let fee_share =
             amounts.fold(payer.get_available(), Amount::saturating_sub) / queue.len() as Amount;
         let (mut balance, mut position) = (payer.get_available(), 0);
         while let Some(&index) = queue.get(position) {
-            let Transfer { amount, max_fee, .. } = self.transfers[index].transfer;
+            let (amount, max_fee) = (get_amount(index), self.transfers[index].transfer.max_fee);
             let lacks_original = self.originals.get(&index).is_some_and(|&original| {
                 use TransferResult::{Credited, Saved};
                 !matches!(
@@ -301,19 +372,11 @@ impl Resender<'_> {
             }
         }
         let mut payers = BTreeSet::new();
-        if refused.len() < attempts.len() {
-            self.stalled_since = None;
-        } else if !refused.is_empty() {
-            let deadline =
-                *self.stalled_since.get_or_insert_with(Instant::now) + self.client.get_timeout();
-            let retry_at = Instant::now() + Duration::from_millis(delay_ms.into());
-            if retry_at > deadline {
-                refused
-                    .iter()
-                    .for_each(|&index| self.postpone_payer(self.transfers[index].transfer.from));
-                return payers;
-            }
-            sleep_until(retry_at).await;
+        if !self.wait_for_retry(refused.len(), attempts.len(), delay_ms).await {
+            refused
+                .iter()
+                .for_each(|&index| self.postpone_payer(self.transfers[index].transfer.from));
+            return payers;
         }
         for index in refused.into_iter().rev() {
             let payer = self.transfers[index].transfer.from;
@@ -323,6 +386,28 @@ impl Resender<'_> {
             }
         }
         payers
+    }
+
+    /// Sleeps for `delay_ms` if every attempt was refused. Returns false instead once nothing has
+    /// passed for the timeout.
+    async fn wait_for_retry(
+        &mut self,
+        refused_count: usize,
+        attempt_count: usize,
+        delay_ms: u32,
+    ) -> bool {
+        if refused_count < attempt_count {
+            self.stalled_since = None;
+        } else if refused_count > 0 {
+            let deadline =
+                *self.stalled_since.get_or_insert_with(Instant::now) + self.client.get_timeout();
+            let retry_at = Instant::now() + Duration::from_millis(delay_ms.into());
+            if retry_at > deadline {
+                return false;
+            }
+            sleep_until(retry_at).await;
+        }
+        true
     }
 
     fn postpone_payer(&mut self, payer: AccountId) {

@@ -251,6 +251,31 @@ fn repeated_recoveries_keep_what_the_other_shard_holds_and_list_what_they_cannot
 }
 
 #[test]
+fn resend_completes_a_restored_split_after_its_funds_and_before_its_refund() {
+    let (mut cluster, nodes) = start_cluster(6);
+    let [first, second, split, refund] = [(); 4].map(|()| create_transfer_id());
+    let header = "id,from,to,amount,refund_of,leg_index,leg_count";
+    let refund_row = format!("{refund},3,1,300,{split},,");
+    let rows = format!(
+        "{first},1,3,500,,,\n{second},3,1,1500,,,\n{split},1,3,1900,,0,2\n{split},1,2,50,,1,2"
+    );
+    cluster.directory.write_file("sent.csv", format!("{header}\n{rows}\n{refund_row}\n"));
+    cluster.directory.write_file("refund.csv", format!("{header}\n{refund_row}\n"));
+    let get_balances = |cluster: &TestCluster| [1, 2, 3].map(|id| cluster.get_balance(id));
+    let expected_balances = lose_work(&mut cluster, nodes, |cluster| {
+        cluster.run_json("resend sent.csv --timeout 60s", 0);
+        get_balances(cluster)
+    });
+    assert_eq!(cluster.run_json(RECOVER, 0)["recovered"][0]["restored_debit_count"], 1);
+
+    let unpaid = &cluster.run_json("resend refund.csv --timeout 60s", 1)["unpaid"][0];
+    assert_eq!([&unpaid["status"], &unpaid["reason"]], ["withheld", "unknown_original"]);
+    assert_eq!(cluster.run_json("resend sent.csv --timeout 60s", 0)["paid_count"], 4);
+    assert_eq!(get_balances(&cluster), expected_balances);
+    assert_adjustment(&cluster, 0);
+}
+
+#[test]
 fn a_payroll_that_is_run_again_after_a_recovery_pays_each_row_once() {
     let (mut cluster, nodes) = start_cluster(6);
     cluster

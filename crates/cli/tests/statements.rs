@@ -292,3 +292,17 @@ fn periods_and_past_balances_match_the_statement_in_every_interface_and_after_a_
     send_credited_transfers(&cluster, [(1, 2, 5)]);
     assert_eq!(cluster.run_json(&format!("balance 1 --as-of {as_of}"), 0), expected);
 }
+
+#[test]
+fn a_period_that_ends_just_ahead_of_the_clock_of_its_shard_does_not_change() {
+    let cluster = TestCluster::start(FLAGS);
+    for order in ["asc", "desc"] {
+        send_credited_transfers(&cluster, [(1, 3, 100)]);
+        let to = format_time(get_newest_time(&cluster, 1) + 2000);
+        let path = format!("/v1/accounts/1/statement?order={order}&to={to}");
+        let expected_lines = get_json(&cluster, &path)["lines"].take();
+        assert!(expected_lines.is_array());
+        send_credited_transfers(&cluster, [(1, 3, 1)]);
+        assert_eq!(get_json(&cluster, &path)["lines"], expected_lines);
+    }
+}

@@ -46,6 +46,26 @@ impl Client {
         require_final(shard, unix_ms, wait_for_clock(end_unix_ms, read_state).await?)
     }
 
+    /// Waits for the shard of `account` to reach `unix_ms`, unless that would take too long.
+    pub(crate) async fn wait_for_shard_time(
+        &self,
+        account: AccountId,
+        unix_ms: u64,
+    ) -> Result<(), ClientError> {
+        let read_state = || async move {
+            // No shard has reached this time, so it reads no history. Any reader of `account` may ask.
+            let query = HistoryQuery::GetBalanceBefore { account, unix_ms: u64::MAX };
+            let response = self.execute(self.get_shard(account), Operation::History(query)).await?;
+            Ok(match match_response!(response, Response::PastBalance(state) => state)? {
+                Some(PastState::NotReached { clock_unix_ms }) if clock_unix_ms < unix_ms => {
+                    PastState::NotReached { clock_unix_ms }
+                }
+                _ => PastState::Final(()),
+            })
+        };
+        wait_for_clock(unix_ms, read_state).await.map(drop)
+    }
+
     /// Returns how many events `shard` recorded before `unix_ms`.
     pub async fn count_events_before(
         &self,

@@ -3,6 +3,8 @@
 //! No total is stored. The payer's shard sums the payments of the original, and the payee's shard
 //! sums its refunds. Both find them through the id indexes, at any age. See journal/refunds.md.
 
+use std::collections::BTreeSet;
+
 use bursa_protocol::{AccountId, Amount, Event, RecordKind, ShardId, TransferId};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +38,8 @@ pub struct OriginalReply {
     /// The query's.
     pub serial: Serial,
     pub totals: Vec<(Original, Total)>,
+    /// The payers of `totals` that did not exist when the read had ended.
+    pub unknown_payers: BTreeSet<AccountId>,
 }
 
 /// A read of the shard's history, to be run off the shard's thread. Its result goes to
@@ -84,7 +88,7 @@ impl RefundRead {
             }
         }
         let query = (!unread.is_empty()).then_some(OriginalQuery { serial, originals: unread });
-        let reply = OriginalReply { serial, totals };
+        let reply = OriginalReply { serial, totals, unknown_payers: BTreeSet::new() };
         (RefundTotals { subject, reply }, query.map(|query| Self { subject, query }))
     }
 }

@@ -69,3 +69,19 @@ fn archived_holds_answer_resends_and_a_restore_keeps_open_ones() {
     assert_eq!(capture_hold(&cluster, open, 1000).get_status_name(), "credited");
     cluster.assert_audit(ACCOUNT_COUNT * BALANCE);
 }
+
+#[test]
+fn resend_waits_out_congestion_for_captures_and_takes_no_split_for_one() {
+    let cluster = start_cluster("--block-interval-ms 50 --receipt-quota 20");
+    let holds = Vec::from_iter((0..501).map(|_| create_hold(1)));
+    cluster.block_on(cluster.client.create_holds(holds.clone())).unwrap();
+    let rows = String::from_iter(holds[1..].iter().map(|hold| format!("{},0,1,1\n", hold.id)));
+    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{rows}"));
+    assert_eq!(cluster.run_json("resend sent.csv --timeout 60s", 0)["paid_count"], 500);
+
+    let rows = format!("{0},0,1,1,0,2\n{0},0,2,1,1,2\n", holds[0].id);
+    let header = "id,from,to,amount,leg_index,leg_count";
+    cluster.directory.write_file("split.csv", format!("{header}\n{rows}"));
+    assert_eq!(cluster.run_json("resend split.csv", 1)["unpaid"][0]["reason"], "id_conflict");
+    assert_eq!(get_held(&cluster), 1000);
+}

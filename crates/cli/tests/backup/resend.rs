@@ -143,3 +143,22 @@ fn resend_waits_out_congestion_and_spends_no_needed_funds_on_fees() {
     assert_eq!(report["paid_count"], transfers.len());
     assert_eq!([0, 1, 3].map(|id| cluster.get_balance(id)), [0, 0, 3 * BALANCE + 500]);
 }
+
+#[test]
+fn resend_reads_an_export_and_raw_references_but_no_statement() {
+    let cluster = start_cluster("");
+    let [exported, raw] = [(); 2].map(|()| create_transfer_id());
+    let closure =
+        ["account_closing", "account_closed"].map(|kind| format!("{kind},{raw},9,8,0,\n"));
+    let rows = format!("{}transfer,{exported},0,1,1,'=x\n", closure.concat());
+    cluster.directory.write_file("export.csv", format!("kind,id,from,to,amount,reference\n{rows}"));
+    cluster
+        .directory
+        .write_file("sent.csv", format!("id,from,to,amount,reference\n{raw},0,1,1,'=x\n"));
+    cluster.run_json("resend export.csv sent.csv", 0);
+    let lines = cluster.run_json("statement 1", 0)["lines"].take();
+    assert_eq!([&lines[0]["reference"], &lines[1]["reference"]], ["=x", "'=x"]);
+
+    cluster.directory.write_file("lines.csv", fetch_page(&cluster, "/v1/accounts/1/statement.csv"));
+    cluster.run_command("resend lines.csv").assert_code(2).assert_contains("minor units");
+}

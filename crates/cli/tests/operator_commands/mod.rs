@@ -159,6 +159,8 @@ fn a_recovery_needs_a_key_and_rewinds_no_revocation_and_deletes_no_commit() {
         };
         assert_eq!(get_column("id"), list_ids(&lost_transfers));
         assert_eq!(get_column("status"), json!(["paid", "missing", "missing"]));
+        let text = cluster.run_command(&format!("cluster retained show {id}"));
+        text.assert_contains("REFUND_OF  LEG_INDEX  LEG_COUNT  REFERENCE");
         cluster.run_command(&format!("cluster retained delete {id}")).assert_code(1);
         cluster.run_json(&format!("cluster retained delete {id} --accept-data-loss"), 0);
     }

@@ -46,6 +46,11 @@ impl Client {
         cursor: &str,
         limit: u32,
     ) -> Result<Option<Page<StatementPage>>, ClientError> {
+        // The end may have passed by the caller's clock, who then takes the answer as final.
+        if let Some(unix_ms) = period.to_unix_ms {
+            check_statement_account(account)?;
+            self.wait_for_shard_time(account, unix_ms).await?;
+        }
         match order {
             StatementOrder::OldestFirst => {
                 self.get_ascending_page(account, period, cursor, limit).await

@@ -51,6 +51,8 @@ struct OriginalState {
     first_entry_number: u64,
     /// The latest entry after whose commit the original did not exist.
     denied_entry_number: u64,
+    /// Nor did its payer, who is the payee of the refund.
+    is_payer_unknown: bool,
     /// The latest request that refers to it, and the height at which that arrived.
     last_request_serial: u64,
     last_request_height: u64,
@@ -70,7 +72,7 @@ struct WaitingRefund {
 pub enum RefundVerdict {
     /// It continues as any transfer, and [`Refunds::check_amount`] can judge it.
     Proceed,
-    UnknownOriginal,
+    Reject(RejectReason),
     Refuse(RetryReason),
     /// This shard's history could not be read in time.
     Unreadable,
@@ -265,7 +267,17 @@ impl Refunds {
         }
     }
 
-    pub fn complete_read(&mut self, ledger: &Ledger, totals: RefundTotals, output: &mut Output) {
+    pub fn complete_read(
+        &mut self,
+        ledger: &Ledger,
+        mut totals: RefundTotals,
+        output: &mut Output,
+    ) {
+        if totals.subject != Subject::Refunds {
+            let payers = totals.reply.totals.iter().map(|(original, _)| original.payer);
+            totals.reply.unknown_payers =
+                payers.filter(|&payer| ledger.accounts.get_balance(payer).is_none()).collect();
+        }
         match totals.subject {
             Subject::Payments { requester } if requester != ledger.shard => {
                 let message = ledger.create_message(Body::OriginalReply(totals.reply));
@@ -278,7 +290,7 @@ impl Refunds {
     pub fn record_totals(
         &mut self,
         subject: Subject,
-        OriginalReply { serial, totals }: OriginalReply,
+        OriginalReply { serial, totals, unknown_payers }: OriginalReply,
     ) {
         if serial.nonce != self.serial.nonce {
             return;
@@ -291,8 +303,10 @@ impl Refunds {
             match subject {
                 Subject::Refunds => state.refunded = state.refunded.or(Some(total.amount)),
                 Subject::Payments { .. } if total.amount > 0 => state.paid = Some(total),
+                Subject::Payments { .. } if serial.number < state.denied_entry_number => {}
                 Subject::Payments { .. } => {
-                    state.denied_entry_number = state.denied_entry_number.max(serial.number);
+                    state.denied_entry_number = serial.number;
+                    state.is_payer_unknown = unknown_payers.contains(&original.payer);
                 }
             }
             self.changed.extend((!state.waiting.is_empty()).then_some(original));
@@ -320,7 +334,10 @@ impl OriginalState {
         } else if self.is_refundable(ledger, original) {
             Some(RefundVerdict::Proceed)
         } else if self.paid.is_none() && refund.entry_number <= self.denied_entry_number {
-            Some(RefundVerdict::UnknownOriginal)
+            Some(RefundVerdict::Reject(match self.is_payer_unknown {
+                true => RejectReason::UnknownAccount,
+                false => RejectReason::UnknownOriginal,
+            }))
         } else if !is_seal || waited_blocks < ledger.limits.wait_timeout_blocks {
             None
         } else {

@@ -505,3 +505,11 @@ fn inconsistent_details_fail_the_request() {
         assert!(matches!(response, Response::Failed(RequestError::Invalid(_))), "{response:?}");
     }
 }
+
+#[test]
+fn a_refund_to_an_account_that_does_not_exist_is_rejected_for_that() {
+    let mut cluster = Cluster::new(3, 100);
+    let batch = [3000, 3001, 1].map(|to| create_refund(to, &create_transfer(1, to, 0, 5), 5));
+    let expected = ["unknown_account", "unknown_account", "unknown_original"];
+    assert_eq!(execute_detailed(&mut cluster, &batch), expected);
+}

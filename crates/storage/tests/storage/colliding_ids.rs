@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{AccountId, Transfer, TransferId};
+use bursa_protocol::{AccountId, Details, Record, RecordBatch, RecordKind, Transfer, TransferId};
 
 use crate::history_model::HistoryModel;
 
@@ -103,4 +103,22 @@ fn ids_that_overflow_one_page_of_a_run_cost_another_id_few_reads() {
         let read_count = model.cache.get_status().page_reads - read_count;
         assert!(read_count <= 40, "{read_count} page reads for id {index}");
     }
+}
+
+#[test]
+fn resends_of_a_much_refunded_id_take_linear_memory() {
+    let (mut model, id) = (HistoryModel::new(0, 1 << 14, 1 << 30), TransferId::from_u128(1));
+    model.append_record(PAYER, id);
+    for refund_id in (2..600).map(TransferId::from_u128) {
+        let record = Record { id: refund_id, ..Record::new(RecordKind::Local, 0, PAYER) };
+        let mut records = RecordBatch::default();
+        records.push_with_details(record, &Details { refund_of: Some(id), ..Details::NONE });
+        model.history.append(model.stamp, &records);
+    }
+    let resend = Transfer { id, from: PAYER, to: 0, amount: 1, max_fee: 0 };
+    let (transfers, mut found) = (vec![resend; ID_COUNT as usize], Vec::new());
+    let find_settled = || model.history.find_settled(&transfers, 0, &mut found);
+    let bytes = allocation_counter::measure(find_settled).bytes_max;
+    assert_eq!(found.len(), transfers.len());
+    assert!(bytes < 2 * BYTES_PER_ID_MAX * ID_COUNT, "{bytes} bytes for {ID_COUNT} resends");
 }

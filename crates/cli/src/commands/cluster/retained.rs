@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use super::Refusal;
 use super::key::{KeyOptions, KeySession};
 use crate::context::{ClientOptions, Context, format_time};
-use crate::details::add_details;
+use crate::details::{add_details, format_details};
 use crate::exit::{Exit, NotFound};
 use crate::table::format_table;
 
@@ -115,16 +115,19 @@ async fn print_transfers(context: &Context, history: RetainedHistory<'_>) -> any
         add_details(&mut json, &details);
         json
     };
-    let create_row = |&(Event { stamp, record, .. }, is_paid): &(Event, bool)| {
+    let create_row = |&(Event { stamp, record, details, .. }, is_paid): &(Event, bool)| {
         let [from, to] = [record.from, record.to].map(format_account);
         let (time, amount) = (format_time(stamp.unix_ms), context.format_amount(record.amount));
-        [time, record.id.to_string(), from, to, amount, get_status_name(is_paid).into()]
+        let (id, status) = (record.id.to_string(), get_status_name(is_paid).into());
+        let [refund_of, leg_index, reference] = format_details(&details);
+        let leg_count = details.leg.map_or_else(String::new, |leg| leg.count.to_string());
+        [time, id, from, to, amount, status, refund_of, leg_index, leg_count, reference]
     };
     let json = json!({"id": history.id.to_string(), "shard": history.id.shard, "node": history.node,
         "event_count": event_count, "common_event_count": common_count,
         "transfers": Vec::from_iter(transfers.iter().map(create_json))});
     Ok(context.print_result(&json, || {
-        let header = ["time", "id", "from", "to", "amount", "in the ledger"];
+        let header = ["time", "id", "from", "to", "amount", "in the ledger", "refund_of", "leg_index", "leg_count", "reference"];
         format!(
             "The shard's history holds the first {common_count} of {event_count} events. The rest paid:\n{}",
             format_table(header, transfers.iter().map(create_row))

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use bursa_client::{Client, ClientError, require_final};
+use bursa_client::{Client, ClientError, format_time, require_final};
 use bursa_protocol::{Event, PastState, Period, ShardId};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
@@ -24,21 +24,19 @@ pub struct Cut {
 }
 
 impl Cut {
-    /// An open `period` ends after every event from before the call.
+    /// An open `period` ends after every event from before the call, unless the clocks disagree.
     pub async fn find(client: &Client, period: Period) -> anyhow::Result<Self> {
         let recovery_counts = get_recovery_counts(client).await?;
+        let count_events = async |unix_ms| {
+            query_shards(client, |shard| client.count_events_before(shard, unix_ms)).await
+        };
         let to_unix_ms = match period.to_unix_ms {
             Some(unix_ms) => unix_ms,
-            None => get_latest_clock(client).await?.saturating_add(1),
+            None => find_present(count_events).await?.max(period.from_unix_ms.unwrap_or(0)),
         };
         let find_indexes = |shard| async move {
-            let end = match client.count_events_before(shard, to_unix_ms).await? {
-                // One shard's clock that is far ahead must not prevent an export of the present.
-                PastState::NotReached { .. } if period.to_unix_ms.is_none() => {
-                    client.get_shard_status(shard).await?.event_count
-                }
-                state => require_final(shard, to_unix_ms, state)?,
-            };
+            let end = client.count_events_before(shard, to_unix_ms).await?;
+            let end = require_final(shard, to_unix_ms, end)?;
             let Some(from_unix_ms) = period.from_unix_ms else { return Ok(0..end) };
             let start = client.count_events_before(shard, from_unix_ms).await?;
             Ok(require_final(shard, from_unix_ms, start)?.min(end)..end)
@@ -90,14 +88,26 @@ fn create_rewind_error(shard: ShardId) -> anyhow::Error {
     Inconsistency(format!("shard {shard} was recovered meanwhile; run the export again")).into()
 }
 
-async fn get_latest_clock(client: &Client) -> Result<u64, ClientError> {
-    let get_clock = |shard| async move {
-        Ok(match client.count_events_before(shard, u64::MAX).await? {
-            PastState::NotReached { clock_unix_ms } => clock_unix_ms,
-            PastState::Final(_) => u64::MAX,
-        })
+/// Returns a time that every shard has reached: the one after the latest clock, or the earliest
+/// clock if they are too far apart. `count_events` returns each shard's state at a time.
+async fn find_present(
+    count_events: impl AsyncFn(u64) -> Result<Vec<PastState<u64>>, ClientError>,
+) -> Result<u64, ClientError> {
+    let get_clock = |state| match state {
+        PastState::NotReached { clock_unix_ms } => Some(clock_unix_ms),
+        PastState::Final(_) => None,
     };
-    Ok(query_shards(client, get_clock).await?.into_iter().fold(0, u64::max))
+    let clocks = count_events(u64::MAX).await?.into_iter().filter_map(get_clock);
+    let latest_ms = clocks.max().unwrap_or(u64::MAX).saturating_add(1);
+    let lagging_clocks = count_events(latest_ms).await?.into_iter().filter_map(get_clock);
+    let Some(earliest_ms) = lagging_clocks.min() else { return Ok(latest_ms) };
+    eprintln!(
+        "warning: a shard has events up to {}, but the export ends at {}, since not every shard's \
+         clock has passed that. Check the nodes' clocks",
+        format_time(latest_ms),
+        format_time(earliest_ms)
+    );
+    Ok(earliest_ms)
 }
 
 async fn get_recovery_counts(client: &Client) -> Result<Vec<u64>, ClientError> {
@@ -113,4 +123,24 @@ async fn query_shards<T, Query: Future<Output = Result<T, ClientError>>>(
 ) -> Result<Vec<T>, ClientError> {
     let shards = stream::iter(0..client.get_shard_count());
     shards.map(query).buffered(CONCURRENT_SHARD_COUNT).try_collect().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_open_period_ends_at_a_time_that_every_shard_has_reached() {
+        for (clocks, expected) in [([1000, 1200], 1201), ([1000, 16_000], 1000)] {
+            let count_events = async |unix_ms| {
+                let get_state = |clock_unix_ms| match unix_ms <= clock_unix_ms + 5000 {
+                    true => PastState::Final(0),
+                    false => PastState::NotReached { clock_unix_ms },
+                };
+                Ok(clocks.map(get_state).to_vec())
+            };
+            let present = futures::FutureExt::now_or_never(find_present(count_events));
+            assert_eq!(present, Some(Ok(expected)));
+        }
+    }
 }

@@ -6,12 +6,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, ensure};
 use bursa_payroll::spreadsheet::unescape_cell;
 use bursa_protocol::{
-    AccountId, Amount, DetailedTransfer, Details, LEG_COUNT_MAX, Leg, LegPosition, Transfer,
-    TransferId, parse_account,
+    AccountId, Amount, DetailedTransfer, Details, LEG_COUNT_MAX, Leg, LegPosition, RecordKind,
+    Transfer, TransferId, parse_account,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use crate::commands::restore::get_kind_name;
 use crate::context::Context;
 
 #[derive(Deserialize)]
@@ -44,20 +45,8 @@ struct AccountRow {
     account: String,
 }
 
-/// The events of an export that moved no money between customers.
-const IGNORED_KINDS: &[&str] = &[
-    "hold_created",
-    "hold_captured",
-    "hold_voided",
-    "hold_expired",
-    "rejected",
-    "account_created",
-    "frozen",
-    "unfrozen",
-    "pair_resumed",
-    "shortfall",
-    "recovered",
-];
+/// The `statement.csv` of the HTTP API has these, besides all that `resend` requires.
+const STATEMENT_COLUMNS: [&str; 4] = ["kind", "height", "unix_ms", "balance"];
 
 /// Returns each transfer once, in the order of the files and their rows. The credits of an export
 /// come last: one without its debit was paid after every exported debit of its payer.
@@ -72,7 +61,7 @@ pub fn read_transfers(
             let list = match row.kind.as_deref() {
                 None | Some("transfer") => &mut transfers,
                 Some("credit") => &mut credits,
-                Some(kind) if IGNORED_KINDS.contains(&kind) => return Ok(()),
+                Some(kind) if is_exported_kind(kind) => return Ok(()),
                 Some(kind) => anyhow::bail!("kind is {kind:?}, but must be transfer or an event's"),
             };
             let id =
@@ -96,8 +85,15 @@ pub fn read_transfers(
     Ok(listed)
 }
 
+fn is_exported_kind(name: &str) -> bool {
+    (0..).map_while(RecordKind::from_code).any(|kind| get_kind_name(kind) == name)
+}
+
 fn parse_details(row: &TransferRow) -> anyhow::Result<Details> {
-    let reference = row.reference.as_deref().map(|cell| unescape_cell(cell).parse()).transpose()?;
+    // Only an export is escaped for spreadsheets.
+    let parse_reference =
+        |cell| if row.kind.is_some() { unescape_cell(cell) } else { cell }.parse();
+    let reference = row.reference.as_deref().map(parse_reference).transpose()?;
     let leg = match (row.leg_index, row.leg_count) {
         (None, None) => None,
         (Some(index), Some(count)) if index < count && usize::from(count) <= LEG_COUNT_MAX => {
@@ -183,9 +179,14 @@ fn visit_rows<T: DeserializeOwned>(
     let mut read = || {
         let mut reader = csv::Reader::from_path(path)?;
         let header = reader.headers()?.clone();
+        let has_column = |column: &&str| header.iter().any(|it| it == *column);
         for column in required_columns {
-            ensure!(header.iter().any(|it| it == *column), "the header has no column {column:?}");
+            ensure!(has_column(column), "the header has no column {column:?}");
         }
+        ensure!(
+            !STATEMENT_COLUMNS.iter().all(has_column),
+            "it is a statement, whose amounts are in minor units, but amount must be in major units"
+        );
         reader.records().try_for_each(|record| {
             let record = record?;
             let line = record.position().map_or(0, csv::Position::line);

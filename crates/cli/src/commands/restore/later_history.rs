@@ -6,7 +6,7 @@ use anyhow::Context as _;
 use bursa_backup::{LaterHistory, LaterSummary};
 use bursa_client::Currency;
 use bursa_client::escape_cell;
-use bursa_protocol::{Event, Record, RecordKind, format_account};
+use bursa_protocol::{Event, RecordKind, format_account};
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
@@ -87,7 +87,7 @@ pub fn export_events(
         "reference",
     ])?;
     history.visit_events(|shard, Event { index, stamp, record, details }| {
-        let (time, kind) = (format_time(stamp.unix_ms), get_kind_name(record));
+        let (time, kind) = (format_time(stamp.unix_ms), get_kind_name(record.kind));
         let [from, to] = [record.from, record.to].map(format_account);
         let [amount, fee] = [record.amount, record.fee].map(|it| currency.format_amount(it));
         let reason = match record.kind {
@@ -103,8 +103,9 @@ pub fn export_events(
     Ok(file)
 }
 
-fn get_kind_name(record: &Record) -> &'static str {
-    match record.kind {
+/// Returns the value of an export's column `kind`.
+pub fn get_kind_name(kind: RecordKind) -> &'static str {
+    match kind {
         RecordKind::Local | RecordKind::Debit => "transfer",
         RecordKind::Credit => "credit",
         RecordKind::AccountCreated => "account_created",

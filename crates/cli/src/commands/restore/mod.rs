@@ -11,6 +11,7 @@ use bursa_server::{
 };
 use serde_json::json;
 
+pub use self::later_history::get_kind_name;
 use self::later_history::{ArchiveReport, export_events};
 use super::init::NodeArguments;
 use crate::context::{format_time, print_result};

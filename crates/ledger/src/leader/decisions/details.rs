@@ -45,7 +45,7 @@ impl Decisions<'_> {
     pub fn apply_refund_verdict(&mut self, attempt: &Attempt, verdict: RefundVerdict) -> bool {
         match verdict {
             RefundVerdict::Proceed => return true,
-            RefundVerdict::UnknownOriginal => self.reject(attempt, RejectReason::UnknownOriginal),
+            RefundVerdict::Reject(reason) => self.reject(attempt, reason),
             RefundVerdict::Refuse(reason) => self.refuse(attempt, reason, 0),
             RefundVerdict::Unreadable => self.report_unknown(attempt),
         }
