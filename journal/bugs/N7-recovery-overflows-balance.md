@@ -12,4 +12,8 @@ without any such debit an unfunded one. Each pair keeps its order. Choosing just
 
 **Cost.** One map of balances per entry of a reconciliation.
 
+**What remains.** If the account's outflows were transfers within the shard, they are lost, and its true balance after the recovery exceeds 2^64. The shard then
+keeps its state but stays closed. Opening it needs a new kind of event that pays the excess to the recovery account, which was not built. The expected failure is
+`known_issue_a_shard_stays_closed_if_lost_local_transfers_leave_over_64_bits_in_one_account`.
+
 **Test.** `lost_credits_whose_sum_overflows_a_balance_are_interleaved_with_its_debits`, in the ledger.

@@ -365,6 +365,16 @@ fn lost_credits_whose_sum_overflows_a_balance_are_interleaved_with_its_debits() 
     }
 }
 
+/// The transfers from account 1 to account 3 are lost with their shard, so no debit makes room.
+#[test]
+#[should_panic(expected = "the shard waits for a credit that overflows a balance")]
+fn known_issue_a_shard_stays_closed_if_lost_local_transfers_leave_over_64_bits_in_one_account() {
+    let mut cluster = recover_from_large_cycles(2, &[0, 1, 3]);
+    cluster.run_blocks(20);
+    let phase = get_recovery(&cluster, 1).phase;
+    assert_eq!(phase, RecoveryPhase::Open, "the shard waits for a credit that overflows a balance");
+}
+
 #[test]
 fn the_audit_holds_when_the_replayed_burns_exceed_the_surviving_supply() {
     let mut cluster = create_cluster(2);
