@@ -81,9 +81,13 @@ impl CloneDetector {
                 let known = report.periods.get(&id).filter(|known| known.end <= end);
                 report.periods.insert(id, Period { start: known.map_or(end, |it| it.start), end });
             }
-            while report.periods.len() > PERIODS_PER_SHARD_MAX {
-                let oldest = report.periods.iter().min_by_key(|(_, period)| period.end);
-                let id = *oldest.expect("there are periods").0;
+            // The ends are by different clocks, so a voter's can be the lowest.
+            while report.periods.len() > PERIODS_PER_SHARD_MAX
+                && !report.voters.is_empty()
+                && let Some((&id, _)) = (report.periods.iter())
+                    .filter(|(id, _)| !report.voters.contains(id))
+                    .min_by_key(|(_, period)| period.end)
+            {
                 report.periods.remove(&id);
             }
         }

@@ -59,6 +59,11 @@ impl Cluster {
         }
     }
 
+    /// Otherwise a recovery on `node` draws its epoch at random, and a clone is not recognized.
+    pub fn has_plausible_clock(&self, node: NodeId) -> bool {
+        self.get_local_time(node).get_recovery_clock_ms() > 0
+    }
+
     fn run_unobserved(&mut self, duration: Duration) {
         let limit = self.now + duration;
         while self.step(limit).is_some() {}

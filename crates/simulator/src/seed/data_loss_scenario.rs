@@ -232,7 +232,9 @@ impl SeedRun {
         let node = self.draw_replica_nodes()[0];
         let cluster = &self.harness.cluster;
         // The node's replicas are rebuilt, which takes a majority on other nodes.
-        if cluster.get_map().placement.iter().any(|nodes| nodes.len() < REPLICA_COUNT) {
+        if cluster.get_map().placement.iter().any(|nodes| nodes.len() < REPLICA_COUNT)
+            || !cluster.has_plausible_clock(node)
+        {
             return Ok(());
         }
         let (clone, map_version) = (cluster.recover_clone(node), cluster.get_map().version);

@@ -55,6 +55,37 @@ fn a_recovered_clone_is_rebuilt_and_changes_neither_the_ledger_nor_the_map() {
     }
 }
 
+/// Returns whether shard 0 keeps its epoch when a recovered clone replaces `node`.
+fn is_clone_refused(scenario: &mut Scenario, node: NodeId) -> bool {
+    let clone = scenario.cluster.recover_clone(node);
+    let drill_duration = clone.end_time - scenario.get_time();
+    scenario.advance(drill_duration);
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.replace_with_clone(clone);
+    scenario.advance(Duration::from_secs(10));
+    scenario.get_replicas(0).iter().all(|(_, replica)| get_recovery_epoch(replica.term) == 0)
+}
+
+#[test]
+fn a_clone_is_refused_after_many_replacements_although_its_clock_is_behind() {
+    let mut scenario = Scenario::new(1, 3);
+    scenario.cluster.jump_clocks(0, -86_400_000, Duration::ZERO);
+    for node in [1, 2].repeat(3) {
+        scenario.cluster.stop_node(node, Stop::Kill);
+        scenario.cluster.recover_node(node);
+        scenario.assert_convergence();
+    }
+    assert!(is_clone_refused(&mut scenario, 0));
+}
+
+#[test]
+#[should_panic(expected = "the live replicas gave way to the clone")]
+fn known_issue_a_clone_whose_clock_is_years_off_is_taken_for_a_real_recovery() {
+    let mut scenario = Scenario::new(1, 3);
+    scenario.cluster.jump_clocks(0, -1_000_000_000_000, Duration::ZERO);
+    assert!(is_clone_refused(&mut scenario, 0), "the live replicas gave way to the clone");
+}
+
 /// No process remembers that the original kept working.
 #[test]
 fn a_recovered_clone_that_returns_with_a_restart_of_all_nodes_rewinds_nothing() {
