@@ -32,7 +32,7 @@ journal records. Replacing a marker only every 10 ms would cut that, and open a 
 was not taken.
 
 What remains is an overwrite in place with a copy from the last 0.5 s before a power loss. Closing
-it needs a directory sync per append.
+it needs a directory sync per append; see [K6](bugs/K6-overwrite-in-place-undetected.md).
 
 ## Wrong guesses
 
