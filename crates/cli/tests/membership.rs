@@ -164,6 +164,27 @@ fn drain_and_removal_refuse_to_risk_a_majority() {
 }
 
 #[test]
+fn the_documented_rolling_restart_fails_no_transfer() {
+    let page = include_str!("../../../docs/operating.md");
+    let (_, section) = page.split_once("## Restart or upgrade").unwrap();
+    let block = section.split("```").nth(1).unwrap().strip_prefix("sh\n").unwrap();
+    let mut cluster = start_cluster(3, &Tuning::default());
+    let load = start_load(&cluster);
+    for node in 0..3 {
+        for line in block.lines() {
+            if line == "sudo systemctl restart bursa" {
+                cluster.nodes.stop_node(node).unwrap();
+                cluster.nodes.spawn_node(node).unwrap();
+            } else {
+                let arguments = line.strip_prefix("bursa ").unwrap();
+                cluster.run_command(arguments).assert_code(0).assert_contains("healthy");
+            }
+        }
+    }
+    load.assert_no_failure(&cluster);
+}
+
+#[test]
 fn a_rolling_restart_hands_leadership_over_with_no_failed_transfer() {
     let mut cluster = start_cluster(3, &Tuning::default());
     let load = start_load(&cluster);
