@@ -172,9 +172,6 @@ impl Leader {
         let weight = operations::validate(&operation, &self.config, self.shard)
             .map_err(RequestError::Invalid)?
             .max(1);
-        if self.is_disk_full && matches!(operation, LedgerOperation::CreateAccounts { .. }) {
-            return Err(RequestError::DiskFull);
-        }
         let limits = IntakeLimits {
             transfer_count: self.options.intake_transfers_max,
             operation_weight: OPERATION_WEIGHT_MAX,

@@ -221,6 +221,9 @@ impl Planner<'_, '_> {
 
     fn create_accounts(&mut self, external_ids: Vec<String>) -> Query {
         let accounts = &self.decisions.ledger.accounts;
+        if self.is_disk_full && external_ids.iter().any(|id| accounts.find_account(id).is_none()) {
+            return Query::Fail(RequestError::DiskFull);
+        }
         let count = accounts.get_count() + (self.created.len() + external_ids.len()) as u64;
         if count > ACCOUNTS_PER_SHARD_MAX {
             let message = format!("a shard holds at most {ACCOUNTS_PER_SHARD_MAX} accounts");

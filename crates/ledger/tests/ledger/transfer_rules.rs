@@ -155,6 +155,25 @@ fn a_cancel_on_a_full_disk_only_reports_an_outcome() {
 }
 
 #[test]
+fn account_creation_on_a_full_disk_only_replays() {
+    let mut cluster = Cluster::new(1, 100);
+    let create_accounts = |cluster: &mut Cluster, external_ids: &[&str]| {
+        let external_ids = external_ids.iter().map(|&id| id.to_owned()).collect();
+        match cluster.execute(0, LedgerOperation::CreateAccounts { external_ids }) {
+            Response::AccountsCreated(accounts) => Ok((accounts[0].id, accounts[0].replayed)),
+            Response::Failed(error) => Err(error),
+            response => panic!("unexpected response {response:?}"),
+        }
+    };
+    let (id, _) = create_accounts(&mut cluster, &["alice"]).unwrap();
+    cluster.shards[0].leader.as_mut().unwrap().set_disk_full(true);
+    assert_eq!(create_accounts(&mut cluster, &["alice"]), Ok((id, true)));
+    assert_eq!(create_accounts(&mut cluster, &["alice", "bob"]), Err(RequestError::DiskFull));
+    cluster.shards[0].leader.as_mut().unwrap().set_disk_full(false);
+    assert_eq!(create_accounts(&mut cluster, &["bob"]), Ok((id + 1, false)));
+}
+
+#[test]
 fn invalid_and_excess_requests_fail_at_once() {
     let options = LeaderOptions { intake_transfers_max: 2, ..LeaderOptions::default() };
     let mut cluster = Cluster::with_options(create_config(2, 100), options);
