@@ -157,6 +157,7 @@ async fn serve_http(
     mut shutdown: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
     let has_long_cursors = api.get_shard_count() > SHORT_CURSOR_SHARD_COUNT_MAX;
+    let head_bytes_max = HTTP_BUFFER_BYTES << u32::from(has_long_cursors);
     let service = service_fn(move |request: Request<_>| {
         if request.version() < Version::HTTP_11 {
             connection.resets_unless_shut_down.store(true, Ordering::Relaxed);
@@ -170,7 +171,9 @@ async fn serve_http(
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_HEAD_TIMEOUT)
-        .max_buf_size(HTTP_BUFFER_BYTES << u32::from(has_long_cursors))
+        .max_buf_size(head_bytes_max)
+        // The buffer's limit applies only to a head that is incomplete after a read.
+        .max_header_size(head_bytes_max)
         // Otherwise hyper may copy a body, and release its reservation before it is sent.
         .writev(true)
         .serve_connection(TokioIo::new(stream), service)
