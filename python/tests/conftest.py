@@ -1,10 +1,9 @@
-import os
-import shutil
 from collections.abc import Iterator
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import pytest
+from dashboard_page import find_chromium
 from local_cluster import LocalCluster, run_cluster
 from playwright.sync_api import Page, expect, sync_playwright
 
@@ -36,10 +35,8 @@ def client(cluster: LocalCluster) -> Iterator[Client]:
 
 @pytest.fixture
 def page() -> Iterator[Page]:
-    executable = os.environ.get("CHROMIUM") or shutil.which("chromium")
-    assert executable, "install Chromium, or set CHROMIUM to its path"
     with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=executable).new_page()
+        page = playwright.chromium.launch(executable_path=find_chromium()).new_page()
         errors: list[str] = []
         page.on("pageerror", lambda error: errors.append(error.message))
         yield page

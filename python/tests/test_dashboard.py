@@ -3,6 +3,7 @@
 import re
 import shutil
 import threading
+import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -11,7 +12,13 @@ from typing import Any
 
 import httpx
 import pytest
-from dashboard_page import assert_page_fits_320_pixels, open_dashboard
+from dashboard_page import (
+    assert_page_fits_320_pixels,
+    assert_search,
+    enter_token,
+    open_dashboard,
+    sign_in,
+)
 from local_cluster import LocalCluster, run_cluster, wait_until
 from playwright.sync_api import Locator, Page, Route, expect
 
@@ -120,7 +127,7 @@ def test_shows_load_audit_and_failures(page: Page, cluster: LocalCluster, client
 def test_limited_tokens_are_told_why_they_get_no_status(
     page: Page, cluster: LocalCluster, client: Client
 ) -> None:
-    page.goto(f"{cluster.endpoints[0]}/#token={client.create_token('minter', 'mint')}")
+    sign_in(page, cluster.endpoints[0], client.create_token("minter", "mint"))
     expect(page.get_by_text("That token cannot read the status")).to_be_visible()
     page.get_by_label("Access token").fill(client.create_token("reader", "read"))
     page.keyboard.press("Enter")
@@ -239,7 +246,7 @@ def test_replay_after_a_restart_is_not_throughput(
         # Node 0 reports its state before it knows which entries are committed.
         cluster.start_node(0)
         wait_until(lambda: is_serving_http(cluster))
-        page.goto(f"{cluster.endpoints[0]}/#token={cluster.token}")
+        sign_in(page, cluster.endpoints[0], cluster.token)
         statuses = wait_for_polls(page, 1)
         for node in range(1, node_count):
             cluster.start_node(node)
@@ -256,14 +263,58 @@ def is_serving_http(cluster: LocalCluster) -> bool:
         return False
 
 
+def restart_with_full_disk(cluster: LocalCluster, node: int) -> None:
+    cluster.kill_node(node)
+    path = cluster.directory / f"node-{node}" / "node.toml"
+    settings = path.read_text().split("[tuning]")[0]
+    path.write_text(f"{settings}\n[tuning]\ndisk_reserve_mib = {2**24}\n")
+    cluster.start_node(node)
+
+
+@pytest.mark.parametrize("is_second_node_down", [False, True])
+def test_majority_without_disk_space_stops_payments(
+    page: Page, cluster: LocalCluster, is_second_node_down: bool
+) -> None:
+    def is_refusal_reported() -> bool:
+        """Node 0 has space, and so takes over every leadership."""
+        status = cluster.get_path("/v1/status").json()
+        return status["health"] == "unavailable" and all(
+            (shard["leader"], shard["health"], shard["disk_full"]) == (0, "refusing", True)
+            for shard in status["shards"]
+        )
+
+    open_dashboard(page, cluster)
+    restart_with_full_disk(cluster, 1)
+    expect(page.get_by_role("status")).to_have_text("Node 1: disk full · Degraded")
+    if is_second_node_down:
+        cluster.kill_node(2)
+    else:
+        restart_with_full_disk(cluster, 2)
+    wait_until(is_refusal_reported)
+    expect(page.locator("#problems")).to_contain_text("Disk full: every shard.")
+    expect(page.get_by_role("status")).to_contain_text("Payments are stopped ·")
+
+
+def test_replaced_cluster_discards_the_page(page: Page, cluster: LocalCluster) -> None:
+    """The token stays valid, as it does in a restored cluster."""
+    open_dashboard(page, cluster)
+    assert_search(page, "7", "Balance10,000.00")
+    fields = {"cluster_id": str(uuid.uuid4())}
+    description = cluster.get_path("/v1/cluster").json() | fields | {"currency_decimals": 0}
+    page.route("**/v1/cluster", lambda route: route.fulfill(json=description))
+    status = cluster.get_path("/v1/status").json() | fields
+    page.route("**/v1/status", lambda route: route.fulfill(json=status))
+    expect(page.get_by_text("Another cluster answers at this address now.")).to_be_visible()
+    expect(page.locator("#results")).to_be_empty()
+    enter_token(page, cluster.token)
+    expect(page.locator("#cluster-summary")).to_contain_text("4 shards")
+    assert_search(page, "7", "Balance1,000,000")
+
+
 def test_full_disks_stop_payments(page: Page, cluster: LocalCluster) -> None:
     open_dashboard(page, cluster)
     for node in range(3):
-        cluster.kill_node(node)
-        path = cluster.directory / f"node-{node}" / "node.toml"
-        settings = path.read_text().split("[tuning]")[0]
-        path.write_text(f"{settings}\n[tuning]\ndisk_reserve_mib = {2**24}\n")
-        cluster.start_node(node)
+        restart_with_full_disk(cluster, node)
     expect(page.get_by_role("status")).to_have_text("Payments are stopped · 3 nodes: disk full")
     expect(get_shard_cells(page, 0).nth(1)).to_have_text("disk full")
     expect(page.locator("#problems")).to_contain_text("Disk full: node 0")
@@ -316,6 +367,13 @@ def test_stopped_shard_is_named(
     expect(page.get_by_role("status")).to_have_text("Payments are stopped on 1 of 4 shards")
     expect(page.locator("#problems")).to_contain_text(expected_problem)
     expect(page.locator("#audit")).to_have_text("Unknown")
+
+
+def test_stalled_shard_stops_payments(page: Page, cluster: LocalCluster) -> None:
+    open_dashboard(page, cluster)
+    edit_statuses(page, lambda status: status["shards"][1].update(health="refusing"))
+    expect(page.get_by_role("status")).to_have_text("Payments are stopped on 1 of 4 shards")
+    expect(page.locator("#problems")).to_contain_text("Stalled: shard 1.")
 
 
 @pytest.mark.parametrize(
@@ -380,7 +438,7 @@ def test_missing_redundancy_is_named(
 ) -> None:
     hosts = ",".join(f"127.0.0.1/{zone}" for zone in zones)
     with run_cluster(data_directory, f"--shards 4 --hosts {hosts}", len(zones)) as cluster:
-        page.goto(f"{cluster.endpoints[0]}/#token={cluster.token}")
+        sign_in(page, cluster.endpoints[0], cluster.token)
         expect(page.get_by_role("status")).to_have_text(label)
         expect(page.locator("#problems")).to_contain_text(problem)
 

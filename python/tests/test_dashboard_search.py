@@ -3,18 +3,11 @@
 from pathlib import Path
 
 import pytest
-from dashboard_page import assert_page_fits_320_pixels, open_dashboard
+from dashboard_page import assert_page_fits_320_pixels, assert_search, open_dashboard
 from local_cluster import LocalCluster, run_cluster
 from playwright.sync_api import Page, Route, expect
 
 from bursa import Client, Transfer, create_transfer_id
-
-
-def assert_search(page: Page, text: str, *expected_texts: str) -> None:
-    page.get_by_role("searchbox").fill(text)
-    page.keyboard.press("Enter")
-    for expected_text in expected_texts:
-        expect(page.locator("#results")).to_contain_text(expected_text)
 
 
 def test_finds_accounts_and_transfers(page: Page, cluster: LocalCluster, client: Client) -> None:
@@ -146,3 +139,82 @@ def test_result_waits_for_no_other_lookup(page: Page, cluster: LocalCluster) -> 
     held_routes[0].fulfill(status=503, json={"detail": "no leader"})
     expect(page.locator("#results")).to_contain_text("external id “7” failed: no leader")
     expect(page.locator("#results")).to_contain_text("Balance10,000.00")
+
+
+def test_external_ids_are_matched_with_their_white_space(
+    page: Page, cluster: LocalCluster, client: Client
+) -> None:
+    plain, padded = (account.id for account in client.create_accounts(["alice", "alice "]))
+    transfer = Transfer(1, padded, 1250)
+    client.send_transfer(transfer, wait="credited")
+    open_dashboard(page, cluster)
+    assert_search(page, "alice ", f"Account {padded}", "Balance12.50", "External id“alice ”")
+    expect(page.locator("#results article")).to_have_count(1)
+    assert_search(page, f"alice  {transfer.id}", "StageCredited")
+    assert_search(page, f"alice {transfer.id} ", f"Account{plain}", "No credit.")
+    assert_search(page, f"{transfer.id} alice ", "StageCredited")
+    assert_search(page, " alice", "No account matches")
+    assert_search(page, " 7 ", "Account 7")
+
+
+def test_account_id_above_2_to_the_53_is_exact(
+    page: Page, cluster: LocalCluster, client: Client
+) -> None:
+    payee = 2**53 + 1
+    transfer = Transfer(1, payee, 5, reference=f'"{payee}\\')
+    client.send_transfer(transfer)
+    open_dashboard(page, cluster)
+    expected_texts = [f"Payee{payee}", f'Reference"{payee}\\', "StageRejected"]
+    assert_search(page, f"1 {transfer.id}", *expected_texts)
+
+
+def test_link_ignores_an_external_id_that_equals_its_account(
+    page: Page, cluster: LocalCluster, client: Client
+) -> None:
+    client.create_accounts(["2"])
+    transfer = Transfer(2, 1, 5)
+    client.send_transfer(transfer, wait="credited")
+    open_dashboard(page, cluster)
+    assert_search(page, "1", "10,000.05")
+    page.get_by_role("button", name=str(transfer.id)).click()
+    expect(page.locator("#results")).to_contain_text("StageCredited")
+    expect(page.locator("#results")).not_to_contain_text("Searching")
+    expect(page.locator("#results article")).to_have_count(1)
+
+
+def test_balance_is_that_of_the_newest_line(
+    page: Page, cluster: LocalCluster, client: Client
+) -> None:
+    def pay_before_statement(route: Route) -> None:
+        client.send_transfer(Transfer(1, 7, 250), wait="credited")
+        route.continue_()
+
+    open_dashboard(page, cluster)
+    page.route("**/statement?*", pay_before_statement)
+    assert_search(page, "7", "The whole statement: 1 line")
+    assert page.locator("#results dd").first.inner_text() == "10,002.50"
+
+
+@pytest.mark.parametrize("pattern", ["**/v1/accounts/7", "**/v1/accounts/7/statement?*"])
+def test_next_search_aborts_pending_requests(
+    page: Page, cluster: LocalCluster, pattern: str
+) -> None:
+    held_routes: list[Route] = []
+    open_dashboard(page, cluster)
+    # Otherwise the request's own timeout would abort it too.
+    page.evaluate("() => { AbortSignal.timeout = () => new AbortController().signal; }")
+    page.route(pattern, lambda route: held_routes.append(route), times=1)
+    with page.expect_request(pattern) as request:
+        assert_search(page, "7")
+    with page.expect_event("requestfailed", lambda failed: failed.url == request.value.url):
+        assert_search(page, "8", "Account 8")
+    page.unroute(pattern)
+    page.go_back()
+    expect(page.locator("#results")).to_contain_text("Account 7")
+    expect(page.locator("#results")).to_contain_text("The whole statement")
+
+
+def test_unknown_payer_of_a_transfer_is_named(page: Page, cluster: LocalCluster) -> None:
+    open_dashboard(page, cluster)
+    assert_search(page, f"999999 {create_transfer_id()}")
+    expect(page.locator("#results")).to_have_text("No account matches “999999”.")

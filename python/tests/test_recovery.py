@@ -5,12 +5,14 @@ import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import pytest
+from dashboard_page import sign_in
 from local_cluster import LocalCluster, get_binary, run_cluster, wait_until
 from playwright.sync_api import Page, expect
 
-from bursa import ApiError, Client, Transfer
+from bursa import ApiError, Client, Transfer, create_transfer_id
 
 
 @contextmanager
@@ -44,7 +46,7 @@ def test_recovery_shows_on_the_dashboard_and_ends_later_cursors(
             height = client.get_shard(1).height
             wait_until(lambda: client.get_shard(1).height >= height + count)
 
-        page.goto(f"{cluster.endpoints[placement[0][0]]}/#token={cluster.token}")
+        sign_in(page, cluster.endpoints[placement[0][0]], cluster.token)
         expect(page.get_by_role("status")).to_have_text("All shards serving")
         kept_cursors = send_and_get_cursors(1)
         wait_for_blocks(10)
@@ -79,3 +81,42 @@ def test_recovery_shows_on_the_dashboard_and_ends_later_cursors(
                 client.get_events(1, cursor=cursor)
         with pytest.raises(ApiError, match="removed events"):
             client.get_statement(1, cursor=lost_cursors[1])
+
+
+def test_audit_from_before_a_recovery_is_not_reported(data_directory: Path) -> None:
+    options = "--shards 2 --accounts 4 --initial-balance 1000 --block-interval-ms 100"
+    with (
+        run_cluster(data_directory, options, node_count=6) as cluster,
+        Client.from_config(cluster.config_path) as client,
+    ):
+        placement = cluster.get_path("/v1/cluster").json()["placement"]
+        assert len({node for nodes in placement for node in nodes}) == 6
+        issuer_shard = cluster.get_path("/v1/cluster").json()["issuer_account"] % 2
+        *lost_nodes, survivor = placement[issuer_shard]
+
+        def get_status() -> dict[str, Any]:
+            response = cluster.get_path("/v1/status", placement[1 - issuer_shard][0])
+            status: dict[str, Any] = response.json()
+            return status
+
+        def get_supply(status: dict[str, Any]) -> str | None:
+            return status["audit"] and str(status["audit"]["supply"])
+
+        wait_until(lambda: get_status()["health"] == "healthy")
+        cluster.kill_node(survivor)
+        assert client.mint_money(create_transfer_id(), issuer_shard, 500, wait="credited").is_paid
+        wait_until(lambda: get_supply(get_status()) == "4500")
+        for node in lost_nodes:
+            cluster.kill_node(node)
+            shutil.rmtree(cluster.directory / f"node-{node}" / "state")
+        cluster.start_node(survivor)
+        wait_until(lambda: get_status()["shards"][issuer_shard]["leader"] is None)
+
+        def has_new_audit() -> bool:
+            status = get_status()
+            if status["shards"][issuer_shard]["serving"]:
+                assert get_supply(status) in [None, "4000"]
+            return get_supply(status) == "4000"
+
+        with run_shard_recovery(cluster, issuer_shard):
+            wait_until(has_new_audit)

@@ -49,7 +49,14 @@ const SHARD_CONDITIONS = [
     severity: "critical",
     stopsPayments: true,
     isPresent: (shard) => shard.disk_full,
-    advice: "The leader refuses new transfers until its node has free space.",
+    advice: "New transfers are refused until the leader and a majority of the replicas are up and have free space.",
+  },
+  {
+    name: "stalled",
+    severity: "critical",
+    stopsPayments: true,
+    isPresent: (shard) => shard.health === "refusing" && shard.recovery_phase === "open" && !shard.disk_full && shard.halted_pair_count === 0,
+    advice: "The leader has applied nothing for 5 s. Check its nodes' disks and links.",
   },
   {
     name: "replica mismatch",

@@ -6,7 +6,11 @@ import { formatCount, formatInteger, formatMoney, formatTime } from "./format.js
 import { createStatement, findCredit } from "./statement.js";
 
 const ACCOUNT_PATTERN = /^(\d+|issuer|recovery|fees:\d+)$/;
-const UUID_PATTERN = /(?:^|\s)([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})(?=\s|$)/gi;
+const UUID_PATTERN = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}";
+/** One space separates the parts. Any other white space may belong to an external id. */
+const TRANSFER_PATTERNS = [`^(?<account>.+)\\s(?<id>${UUID_PATTERN})\\s*$`, `^\\s*(?<id>${UUID_PATTERN})\\s(?<account>.+)$`].map(
+  (pattern) => new RegExp(pattern, "i"),
+);
 
 const STAGE_DESCRIPTIONS = {
   in_outbox: "Saved, and on its way to the payee's shard",
@@ -23,9 +27,9 @@ const STAGE_DESCRIPTIONS = {
  * one whose shard is down fails alone.
  */
 export class Search {
-  /** It was stopped before every reading had an answer. */
+  /** It was stopped before every request had an answer. */
   isInterrupted = false;
-  #isComplete = false;
+  #pendingRequestCount = 0;
   #controller = new AbortController();
   #shownKeys = new Set();
   #getCluster;
@@ -38,9 +42,19 @@ export class Search {
 
   /** A browser has six connections to a node, which lookups on a dead shard would use up. */
   interrupt() {
-    if (this.#isComplete) return;
+    if (this.#pendingRequestCount === 0) return;
     this.isInterrupted = true;
     this.#controller.abort();
+  }
+
+  /** Every request of the search goes through here, so that `interrupt` aborts it. */
+  async fetchJson(path) {
+    this.#pendingRequestCount += 1;
+    try {
+      return await fetchJson(path, this.#controller.signal);
+    } finally {
+      this.#pendingRequestCount -= 1;
+    }
   }
 
   formatAmount(minorUnits) {
@@ -68,16 +82,14 @@ export class Search {
       }
     };
     await Promise.all(readings.map(showReading));
-    this.#isComplete = true;
     if (element.querySelector("article, .critical")) return note.remove();
-    const advice = query.text.match(UUID_PATTERN) ? "A transfer id needs its payer or payee, as in: @alice UUID, or issuer UUID for a mint." : "";
-    note.replaceWith(createElement("p", null, `No account matches “${query.text}”. ${advice}`));
+    note.replaceWith(createElement("p", "verbatim", describeNoMatch(query.text)));
   }
 
   /** Returns nothing for a 404, and for a 400, which a text that is too long for an id gets. */
   async #fetchOptional(path) {
     try {
-      return await fetchJson(path, this.#controller.signal);
+      return await this.fetchJson(path);
     } catch (error) {
       if (![400, 404].includes(error.status)) throw error;
     }
@@ -86,7 +98,6 @@ export class Search {
   async #createSections({ path, transferId }) {
     const account = await this.#fetchOptional(path);
     if (!account) return [];
-    // `JSON.parse` rounds the id of a system account, so its name is used.
     const reference = account.name ?? account.id;
     const key = `${reference} ${transferId}`;
     if (this.#shownKeys.has(key)) return [];
@@ -95,14 +106,21 @@ export class Search {
   }
 
   #createAccountSection(reference, account) {
-    const fields = [["Balance", this.formatAmount(account.balance) + (account.frozen ? " (frozen)" : "")]];
+    const balance = createElement("span", null, this.formatAmount(account.balance));
+    const fields = [["Balance", createElement("span", null, balance, account.frozen ? " (frozen)" : "")]];
     if (account.status !== "open") fields.push(["Status", account.status]);
-    if (account.external_id != null) fields.push(["External id", createElement("bdi", null, account.external_id)]);
+    if (account.external_id != null) fields.push(["External id", createElement("bdi", "verbatim", formatExternalId(account.external_id))]);
+    // The statement is a later read than the account, so its balance replaces the account's.
+    const showBalance = (minorUnits) => {
+      balance.textContent = this.formatAmount(minorUnits);
+      section.querySelector(".legend").replaceWith(createReadTime());
+    };
     const statement =
       reference === "recovery"
         ? [createElement("p", "note", "It has no statement. `bursa cluster recovery-report` lists its payments.")]
-        : createStatement(reference, this);
-    return createSection(`Account ${reference}`, fields, ...statement);
+        : createStatement(reference, this, showBalance);
+    const section = createSection(`Account ${reference}`, fields, ...statement);
+    return section;
   }
 
   /** An id is unique per payer, so only the statement of a payee can lead to the transfer. */
@@ -110,7 +128,7 @@ export class Search {
     const fetchTrace = (payer) => this.#fetchOptional(`v1/accounts/${payer}/transfers/${id}/trace`);
     let trace = await fetchTrace(account);
     if (trace) return createSection(`Transfer ${id}`, this.#listTraceFields(trace));
-    const { line, searchedCount, isWhole } = await findCredit(account, id, this.#controller.signal);
+    const { line, searchedCount, isWhole } = await findCredit(account, id, this);
     trace = line && (await fetchTrace(line.from_name ?? line.from));
     if (trace) return createSection(`Transfer ${id}`, this.#listTraceFields(trace));
     const extent = isWhole ? "" : ` in its newest ${formatCount(searchedCount, "line")}`;
@@ -150,30 +168,49 @@ export class Search {
 /** Returns `{path, description, transferId}` items. Each `path` looks up an account. */
 function listReadings({ text, account, transferId }) {
   if (account != null) return [{ ...createIdReading(account), transferId }];
-  // An external id may be a UUID too, so each one is tried as the transfer's id.
-  const transferReadings = [...text.matchAll(UUID_PATTERN)].flatMap(({ 0: match, 1: id, index }) => {
-    const accountText = (text.slice(0, index) + text.slice(index + match.length)).trim();
-    return listAccountReadings(accountText).map((reading) => ({ ...reading, transferId: id.toLowerCase() }));
-  });
+  const transferReadings = parseTransferQueries(text).flatMap(({ account, id }) =>
+    listAccountReadings(account).map((reading) => ({ ...reading, transferId: id.toLowerCase() })),
+  );
   return [...listAccountReadings(text), ...transferReadings];
 }
 
-/** `123` may be one account's id and another's external id. */
+/** Returns `{account, id}` items. An external id may be a UUID too, so there may be two. */
+function parseTransferQueries(text) {
+  return TRANSFER_PATTERNS.flatMap((pattern) => text.match(pattern)?.groups ?? []);
+}
+
+function describeNoMatch(text) {
+  const isLoneUuid = new RegExp(`^${UUID_PATTERN}$`, "i").test(text.trim());
+  const advice = isLoneUuid ? " A transfer id needs its payer or payee, as in: @alice UUID, or issuer UUID for a mint." : "";
+  const account = isLoneUuid ? text : (parseTransferQueries(text)[0]?.account ?? text);
+  return `No account matches “${account}”.${advice}`;
+}
+
+/** Quotes make leading and trailing white space visible. */
+function formatExternalId(externalId) {
+  return externalId === externalId.trim() ? externalId : `“${externalId}”`;
+}
+
+/** `123` may be one account's id and another's external id. External ids are compared exactly, white space included. */
 function listAccountReadings(text) {
   const externalIds = (text.startsWith("@") ? [text.slice(1), text] : [text]).filter(Boolean);
   const readings = externalIds.map((id) => ({
     path: `v1/accounts?${new URLSearchParams({ external_id: id })}`,
     description: `external id “${id}”`,
   }));
-  return ACCOUNT_PATTERN.test(text) ? [createIdReading(text), ...readings] : readings;
+  return ACCOUNT_PATTERN.test(text.trim()) ? [createIdReading(text.trim()), ...readings] : readings;
 }
 
 function createIdReading(account) {
   return { path: `v1/accounts/${account}`, description: `account ${account}` };
 }
 
+function createReadTime() {
+  return createElement("span", "legend", `read at ${formatTime(Date.now())}`);
+}
+
 function createSection(title, fields, ...children) {
   const items = fields.flatMap(([name, value]) => [createElement("dt", null, name), createElement("dd", null, value)]);
-  const heading = createElement("h2", null, title, createElement("span", "legend", `read at ${formatTime(Date.now())}`));
+  const heading = createElement("h2", null, title, createReadTime());
   return createElement("article", null, heading, createElement("dl", null, ...items), ...children);
 }

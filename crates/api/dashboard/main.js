@@ -1,6 +1,6 @@
 // Polls the API, and marks the page as stale when the polls stop.
 
-import { fetchJson, promptForToken, signOut, storeFragmentToken } from "./api.js";
+import { fetchJson, isSignedOut, signIn, signOut } from "./api.js";
 import { setContent } from "./dom.js";
 import { formatInteger } from "./format.js";
 import { enableSearch } from "./search.js";
@@ -16,6 +16,9 @@ const HISTORY_MS = 180_000;
 /** A live node answers a poll within the 3 s that it waits for a silent peer. */
 const STALE_MS = 3700;
 
+class RemovedNodeError extends Error {}
+
+let clusterId;
 let cluster;
 let status;
 let samples = [];
@@ -28,6 +31,11 @@ let failure;
 async function refreshDashboard() {
   const newStatus = await fetchJson("v1/status");
   if (cluster?.map_version !== newStatus.map_version) cluster = await fetchJson("v1/cluster");
+  // Its peers refuse a removed node, so it would report them all as down.
+  if (!newStatus.nodes.some(({ index }) => index === newStatus.node)) throw new RemovedNodeError();
+  clusterId ??= newStatus.cluster_id;
+  // Search results, samples and currency decimals all belong to the first cluster.
+  if (newStatus.cluster_id !== clusterId || cluster.cluster_id !== clusterId) return signOut("Another cluster answers at this address now.");
   [status, receivedMs, pollStartMs, failure] = [newStatus, Date.now(), undefined, undefined];
   // A cached status repeats its time, and a clock that jumped back makes later samples obsolete.
   const isKept = ({ timeMs }) => timeMs < status.unix_ms && timeMs >= status.unix_ms - HISTORY_MS;
@@ -35,13 +43,9 @@ async function refreshDashboard() {
   renderPage();
 }
 
-function isTokenError({ status }) {
-  return status === 401 || status === 403;
-}
-
 /** A node that reaches no shard cannot know whether a token is revoked, so it refuses most. */
 function describeFailure(error) {
-  if (isTokenError(error)) return { label: "Token required" };
+  if (error instanceof RemovedNodeError) return { label: "This node was removed", advice: "Open another node of the cluster." };
   if (error.status == null) return { label: "This node does not answer" };
   if (!error.message.includes("contact with no shard")) return { label: `No status: ${error.message}` };
   const advice = "This node is in contact with no shard. To see its status, sign out and enter a metrics or admin token.";
@@ -53,12 +57,14 @@ function getStaleReason() {
 }
 
 function renderPage() {
+  if (isSignedOut()) return;
   if (status) renderDashboard(cluster, status);
   renderAge();
   if (status) renderCharts(cluster, status, samples);
 }
 
 function renderAge() {
+  if (isSignedOut()) return;
   const [reason, { classList }] = [getStaleReason(), document.documentElement];
   const wasStale = classList.contains("stale");
   classList.toggle("stale", reason != null);
@@ -77,26 +83,23 @@ function waitForNextPoll() {
   });
 }
 
-addEventListener("hashchange", storeFragmentToken);
 addEventListener("resize", renderPage);
-document.getElementById("sign-out").addEventListener("click", signOut);
+document.getElementById("sign-out").addEventListener("click", () => signOut());
 for (const checkbox of document.querySelectorAll(".show-all input")) checkbox.addEventListener("change", renderPage);
 enableSearch(() => cluster);
-storeFragmentToken();
+await signIn();
 setInterval(renderAge, AGE_INTERVAL_MS);
 
-for (;;) {
+while (!isSignedOut()) {
   const interval = waitForNextPoll();
   try {
     pollStartMs = Date.now();
     await refreshDashboard();
   } catch (error) {
+    if (error.status === 403) signOut(`That token cannot read the status: ${error.message}.`);
+    if (isSignedOut()) break;
     failure = describeFailure(error);
     renderAge();
-    if (isTokenError(error)) {
-      await promptForToken(error);
-      continue;
-    }
     console.error(error);
   }
   await interval;

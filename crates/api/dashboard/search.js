@@ -8,7 +8,9 @@ const KEPT_VIEW_COUNT = 20;
 
 const input = document.getElementById("query");
 const results = document.getElementById("results");
-/** By the key in `history.state`, oldest first. */
+/** By the key in `history.state`. Browsers write that state to disk, so it holds nothing else. */
+const queries = new Map();
+/** By the same key, oldest first. */
 const views = new Map();
 let currentView;
 let getCluster;
@@ -18,16 +20,17 @@ export function enableSearch(getLatestCluster) {
   history.scrollRestoration = "manual";
   document.getElementById("search").addEventListener("submit", (event) => {
     event.preventDefault();
-    openView({ text: input.value.trim() });
+    openView({ text: input.value });
   });
   input.addEventListener("input", () => input.value || !currentView?.query.text || openView({ text: "" }));
-  addEventListener("popstate", ({ state }) => restoreView(state ?? { query: { text: "" } }));
+  addEventListener("popstate", ({ state }) => restoreView(state?.key));
 }
 
 /** `query` has the `text` of the search box. A link's also has its exact `account` and `transferId`. */
 function openView(query) {
   const key = Math.random();
-  history.pushState({ key, query }, "");
+  queries.set(key, query);
+  history.pushState({ key }, "");
   showView(createView(key, query));
 }
 
@@ -41,10 +44,10 @@ function focusResults() {
   input.scrollIntoView();
 }
 
-function restoreView({ key, query }) {
+function restoreView(key) {
   const view = views.get(key);
   if (!view || view.search?.isInterrupted) {
-    showView(createView(key, query));
+    showView(createView(key, queries.get(key) ?? { text: "" }));
     return focusResults();
   }
   showView(view);

@@ -1,6 +1,5 @@
 // An account's statement, newest first.
 
-import { fetchJson } from "./api.js";
 import { createButton, createElement, createRow } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 
@@ -10,15 +9,15 @@ const PAGE_LENGTH_MAX = 1000;
 const SEARCHED_LINE_COUNT_MAX = 20_000;
 const COLUMNS = ["Time", "Kind", "Counterparty", "Amount", "Fee", "Balance", "Transfer", "Reference"];
 
-function fetchPage(account, cursor, limit, signal) {
-  return fetchJson(`v1/accounts/${account}/statement?${new URLSearchParams({ order: "desc", cursor, limit })}`, signal);
+function fetchPage(account, cursor, limit, search) {
+  return search.fetchJson(`v1/accounts/${account}/statement?${new URLSearchParams({ order: "desc", cursor, limit })}`);
 }
 
 /** Returns the `line` that credits `id` to `account`, or else how much of the statement was searched. */
-export async function findCredit(account, id, signal) {
+export async function findCredit(account, id, search) {
   let [cursor, searchedCount] = ["", 0];
   while (searchedCount < SEARCHED_LINE_COUNT_MAX) {
-    const { lines, next_cursor: nextCursor } = await fetchPage(account, cursor, PAGE_LENGTH_MAX, signal);
+    const { lines, next_cursor: nextCursor } = await fetchPage(account, cursor, PAGE_LENGTH_MAX, search);
     const line = lines.find((line) => line.id === id && line.kind !== "debit");
     if (line || lines.length === 0) return { line, isWhole: true };
     [cursor, searchedCount] = [nextCursor, searchedCount + lines.length];
@@ -26,15 +25,19 @@ export async function findCredit(account, id, signal) {
   return { searchedCount, isWhole: false };
 }
 
-/** Returns the elements at once and fills them later, so that a failure hides no balance. */
-export function createStatement(account, search) {
+/**
+ * Returns the elements at once and fills them later, so that a failure hides no balance.
+ * `showBalance` gets the balance after the newest line.
+ */
+export function createStatement(account, search, showBalance) {
   const [body, note] = [createElement("tbody"), createElement("span")];
   const head = createElement("tr", null, ...COLUMNS.map((name) => createElement("th", null, name)));
   let [cursor, isLoading] = ["", false];
 
   const appendPage = async () => {
     const [firstRow, limit] = [body.rows.length, Math.min(Math.max(FIRST_PAGE_LENGTH, body.rows.length), PAGE_LENGTH_MAX)];
-    const page = await fetchPage(account, cursor, limit);
+    const page = await fetchPage(account, cursor, limit, search);
+    if (firstRow === 0 && page.lines.length > 0) showBalance(page.lines[0].balance);
     cursor = page.next_cursor;
     body.append(...page.lines.map((line) => createLineRow(line, search)));
     const [count, isWhole] = [formatCount(body.rows.length, "line"), page.lines.length < limit];

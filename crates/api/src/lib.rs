@@ -27,7 +27,8 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::Request;
 use axum::handler::Handler;
-use axum::http::{Method, StatusCode};
+use axum::http::header::CACHE_CONTROL;
+use axum::http::{HeaderValue, Method, StatusCode};
 use axum::middleware::from_fn_with_state;
 use axum::response::Response;
 use bursa_budget::{ConnectionMemory, Encoders};
@@ -128,6 +129,12 @@ impl Api {
             // A router is always ready.
             self.router.clone().call(request).right_future()
         };
-        async move { Ok(budget::charge_response(response.await?, method, &memory).await) }
+        async move {
+            let mut response = budget::charge_response(response.await?, method, &memory).await;
+            // A cached response would be readable without its token.
+            let no_store = HeaderValue::from_static("no-store");
+            response.headers_mut().entry(CACHE_CONTROL).or_insert(no_store);
+            Ok(response)
+        }
     }
 }

@@ -159,19 +159,17 @@ impl<'a> Group<'a> {
     }
 
     fn get_health(&self, placement: &[NodeId], active_node_count: usize) -> ShardHealth {
-        let Some((leader_node, leader)) = self.get_leader() else {
+        let Some((_, leader)) = self.get_leader() else {
             return match self.0.iter().any(|(_, replica)| replica.role == Role::Diverged) {
                 true => ShardHealth::Diverged,
                 false => ShardHealth::Leaderless,
             };
         };
         let summary = leader.summary.unwrap_or_default();
-        let full_disk_count = self.0.iter().filter(|(status, _)| status.disk_full).count();
         if summary.recovery.phase != RecoveryPhase::Open
             || summary.halted_pair_count > 0
             || leader.is_stalled
-            || leader_node.disk_full
-            || 2 * full_disk_count >= placement.len()
+            || leader.is_disk_full
         {
             return ShardHealth::Refusing;
         }

@@ -149,10 +149,12 @@ pub struct ReplicaStatus {
     pub in_flight: Vec<(ShardId, u64)>,
     /// Files that are known to be damaged or missing, and are not repaired yet.
     pub damaged_file_count: u64,
-    /// It has applied nothing for seconds, although entries are waiting.
-    pub is_stalled: bool,
     /// The same for the shard's objects in the archive, up to 64 of them.
     pub damaged_objects: Vec<String>,
+    /// It has applied nothing for seconds, although entries are waiting.
+    pub is_stalled: bool,
+    /// On the leader only: it or a majority lacks disk space, so it refuses new transfers.
+    pub is_disk_full: bool,
     pub id_index: IdIndexState,
     /// On the leader only, once it has applied the earlier terms and serves requests.
     pub load: Option<ShardLoad>,

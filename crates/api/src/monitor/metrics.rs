@@ -173,7 +173,9 @@ impl Collector for Scrape {
         if let Some(overview) = &self.overview {
             encode_unlabelled(encoder, CLUSTER_METRICS, overview)?;
         }
-        self.audit.map_or(Ok(()), |report| encode_unlabelled(encoder, AUDIT_METRICS, &report))
+        self.audit
+            .as_ref()
+            .map_or(Ok(()), |report| encode_unlabelled(encoder, AUDIT_METRICS, report))
     }
 }
 

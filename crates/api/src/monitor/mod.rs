@@ -12,6 +12,7 @@ use bursa_protocol::{Audit, CLUSTER_MAP_SHARD, NodeId, NodeStatus, Role};
 use futures::FutureExt;
 
 pub(crate) use self::overview::Overview;
+use self::overview::RecoveryCounts;
 use crate::cache::Cache;
 
 /// A node that is silent for this long is reported as down.
@@ -34,10 +35,12 @@ pub(crate) struct Monitor {
     audit: Cache<Option<AuditReport>>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct AuditReport {
     pub audit: Audit,
     pub completed: Instant,
+    /// From before the audit started.
+    recovery_counts: RecoveryCounts,
 }
 
 impl Monitor {
@@ -70,18 +73,26 @@ impl Monitor {
     }
 
     /// Returns the latest audit that completed, and starts another if one is due. It does not
-    /// wait, since an audit cannot complete while any shard is leaderless.
-    pub fn poll_audit(&self) -> Option<AuditReport> {
-        let client = self.client.clone();
+    /// wait, since an audit cannot complete while any shard is leaderless. An audit from before a
+    /// recovery that `overview` shows is discarded, since it counts money that may be lost.
+    pub fn poll_audit(&self, overview: &Overview) -> Option<AuditReport> {
+        let is_obsolete = |report: &AuditReport| {
+            overview.recovery_counts.has_recovery_since(&report.recovery_counts)
+        };
+        let max_age = match self.audit.get_latest().flatten() {
+            Some(report) if is_obsolete(&report) => Duration::ZERO,
+            _ => AUDIT_AGE_MAX,
+        };
+        let (client, recovery_counts) = (self.client.clone(), overview.recovery_counts.clone());
         let load = async move |previous: Option<Option<AuditReport>>| match client.audit().await {
-            Ok(audit) => Some(AuditReport { audit, completed: Instant::now() }),
+            Ok(audit) => Some(AuditReport { audit, completed: Instant::now(), recovery_counts }),
             Err(error) => {
                 tracing::warn!(%error, "background audit did not complete");
                 previous.flatten()
             }
         };
-        let report = self.audit.get_or_load(AUDIT_AGE_MAX, load).now_or_never();
-        report.or_else(|| self.audit.get_latest()).flatten()
+        let report = self.audit.get_or_load(max_age, load).now_or_never();
+        report.or_else(|| self.audit.get_latest()).flatten().filter(|report| !is_obsolete(report))
     }
 
     /// Only the leader of shard 0 adds the cluster-wide metrics, so that scraping every node
@@ -92,10 +103,8 @@ impl Monitor {
             .replicas
             .iter()
             .any(|replica| (replica.shard, replica.role) == (CLUSTER_MAP_SHARD, Role::Leader));
-        let (audit, overview) = match is_reporter {
-            true => (self.poll_audit(), Some(self.get_overview().await)),
-            false => (None, None),
-        };
+        let overview = if is_reporter { Some(self.get_overview().await) } else { None };
+        let audit = overview.as_ref().and_then(|overview| self.poll_audit(overview));
         Ok(metrics::Scrape { map: self.client.get_map(), status, overview, audit }.encode_text())
     }
 }

@@ -1,6 +1,7 @@
 //! One poll of all nodes, reduced to a size that a browser can fetch every second.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use bursa_client::ClientError;
@@ -11,6 +12,7 @@ use bursa_protocol::{
 };
 use serde::Serialize;
 use utoipa::ToSchema;
+use uuid::Uuid;
 
 use crate::json::Decimal;
 
@@ -25,6 +27,7 @@ const RATE_INTERVAL_MAX: Duration = Duration::from_secs(30);
 pub(crate) struct Overview {
     /// When the nodes were polled.
     unix_ms: u64,
+    cluster_id: Uuid,
     /// The version of the cluster map whose members were polled.
     map_version: u64,
     /// `healthy`, `no_redundancy`, `degraded` or `unavailable`, as in `bursa status`.
@@ -47,7 +50,28 @@ pub(crate) struct Overview {
     pub shards: Vec<ShardOverview>,
     in_flight: HeatMap,
     #[serde(skip)]
+    pub recovery_counts: RecoveryCounts,
+    #[serde(skip)]
     sample: Sample,
+}
+
+/// By shard, the recoveries that it has passed through. `None` if no replica reported its state.
+#[derive(Clone, Debug)]
+pub(crate) struct RecoveryCounts(Arc<[Option<u32>]>);
+
+impl RecoveryCounts {
+    fn new(groups: &[Group]) -> Self {
+        let get_count = |group: &Group| {
+            let summaries = group.get_replicas().filter_map(|replica| replica.summary);
+            summaries.map(|summary| summary.recovery.recovery_count).max()
+        };
+        Self(groups.iter().map(get_count).collect())
+    }
+
+    /// Whether a shard may have been recovered since the poll of `earlier`.
+    pub fn has_recovery_since(&self, earlier: &Self) -> bool {
+        self.0.iter().zip(&*earlier.0).any(|(now, then)| now.unwrap_or(0) > then.unwrap_or(0))
+    }
 }
 
 /// The counters that the next poll's rates are relative to.
@@ -109,7 +133,7 @@ pub(crate) struct ShardOverview {
     awaits_resume: bool,
     /// The leader has loaded its state and answers requests.
     serving: bool,
-    /// The leader's node is short of disk space, so the shard refuses new transfers.
+    /// The leader or a majority lacks disk space, so the shard refuses new transfers.
     disk_full: bool,
     /// `open`, or why a shard that lost entries serves no client: `rewound` or `reconciling`.
     recovery_phase: &'static str,
@@ -176,13 +200,14 @@ impl Overview {
                     && survey().get_condition() == ShardCondition::Moved;
                 ShardOverview {
                     awaits_resume,
-                    ..group.create_overview(shard, health, fee, &sample, interval)
+                    ..group.create_overview(shard, health, fee, interval)
                 }
             })
             .collect();
         let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Self {
             unix_ms: since_epoch.saturating_sub(time.elapsed()).as_millis() as u64,
+            cluster_id: map.cluster_id,
             map_version: map.version,
             health: health.verdict,
             critical_zones: health.critical_zones,
@@ -203,6 +228,7 @@ impl Overview {
                 .collect(),
             shards,
             in_flight: HeatMap::new(&groups),
+            recovery_counts: RecoveryCounts::new(&groups),
             sample,
         }
     }
@@ -299,7 +325,6 @@ impl<'a> Group<'a> {
         index: ShardId,
         health: ShardHealth,
         congestion_fee: Option<Amount>,
-        sample: &Sample,
         interval: Option<Interval>,
     ) -> ShardOverview {
         let leader = self.get_leader();
@@ -313,9 +338,7 @@ impl<'a> Group<'a> {
             health,
             awaits_resume: false,
             serving: load.is_some(),
-            disk_full: leader
-                .and_then(|(node, _)| sample.nodes.get(&node))
-                .is_some_and(|node| node.disk_full),
+            disk_full: leader.is_some_and(|(_, replica)| replica.is_disk_full),
             recovery_phase: summary.recovery.phase.get_name(),
             caught_up_replicas: members.filter(|member| member.caught_up).count(),
             nodes_without_id_index: (self.0.iter())

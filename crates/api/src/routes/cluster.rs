@@ -95,13 +95,13 @@ pub(super) async fn get_status(
     State(gateway): State<Gateway>,
 ) -> Result<Response, Problem> {
     token.require_whole_cluster(Scope::Metrics)?;
-    let audit = gateway.monitor.poll_audit();
     let overview = gateway.monitor.get_overview().await;
+    let audit = gateway.monitor.poll_audit(&overview);
     Ok(axum::Json(Status {
         node: gateway.monitor.node,
         age_ms: overview.get_age().as_millis() as u64,
         overview: &overview,
-        audit: audit.map(|report| report.audit.into()),
+        audit: audit.as_ref().map(|report| report.audit.into()),
         audit_age_ms: audit.map(|report| report.completed.elapsed().as_millis() as u64),
     })
     .into_response())

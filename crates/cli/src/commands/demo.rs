@@ -51,7 +51,7 @@ async fn run_demo(arguments: Arguments) -> anyhow::Result<Exit> {
     ));
     let mut cluster = Cluster::start(workload.get_ledger_config(), &options).await?;
     let endpoint = choose_dashboard_endpoint(&cluster, &mut workload).await?;
-    print_status(format_args!("Dashboard: {endpoint}/#token={}\n", cluster.config.token));
+    print_status(format_args!("Dashboard: {endpoint}/\nToken:     {}\n", cluster.config.token));
     print_status(
         "A normal day comes first. Payday starts at 6 s, when four shards get 80% of the traffic,\n\
          and at 12 s the node that leads a merchant shard is killed.\n",

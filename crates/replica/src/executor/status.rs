@@ -37,6 +37,7 @@ impl ShardExecutor {
                 + u64::from(self.files.is_snapshot_damaged)
                 + u64::from(self.needs_damaged_wal(context)),
             is_stalled: self.consensus.is_stalled(),
+            is_disk_full: self.is_leading() && self.consensus.is_disk_full(context),
             damaged_objects: self.maintainer.get_damaged_objects().cloned().collect(),
             id_index: self.get_id_index_state(),
             load: self
