@@ -164,3 +164,18 @@ fn a_source_replica_remembers_a_commit_through_a_power_loss() {
         scenario.wait_until(|harness| is_credited(harness, &transfers[0]));
     }
 }
+
+#[test]
+fn a_leader_that_has_contact_but_cannot_commit_delivers() {
+    let mut scenario = Scenario::new(2, 6);
+    let [_, follower, stopped] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(stopped, Stop::Kill);
+    scenario.cluster.network.drops_pair_messages = true;
+    let transfers = save_transfers(&mut scenario, 10);
+    scenario.advance(3 * BLOCK_INTERVAL);
+    scenario.cluster.set_disk_stalled(follower, true);
+    scenario.advance(3 * BLOCK_INTERVAL);
+    scenario.cluster.network.clear_faults();
+    let height = get_height(&scenario, 1);
+    assert_credited_within_bound(&mut scenario, &transfers, height);
+}
