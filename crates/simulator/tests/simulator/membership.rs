@@ -85,11 +85,15 @@ fn a_dead_node_is_replaced_while_an_added_one_has_never_started() {
     let mut options = create_options(8, 4);
     options.node.dead_node_timeout = Duration::from_secs(5);
     let mut scenario = Scenario::with_options(options);
-    update_map(&mut scenario, |map| map.nodes.push(create_node_info(4)));
+    let [leader, ..] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    update_map(&mut scenario, |map| {
+        map.nodes.push(create_node_info(4));
+        // Two of this shard's three placed nodes will be silent, but only one of its voters.
+        map.placement[0][2] = 4;
+    });
     scenario.wait_until(|harness| harness.cluster.get_node_ids().contains(&4));
     scenario.cluster.set_isolated(4, true);
-    scenario.wait_until(|harness| count_assigned_shards(harness, 4) > 0);
-    let [leader, ..] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    scenario.advance(Duration::from_secs(1));
     scenario.cluster.stop_node(leader, Stop::PowerLoss);
     pay_until(&mut scenario, |harness| {
         count_assigned_shards(harness, leader) + count_assigned_shards(harness, 4) == 0
