@@ -26,6 +26,8 @@ const DOWNLOAD_WRITES_MAX: usize = 2;
 
 /// Further reads fail at once, so that a slow archive holds little of the node's memory.
 const ARCHIVE_READS_MAX: usize = 32;
+/// Each seal repeats the reads of waiting refunds, which must leave threads to the other reads.
+const REFUND_ARCHIVE_READS_MAX: usize = 6;
 const UPLOADS_MAX: usize = 3;
 /// An eviction reads back what it deletes, and a node holds three times what it uploads.
 const EVICTIONS_MAX: usize = 4;
@@ -66,6 +68,7 @@ pub struct SharedLimits {
     pub repairs: Permits,
     pub disk_scrubs: Permits,
     pub archive_reads: Permits,
+    pub refund_archive_reads: Permits,
     /// For repair and recovery, which clients must not hold up.
     pub internal_archive_reads: Permits,
     pub archive_scrubs: Permits,
@@ -86,6 +89,7 @@ impl Default for SharedLimits {
             repairs: Permits::new(REPAIRS_MAX),
             disk_scrubs: Permits::new(1),
             archive_reads: Permits::new(ARCHIVE_READS_MAX),
+            refund_archive_reads: Permits::new(REFUND_ARCHIVE_READS_MAX),
             internal_archive_reads: Permits::new(ARCHIVE_READS_MAX / 2),
             archive_scrubs: Permits::new(1),
             uploads: Permits::new(UPLOADS_MAX),

@@ -38,6 +38,10 @@ const TIMEOUT: Duration = Duration::from_secs(4);
 /// unreadable ids by themselves, and so with the whole `TIMEOUT`.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// A job that outlasts `TIMEOUT` answers nothing, and neither would that of the resend. So the
+/// archive's jobs are sized to take about this long.
+const ARCHIVE_JOB_DURATION: Duration = Duration::from_secs(1);
+
 /// Lives for one term of leadership.
 #[derive(Default)]
 pub struct IdPrefetch {
@@ -50,6 +54,8 @@ pub struct IdPrefetch {
     lanes: [LaneState; Lane::ALL.len()],
     /// The serial of each request that `ARCHIVE_TIMEOUT` ends, after its deadline. The earliest is first.
     archive_deadlines: VecDeque<(Duration, u64)>,
+    /// The most ids of a job of [`Lane::Archive`]. Absent until one was slow.
+    archive_job_length: Option<usize>,
     finished: Vec<FinishedRequest>,
 }
 
@@ -111,6 +117,7 @@ pub struct PrefetchBatch {
     lane: Lane,
     /// The serial and the index in its request of each id.
     slots: Vec<(u64, u32)>,
+    started_at: Duration,
 }
 
 pub struct PrefetchOutcome {
@@ -169,10 +176,12 @@ impl IdPrefetch {
         lane: Lane,
         history: &History,
         searcher: &mut IdSearcher,
+        now: Duration,
     ) -> PrefetchBatch {
         let LaneState { queue, job_count } = &mut self.lanes[lane as usize];
         *job_count += 1;
-        let length_max = searcher.get_batch_length().max(BATCH_LENGTH_MIN);
+        let limit = self.archive_job_length.filter(|_| lane == Lane::Archive).unwrap_or(usize::MAX);
+        let length_max = searcher.get_batch_length().max(BATCH_LENGTH_MIN).min(limit);
         // These lanes defer nothing, so a job is long only if its ids share blocks.
         let step_length = match lane {
             Lane::Small | Lane::Large => length_max,
@@ -186,7 +195,7 @@ impl IdPrefetch {
             && searcher.estimate_page_reads() < step_length / 8
         {
             ids.clear();
-            queue.pop(step_length, |serial, indexes| {
+            queue.pop(step_length.min(limit - slots.len()), |serial, indexes| {
                 let request = self.requests.get_mut(&serial).expect("a queued request is pending");
                 let first_event = &mut request.prefetched.first_event;
                 *first_event = searcher.get_end_event().min(*first_event);
@@ -195,17 +204,22 @@ impl IdPrefetch {
             });
             history.extend_search(searcher, &ids);
         }
-        PrefetchBatch { identity: self.identity.clone(), lane, slots }
+        PrefetchBatch { identity: self.identity.clone(), lane, slots, started_at: now }
     }
 
     /// Returns the errors that the job met.
     pub fn complete_job(&mut self, outcome: PrefetchOutcome, now: Duration) -> Vec<StorageError> {
-        let PrefetchOutcome { batch: PrefetchBatch { identity, lane, slots }, mut matches } =
-            outcome;
+        let PrefetchOutcome {
+            batch: PrefetchBatch { identity, lane, slots, started_at },
+            mut matches,
+        } = outcome;
         if !Arc::ptr_eq(&identity, &self.identity) {
             return Vec::new();
         }
         self.lanes[lane as usize].job_count -= 1;
+        if lane == Lane::Archive {
+            self.adjust_archive_job_length(slots.len(), now - started_at);
+        }
         let events = std::mem::take(&mut matches.events);
         let (progress, errors) = collect_progress(matches, lane, slots.len());
         let mut answers =
@@ -218,6 +232,15 @@ impl IdPrefetch {
             self.record_answers(slots[0].0, lane, indexes.zip(answers.by_ref()), now);
         }
         errors
+    }
+
+    fn adjust_archive_job_length(&mut self, id_count: usize, duration: Duration) {
+        if duration > ARCHIVE_JOB_DURATION {
+            let length = id_count as f64 * ARCHIVE_JOB_DURATION.div_duration_f64(duration);
+            self.archive_job_length = Some((length as usize).max(1));
+        } else if duration < ARCHIVE_JOB_DURATION / 2 {
+            self.archive_job_length = self.archive_job_length.map(|it| it.max(2 * id_count));
+        }
     }
 
     /// An answer has an id's index in the request, and the events that a job found for it.
@@ -345,5 +368,49 @@ impl PrefetchBatch {
             Lane::Deferred | Lane::Archive => searcher.find_ids(),
         };
         PrefetchOutcome { matches, batch: self }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bursa_protocol::{Transfer, Wait};
+    use bursa_storage::MemoryDisk;
+
+    use super::*;
+    use crate::state_machine::StateMachine;
+    use crate::test_fixtures::create_context;
+
+    /// Returns how many of 50 archived ids are answered, if each takes 150 ms of a job.
+    fn run_request(prefetch: &mut IdPrefetch, history: &History, now: Duration) -> usize {
+        let id = TransferId::from_u128(1);
+        let transfers = vec![Transfer { id, from: 0, to: 1, amount: 1, max_fee: 0 }; 50];
+        let operation = LedgerOperation::Transfer { transfers, wait: Wait::Saved };
+        prefetch.submit(0, operation, 0, &Vec::from_iter(0..50), now);
+        let serial = prefetch.next_serial - 1;
+        prefetch.lanes[Lane::Large as usize].queue.remove(serial);
+        prefetch.lanes[Lane::Archive as usize].queue.push(0, serial, Vec::from_iter(0..50));
+
+        let mut outcomes = Vec::new();
+        while prefetch.can_start_job(Lane::Archive) {
+            let mut searcher = history.plan_search(&[]);
+            let batch = prefetch.start_job(Lane::Archive, history, &mut searcher, now);
+            let end = now + Duration::from_millis(150) * batch.slots.len() as u32;
+            outcomes.push((end, batch.run(&searcher)));
+        }
+        for (end, outcome) in outcomes {
+            prefetch.expire_requests(end, 0);
+            prefetch.complete_job(outcome, end);
+        }
+        prefetch.expire_requests(now + TIMEOUT, 0);
+        50 - prefetch.take_finished().remove(0).prefetched.unwrap().found.len()
+    }
+
+    #[test]
+    fn a_resend_makes_progress_although_its_archive_job_outlasted_the_timeout() {
+        let context = create_context(Arc::new(MemoryDisk::new()));
+        let history = &StateMachine::open(&context.store, 0, &[]).unwrap().history;
+        let mut prefetch = IdPrefetch::default();
+        assert_eq!(run_request(&mut prefetch, history, Duration::ZERO), 0);
+        assert_eq!(run_request(&mut prefetch, history, 3 * TIMEOUT), 6 * JOBS_MAX);
     }
 }

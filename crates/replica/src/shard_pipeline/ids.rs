@@ -61,7 +61,8 @@ impl ShardPipeline {
                     (searcher, class, permit) =
                         (searcher.with_archive(archive), JobClass::Archive, Some(acquired));
                 }
-                let batch = prefetch.start_job(lane, history, &mut searcher);
+                let batch =
+                    prefetch.start_job(lane, history, &mut searcher, context.node.get_time());
                 context.output.run_job(class, move || {
                     let _permit = permit;
                     PipelineOutcome::Prefetch(batch.run(&searcher))

@@ -48,7 +48,7 @@ pub(super) fn start_refund_read(
     let (limits, archive) = (&context.node.limits, context.node.archive.clone());
     let (class, permits, archive) = match source {
         ReadSource::Disk => (JobClass::Read, &limits.read_jobs, None),
-        ReadSource::Archive => (JobClass::Archive, &limits.archive_reads, archive),
+        ReadSource::Archive => (JobClass::Archive, &limits.refund_archive_reads, archive),
     };
     let Some(permit) = permits.try_acquire() else { return };
     let role = if read.is_for_refunds() { IdRole::Refunded } else { IdRole::Settled };

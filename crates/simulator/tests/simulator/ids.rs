@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    HistoryQuery, HoldAction, LedgerOperation, NodeId, Operation, RejectReason, Request,
-    RequestError, Response, Transfer, TransferId, TransferResult, UnknownReason, Wait,
+    DetailedTransfer, HistoryQuery, HoldAction, LedgerOperation, NodeId, Operation, RejectReason,
+    Request, RequestError, Response, Transfer, TransferId, TransferResult, UnknownReason, Wait,
 };
-use bursa_simulator::{Stop, create_transfer_operation};
+use bursa_simulator::{Stop, create_detailed_operation, create_transfer_operation};
 use bursa_storage::{
     Disk, HistoryOptions, StoreFault, get_segment_name, parse_id_index_name, parse_segment_name,
 };
@@ -258,6 +258,28 @@ fn a_new_leader_decides_ids_that_are_ten_minutes_late_without_the_archive() {
         let id = TransferId::from_u64_pair(unix_ms << 16 | 0x7000, u64::MAX);
         assert!(is_credited(&scenario.submit_transfers(&[Transfer { id, ..transfer }])[0], false));
     }
+}
+
+#[test]
+fn refunds_that_wait_for_a_slow_archive_leave_it_to_other_reads() {
+    let mut options = create_options(1, 3);
+    (options.local_history_mib, options.node.history_cache_bytes) = (Some(0), 0);
+    let mut scenario = Scenario::with_options(options);
+    let originals = scenario.settle_new_transfers(0, 1, 900);
+    scenario.advance(Duration::from_secs(10));
+    scenario.cluster.archive_delay = Duration::from_secs(3);
+    let refunds = Vec::from_iter(originals[..800].iter().map(|original| {
+        let refund = Transfer { from: 1, to: 0, ..create_ordered_transfer(&mut scenario) };
+        DetailedTransfer::from(refund).with_refund_of(Some(original.id))
+    }));
+    for _ in 0..20 {
+        scenario.send(0, create_detailed_operation(refunds.clone(), Wait::Saved));
+        scenario.advance(Duration::from_millis(100));
+    }
+    let leader = scenario.cluster.find_leader(0).unwrap();
+    let operation = Operation::History(HistoryQuery::GetEvents { first_index: 0, limit: 10 });
+    let response = scenario.request_node(leader, Request::Shard { shard: 0, operation }).unwrap();
+    assert!(!matches!(response, Response::Failed(_)), "{response:?}");
 }
 
 #[test]
