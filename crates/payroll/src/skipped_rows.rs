@@ -86,6 +86,11 @@ impl UsedCells<'_> {
         if resembles_amount(amount) || self.could_hold_payment(sheet, row) {
             return false;
         }
+        // Formulas that are filled down past the data fail too, but in rows that name nobody.
+        let is_failed = |cell: &str| is_error_value(cell) || cell.starts_with("##");
+        if (is_failed(payee) || is_failed(amount)) && !(is_blank(reference) && is_blank(payee)) {
+            return false;
+        }
         // The header of another table would give the rows below it other columns.
         let is_signature = row.get_values().any(|(_, value)| is_caption(value)) || is_date(amount);
         if sheet.repeats_header_names(row) || !(is_blank(payee) || is_blank(amount) || is_signature)
@@ -141,5 +146,8 @@ fn is_blank(cell: &str) -> bool {
 
 fn is_label(cell: &str) -> bool {
     let is_label_word = |word: &str| LABEL_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word));
-    is_caption(cell) || cell.split([' ', ':']).any(is_label_word)
+    // A reference such as `Team 4` or `Team lead bonus` only contains one.
+    let mut words = cell.split_whitespace();
+    let is_preposition = |word: &str| ["by", "on"].iter().any(|it| it.eq_ignore_ascii_case(word));
+    is_caption(cell) || words.next().is_some_and(is_label_word) && words.all(is_preposition)
 }
