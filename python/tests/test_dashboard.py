@@ -295,6 +295,17 @@ def test_majority_without_disk_space_stops_payments(
     expect(page.get_by_role("status")).to_contain_text("Payments are stopped ·")
 
 
+def test_removed_node_gives_no_verdict_on_the_cluster(page: Page, data_directory: Path) -> None:
+    with run_cluster(data_directory, "--shards 4", node_count=4) as cluster:
+        sign_in(page, cluster.endpoints[3], cluster.token)
+        expect(page.get_by_role("status")).to_have_text("All shards serving")
+        for command in ["cluster drain-node 3", "cluster remove-node 3"]:
+            result = cluster.run_command(command)
+            assert result.returncode == 0, result.stderr
+        expect(page.get_by_role("status")).to_have_text("This node was removed")
+        assert get_green_texts(page) == []
+
+
 def test_replaced_cluster_discards_the_page(page: Page, cluster: LocalCluster) -> None:
     """The token stays valid, as it does in a restored cluster."""
     open_dashboard(page, cluster)

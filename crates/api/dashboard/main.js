@@ -31,8 +31,7 @@ let failure;
 async function refreshDashboard() {
   const newStatus = await fetchJson("v1/status");
   if (cluster?.map_version !== newStatus.map_version) cluster = await fetchJson("v1/cluster");
-  // Its peers refuse a removed node, so it would report them all as down.
-  if (!newStatus.nodes.some(({ index }) => index === newStatus.node)) throw new RemovedNodeError();
+  if (newStatus.node_removed) throw new RemovedNodeError();
   clusterId ??= newStatus.cluster_id;
   // Search results, samples and currency decimals all belong to the first cluster.
   if (newStatus.cluster_id !== clusterId || cluster.cluster_id !== clusterId) return signOut("Another cluster answers at this address now.");

@@ -23,6 +23,7 @@ mod undeclared;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use axum::Router;
 use axum::extract::Request;
@@ -50,6 +51,8 @@ pub struct ApiState {
     pub client: Client,
     /// The node that serves the API.
     pub node: NodeId,
+    /// Whether a peer has refused `node` as removed.
+    pub is_removed: Arc<AtomicBool>,
     pub encoders: Encoders,
     pub token_lease: Arc<TokenLease>,
 }
@@ -65,6 +68,7 @@ struct GatewayState {
     batch_gate: Arc<batch_gate::BatchGate>,
     long_polls: long_polls::LongPolls,
     monitor: Monitor,
+    is_removed: Arc<AtomicBool>,
     encoders: Encoders,
     token_lease: Arc<TokenLease>,
     openapi_json: bytes::Bytes,
@@ -86,6 +90,7 @@ impl Api {
             batch_gate: Arc::default(),
             long_polls: long_polls::LongPolls::default(),
             monitor: Monitor::new(&state.client, state.node),
+            is_removed: state.is_removed,
             node_client: state.client,
             encoders: state.encoders,
             token_lease: state.token_lease,

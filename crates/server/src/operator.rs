@@ -46,7 +46,15 @@ impl OperatorKey {
     fn new(node: NodeId, credentials: &Credentials, nodes: Vec<NodeInfo>) -> anyhow::Result<Self> {
         ensure!(!nodes.is_empty(), "endpoints is empty");
         let connector = Tls::new(node, credentials)?.peer_connector;
-        Ok(Self { dialer: Dialer { node, connector, partition: Arc::default() }, nodes })
+        Ok(Self {
+            dialer: Dialer {
+                node,
+                connector,
+                partition: Arc::default(),
+                is_removed: Arc::default(),
+            },
+            nodes,
+        })
     }
 
     /// Exceeds the length of a cluster map that is older than the last `add-node`.

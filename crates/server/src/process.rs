@@ -220,6 +220,7 @@ impl Process {
         let _ = map_confirmation.blocking_recv();
         let _context = clients.runtime.enter();
         let api = ApiState {
+            is_removed: Arc::clone(&network.dialer.is_removed),
             client: start_gateway(node, network, sessions.clone(), map),
             node,
             encoders,

@@ -1,5 +1,7 @@
 //! The cluster's configuration and its live status.
 
+use std::sync::atomic::Ordering;
+
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use bursa_protocol::{ISSUER_ACCOUNT, NodeId, NodeInfo, NodeState, Scope, format_account};
@@ -76,6 +78,8 @@ pub(super) async fn get_cluster(
 struct Status<'a> {
     /// The node that answered.
     node: NodeId,
+    /// It was removed from the cluster. Its peers refuse it, so it reports them as down.
+    node_removed: bool,
     /// The time since the poll started.
     age_ms: u64,
     #[serde(flatten)]
@@ -95,10 +99,13 @@ pub(super) async fn get_status(
     State(gateway): State<Gateway>,
 ) -> Result<Response, Problem> {
     token.require_whole_cluster(Scope::Metrics)?;
+    let node = gateway.monitor.node;
     let overview = gateway.monitor.get_overview().await;
     let audit = gateway.monitor.poll_audit(&overview);
     Ok(axum::Json(Status {
-        node: gateway.monitor.node,
+        node,
+        node_removed: gateway.is_removed.load(Ordering::Relaxed)
+            || !gateway.node_client.get_map().is_member(node),
         age_ms: overview.get_age().as_millis() as u64,
         overview: &overview,
         audit: audit.as_ref().map(|report| report.audit.into()),

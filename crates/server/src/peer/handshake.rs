@@ -4,6 +4,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bursa_protocol::{NodeId, NodeInfo};
@@ -71,6 +72,8 @@ pub struct Dialer {
     pub node: NodeId,
     pub connector: TlsConnector,
     pub partition: Arc<Partition>,
+    /// Set once a peer has refused `node` as removed. Its own map may never say so.
+    pub is_removed: Arc<AtomicBool>,
 }
 
 impl Dialer {
@@ -91,7 +94,9 @@ impl Dialer {
             let handshake_request = [PEER_PROTOCOL_VERSION, self.node, purpose.get_code()];
             stream.write_all(handshake_request.map(u32::to_le_bytes).as_flattened()).await?;
             stream.flush().await?;
-            check_verdict(stream.read_u8().await?, self.node).map(|()| stream)
+            let verdict = stream.read_u8().await?;
+            self.is_removed.fetch_or(verdict == NODE_REMOVED, Ordering::Relaxed);
+            check_verdict(verdict, self.node).map(|()| stream)
         })
         .await?
     }

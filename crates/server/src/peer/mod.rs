@@ -55,7 +55,12 @@ impl Network {
         bulk_runtime: Handle,
     ) -> Self {
         Self {
-            dialer: Dialer { node, connector: tls.peer_connector, partition },
+            dialer: Dialer {
+                node,
+                connector: tls.peer_connector,
+                partition,
+                is_removed: Arc::default(),
+            },
             acceptor: tls.peer_acceptor,
             map,
             inbox,
