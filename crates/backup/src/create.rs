@@ -30,8 +30,7 @@ pub async fn create_backup(
     let (mut manifest, store) =
         (Manifest::new(&*client.fetch_map().await?, time, shards), store.clone());
     spawn_blocking(move || {
-        manifest.recovery_count =
-            check_checkpoints(&store, &manifest).context("no backup was made")?;
+        check_checkpoints(&store, &mut manifest).context("no backup was made")?;
         store.write_manifest(&manifest).map(|()| manifest)
     })
     .await?
@@ -59,13 +58,16 @@ fn prepare_store(store: &BackupStore, map: &ClusterMap) -> anyhow::Result<()> {
     store.write_marker(map.cluster_id)
 }
 
-/// Returns the number of recoveries that the checkpoints have passed through.
-fn check_checkpoints(store: &BackupStore, manifest: &Manifest) -> anyhow::Result<u64> {
+/// Completes `manifest` with what only the checkpoints know.
+fn check_checkpoints(store: &BackupStore, manifest: &mut Manifest) -> anyhow::Result<()> {
     let results = (0..manifest.ledger.shard_count).into_par_iter().map(|shard| {
         let ledger = store.inspect_checkpoint(manifest, shard)?.ledger;
-        Ok((ledger.capture_audit(), u64::from(ledger.get_summary().recovery.recovery_count)))
+        let recovery_count = u64::from(ledger.get_summary().recovery.recovery_count);
+        Ok((ledger.capture_audit(), (recovery_count, ledger.get_stamp().unix_ms)))
     });
-    let (captures, recovery_counts): (Vec<_>, Vec<_>) =
+    let (captures, (recovery_counts, stamps_ms)): (Vec<_>, (Vec<_>, Vec<_>)) =
         crate::create_reader_pool()?.install(|| results.collect::<anyhow::Result<_>>())?;
-    manifest.check_audit(captures).map(|_| recovery_counts.iter().sum())
+    manifest.recovery_count = recovery_counts.iter().sum();
+    manifest.limit_cut_time(stamps_ms.into_iter().max().unwrap_or_default());
+    manifest.check_audit(captures).map(drop)
 }

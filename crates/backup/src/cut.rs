@@ -19,12 +19,12 @@ const AUDIT_EPOCH_MARGIN: u64 = 1024;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// One replica could not write its part.
+/// One node could not write its part.
 #[derive(Debug, thiserror::Error)]
-#[error("node {node} could not copy shard {shard}: {reason}")]
+#[error("node {node} could not copy {subject}: {reason}")]
 pub struct UploadFailure {
-    shard: ShardId,
     node: NodeId,
+    subject: String,
     reason: String,
 }
 
@@ -74,14 +74,8 @@ async fn run_attempt(
     try_join_all(replicas().map(|(shard, node)| attempt.run_step(shard, node, BackupStep::Arm)))
         .await?;
     try_join_all(shards.clone().map(|shard| raise_audit_epoch(client, shard, audit_epoch))).await?;
-    let uploads = replicas().map(|(shard, node)| async move {
-        loop {
-            match attempt.run_step(shard, node, upload.clone()).await? {
-                BackupProgress::Pending => tokio::time::sleep(POLL_INTERVAL).await,
-                result => return anyhow::Ok(result),
-            }
-        }
-    });
+    let uploads = replicas()
+        .map(|(shard, node)| wait_for_copy(move || attempt.run_step(shard, node, upload.clone())));
     Ok(UploadedCut { time, results: try_join_all(uploads).await? })
 }
 
@@ -94,15 +88,37 @@ impl Attempt<'_> {
     ) -> anyhow::Result<BackupProgress> {
         let request =
             Box::new(BackupRequest { backup: self.backup, audit_epoch: self.audit_epoch, step });
-        let reason = match self.client.request_node(node, Request::Backup { shard, request }).await
-        {
-            Ok(Response::Backup(BackupProgress::Failed(reason))) => reason,
-            Ok(Response::Backup(progress)) => return Ok(progress),
-            Ok(response) => anyhow::bail!("node {node} answered with {response:?}"),
-            Err(error @ ClientError::NodeUnreachable { .. }) => error.to_string(),
-            Err(error) => return Err(error.into()),
-        };
-        Err(UploadFailure { shard, node, reason }.into())
+        let subject = format!("shard {shard}");
+        request_progress(self.client, node, &subject, Request::Backup { shard, request }).await
+    }
+}
+
+/// A failed copy of `subject` is an [`UploadFailure`].
+pub(crate) async fn request_progress(
+    client: &Client,
+    node: NodeId,
+    subject: &str,
+    request: Request,
+) -> anyhow::Result<BackupProgress> {
+    let reason = match client.request_node(node, request).await {
+        Ok(Response::Backup(BackupProgress::Failed(reason))) => reason,
+        Ok(Response::Backup(progress)) => return Ok(progress),
+        Ok(response) => anyhow::bail!("node {node} answered with {response:?}"),
+        Err(error @ ClientError::NodeUnreachable { .. }) => error.to_string(),
+        Err(error) => return Err(error.into()),
+    };
+    Err(UploadFailure { node, subject: subject.into(), reason }.into())
+}
+
+/// Repeats `request_step` until its copy is no longer pending.
+pub(crate) async fn wait_for_copy<F: Future<Output = anyhow::Result<BackupProgress>>>(
+    request_step: impl Fn() -> F,
+) -> anyhow::Result<BackupProgress> {
+    loop {
+        match request_step().await? {
+            BackupProgress::Pending => tokio::time::sleep(POLL_INTERVAL).await,
+            result => return Ok(result),
+        }
     }
 }
 
@@ -137,7 +153,7 @@ async fn choose_nodes(client: &Client, avoided_nodes: &[NodeId]) -> anyhow::Resu
         let Some((.., node)) = candidates.into_iter().min_by_key(get_rank) else {
             let (node, reason) =
                 (client.get_map().get_replica_nodes(shard)[0], "no replica is ready".into());
-            return Err(UploadFailure { shard, node, reason }.into());
+            return Err(UploadFailure { node, subject: format!("shard {shard}"), reason }.into());
         };
         *shard_counts.entry(node).or_default() += 1;
         Ok(node)

@@ -22,7 +22,7 @@ pub use manifest::Manifest;
 pub use resend::{ResendOutcome, resend_transfers};
 pub use restore::restore_shards;
 pub use store::BackupStore;
-pub use verify::{Verification, verify_backups};
+pub use verify::{Verification, is_outage, verify_backups};
 
 /// Shards that are read at once. The work is mostly waiting for the store.
 const READER_THREAD_COUNT: usize = 8;

@@ -1,6 +1,6 @@
 //! The object that describes one backup.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use bursa_protocol::{Audit, AuditCapture, ClusterMap, LedgerConfig, ShardBackup, TokenInfo};
@@ -15,8 +15,8 @@ pub struct Manifest {
     format: u32,
     /// Starts with the time of the cut, so ids sort by it.
     pub id: String,
-    /// The backup holds every transfer that was saved before this time. It is from the clock of the
-    /// machine that made the backup, so one node with a wrong clock cannot reorder the ids.
+    /// The backup holds every transfer that was saved before this time. It is the earlier of the
+    /// command's clock and the shards' latest, so one clock that is ahead cannot reorder the ids.
     pub cut_unix_ms: u64,
     pub cluster_id: Uuid,
     pub ledger: LedgerConfig,
@@ -36,12 +36,12 @@ pub struct Manifest {
 
 impl Manifest {
     pub(crate) fn new(map: &ClusterMap, cut_time: SystemTime, shards: Vec<ShardBackup>) -> Self {
-        let time =
-            humantime::format_rfc3339_millis(cut_time).to_string().replace(['-', ':', '.'], "");
+        let cut_unix_ms =
+            cut_time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         Self {
             format: FORMAT,
-            id: format!("{time}-{:04x}", Uuid::new_v4().as_u128() as u16),
-            cut_unix_ms: cut_time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64,
+            id: create_id(cut_unix_ms),
+            cut_unix_ms,
             cluster_id: map.cluster_id,
             ledger: map.ledger,
             currency_decimals: map.currency_decimals,
@@ -50,6 +50,11 @@ impl Manifest {
             recovery_count: 0,
             shards,
         }
+    }
+
+    pub(crate) fn limit_cut_time(&mut self, unix_ms_max: u64) {
+        self.cut_unix_ms = self.cut_unix_ms.min(unix_ms_max);
+        self.id = create_id(self.cut_unix_ms);
     }
 
     pub(crate) fn decode(contents: &[u8]) -> anyhow::Result<Self> {
@@ -94,5 +99,36 @@ impl Manifest {
         audit.with_context(|| {
             format!("the checkpoints of backup {} do not sum to the supply", self.id)
         })
+    }
+}
+
+fn create_id(cut_unix_ms: u64) -> String {
+    let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(cut_unix_ms));
+    format!(
+        "{}-{:04x}",
+        time.to_string().replace(['-', ':', '.'], ""),
+        Uuid::new_v4().as_u128() as u16
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_is_ahead_of_the_shards_orders_no_backup() {
+        let create_manifest = |clock_unix_ms: u64, stamp_unix_ms| {
+            let manifest = serde_json::json!({
+                "format": FORMAT, "id": create_id(clock_unix_ms), "cut_unix_ms": clock_unix_ms,
+                "cluster_id": Uuid::nil(), "ledger": LedgerConfig::new(1, 500),
+                "currency_decimals": 2, "tokens": [], "shards": [],
+            });
+            let mut manifest: Manifest = serde_json::from_value(manifest).unwrap();
+            manifest.limit_cut_time(stamp_unix_ms);
+            manifest
+        };
+        let [first, second] = [create_manifest(86_401_000, 1000), create_manifest(2000, 2005)];
+        assert_eq!([first.cut_unix_ms, second.cut_unix_ms], [1000, 2000]);
+        assert!(first.id < second.id, "{} {}", first.id, second.id);
     }
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use bursa_protocol::ShardId;
 use bursa_replica::Checkpoint;
-use bursa_storage::{Archive, Disk, MemoryDisk, ObjectStore, StorageError, get_object, put_object};
+use bursa_storage::{
+    Archive, Disk, MemoryDisk, ObjectStore, StorageError, get_object, list_objects, put_object,
+};
 use rayon::prelude::*;
 use uuid::Uuid;
 
@@ -46,9 +48,13 @@ impl BackupStore {
     }
 
     pub fn read_manifest(&self, id: &str) -> anyhow::Result<Manifest> {
-        let name = self.list_objects(&format!("{DIRECTORY}/{id}"))?.pop();
+        let directory = format!("{DIRECTORY}/{id}");
+        let is_manifest =
+            |name: &&String| name.rsplit_once('/').is_some_and(|it| it.0 == directory);
+        let names = self.list_objects(&directory)?;
+        let name = names.iter().rfind(is_manifest);
         let name = name.with_context(|| format!("{} holds no backup {id}", self.url))?;
-        let read = || Manifest::decode(&get_object(&*self.store, &name)?);
+        let read = || Manifest::decode(&get_object(&*self.store, name)?);
         read().with_context(|| format!("cannot read backup {id}"))
     }
 
@@ -100,7 +106,7 @@ impl BackupStore {
 
     pub(crate) fn has_marker(&self, id: Uuid) -> anyhow::Result<bool> {
         let archive = Archive::new(self.store.clone(), id.as_u128());
-        Ok(self.list_objects("markers")?.iter().any(|name| name == archive.get_marker_name()))
+        archive.has_marker().with_context(|| format!("cannot list {}", self.url))
     }
 
     /// Lets each node check that it sees this store, and not a directory of its own.
@@ -130,6 +136,6 @@ impl BackupStore {
     }
 
     fn list_objects(&self, directory: &str) -> anyhow::Result<Vec<String>> {
-        self.store.list(directory).with_context(|| format!("cannot list {}", self.url))
+        list_objects(&*self.store, directory).with_context(|| format!("cannot list {}", self.url))
     }
 }

@@ -49,7 +49,7 @@ pub fn verify_backups(store: &BackupStore, ids: Vec<String>) -> anyhow::Result<V
     ids.into_iter().map(verify_backup).collect()
 }
 
-fn is_outage(error: &anyhow::Error) -> bool {
-    error.is::<std::io::Error>()
-        || matches!(error.downcast_ref(), Some(StorageError::StoreUnavailable(_)))
+/// Whether the store has failed to answer, so that the command can be repeated as it is.
+pub fn is_outage(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(StorageError::StoreUnavailable(_)))
 }

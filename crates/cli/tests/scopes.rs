@@ -281,6 +281,7 @@ fn list_requests(cluster: &TestCluster) -> Vec<(Request, &'static str)> {
     let map = cluster.client.get_map();
     let caller = Caller { token_digest: map.tokens[0].digest, map_version: 0, connection_id: 0 };
     let config = ArchiveConfig { url: String::new(), id: uuid::Uuid::nil(), local_history_mib: 1 };
+    let step = ArchiveStep::Probe { role: StoreRole::Current, is_first: false };
     let backup = BackupRequest { backup: uuid::Uuid::nil(), audit_epoch: 0, step: BackupStep::Arm };
     let mut cases = vec![
         (Request::Forwarded { shard: 0, caller, operation: Operation::GetShardStatus }, NO_TOKEN),
@@ -297,7 +298,7 @@ fn list_requests(cluster: &TestCluster) -> Vec<(Request, &'static str)> {
         (Request::Delegate(Query::NodeStatus { node: 0 }), METRICS),
         (Request::Delegate(Query::Audit { shard: 0, epoch: 0 }), READ_ALL),
         (Request::Delegate(Query::CommitTokens { shard: 0, map_version: 1 }), ANY_TOKEN),
-        (Request::ProbeArchive { config, creates_marker: false }, ADMIN),
+        (Request::ProbeArchive { config, nonce: uuid::Uuid::nil(), step }, ADMIN),
         (Request::Backup { shard: 9, request: Box::new(backup) }, ADMIN),
     ];
     let mut operations = vec![

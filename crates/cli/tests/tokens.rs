@@ -131,7 +131,14 @@ fn a_node_that_is_cut_off_uses_no_store_for_a_revoked_admin() {
     let config = ArchiveConfig { url, id, local_history_mib: 1 };
     let request = BackupRequest { backup: id, audit_epoch: 1, step: BackupStep::Arm };
     for request in [
-        Request::ProbeArchive { config, creates_marker: true },
+        Request::ProbeArchive {
+            config,
+            nonce: uuid::Uuid::nil(),
+            step: bursa_protocol::ArchiveStep::Probe {
+                role: bursa_protocol::StoreRole::First,
+                is_first: true,
+            },
+        },
         Request::Backup { shard: 0, request: request.into() },
     ] {
         let result = cluster.block_on(client.request_node(2, request));

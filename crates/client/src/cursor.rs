@@ -214,17 +214,22 @@ impl Client {
         })
     }
 
-    /// Before the first event, the cluster's id distinguishes a history from others.
     fn get_event_anchor(&self, previous: Option<EventChecksum>) -> u64 {
-        previous.map(|checksum| checksum.value).unwrap_or_else(|| {
+        self.get_anchor(previous.map(|checksum| checksum.value))
+    }
+
+    /// Before the first event, the cluster's id distinguishes a history from others. No other anchor
+    /// covers it, since a restored cluster has another id.
+    fn get_anchor(&self, previous_checksum: Option<u64>) -> u64 {
+        previous_checksum.unwrap_or_else(|| {
             compute_checksum(<[u64; 2]>::from(self.get_map().cluster_id.as_u64_pair()))
         })
     }
 
     fn get_stamp_anchor(&self, previous: Option<Stamp>) -> u64 {
-        let Stamp { height, unix_ms } = previous.unwrap_or_default();
-        let (id_high, id_low) = self.get_map().cluster_id.as_u64_pair();
-        compute_checksum([id_high, id_low, height, unix_ms])
+        self.get_anchor(
+            previous.map(|Stamp { height, unix_ms }| compute_checksum([height, unix_ms])),
+        )
     }
 }
 

@@ -29,9 +29,32 @@ pub enum BackupStep {
 pub enum UploadTarget {
     /// The history and a checkpoint go to the store at `url`, which must hold the cluster's marker.
     Backup { url: String },
-    /// The history goes to the store at `url`, which must hold the marker of `source`. What is not
-    /// on the replica's disk is read from `source`.
-    Archive { url: String, source: ArchiveConfig },
+    /// The history goes to the store at `url`, which must hold the probe `nonce`. What is not on
+    /// the replica's disk is read from `source`.
+    Archive { url: String, nonce: uuid::Uuid, source: ArchiveConfig },
+}
+
+/// What a node, and not one of its replicas, does with a store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ArchiveStep {
+    /// Creates, reads and lists an object. The first node also writes one that the others must find.
+    /// Answered with `ArchiveProbed`.
+    Probe { role: StoreRole, is_first: bool },
+    /// Like [`UploadTarget::Archive`], for the node's retained histories. Answered with `Backup`. The
+    /// client repeats it with the same `copy` until it is no longer pending.
+    CopyRetained { copy: uuid::Uuid, source: ArchiveConfig, check: ObjectCheck },
+}
+
+/// What a probed store is to the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreRole {
+    /// Its first archive, which gets the marker.
+    First,
+    Current,
+    /// The destination of a move, which has a copy of the marker.
+    Next,
+    /// The replacement of a lost store, which gets the marker once it is filled.
+    Replacement,
 }
 
 /// What an object in the destination must pass so that it is not copied again.

@@ -23,8 +23,8 @@ pub enum Request {
     RetainedHistory { id: RetainedId, action: RetainedAction },
     /// The node runs the query as a client would, and returns its response.
     Delegate(Query),
-    /// Tries the store from this node. Answered with `ArchiveProbed`.
-    ProbeArchive { config: ArchiveConfig, creates_marker: bool },
+    /// Runs `step` from this node, on the store of `config`. `nonce` is new for each command.
+    ProbeArchive { config: ArchiveConfig, nonce: uuid::Uuid, step: ArchiveStep },
     /// For this node's replica of `shard`. Answered with `Backup`.
     Backup { shard: ShardId, request: Box<BackupRequest> },
 }

@@ -377,6 +377,7 @@ impl ShardExecutor {
                 )
             }
             ShardMessage::SnapshotOffer(offer) => self.receive_snapshot_offer(offer, context),
+            ShardMessage::DamagedObject { name } => self.maintainer.receive_damaged_object(&name),
             ShardMessage::Fetch(part) => self.serve_part(peer, part, context),
             ShardMessage::Fetched { part, data } => self.receive_part(peer, part, data),
         }

@@ -5,8 +5,10 @@
 //! [`MaintenanceAction`]s for the caller to take. This file routes results and read errors between
 //! the parts, which do not call each other.
 
+mod archive_copy;
 mod archiver;
 mod backups;
+mod damaged_objects;
 mod file_job;
 mod id_indexer;
 mod output;
@@ -27,8 +29,10 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+pub use self::archive_copy::ArchiveCopy;
 use self::archiver::Archiver;
 use self::backups::Backups;
+pub use self::damaged_objects::get_damaged_objects_name;
 pub use self::file_job::{HistoryFileJob, HistoryFileOutcome};
 use self::id_indexer::IdIndexer;
 use self::output::MaintenanceOutput;
@@ -174,11 +178,30 @@ impl HistoryMaintainer {
         self.repairer.add_former_member(node)
     }
 
+    /// The next scrub checks the object, and repairs it if this replica can.
+    pub fn receive_damaged_object(&mut self, name: &str) {
+        self.archiver.damaged_objects.insert_name(name);
+    }
+
+    /// Returns whether a replica that has left its shard may delete its files, which may be the only
+    /// intact copies of the shard's first `archived_count` segments. Call it until it does.
+    pub fn prepare_deletion(
+        &mut self,
+        archived_count: u64,
+        replica: &ReplicaView,
+        context: &NodeContext,
+    ) -> bool {
+        self.archiver.prepare_deletion(archived_count, replica, context, &mut self.output)
+    }
+
     /// Returns a deletion or a repair, which go ahead of snapshots.
     pub fn take_urgent_file_job(&mut self, history: Option<&History>) -> Option<HistoryFileJob> {
         let numbers = history.map_or(Vec::new(), |it| self.archiver.take_evicted_segments(it));
         if !numbers.is_empty() {
             return Some(HistoryFileJob::Evict { shard: self.shard, numbers });
+        }
+        if let Some(names) = self.archiver.damaged_objects.take_unsaved_names() {
+            return Some(HistoryFileJob::SaveDamagedObjects { shard: self.shard, names });
         }
         let (segment, copies) = self.repairer.take_merge()?;
         Some(HistoryFileJob::Repair { segment, copies })
@@ -206,6 +229,7 @@ impl HistoryMaintainer {
                 self.complete_repair(&segment, result.as_ref().ok().copied());
                 result.map(drop)
             }
+            HistoryFileOutcome::SaveDamagedObjects => Ok(()),
             HistoryFileOutcome::Evict(result) => {
                 result.inspect_err(|_| self.archiver.suspect_orphans())
             }
@@ -224,6 +248,9 @@ impl HistoryMaintainer {
             }
             MaintenanceOutcome::ArchivedCopies { number, copies } => {
                 return self.repairer.receive_copies(number, copies);
+            }
+            MaintenanceOutcome::DamagedObjects(names) => {
+                return self.archiver.damaged_objects.complete_load(names);
             }
             MaintenanceOutcome::DiskScrub(outcome) => self.complete_disk_scrub(outcome, replica),
             MaintenanceOutcome::Backup { key, result } => {
@@ -265,7 +292,7 @@ impl HistoryMaintainer {
                 tracing::error!(shard, %error, "a read failed");
             }
             StorageError::DamagedObject { object, .. } => {
-                if self.archiver.record_damaged_object(object) {
+                if self.archiver.damaged_objects.insert_name(object) {
                     tracing::error!(shard, %error, "the archive needs repair");
                 }
             }
@@ -309,7 +336,7 @@ impl HistoryMaintainer {
     }
 
     pub fn get_damaged_objects(&self) -> impl Iterator<Item = &String> {
-        self.archiver.get_damaged_objects()
+        self.archiver.damaged_objects.get_names()
     }
 
     pub fn get_archive_error(&self, context: &NodeContext) -> Option<&String> {

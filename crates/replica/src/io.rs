@@ -131,6 +131,10 @@ pub(crate) enum Outcome {
         request: RequestId,
         id: RetainedId,
     },
+    RetainedHistoriesCopied {
+        id: uuid::Uuid,
+        progress: bursa_protocol::BackupProgress,
+    },
     ArchiveProbed(Result<(), StorageError>),
     FreeSpaceMeasured(std::io::Result<u64>),
     Shard {

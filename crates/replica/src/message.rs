@@ -135,6 +135,10 @@ pub enum ShardMessage {
     GapQuery(GapQuery),
     GapReply(GapReply),
     SnapshotOffer(SnapshotOffer),
+    /// The sender has found this archived object damaged, and cannot repair it.
+    DamagedObject {
+        name: String,
+    },
     Fetch(Part),
     Fetched {
         part: Part,
@@ -168,6 +172,8 @@ pub struct MembershipReply {
     pub is_membership_final: bool,
     /// The replica leads, and lacks a page that the asker, a former member, may hold.
     pub needs_copy: bool,
+    /// No new replica fetches these segments, so a former member checks their objects before it leaves.
+    pub archived_segment_count: u64,
 }
 
 /// Asks the leader of `term` whether it holds the follower's last commit.

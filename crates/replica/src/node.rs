@@ -173,8 +173,8 @@ impl Node {
                 let status = self.get_status(self.host.context.now);
                 self.host.respond(id, Response::NodeStatus(Box::new(status)));
             }
-            Request::ProbeArchive { config, creates_marker } => {
-                self.probe_archive(id, config, creates_marker)?
+            Request::ProbeArchive { config, nonce, step } => {
+                self.run_archive_step(id, config, nonce, step)?
             }
             Request::GetClusterMap => {
                 self.host.respond(id, Response::ClusterMap(self.host.context.map.clone()))
@@ -237,6 +237,9 @@ impl Node {
             Outcome::RetainedHistoriesListed(result) => self.complete_retained_listing(result),
             Outcome::RetainedHistoryDeleted { request, id } => {
                 self.complete_retained_deletion(request, id)
+            }
+            Outcome::RetainedHistoriesCopied { id, progress } => {
+                self.history.retained.copies.insert(id, progress);
             }
             Outcome::ArchiveProbed(result) => self.history.probe.record_result(result, host),
             Outcome::FreeSpaceMeasured(result) => {

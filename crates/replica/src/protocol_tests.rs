@@ -142,6 +142,7 @@ impl TestNode {
             is_restored: false,
             is_membership_final: false,
             needs_copy: false,
+            archived_segment_count: 0,
         }
     }
 

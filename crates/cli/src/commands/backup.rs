@@ -1,5 +1,5 @@
 use bursa_backup::{
-    BackupStore, Manifest, UploadFailure, create_backup, record_backup, verify_backups,
+    BackupStore, Manifest, UploadFailure, create_backup, is_outage, record_backup, verify_backups,
 };
 use bursa_protocol::ObjectCheck;
 use serde_json::{Value, json};
@@ -44,7 +44,7 @@ enum Action {
 }
 
 pub async fn run(Arguments { action, client }: Arguments) -> anyhow::Result<Exit> {
-    match action {
+    let result = match action {
         Action::Create { url, quick, full: _ } => {
             create(&client, &url, if quick { ObjectCheck::Presence } else { ObjectCheck::Digest })
                 .await
@@ -53,6 +53,13 @@ pub async fn run(Arguments { action, client }: Arguments) -> anyhow::Result<Exit
         Action::Verify { url, backup } => {
             block_in_place(|| verify(&url, backup.as_deref(), client.json))
         }
+    };
+    match result {
+        Err(error) if is_outage(&error) => {
+            eprintln!("error: {error:#}");
+            Ok(Exit::RetryLater)
+        }
+        result => result,
     }
 }
 

@@ -1,6 +1,9 @@
 //! An archive that is moved, or that a restored cluster takes over, is complete.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use bursa_server::{LocalCluster, Tuning, write_tuning};
 
 use crate::*;
 
@@ -84,4 +87,183 @@ fn the_store_of_the_backups_cannot_become_the_archive() {
     let output = cluster.run_command(&format!("cluster set-archive {}", store.get_url()));
     output.assert_code(1).assert_contains("holds the cluster's backups");
     create_backup(&cluster, &store);
+}
+
+/// Returns the shell block that follows `heading` in docs/archive.md.
+fn get_shell_block(heading: &str) -> &'static str {
+    let section = include_str!("../../../../docs/archive.md").split_once(heading).unwrap().1;
+    section.split_once("```sh\n").unwrap().1.split_once("```").unwrap().0
+}
+
+fn run_documented_move(cluster: &TestCluster, archive: &Store, new_archive: &Store) {
+    let script = get_shell_block("## Moving it")
+        .replace("/mnt/ledger-archive", archive.0.path().to_str().unwrap())
+        .replace("/mnt/new-archive", new_archive.0.path().to_str().unwrap());
+    run_script(cluster.directory.get_path(), &script);
+}
+
+#[test]
+fn the_documented_move_keeps_the_history() {
+    let [archive, new_archive] = [(); 2].map(|()| Store::create());
+    let (cluster, transfers) = start_archived_cluster(&archive, 1, 140_000, 1);
+    run_documented_move(&cluster, &archive, &new_archive);
+    drop(archive);
+    assert_history(&cluster, &transfers);
+}
+
+#[test]
+fn a_move_keeps_the_archived_segments_of_a_retained_history() {
+    let [archive, new_archive] = [(); 2].map(|()| Store::create());
+    let flags = format!(
+        "--shards 1 --accounts {ACCOUNT_COUNT} --initial-balance {BALANCE} --archive {} \
+         --local-history-mib 0",
+        archive.get_url()
+    );
+    let directory = TestDirectory::init_cluster(3, &flags);
+    // With a longer WAL, a restart would write the evicted segment anew from it.
+    let tuning = Tuning { wal_max_mib: Some(1), ..Tuning::default() };
+    write_tuning(&directory.get_data_directory(), &tuning).unwrap();
+    let mut cluster = TestCluster::launch(directory);
+    cluster.run_command("status --wait 60s").assert_code(0);
+    cluster.nodes.kill_node(0).unwrap();
+    for segment_count in [1, 2] {
+        send_credited_transfers(&cluster, 140_000);
+        wait_until("the segment is evicted", || {
+            (1..3).all(|node| {
+                let history =
+                    cluster.block_on(cluster.client.get_node_status(node)).unwrap().history;
+                (history.archived_segment_count, history.local_bytes) == (segment_count, 0)
+            })
+        });
+    }
+    (1..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+    cluster.nodes.start_node(0).unwrap();
+    let recover = "cluster recover-shard 0 --accept-data-loss";
+    wait_until("the shard is recovered", || cluster.run_command(recover).code == 0);
+    (1..3).for_each(|node| cluster.nodes.start_node(node).unwrap());
+    cluster.run_command("status --wait 60s").assert_code(0);
+    let list_histories = || cluster.run_json("cluster retained list", 0)["retained"].clone();
+    wait_until("both histories are retained", || list_histories().as_array().unwrap().len() == 2);
+
+    run_documented_move(&cluster, &archive, &new_archive);
+    drop(archive);
+    let id = list_histories()[0]["id"].as_str().unwrap().to_owned();
+    let report = cluster.run_json(&format!("cluster retained show {id}"), 0);
+    assert_eq!(report["transfers"].as_array().unwrap().len(), 280_000);
+}
+
+/// Leads each process to the directory `store` below its own working directory.
+const RELATIVE_URL: &str = "file:///proc/self/cwd/store";
+
+/// Restarts each node in the directory that the shell expression `directory` names. `$3` is the
+/// node's data directory.
+fn restart_in_directory(cluster: &mut TestCluster, directory: &str) {
+    let script = cluster.directory.get_path().join("bursa.sh");
+    fs::write(&script, format!("#!/bin/sh\ncd \"{directory}\" && exec '{EXECUTABLE}' \"$@\"\n"))
+        .unwrap();
+    fs::set_permissions(&script, fs::Permissions::from_mode(0o700)).unwrap();
+    (0..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+    cluster.nodes = LocalCluster::start(&script, &cluster.directory.get_data_directory()).unwrap();
+    cluster.wait_until_ready();
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_move_is_refused_if_each_node_has_its_own_copy_of_the_store() {
+    let archive = Store::create();
+    let mut cluster = start_cluster(&format!("--archive {}", archive.get_url()));
+    let source = archive.0.path().display();
+    let script = format!(
+        "for node in bursa-data/node-?; do mkdir $node/store; cp -r {source}/markers $node/store; done"
+    );
+    run_script(cluster.directory.get_path(), &script);
+    restart_in_directory(&mut cluster, "$3");
+    let output = cluster.run_command(&format!("cluster set-archive {RELATIVE_URL}"));
+    output
+        .assert_code(1)
+        .assert_contains("node 1 cannot use")
+        .assert_contains("lacks the new object");
+    assert_eq!(cluster.run_json("status", 0)["archive"]["url"], archive.get_url());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_backup_fails_if_only_the_nodes_have_its_volume_mounted() {
+    let (mut cluster, volume) = (start_cluster(""), Store::create());
+    restart_in_directory(&mut cluster, volume.0.path().to_str().unwrap());
+    let mount_point = cluster.directory.get_path().join("store");
+    fs::create_dir(volume.0.path().join("store")).unwrap();
+    std::os::unix::fs::symlink(volume.0.path().join("store"), &mount_point).unwrap();
+    let command = format!("backup create {RELATIVE_URL}");
+    cluster.run_command(&command).assert_code(0);
+
+    fs::remove_file(&mount_point).unwrap();
+    cluster.run_command(&command).assert_code(2).assert_contains("no backup was made");
+    assert!(!mount_point.join("backups").exists());
+}
+
+#[test]
+fn no_command_exits_with_0_while_the_archive_lacks_an_object() {
+    let [archive, former_archive, unrelated_store] = [(); 3].map(|()| Store::create());
+    let (cluster, transfers) = start_archived_cluster(&archive, 1, 140_000, 1);
+    // What a move leaves if it is interrupted after the switch.
+    archive.copy_objects("segments", &former_archive);
+    let segment = archive.list_objects("segments").remove(0);
+    fs::remove_file(&segment).unwrap();
+    archive.copy_objects("markers", &unrelated_store);
+
+    let repair = |store: &Store| format!("cluster repair-archive --all --from {}", store.get_url());
+    let set_archive = format!("cluster set-archive {}", archive.get_url());
+    for command in [&set_archive, &repair(&unrelated_store)] {
+        cluster
+            .run_command(command)
+            .assert_code(1)
+            .assert_contains(&archive.get_object_name(&segment));
+    }
+    cluster
+        .run_command(&repair(&Store::create()))
+        .assert_code(2)
+        .assert_contains("holds no history");
+    for command in [&repair(&former_archive), &set_archive] {
+        cluster.run_command(command).assert_code(0);
+    }
+    assert_history(&cluster, &transfers);
+}
+
+#[test]
+fn a_backup_refills_a_lost_archive_and_an_incomplete_one_only_if_told_to() {
+    let [archive, early_store, store] = [(); 3].map(|()| Store::create());
+    let (cluster, _) = start_archived_cluster(&archive, 1, 1000, 0);
+    create_backup(&cluster, &early_store);
+    let transfers = send_credited_transfers(&cluster, 140_000);
+    wait_until("the segment is evicted", || {
+        let pattern = |node| format!("node-{node}/state/segment-0000-00000000");
+        (0..3).all(|node| {
+            let history = cluster.block_on(cluster.client.get_node_status(node)).unwrap().history;
+            let path = cluster.directory.get_data_directory().join(pattern(node));
+            (history.archived_segment_count, history.local_bytes) == (1, 0) && !path.exists()
+        })
+    });
+    create_backup(&cluster, &store);
+    let lose_archive = || {
+        for directory in ["markers", "segments"] {
+            fs::remove_dir_all(archive.0.path().join(directory)).unwrap();
+        }
+    };
+    let repair = get_shell_block("## After the loss of the store");
+
+    lose_archive();
+    run_script(
+        cluster.directory.get_path(),
+        &repair.replace("file:///mnt/backups/bursa", &store.get_url()),
+    );
+    assert_history(&cluster, &transfers);
+    cluster.run_command("status --wait 60s").assert_code(0);
+
+    lose_archive();
+    let command = format!("cluster repair-archive --all --from {}", early_store.get_url());
+    cluster.run_command(&command).assert_code(1).assert_contains("--accept-data-loss");
+    assert!(archive.list_objects("markers").is_empty());
+    cluster.run_command(&format!("{command} --accept-data-loss")).assert_code(1);
+    assert_eq!(archive.list_objects("markers").len(), 1);
 }

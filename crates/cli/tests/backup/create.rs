@@ -115,3 +115,18 @@ fn the_age_of_the_last_backup_survives_a_restart_and_ignores_a_failed_backup() {
     cluster.run_command("status").assert_contains(backup["time"].as_str().unwrap());
     assert_eq!(get_age(&restore_cluster(&store, 1, "").0), f64::INFINITY);
 }
+
+#[test]
+fn the_log_names_the_token_and_the_store_of_a_backup() {
+    let (cluster, store) = (start_cluster(""), Store::create());
+    create_backup(&cluster, &store);
+    let read_log = |node| fs::read_to_string(cluster.nodes.get_log_path(node)).unwrap();
+    wait_until("a node has logged the backup", || {
+        let logs = String::from_iter((0..3).map(read_log));
+        let find_line =
+            |texts: [&str; 3]| logs.lines().find(|it| texts.iter().all(|text| it.contains(text)));
+        let upload = find_line(["copying the shard", "backup=", &store.get_url()]);
+        let id = upload.map(|line| &line.split_once("backup=").unwrap().1[..36]);
+        id.and_then(|id| find_line(["admin action", "token=\"admin\"", id])).is_some()
+    });
+}

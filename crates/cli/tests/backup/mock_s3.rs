@@ -32,6 +32,8 @@ pub enum Fault {
     Delay(Duration),
     /// Confirms an upload, and keeps half of it.
     Truncate,
+    /// Does not implement `If-None-Match`.
+    RefuseCondition,
 }
 
 struct Request {
@@ -98,6 +100,9 @@ fn serve_request(state: &Mutex<State>, mut stream: TcpStream) -> io::Result<()> 
         Some(Fault::EchoRequest(status)) => {
             let (code, headers) = ("<Code>SignatureDoesNotMatch</Code>", &request.headers);
             (status, String::new(), format!("<Error>{code}<Head>{headers:?}</Head></Error>").into())
+        }
+        Some(Fault::RefuseCondition) if request.headers.contains_key("if-none-match") => {
+            (501, String::new(), Vec::new())
         }
         _ => answer_request(&mut state.lock().unwrap().objects, &request, body),
     };

@@ -145,3 +145,41 @@ fn restore_reports_later_history_only_of_the_same_cluster() {
     directory.run_command(&command).assert_code(2).assert_contains("cannot export");
     assert_eq!(fs::read_dir(directory.get_path()).unwrap().count(), 0);
 }
+
+#[test]
+fn stray_files_in_the_store_hide_no_backup_and_add_none() {
+    let (cluster, store) = (start_cluster(""), Store::create());
+    let transfers = send_credited_transfers(&cluster, 100);
+    create_backup(&cluster, &store);
+    let manifest = store.list_objects("backups").remove(0);
+    fs::copy(&manifest, manifest.with_extension("json")).unwrap();
+    let notes_directory = store.0.path().join("backups/notes");
+    fs::create_dir(&notes_directory).unwrap();
+    fs::write(notes_directory.join("readme.txt"), "").unwrap();
+    cluster.run_command(&format!("backup verify {}", store.get_url())).assert_code(0);
+    assert_ledger(&restore_cluster(&store, 1, "").0, &transfers);
+}
+
+#[test]
+fn only_the_cursors_past_the_cut_are_refused_after_a_restore() {
+    let (cluster, store) = (start_cluster(""), Store::create());
+    let issue_cursors = || {
+        send_credited_transfers(&cluster, 100);
+        let events = cluster.block_on(cluster.client.get_event_page(0, "", 1000));
+        let statement = cluster.block_on(cluster.client.get_statement_page(0, "", 1000));
+        (events.unwrap().next_cursor, statement.unwrap().unwrap().next_cursor)
+    };
+    let early_cursors = issue_cursors();
+    create_backup(&cluster, &store);
+    let late_cursors = issue_cursors();
+    let (restored, _) = restore_cluster(&store, 1, "");
+    send_credited_transfers(&restored, 200);
+    for ((event_cursor, statement_cursor), is_valid) in
+        [(early_cursors, true), (late_cursors, false)]
+    {
+        let events = restored.block_on(restored.client.get_event_page(0, &event_cursor, 1));
+        let statement =
+            restored.block_on(restored.client.get_statement_page(0, &statement_cursor, 1));
+        assert_eq!([events.is_ok(), statement.is_ok()], [is_valid; 2], "{events:?} {statement:?}");
+    }
+}

@@ -104,6 +104,17 @@ fn an_outage_of_an_idle_archive_is_visible_and_leaks_no_secret() {
 }
 
 #[test]
+fn set_archive_refuses_a_store_without_conditional_uploads_or_listings() {
+    let (cluster, server) = (start_s3_cluster(), MockS3::start());
+    let command = format!("cluster set-archive {}", server.get_url("a"));
+    server.set_faults(|method, _| (method == "PUT").then_some(Fault::RefuseCondition));
+    cluster.run_command(&command).assert_code(1).assert_contains("501");
+    server.set_faults(|_, target| target.contains("prefix=").then_some(Fault::EchoRequest(403)));
+    cluster.run_command(&command).assert_code(1).assert_contains("403");
+    assert!(cluster.run_json("status", 0)["archive"].is_null());
+}
+
+#[test]
 fn an_idle_archive_that_refuses_writes_is_failing() {
     let (cluster, server) = (start_s3_cluster(), MockS3::start());
     cluster.run_command(&format!("cluster set-archive {}", server.get_url("a"))).assert_code(0);
@@ -170,4 +181,14 @@ fn slow_commands_finish_and_an_interrupted_restore_can_be_repeated() {
     });
     assert_eq!(server.get_fault_count(), 4, "a slow request was repeated");
     assert_ledger(&TestCluster::launch(directory), &transfers);
+}
+
+#[test]
+fn a_backup_command_exits_with_3_while_its_store_is_down() {
+    let (cluster, server) = (start_s3_cluster(), MockS3::start());
+    server.set_faults(|_, _| Some(Fault::EchoRequest(503)));
+    for verb in ["create", "list", "verify"] {
+        let command = format!("backup {verb} {}", server.get_url("b"));
+        run_command(&cluster.directory, &command).assert_code(3);
+    }
 }

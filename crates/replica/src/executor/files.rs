@@ -11,7 +11,7 @@ use super::recovery::PendingRecovery;
 use super::{ShardExecutor, ShardOutcome};
 use crate::JobClass;
 use crate::context::NodeContext;
-use crate::history_maintainer::{HistoryFileJob, HistoryFileOutcome};
+use crate::history_maintainer::{HistoryFileJob, HistoryFileOutcome, get_damaged_objects_name};
 use crate::raft_types::{LogPosition, Membership};
 use crate::snapshot::{SnapshotHeader, get_snapshot_name, write_snapshot};
 use crate::state_machine::StateMachine;
@@ -237,6 +237,7 @@ fn delete_shard_files(disk: &dyn Disk, shard: ShardId) -> Result<(), StorageErro
     let others = files.iter().filter(|file| get_shard(file) == Some(shard));
     remove_file_if_present(disk, &snapshot)?;
     disk.sync_directory()?;
+    remove_file_if_present(disk, &get_damaged_objects_name(shard))?;
     for file in others {
         disk.remove_file(file)?;
     }

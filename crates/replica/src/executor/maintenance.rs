@@ -101,6 +101,11 @@ impl ShardExecutor {
             MaintenanceAction::FetchCopy { peer, number } => {
                 self.output.send(peer, ShardMessage::Fetch(Part::Copy { number }))
             }
+            MaintenanceAction::AnnounceDamagedObject(name) => {
+                for peer in self.consensus.get_distinct_peer_nodes(context) {
+                    self.output.send(peer, ShardMessage::DamagedObject { name: name.clone() });
+                }
+            }
             MaintenanceAction::ProposeUpdate(update) => self.propose_manifest_update(&update),
             MaintenanceAction::RewriteSnapshot => {
                 self.files.is_snapshot_damaged = true;

@@ -146,14 +146,13 @@ impl ShardExecutor {
             self.consensus.record_join_request(peer, id, context.get_time());
         }
         self.consensus.send_promise_if_unlisted(peer, context, &mut self.output);
-        if self.machine.is_none() {
-            return;
-        }
+        let Some(machine) = &self.machine else { return };
         let is_former_member = self.is_leading()
             && !self.consensus.raft.get_membership().contains(query.replica)
             && !context.map.get_replica_nodes(self.shard).contains(&peer);
         let reply = MembershipReply {
             needs_copy: is_former_member && self.maintainer.add_former_member(peer),
+            archived_segment_count: machine.history.get_manifest().get_archived_count(),
             nonce: query.nonce,
             replica: self.consensus.raft.get_id(),
             term: self.consensus.raft.get_term(),
@@ -189,7 +188,13 @@ impl ShardExecutor {
             && !reply.membership.contains(self.consensus.raft.get_id())
         {
             let is_disposable = self.advance_disposal(get_node(reply.replica), reply.term, context);
-            if is_disposable && !context.is_assigned(self.shard) && !reply.needs_copy {
+            if is_disposable
+                && !context.is_assigned(self.shard)
+                && !reply.needs_copy
+                && self.run_maintainer(context, |maintainer, replica| {
+                    maintainer.prepare_deletion(reply.archived_segment_count, replica, context)
+                })
+            {
                 self.mark_removed();
             }
         } else if is_same_epoch {

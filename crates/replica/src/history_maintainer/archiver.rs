@@ -1,7 +1,9 @@
 //! A replica's work on the archive. The leader uploads and scrubs. Every replica deletes its own
 //! files, each after the log has committed its upload and the replica has read the object back.
+//!
+//! A replica that finds a damaged object and cannot repair it tells the others, which may have the file.
 
-use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use bursa_storage::{
 };
 use rand::seq::IteratorRandom;
 
+use super::damaged_objects::{DamagedObjects, read_damaged_objects};
 use super::output::{MaintenanceAction, MaintenanceOutcome, MaintenanceOutput};
 use super::replica_view::{LeaderPhase, ReplicaView};
 use super::scrubber::{JOB_SEGMENTS_MAX, ScrubCursor};
@@ -30,12 +33,11 @@ const UPLOADED_SEGMENTS_MAX: usize = 16;
 
 const EVICTED_SEGMENTS_MAX: usize = 16;
 const SCRUBBED_BYTES_MAX: usize = 1 << 20;
-const DAMAGED_OBJECTS_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Archiver {
     /// Indexed by [`Task`].
-    tasks: [TaskState; 3],
+    tasks: [TaskState; 4],
     /// When the store last failed a request, and how.
     last_outage: Option<(Duration, String)>,
     /// The term and log index of an update that is not applied yet.
@@ -52,7 +54,9 @@ pub struct Archiver {
     missing_segments: Vec<u64>,
     /// Segments that were read back, and whose files wait for deletion.
     evicted_segments: Vec<u64>,
-    damaged_objects: BTreeSet<String>,
+    pub damaged_objects: DamagedObjects,
+    /// Once the replica has left its shard, the archive was found to have its files below this number.
+    deletable_end: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -60,6 +64,7 @@ enum Task {
     Upload,
     Evict,
     Scrub,
+    PrepareDeletion,
 }
 
 #[derive(Default)]
@@ -79,6 +84,7 @@ pub struct TaskOutcome {
 #[derive(Default)]
 struct TaskReport {
     update: Option<ManifestUpdate>,
+    deletable_end: u64,
     verified_segments: Vec<u64>,
     unreadable_segment: Option<(u64, String)>,
     verified_bytes: usize,
@@ -97,16 +103,6 @@ impl Archiver {
 
     pub fn record_outage(&mut self, error: &StorageError, now: Duration) {
         self.last_outage = Some((now, error.to_string()));
-    }
-
-    pub fn get_damaged_objects(&self) -> impl Iterator<Item = &String> {
-        self.damaged_objects.iter()
-    }
-
-    /// Returns whether `object` was added to the damaged ones.
-    pub fn record_damaged_object(&mut self, object: &str) -> bool {
-        self.damaged_objects.len() < DAMAGED_OBJECTS_MAX
-            && self.damaged_objects.insert(object.into())
     }
 
     pub fn record_proposal(&mut self, term: u64, index: u64) {
@@ -144,6 +140,16 @@ impl Archiver {
         self.proposal.take_if(|proposal| proposal.0 != term || proposal.1 <= applied_index);
         let now_unix_ms = context.now.unix_ms;
         let segment_count = machine.history.get_manifest().get_segment_count();
+        self.damaged_objects.segment_end = archived_count.min(segment_count);
+        if replica.leader_phase == LeaderPhase::Serving {
+            self.damaged_objects.remove_segments(|number| number >= archived_count);
+        }
+        if archived_count > 0 && self.damaged_objects.start_load() {
+            let (disk, shard) = (context.store.disk.clone(), replica.shard);
+            output.run_job(JobClass::Read, move || {
+                MaintenanceOutcome::DamagedObjects(read_damaged_objects(&*disk, shard))
+            });
+        }
         if context.archive.is_some()
             && self.proposal.is_none()
             && machine.history.get_manifest().has_pending_upload(now_unix_ms)
@@ -198,6 +204,36 @@ impl Archiver {
         });
     }
 
+    /// Returns whether a replica that has left its shard may delete its segments. If not yet, reads
+    /// back further objects. Its successor has not fetched the first `archived_count` segments.
+    pub fn prepare_deletion(
+        &mut self,
+        archived_count: u64,
+        replica: &ReplicaView,
+        context: &NodeContext,
+        output: &mut MaintenanceOutput,
+    ) -> bool {
+        let segment_count =
+            replica.get_history().map_or(0, |it| it.get_manifest().get_segment_count());
+        let remaining = self.deletable_end..archived_count.min(segment_count);
+        if remaining.is_empty() {
+            return true;
+        }
+        let (disk, shard) = (context.store.disk.clone(), replica.shard);
+        self.start_task(Task::PrepareDeletion, replica, context, output, move |view, report| {
+            let result = list_segment_files(&*disk, shard, remaining.clone()).and_then(|numbers| {
+                for &number in numbers.iter().take(EVICTED_SEGMENTS_MAX) {
+                    report.repaired_count += usize::from(view.ensure_archived(number)?);
+                    report.deletable_end = number + 1;
+                }
+                report.deletable_end = *numbers.get(EVICTED_SEGMENTS_MAX).unwrap_or(&remaining.end);
+                Ok(())
+            });
+            report.errors.extend(result.err());
+        });
+        false
+    }
+
     /// Returns the segments whose files can be deleted now.
     pub fn take_evicted_segments(&mut self, history: &History) -> Vec<u64> {
         let first_local = history.get_manifest().get_first_local();
@@ -219,12 +255,12 @@ impl Archiver {
         let manifest = history.get_manifest();
         let end = manifest.get_archived_count().min(manifest.get_segment_count());
         let Self { damaged_objects, unreadable_segment, scrub_cursor, next_recheck, .. } = self;
-        damaged_objects.retain(|name| parse_object_name(name).is_some_and(|number| number < end));
+        damaged_objects.segment_end = end;
         unreadable_segment.take_if(|(number, _)| *number >= end);
         let mut numbers = Vec::from_iter(unreadable_segment.as_ref().map(|(number, _)| *number));
         if now >= *next_recheck {
             *next_recheck = now + 2 * RETRY_DELAY;
-            let name = damaged_objects.iter().choose(replica.rng);
+            let name = damaged_objects.get_names().choose(replica.rng);
             numbers.extend(name.and_then(|name| parse_object_name(name)));
         }
         if numbers.is_empty() && replica.leader_phase != LeaderPhase::NotLeading {
@@ -254,7 +290,7 @@ impl Archiver {
     ) {
         let permits = match task {
             Task::Upload => &context.limits.uploads,
-            Task::Evict => &context.limits.evictions,
+            Task::Evict | Task::PrepareDeletion => &context.limits.evictions,
             Task::Scrub => &context.limits.archive_scrubs,
         };
         if let Some((history, archive)) = replica.get_history().zip(context.archive.as_ref())
@@ -294,10 +330,22 @@ impl Archiver {
             self.unreadable_segment = report.unreadable_segment;
         }
         let TaskReport {
-            update, verified_segments, verified_bytes, repaired_count, errors, ..
+            update,
+            verified_segments,
+            verified_bytes,
+            repaired_count,
+            errors,
+            deletable_end,
+            ..
         } = report;
-        let is_intact = |number| verified_segments.contains(&number);
-        self.damaged_objects.retain(|name| !parse_object_name(name).is_some_and(is_intact));
+        if self.damaged_objects.remove_segments(|number| verified_segments.contains(&number)) {
+            self.next_recheck = Duration::ZERO;
+        }
+        for error in &errors {
+            if let StorageError::DamagedObject { object, .. } = error {
+                output.push(MaintenanceAction::AnnounceDamagedObject(object.clone()));
+            }
+        }
         output.add_count(|counters| &mut counters.objects_repaired, repaired_count as u64);
 
         let outage = errors.iter().find(|error| matches!(error, StorageError::StoreUnavailable(_)));
@@ -315,6 +363,7 @@ impl Archiver {
                 .for_each(|update| output.push(MaintenanceAction::ProposeUpdate(update))),
             Task::Scrub => output
                 .add_count(|counters| &mut counters.archive_scrubbed_bytes, verified_bytes as u64),
+            Task::PrepareDeletion => self.deletable_end = self.deletable_end.max(deletable_end),
             Task::Evict => {
                 let is_complete = verified_segments.len() < EVICTED_SEGMENTS_MAX;
                 self.has_no_orphans |= is_complete && errors.is_empty();
@@ -387,15 +436,7 @@ fn list_evictable_segments(
     end: u64,
     mut size_bytes: usize,
 ) -> Result<Vec<u64>, StorageError> {
-    let manifest = view.get_manifest();
-    let files = disk.list_files()?;
-    let mut numbers: Vec<u64> =
-        (files.iter().filter_map(|file| split_segment_or_marker_name(file)))
-            .filter(|&(owner, number)| owner == shard && number < manifest.get_first_local())
-            .map(|(_, number)| number)
-            .collect();
-    numbers.sort_unstable();
-    numbers.dedup();
+    let mut numbers = list_segment_files(disk, shard, 0..view.get_manifest().get_first_local())?;
     for segment in view.get_local_segments() {
         if size_bytes == 0 || segment.info.get_number() >= end {
             break;
@@ -403,5 +444,22 @@ fn list_evictable_segments(
         size_bytes = size_bytes.saturating_sub(segment.get_payload_bytes());
         numbers.push(segment.info.get_number());
     }
+    Ok(numbers)
+}
+
+/// Returns, in order, those of `range` for which `disk` has a segment or its damage marker.
+fn list_segment_files(
+    disk: &dyn Disk,
+    shard: ShardId,
+    range: Range<u64>,
+) -> Result<Vec<u64>, StorageError> {
+    let files = disk.list_files()?;
+    let mut numbers: Vec<u64> =
+        (files.iter().filter_map(|file| split_segment_or_marker_name(file)))
+            .filter(|(owner, number)| *owner == shard && range.contains(number))
+            .map(|(_, number)| number)
+            .collect();
+    numbers.sort_unstable();
+    numbers.dedup();
     Ok(numbers)
 }

@@ -2,7 +2,6 @@
 //! node need not. Backups do not exclude each other, so an interrupted one blocks no other.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{
@@ -15,6 +14,7 @@ use super::output::{MaintenanceOutcome, MaintenanceOutput};
 use super::replica_view::ReplicaView;
 use crate::checkpoint::Checkpoint;
 use crate::context::NodeContext;
+use crate::history_maintainer::ArchiveCopy;
 use crate::state_machine::{BackupKey, Cut};
 use crate::{JobClass, OpenStore};
 
@@ -167,26 +167,18 @@ impl Upload {
                 Ok(BackupProgress::Failed("a pair was halted at the cut".into()))
             }
             UploadTarget::Backup { url } => {
-                let destination = self.open_archive(url, self.cluster_id)?;
+                let store = self.open_store.0(url).map_err(StorageError::StoreUnavailable)?;
+                let destination = Archive::new(store, self.cluster_id.as_u128());
                 destination.download_marker()?;
                 let result =
                     self.checkpoint.upload(self.shard, destination.get_store(), self.check);
                 result.map(BackupProgress::Done)
             }
-            UploadTarget::Archive { url, source } => {
-                let destination = self.open_archive(url, source.id)?;
-                destination.download_marker()?;
-                let source = Arc::new(self.open_archive(&source.url, source.id)?);
-                let history = self.checkpoint.history.with_archive(source);
-                let report =
-                    history.copy_objects_with_check(destination.get_store(), self.check)?;
-                Ok(BackupProgress::HistoryCopied { written_bytes: report.byte_count })
+            UploadTarget::Archive { url, nonce, source } => {
+                let copy = ArchiveCopy::open(&self.open_store, source, url, *nonce)?;
+                let written_bytes = copy.copy_history(&self.checkpoint.history, self.check)?;
+                Ok(BackupProgress::HistoryCopied { written_bytes })
             }
         }
-    }
-
-    fn open_archive(&self, url: &str, marker_id: Uuid) -> Result<Archive, StorageError> {
-        let store = self.open_store.0(url).map_err(StorageError::StoreUnavailable)?;
-        Ok(Archive::new(store, marker_id.as_u128()))
     }
 }

@@ -1,5 +1,7 @@
 //! What the maintainer asks its replica to do, and the results of its jobs.
 
+use std::collections::BTreeSet;
+
 use bursa_protocol::{NodeCounters, NodeId};
 use bursa_storage::{IdIndexOutcome, ManifestUpdate};
 use bytes::Bytes;
@@ -25,6 +27,8 @@ pub enum MaintenanceAction {
         peer: NodeId,
         number: u64,
     },
+    /// Tells the shard's other replicas of an object that this one cannot repair.
+    AnnounceDamagedObject(String),
     /// A replica that no longer leads drops the update, and the next leader finds the objects.
     ProposeUpdate(ManifestUpdate),
     /// The snapshot file is damaged. The state in memory is intact, so a checkpoint repairs it.
@@ -34,9 +38,17 @@ pub enum MaintenanceAction {
 
 pub enum MaintenanceOutcome {
     ArchiveTask(TaskOutcome),
-    ArchivedCopies { number: u64, copies: Vec<Bytes> },
+    ArchivedCopies {
+        number: u64,
+        copies: Vec<Bytes>,
+    },
+    /// Those that were known before a restart.
+    DamagedObjects(BTreeSet<String>),
     DiskScrub(ScrubOutcome),
-    Backup { key: BackupKey, result: BackupResult },
+    Backup {
+        key: BackupKey,
+        result: BackupResult,
+    },
     IdIndex(IdIndexOutcome),
 }
 

@@ -100,6 +100,7 @@ impl TestReplica {
                 MaintenanceAction::FetchCopy { peer, number } => {
                     self.requested_copies.push((peer, number))
                 }
+                MaintenanceAction::AnnounceDamagedObject(_) => {}
                 MaintenanceAction::ProposeUpdate(update) => {
                     self.machine.history.apply_manifest_update(&update)
                 }

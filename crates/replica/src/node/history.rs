@@ -6,13 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::RequestId;
-use bursa_protocol::{ArchiveConfig, HistoryStatus, RequestError, Response, ShardId};
+use bursa_protocol::{
+    ArchiveConfig, ArchiveStep, HistoryStatus, RequestError, Response, ShardId, StoreRole,
+};
 use bursa_storage::{Archive, StorageError};
+use uuid::Uuid;
 
 use super::Node;
 use super::archive_probe::ArchiveProbe;
 use super::retained::RetainedIds;
 use crate::executor::{ExecutorSummary, ShardInput};
+use crate::history_maintainer::ArchiveCopy;
 use crate::history_maintainer::ScrubTarget;
 use crate::io::Outcome;
 use crate::scrub_pacer::ScrubPacer;
@@ -181,26 +185,60 @@ impl Node {
         status
     }
 
-    /// Checks that this node can read and write the store of `config`, and that it has the marker.
-    pub(super) fn probe_archive(
+    pub(super) fn run_archive_step(
         &mut self,
         request: RequestId,
         config: ArchiveConfig,
-        creates_marker: bool,
+        nonce: Uuid,
+        step: ArchiveStep,
+    ) -> Result<(), RequestError> {
+        match step {
+            ArchiveStep::Probe { role, is_first } => {
+                self.probe_archive(request, config, nonce.as_u128(), role, is_first)
+            }
+            ArchiveStep::CopyRetained { copy, source, check } => {
+                let open_store = self.host.context.options.open_store.clone();
+                let open_copy = move || ArchiveCopy::open(&open_store, &source, &config.url, nonce);
+                let progress = self.poll_retained_copy(copy, check, open_copy);
+                self.host.respond(request, Response::Backup(progress));
+                Ok(())
+            }
+        }
+    }
+
+    /// Checks that the store of `config` suits `role`, and that this node can upload to it.
+    fn probe_archive(
+        &mut self,
+        request: RequestId,
+        config: ArchiveConfig,
+        nonce: u128,
+        role: StoreRole,
+        is_first: bool,
     ) -> Result<(), RequestError> {
         let context = &self.host.context;
         let permit = context.limits.archive_reads.try_acquire().ok_or(RequestError::Overloaded)?;
         let open_store = context.options.open_store.clone();
-        let cluster_id = context.map.cluster_id.as_u128();
+        let (node, cluster_id) = (context.node, context.map.cluster_id.as_u128());
         let probe = move || -> Result<(), StorageError> {
             let (_permit, archive) = (permit, open_archive(&open_store, &config)?);
-            if !creates_marker {
+            if matches!(role, StoreRole::Current | StoreRole::Next) {
                 archive.check_marker()?;
-            } else if Archive::new(open_store.0(&config.url)?, cluster_id).check_marker().is_ok() {
+            }
+            if role != StoreRole::Current
+                && Archive::new(open_store.0(&config.url)?, cluster_id).has_marker()?
+            {
                 let message = "it holds the cluster's backups, which would then be no second copy";
                 return Err(StorageError::StoreUnavailable(io::Error::other(message)));
             }
-            archive.write_marker()
+            if is_first {
+                archive.write_shared_probe(nonce)?;
+            }
+            archive.check_shared_probe(nonce)?;
+            archive.check_upload(nonce, node)?;
+            match role {
+                StoreRole::First if is_first => archive.write_marker(),
+                _ => archive.write_probe(node),
+            }
         };
         self.host.run_job(JobClass::Archive, move || {
             let error = probe().err().map(|error| error.to_string());

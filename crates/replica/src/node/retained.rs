@@ -1,14 +1,19 @@
 //! The operator's requests for the node's retained histories.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bursa_ledger::RequestId;
-use bursa_protocol::{PAGE_LENGTH_MAX, RequestError, Response, RetainedAction, RetainedId};
+use bursa_protocol::{
+    BackupProgress, ObjectCheck, PAGE_LENGTH_MAX, RequestError, Response, RetainedAction,
+    RetainedId,
+};
 use bursa_storage::StorageError;
+use uuid::Uuid;
 
 use super::Node;
 use crate::JobClass;
+use crate::history_maintainer::ArchiveCopy;
 use crate::io::Outcome;
 use crate::retained::{RetainedHistory, delete_retained_history, list_retained_histories};
 
@@ -18,6 +23,8 @@ pub struct RetainedIds {
     pub ids: BTreeSet<RetainedId>,
     /// The counter `histories_retained` when the last listing started.
     listed_count: Option<u64>,
+    /// The copies to another store whose result no client has fetched yet.
+    pub copies: BTreeMap<Uuid, BackupProgress>,
 }
 
 impl Node {
@@ -74,6 +81,41 @@ impl Node {
             Outcome::Answer { request, response: result.unwrap_or_else(to_failure) }
         });
         Ok(())
+    }
+
+    /// Copies every retained history, on the first call with `id`. Its archived segments are in no
+    /// replica's manifest, so a move of the archive would otherwise leave them behind.
+    pub(super) fn poll_retained_copy(
+        &mut self,
+        id: Uuid,
+        check: ObjectCheck,
+        open_copy: impl Fn() -> Result<ArchiveCopy, StorageError> + Send + 'static,
+    ) -> BackupProgress {
+        let copies = &mut self.history.retained.copies;
+        match copies.insert(id, BackupProgress::Pending) {
+            Some(BackupProgress::Pending) => return BackupProgress::Pending,
+            Some(result) => {
+                copies.remove(&id);
+                return result;
+            }
+            None => {}
+        }
+        let context = &self.host.context;
+        let (disk, config) = (context.store.disk.clone(), context.map.ledger);
+        self.host.run_job(JobClass::Archive, move || {
+            let copy_history = |retained_id| {
+                let history = RetainedHistory::open(disk.clone(), config, retained_id);
+                let result = history.and_then(|it| open_copy()?.copy_history(&it.view, check));
+                result.map_err(|error| format!("{retained_id}: {error}"))
+            };
+            let ids = list_retained_histories(&*disk).map_err(|error| error.to_string());
+            let progress = match ids.and_then(|ids| ids.into_iter().map(copy_history).sum()) {
+                Ok(written_bytes) => BackupProgress::HistoryCopied { written_bytes },
+                Err(reason) => BackupProgress::Failed(reason),
+            };
+            Outcome::RetainedHistoriesCopied { id, progress }
+        });
+        BackupProgress::Pending
     }
 
     pub(super) fn complete_retained_deletion(&mut self, request: RequestId, id: RetainedId) {

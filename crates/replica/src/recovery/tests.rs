@@ -26,6 +26,7 @@ fn create_reply(replica: ReplicaId, last_entry: LogPosition, is_restored: bool) 
         is_restored,
         is_membership_final: false,
         needs_copy: false,
+        archived_segment_count: 0,
     }
 }
 

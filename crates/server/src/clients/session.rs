@@ -10,8 +10,8 @@ use bursa_budget::{ConnectionMemory, Encoders, MemoryBudget, MemoryClass, Reserv
 use bursa_client::{Client, ClientError, Connection};
 use bursa_protocol::wire::{REQUEST_FRAME_BYTES_MAX, RequestFrame, ResponseFrame};
 use bursa_protocol::{
-    BATCH_LENGTH_MAX, BackupStep, Caller, ClusterMap, NodeId, ProcessUsage, Query, Request,
-    RequestError, Response, Scope, ShardId,
+    ArchiveStep, BATCH_LENGTH_MAX, BackupStep, Caller, ClusterMap, NodeId, ProcessUsage, Query,
+    Request, RequestError, Response, Scope, ShardId,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -369,7 +369,7 @@ impl Session {
             }
             // A client needs the addresses to reach any other node.
             Request::GetClusterMap => Ok(request),
-            Request::Backup { .. } | Request::ProbeArchive { creates_marker: true, .. } => {
+            Request::Backup { .. } | Request::ProbeArchive { .. } => {
                 self.sessions.token_lease.check_lease().map(|()| request)
             }
             _ => self.sessions.token_lease.check_token(token).map(|()| request),
@@ -400,9 +400,11 @@ impl Session {
 /// only through the step that precedes it.
 fn describe_admin_request(request: &Request) -> Option<String> {
     match request {
-        Request::ProbeArchive { config, .. } => Some(format!("probe the store {:?}", config.url)),
+        Request::ProbeArchive { config, step: ArchiveStep::Probe { .. }, .. } => {
+            Some(format!("probe the store {:?}", config.url))
+        }
         Request::Backup { shard, request } if request.step == BackupStep::Arm => {
-            Some(format!("copy shard {shard} to a store"))
+            Some(format!("copy shard {shard} to a store, as backup {}", request.backup))
         }
         _ => None,
     }

@@ -347,3 +347,64 @@ fn the_scrubber_finds_a_damaged_run_of_the_id_index() {
     scenario.wait_until(|harness| !list_runs(harness).contains(&run));
     scenario.assert_convergence();
 }
+
+/// Removes the object of the first segment from the archive, and returns its name and contents.
+fn remove_first_object(scenario: &Scenario) -> (String, Vec<u8>) {
+    let name = scenario.cluster.store.list("segments").unwrap().remove(0);
+    let contents = scenario.cluster.store.get(&name).unwrap();
+    scenario.cluster.store.damage_object(&name, None);
+    (name, contents.into())
+}
+
+#[test]
+fn a_follower_repairs_an_object_whose_file_the_leader_lacks() {
+    let (mut scenario, transfers) = create_scenario(|options| options.local_history_mib = Some(1));
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    wipe_node(&mut scenario, leader);
+    scenario.wait_until(|it| it.is_healthy() && it.cluster.find_leader(0) == Some(leader));
+    assert_eq!(count_segment_files(&scenario), 20);
+    let (name, contents) = remove_first_object(&scenario);
+    scenario.wait_until(|harness| harness.cluster.store.get(&name).is_ok_and(|it| it == contents));
+    scenario.wait_until(Harness::is_healthy);
+    scenario.assert_replayed(&transfers);
+}
+
+#[test]
+fn a_moved_replica_deletes_its_segments_only_once_the_archive_has_them() {
+    let (mut scenario, _) = create_scenario(|options| {
+        options.node_count = 4;
+        options.local_history_mib = Some(1);
+        options.node.scrub.archive_bytes_per_second = 0;
+    });
+    let has_file = |harness: &Harness| {
+        harness.cluster.get_disk(2).list_files().unwrap().contains(&get_segment_name(0, 0))
+    };
+    let (name, contents) = remove_first_object(&scenario);
+    scenario.cluster.store.set_fault(Some(StoreFault::Full));
+    update_map(&mut scenario, |map| map.placement[0][2] = 0);
+    scenario.advance(Duration::from_secs(20));
+    assert_eq!(scenario.get_replica(0, 0).role, Role::Follower);
+    assert!(has_file(&scenario));
+
+    scenario.cluster.store.set_fault(None);
+    scenario.wait_until(|harness| !has_file(harness));
+    assert_eq!(scenario.cluster.store.get(&name).unwrap(), contents);
+}
+
+#[test]
+fn a_damaged_object_stays_reported_after_every_node_restarts() {
+    let (mut scenario, _) = create_scenario(|options| {
+        options.local_history_mib = Some(0);
+        options.node.scrub.archive_bytes_per_second = 0;
+    });
+    scenario.wait_until(|harness| count_segment_files(harness) == 0);
+    let (name, _) = remove_first_object(&scenario);
+    // A later snapshot keeps the restart from writing the segment again.
+    scenario.settle_new_transfers(0, 1, 4000);
+    scenario.send(0, Operation::History(HistoryQuery::GetEvents { first_index: 0, limit: 1 }));
+    scenario.advance(Duration::from_secs(2));
+    (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::PowerLoss));
+    (0..3).for_each(|node| scenario.cluster.start_node(node));
+    scenario.advance(Duration::from_secs(5));
+    assert!((0..3).any(|node| scenario.get_replica(node, 0).damaged_objects == [name.clone()]));
+}

@@ -16,9 +16,15 @@ use crate::{Disk, StorageError};
 /// Version 1 had no archive, and versions 1 and 2 no balance samples.
 const SNAPSHOT_VERSION: u32 = 3;
 
+/// Starts with the manifest's `previous_digest`, and is written only if there is one.
+const DIGEST_VERSION: u32 = 4;
+
 impl HistoryView {
     pub fn encode_snapshot(&self, output: &mut Vec<u8>) {
-        encode_value(&SNAPSHOT_VERSION, output);
+        match self.segments.previous_digest {
+            Some(digest) => encode_value(&(DIGEST_VERSION, digest), output),
+            None => encode_value(&SNAPSHOT_VERSION, output),
+        }
         self.balance_samples.encode(output);
         self.segments.encode_archived(output);
         let segments = self.segments.get_resident();
@@ -36,9 +42,13 @@ impl HistoryView {
         let name = format!("history snapshot of shard {shard}");
         let damaged = |error| StorageError::damaged(&name, error);
         let version = take_value(&mut input).map_err(damaged)?;
+        let previous_digest = (version == DIGEST_VERSION).then(|| take_value(&mut input));
+        let previous_digest = previous_digest.transpose().map_err(damaged)?;
         let balance_samples = match version {
             1 | 2 => BalanceSamples::default(),
-            SNAPSHOT_VERSION => BalanceSamples::take(&mut input).map_err(damaged)?,
+            SNAPSHOT_VERSION | DIGEST_VERSION => {
+                BalanceSamples::take(&mut input).map_err(damaged)?
+            }
             version => return Err(StorageError::UnsupportedVersion { file: name, version }),
         };
         let manifest = match version {
@@ -47,6 +57,7 @@ impl HistoryView {
         };
         let mut view = decode_view(disk, shard, shard_count, manifest, input).map_err(damaged)?;
         view.balance_samples = balance_samples;
+        view.segments.previous_digest = previous_digest;
         Ok(view)
     }
 }

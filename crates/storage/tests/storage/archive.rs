@@ -476,3 +476,21 @@ fn damage_near_the_blocks_and_segments_of_a_page_does_not_fail_it() {
     assert!(view.get_account_events(ACCOUNT, 0..1024, usize::MAX).unwrap_err().is_damage());
     assert!(view.get_last_account_events(ACCOUNT, 0..2048, 1).unwrap_err().is_damage());
 }
+
+#[test]
+fn the_id_index_loads_without_the_archive_although_every_segment_is_folded_and_evicted() {
+    let mut archived = ArchivedModel::new(0, 100);
+    let get_id = |number: u64| TransferId::from_u64_pair(number << 16, 0);
+    (0..1600).for_each(|number| archived.model.append_record(1, get_id(number)));
+    archived.upload_all();
+    archived.model.run_index_jobs(usize::MAX).unwrap();
+    archived.evict_segments(u64::MAX);
+    archived.model.restore(&archived.model.encode_snapshot()).unwrap();
+
+    let history = &mut archived.model.history;
+    while let Some(job) = history.take_id_index_job(u64::MAX) {
+        assert!(!job.needs_archive());
+        history.complete_id_index_job(job.run()).unwrap();
+    }
+    assert!(history.plan_search(&[(1, get_id(1 << 20))]).find_ids().failures.is_empty());
+}

@@ -6,16 +6,23 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, bail, ensure};
 use bursa_archive::{StoreLocation, open_store};
 use bursa_backup::{UploadFailure, complete_archive_copy};
-use bursa_protocol::{ArchiveConfig, ClusterMap, NodeId, ObjectCheck, Request, Response};
-use bursa_storage::{Archive, ObjectStore, StorageError, copy_object, get_object};
+use bursa_protocol::{
+    ArchiveConfig, ArchiveStep, ClusterMap, NodeId, ObjectCheck, Request, Response, StoreRole,
+};
+use bursa_storage::{Archive, ObjectStore, StorageError, copy_object, get_object, list_objects};
 use futures::future::join_all;
 use serde_json::json;
+use tokio::task::block_in_place;
+use uuid::Uuid;
 
 use super::{Refusal, fetch_overview};
 use crate::context::Context;
 use crate::overview::format_mebibytes;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+const INCOMPLETE_REPLACEMENT: &str = "The store has no marker, so the nodes do not use it. If the real \
+    archive is only unmounted, mount it. Otherwise repeat this with a later backup, or with --accept-data-loss.";
 
 #[derive(clap::Args)]
 pub struct SetArguments {
@@ -32,14 +39,18 @@ pub struct RepairArguments {
     /// The store of a backup, or of a copy of the archive
     #[arg(long, value_name = "URL")]
     from: String,
-    /// Check every object of that store, and not only those that the nodes report as damaged
+    /// Check every object of that store, and not only those that the nodes report as damaged. Then
+    /// check that the archive is complete. This also refills an archive whose store was replaced
     #[arg(long)]
     all: bool,
+    /// Use a replaced store even if a part of the history is in neither it nor --from
+    #[arg(long, requires = "all")]
+    accept_data_loss: bool,
 }
 
 pub fn create_archive_config(url: String, local_history_mib: Option<u64>) -> ArchiveConfig {
     let local_history_mib = local_history_mib.unwrap_or(ArchiveConfig::DEFAULT_LOCAL_HISTORY_MIB);
-    ArchiveConfig { url, id: uuid::Uuid::new_v4(), local_history_mib }
+    ArchiveConfig { url, id: Uuid::new_v4(), local_history_mib }
 }
 
 pub async fn set_archive(context: &Context, arguments: SetArguments) -> anyhow::Result<()> {
@@ -50,18 +61,15 @@ pub async fn set_archive(context: &Context, arguments: SetArguments) -> anyhow::
     let local_history_mib = local_history_mib.unwrap_or(base.local_history_mib);
     let config = ArchiveConfig { url, local_history_mib, id: base.id };
 
-    // A later URL must lead to a copy of the first store, and so has its marker already.
-    let nodes: Vec<NodeId> = map.get_members().map(|(node, _)| node).collect();
-    if map.archive.is_none() {
-        probe_archive(context, nodes[0], &config, true).await?;
-    }
-    if map.archive.as_ref().is_none_or(|current| current.url != config.url) {
-        let probes = nodes.iter().map(|&node| probe_archive(context, node, &config, false));
-        join_all(probes).await.into_iter().collect::<anyhow::Result<()>>()?;
-    }
-    let copied_bytes = match map.archive.as_ref().filter(|current| current.url != config.url) {
-        Some(current) => move_archive(context, current, &config).await?,
-        None => commit_archive_config(context, &config).await.map(|_| 0)?,
+    let role = match &map.archive {
+        None => StoreRole::First,
+        Some(current) if current.url == config.url => StoreRole::Current,
+        Some(_) => StoreRole::Next,
+    };
+    let store = ProbedStore::probe_from_members(context, &map, &config, role).await?;
+    let copied_bytes = match &map.archive {
+        Some(current) => move_archive(&store, current).await?,
+        None => commit_archive_config(context, None, &config).await.map(|_| 0)?,
     };
     let ArchiveConfig { url, .. } = config;
     let json =
@@ -77,41 +85,53 @@ pub async fn set_archive(context: &Context, arguments: SetArguments) -> anyhow::
     })?)
 }
 
-/// Returns the version of the map that has `config`.
-async fn commit_archive_config(context: &Context, config: &ArchiveConfig) -> anyhow::Result<u64> {
+/// Replaces `expected` with `config`, and returns the version of that map.
+async fn commit_archive_config(
+    context: &Context,
+    expected: Option<&ArchiveConfig>,
+    config: &ArchiveConfig,
+) -> anyhow::Result<u64> {
     let set_config = |map: &mut ClusterMap| {
+        // The store of another command may have history that `config` lacks.
+        if ![expected, Some(config)].contains(&map.archive.as_ref()) {
+            return Err("another command has changed the archive; repeat this one".into());
+        }
         map.archive = Some(config.clone());
         Ok(())
     };
     Ok(context.client.update_map(set_config).await?.version)
 }
 
-/// Switches to the store of `new` only once it holds the whole history, and then adds what went to
-/// `old` in the meantime. Returns the number of bytes copied.
-async fn move_archive(
-    context: &Context,
-    old: &ArchiveConfig,
-    new: &ArchiveConfig,
-) -> anyhow::Result<u64> {
-    let copy = |check| complete_archive_copy(&context.client, old, &new.url, check);
-    let copied_bytes =
-        copy(ObjectCheck::Digest).await.map_err(|error| match error.is::<UploadFailure>() {
-            true => Refusal(format!("{} is incomplete, so nothing was changed: {error}", new.url))
-                .into(),
-            false => error,
+/// Switches to `store` only once it holds the whole history, and then adds what went to `old` in the
+/// meantime. With an unchanged URL it does the latter too, since it may repeat an interrupted move.
+/// Returns the number of bytes copied.
+async fn move_archive(store: &ProbedStore<'_>, old: &ArchiveConfig) -> anyhow::Result<u64> {
+    let (context, url) = (store.context, &store.config.url);
+    let is_move = old.url != *url;
+    let mut copied_bytes = 0;
+    if is_move {
+        let result = store.complete_history(old, ObjectCheck::Digest).await?;
+        copied_bytes = result.map_err(|error| {
+            Refusal(format!("{url} is incomplete, so nothing was changed: {error}"))
         })?;
+    }
     let finish_move = async {
-        wait_for_map_version(context, commit_archive_config(context, new).await?).await?;
-        copy(ObjectCheck::Presence).await
+        let version = commit_archive_config(context, Some(old), store.config).await?;
+        wait_for_map_version(context, version).await?;
+        store.complete_history(old, ObjectCheck::Presence).await?.map_err(|error| {
+            Refusal(format!("{url} is the archive, but is incomplete: {error}")).into()
+        })
     };
-    let late_bytes = finish_move.await.with_context(|| {
-        format!(
-            "the move may be unfinished. Keep the old store, repeat this command, and then run \
-             `bursa cluster repair-archive --all --from '{}'`",
-            old.url
-        )
-    })?;
-    Ok(copied_bytes + late_bytes)
+    let result: anyhow::Result<u64> = finish_move.await;
+    let source = if is_move { &old.url } else { "URL" };
+    let advice = format!(
+        "Keep any former store, and run `bursa cluster repair-archive --all --from '{source}'`"
+    );
+    match result {
+        Ok(late_bytes) => Ok(copied_bytes + late_bytes),
+        Err(error) if error.is::<Refusal>() => bail!(Refusal(format!("{error}. {advice}"))),
+        Err(error) => Err(error.context("keep any former store, and repeat this command")),
+    }
 }
 
 /// Until a node has the map, it may upload to the former archive.
@@ -129,22 +149,63 @@ async fn wait_for_map_version(context: &Context, version: u64) -> anyhow::Result
     }
 }
 
-async fn probe_archive(
-    context: &Context,
-    node: NodeId,
-    config: &ArchiveConfig,
-    creates_marker: bool,
-) -> anyhow::Result<()> {
-    let request = Request::ProbeArchive { config: config.clone(), creates_marker };
-    let response = context.client.request_node(node, request).await;
-    match response
-        .with_context(|| format!("node {node} must confirm the store; nothing was changed"))?
-    {
-        Response::ArchiveProbed { error: None } => Ok(()),
-        Response::ArchiveProbed { error: Some(error) } => {
-            bail!(Refusal(format!("node {node} cannot use {}: {error}", config.url)))
+/// A store that has the probe `nonce`, by which a node tells it from a copy.
+struct ProbedStore<'a> {
+    context: &'a Context,
+    config: &'a ArchiveConfig,
+    nonce: Uuid,
+    /// Those whose retained histories it must hold.
+    nodes: Vec<NodeId>,
+}
+
+impl<'a> ProbedStore<'a> {
+    /// Fails unless every member reaches the same store, and can upload to it.
+    async fn probe_from_members(
+        context: &'a Context,
+        map: &ClusterMap,
+        config: &'a ArchiveConfig,
+        role: StoreRole,
+    ) -> anyhow::Result<Self> {
+        let nodes = Vec::from_iter(map.get_members().map(|(node, _)| node));
+        let store = Self { context, config, nonce: Uuid::new_v4(), nodes };
+        store.probe_from_node(store.nodes[0], role, true).await?;
+        let probes = store.nodes[1..].iter().map(|&node| store.probe_from_node(node, role, false));
+        join_all(probes).await.into_iter().collect::<anyhow::Result<()>>()?;
+        Ok(store)
+    }
+
+    async fn probe_from_node(
+        &self,
+        node: NodeId,
+        role: StoreRole,
+        is_first: bool,
+    ) -> anyhow::Result<()> {
+        let step = ArchiveStep::Probe { role, is_first };
+        let request =
+            Request::ProbeArchive { config: self.config.clone(), nonce: self.nonce, step };
+        let response = self.context.client.request_node(node, request).await;
+        match response
+            .with_context(|| format!("node {node} must confirm the store; nothing was changed"))?
+        {
+            Response::ArchiveProbed { error: None } => Ok(()),
+            Response::ArchiveProbed { error: Some(error) } => {
+                bail!(Refusal(format!("node {node} cannot use {}: {error}", self.config.url)))
+            }
+            response => bail!("node {node} answered with {response:?}"),
         }
-        response => bail!("node {node} answered with {response:?}"),
+    }
+
+    /// Returns the number of bytes copied, or why a node could not complete the store.
+    async fn complete_history(
+        &self,
+        source: &ArchiveConfig,
+        check: ObjectCheck,
+    ) -> anyhow::Result<Result<u64, UploadFailure>> {
+        let (client, destination) = (&self.context.client, (self.config, self.nonce));
+        match complete_archive_copy(client, &self.nodes, source, destination, check).await {
+            Ok(byte_count) => Ok(Ok(byte_count)),
+            Err(error) => error.downcast().map(Err),
+        }
     }
 }
 
@@ -157,18 +218,42 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
     let replicas = overview.nodes.iter().flat_map(|node| node.get_replicas());
     let mut names: BTreeSet<String> =
         replicas.flat_map(|replica| replica.damaged_objects.iter().cloned()).collect();
-    let (repaired, failures) = tokio::task::spawn_blocking(move || {
-        archive.check_marker().map_err(|error| Refusal(error.to_string()))?;
-        // A mistyped URL is an empty store, which must not look like a success.
-        if arguments.all {
-            let is_store =
-                !source.list("markers")?.is_empty() || !source.list("segments")?.is_empty();
-            ensure!(is_store, "--from {} holds no history", arguments.from);
-            names.extend([source.list("segments")?, source.list("manifests")?].concat());
+    let to_refusal = |error: StorageError| Refusal(error.to_string());
+
+    let (repaired, failures) = if arguments.all {
+        let has_marker = block_in_place(|| archive.has_marker()).map_err(to_refusal)?;
+        names.extend(block_in_place(|| list_history(&*source, &arguments.from))?);
+        let store = if has_marker {
+            let nodes =
+                overview.nodes.iter().filter(|it| it.status.is_ok()).map(|it| it.id).collect();
+            let store = ProbedStore { context, config, nonce: Uuid::new_v4(), nodes };
+            block_in_place(|| archive.write_shared_probe(store.nonce.as_u128()))
+                .map_err(to_refusal)?;
+            store
+        } else {
+            let role = StoreRole::Replacement;
+            let store =
+                ProbedStore::probe_from_members(context, &overview.map, config, role).await?;
+            block_in_place(|| archive.check_shared_probe(store.nonce.as_u128()))
+                .map_err(to_refusal)?;
+            store
+        };
+        let (repaired, mut failures) =
+            block_in_place(|| repair_objects(&*source, archive.get_store(), names));
+        let result = store.complete_history(config, ObjectCheck::Presence).await?;
+        failures.extend(result.as_ref().err().map(ToString::to_string));
+        if !has_marker && (result.is_ok() || arguments.accept_data_loss) {
+            block_in_place(|| archive.write_marker()).map_err(to_refusal)?;
+        } else if !has_marker {
+            failures.push(INCOMPLETE_REPLACEMENT.into());
         }
-        anyhow::Ok(repair_objects(&*source, archive.get_store(), names))
-    })
-    .await??;
+        (repaired, failures)
+    } else {
+        block_in_place(|| archive.check_marker()).map_err(|error| {
+            Refusal(format!("{error}. If the store was lost and replaced, pass --all"))
+        })?;
+        block_in_place(|| repair_objects(&*source, archive.get_store(), names))
+    };
     context.print_result(&json!({"repaired": repaired, "failures": failures}), || {
         format!("Repaired {} objects.\n", repaired.len())
     })?;
@@ -176,6 +261,16 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
         true => Ok(()),
         false => bail!(Refusal(format!("some objects stay damaged:\n{}", failures.join("\n")))),
     }
+}
+
+/// A mistyped URL is an empty store, which must not look like a success.
+fn list_history(source: &dyn ObjectStore, url: &str) -> anyhow::Result<Vec<String>> {
+    let names = [list_objects(source, "segments")?, list_objects(source, "manifests")?].concat();
+    ensure!(
+        !names.is_empty() || !source.list("markers")?.is_empty(),
+        "--from {url} holds no history"
+    );
+    Ok(names)
 }
 
 /// Returns the names of the repaired objects, and an error for each one that is still damaged.

@@ -3,6 +3,7 @@
 mod continuation;
 mod copy;
 mod objects;
+mod probe;
 mod rebuild;
 mod upload;
 mod verify;
@@ -50,9 +51,10 @@ impl Archive {
         &*self.store
     }
 
-    /// Returns the name of the object that identifies the store.
-    pub fn get_marker_name(&self) -> &str {
-        &self.marker
+    /// Unlike [`Self::check_marker`], tells a missing marker from an outage.
+    pub fn has_marker(&self) -> Result<bool, StorageError> {
+        let markers = self.store.list("markers").map_err(StorageError::StoreUnavailable)?;
+        Ok(markers.contains(&self.marker))
     }
 
     pub fn write_marker(&self) -> Result<(), StorageError> {

@@ -33,6 +33,9 @@ pub struct SegmentManifest {
     first_local: u64,
     /// The written segments that are local or not folded.
     resident: Arc<VecDeque<SegmentInfo>>,
+    /// The digest of the segment before those. With it, the id index recognizes a history that has no
+    /// resident segment without reading the archive. Older snapshots lack it.
+    pub(super) previous_digest: Option<u32>,
 }
 
 /// A change that the shard's log commits. The objects that it names are durable.
@@ -84,6 +87,11 @@ impl SegmentManifest {
 
     pub(super) fn find_resident(&self, number: u64) -> Option<&SegmentInfo> {
         self.resident.get(number.checked_sub(self.get_first_resident())? as usize)
+    }
+
+    /// Returns the digests that memory has, which are those of the last segments.
+    pub(super) fn get_last_digests(&self) -> impl DoubleEndedIterator<Item = u32> {
+        self.previous_digest.into_iter().chain(self.resident.iter().map(|segment| segment.digest))
     }
 
     pub(super) fn get_roots(&self) -> &[NodeInfo] {
@@ -177,6 +185,7 @@ impl SegmentManifest {
     fn trim_resident(&mut self, previous_first: u64) {
         let count = (self.get_first_resident() - previous_first) as usize;
         if count > 0 {
+            self.previous_digest = self.resident.get(count - 1).map(|segment| segment.digest);
             self.resident = Arc::new(self.resident.iter().skip(count).cloned().collect());
         }
     }
@@ -193,7 +202,7 @@ impl SegmentManifest {
 
     pub(super) fn take_archived(input: &mut &[u8]) -> Result<Self, DecodeError> {
         let (roots, objects, first_local) = take_value(input)?;
-        Ok(Self { roots, objects, first_local, resident: Arc::default() })
+        Ok(Self { roots, objects, first_local, ..Self::default() })
     }
 
     /// Completes a decoded manifest, and checks it, so that later arithmetic can trust it.

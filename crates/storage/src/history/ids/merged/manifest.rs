@@ -99,7 +99,12 @@ impl Manifest {
         let first = self.segment_count.saturating_sub(self.digests.len() as u64);
         let mut end = 0;
         for number in (first..self.segment_count.min(view.get_segment_count())).rev() {
-            if view.get_segment(number)?.digest == self.digests[(number - first) as usize] {
+            let later_count = (view.get_segment_count() - 1 - number) as usize;
+            let digest = match view.segments.get_last_digests().nth_back(later_count) {
+                Some(digest) => digest,
+                None => view.get_segment(number)?.digest,
+            };
+            if digest == self.digests[(number - first) as usize] {
                 end = number + 1;
                 break;
             }

@@ -89,6 +89,10 @@ impl MergedIndex {
         let mut sets = IdClass::ALL.map(|class| RunSet::new(class, cache));
         let range = view.get_id_range(IndexKind::UnorderedIds);
         sets.iter_mut().for_each(|set| set.add_gap(0..view.get_segment_count(), range));
+        let mut digests = VecDeque::new();
+        for digest in view.segments.get_last_digests().rev().take(DIGEST_COUNT_MAX) {
+            digests.push_front(digest);
+        }
         Self {
             shard: view.shard,
             identity: Arc::default(),
@@ -97,13 +101,7 @@ impl MergedIndex {
             sets,
             files: Files { shard: view.shard, next_serial: 0, all: Vec::new() },
             is_changed: false,
-            digests: view
-                .get_resident_segments()
-                .rev()
-                .take(DIGEST_COUNT_MAX)
-                .rev()
-                .map(|segment| segment.digest)
-                .collect(),
+            digests,
             needs_archive: false,
             turn: 0,
         }

@@ -1,0 +1,53 @@
+//! Shows that several machines reach one store, and can upload to it.
+//!
+//! The marker cannot show that, since every copy of the store has it. A probe is an object that did
+//! not exist before the command that asks.
+
+use std::io;
+
+use bursa_protocol::NodeId;
+use bytes::Bytes;
+
+use super::Archive;
+use crate::{ObjectDigest, StorageError, get_object, list_objects, put_object};
+
+const SHARED_CONTENTS: &[u8] = b"Shows that the nodes share this store. It may be deleted.\n";
+
+impl Archive {
+    pub fn write_shared_probe(&self, nonce: u128) -> Result<(), StorageError> {
+        put_object(&*self.store, &get_directory(nonce), Bytes::from_static(SHARED_CONTENTS))
+            .map(drop)
+    }
+
+    /// Fails unless this is the store of [`Self::write_shared_probe`].
+    pub fn check_shared_probe(&self, nonce: u128) -> Result<(), StorageError> {
+        let name = ObjectDigest::compute(SHARED_CONTENTS).get_object_name(&get_directory(nonce));
+        match get_object(&*self.store, &name) {
+            Err(error) if error.is_object_damage() => Err(create_error(format!(
+                "it lacks the new object {name}, so it is not the store that the cluster shares"
+            ))),
+            result => result.map(drop),
+        }
+    }
+
+    /// Makes the kinds of request that an upload and its verification make.
+    pub fn check_upload(&self, nonce: u128, node: NodeId) -> Result<(), StorageError> {
+        let directory = get_directory(nonce);
+        let contents = format!("Shows that node {node} can upload. It may be deleted.\n");
+        let name =
+            put_object(&*self.store, &directory, contents.into())?.get_object_name(&directory);
+        get_object(&*self.store, &name)?;
+        match list_objects(&*self.store, &directory)?.contains(&name) {
+            true => Ok(()),
+            false => Err(create_error(format!("it does not list the new object {name}"))),
+        }
+    }
+}
+
+fn get_directory(nonce: u128) -> String {
+    format!("probes/{nonce:032x}")
+}
+
+fn create_error(message: String) -> StorageError {
+    StorageError::StoreUnavailable(io::Error::other(message))
+}
