@@ -80,13 +80,19 @@ impl ShardExecutor {
     /// Asks the replica to stop needing the oldest part of the WAL. A stopped one cannot write a
     /// snapshot, so it keeps its entries there.
     pub(super) fn request_checkpoint(&mut self, context: &NodeContext) {
-        if self.machine.is_none() || self.consensus.state.is_removed() {
+        if context.is_disk_full() && self.is_replaying() {
+            // A checkpoint copies the unapplied entries to the WAL's end, where they may never fit.
+        } else if self.machine.is_none() || self.consensus.state.is_removed() {
             // Only the state record matters, so a fresh copy of it is enough.
             self.files.wal_position = context.wal.position;
             self.write_state();
         } else if !self.consensus.state.is_stopped() {
             self.files.is_checkpoint_requested = true;
         }
+    }
+
+    fn is_replaying(&self) -> bool {
+        self.snapshot_receiver.is_none() && self.is_catching_up() && !self.consensus.is_stalled()
     }
 
     pub(super) fn start_file_job(&mut self, context: &NodeContext) {

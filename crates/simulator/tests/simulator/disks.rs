@@ -5,6 +5,7 @@ use std::time::Duration;
 use bursa_protocol::{RetryReason, TransferResult, Wait};
 use bursa_replica::NodeOptions;
 use bursa_simulator::Stop;
+use bursa_storage::Disk;
 
 use crate::scenario::{INITIAL_BALANCE, Scenario, create_options, is_credited};
 
@@ -88,21 +89,26 @@ fn a_leader_that_cannot_write_segments_gives_up_leadership() {
 }
 
 #[test]
-fn a_restart_with_no_free_byte_replays_more_segments_than_fit_in_memory() {
-    let mut options = create_options(1, 3);
-    options.node.wal_bytes_max = NodeOptions::default().wal_bytes_max;
-    let mut scenario = Scenario::with_options(options);
-    for _ in 0..40 {
-        scenario.settle_new_transfers(0, 1, 100);
+fn a_restart_on_a_full_disk_replays_more_segments_than_fit_in_memory() {
+    for free_bytes in [None, Some(200 << 10)] {
+        let mut options = create_options(1, 3);
+        options.node.wal_bytes_max = NodeOptions::default().wal_bytes_max;
+        options.job_latency = Duration::from_millis(5)..=Duration::from_millis(10);
+        let mut scenario = Scenario::with_options(options);
+        for _ in 0..900 {
+            scenario.settle_new_transfers(0, 1, 10);
+        }
+        scenario.advance(Duration::from_secs(5));
+        for node in scenario.cluster.get_node_ids() {
+            scenario.cluster.stop_node(node, Stop::Kill);
+            let disk = scenario.cluster.get_disk(node);
+            disk.remove_file("reserved-space").unwrap();
+            // Without `free_bytes`, another program takes every byte that the node frees.
+            disk.set_capacity(Some(free_bytes.map_or(0, |bytes| disk.get_used_bytes() + bytes)));
+        }
+        scenario.cluster.get_node_ids().for_each(|node| scenario.cluster.start_node(node));
+        assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 9000, "{free_bytes:?}");
     }
-    scenario.advance(Duration::from_secs(1));
-    for node in scenario.cluster.get_node_ids() {
-        scenario.cluster.stop_node(node, Stop::Kill);
-        // Another program takes every byte that the node frees.
-        scenario.cluster.get_disk(node).set_capacity(Some(0));
-    }
-    scenario.cluster.get_node_ids().for_each(|node| scenario.cluster.start_node(node));
-    assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 4000);
 }
 
 #[test]
