@@ -20,8 +20,9 @@ pub struct Observation {
     pub dead_nodes: BTreeSet<NodeId>,
     /// Nodes that have missed their last reports, so that others lead their shards.
     pub silent_nodes: BTreeSet<NodeId>,
-    /// Nodes whose disk is full or stalled.
-    pub disk_fault_nodes: BTreeSet<NodeId>,
+    /// Nodes whose free space is below the reserve.
+    pub full_nodes: BTreeSet<NodeId>,
+    pub stalled_nodes: BTreeSet<NodeId>,
     /// Shards whose leader has not reported recently.
     pub silent_shards: BTreeSet<ShardId>,
     /// How much more a record is taken to cost on a node, since its commits have been slow.
@@ -66,7 +67,8 @@ pub fn create_placement(shard_count: u32, nodes: &[NodeInfo]) -> Placement {
 /// A plan changes at most one thing per shard, and limits the replicas that are being copied.
 pub fn plan_placement(map: &ClusterMap, observation: &Observation) -> Option<Placement> {
     let mut layout = Layout::new(&map.nodes, map.placement.clone(), &observation.dead_nodes);
-    layout.avoided_nodes = &observation.silent_nodes | &observation.disk_fault_nodes;
+    layout.avoided_nodes =
+        &(&observation.silent_nodes | &observation.full_nodes) | &observation.stalled_nodes;
     replicas::plan_moves(&mut layout, observation);
     if layout.placement == map.placement {
         leaders::plan_moves(&mut layout, observation);

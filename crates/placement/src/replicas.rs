@@ -11,7 +11,7 @@ use crate::layout::{Layout, hash_replica};
 /// Copies in progress are limited to one per two nodes, but at least this many.
 const MOVE_LIMIT_MIN: usize = 4;
 
-/// Restores redundancy first, then empties draining nodes, then improves the balance.
+/// Restores redundancy first, then empties draining nodes and relieves full ones, then improves the balance.
 pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
     let is_dead = |node: &NodeId| observation.dead_nodes.contains(node);
     let mut converged_shards = BTreeSet::new();
@@ -55,6 +55,8 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
             required_moves.push((shard, None));
         } else if draining_node.is_some() {
             required_moves.push((shard, draining_node));
+        } else if let Some(full_node) = find_full_node_to_leave(layout, observation, shard) {
+            required_moves.push((shard, Some(full_node)));
         }
     }
 
@@ -69,6 +71,20 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
         let Some(shard) = moved_shard else { break };
         converged_shards.remove(&shard);
     }
+}
+
+/// A shard refuses transfers while half of its disks are full, however even the replica counts are.
+fn find_full_node_to_leave(
+    layout: &Layout,
+    observation: &Observation,
+    shard: ShardId,
+) -> Option<NodeId> {
+    let members = layout.get_members(shard);
+    let full_nodes = members.iter().copied().filter(|node| observation.full_nodes.contains(node));
+    let source = (full_nodes.clone().max_by_key(|&node| layout.get_replica_count(node)))
+        .filter(|_| full_nodes.count() * 2 >= members.len())?;
+    let target = layout.find_target(shard, Some(source))?;
+    (!layout.avoided_nodes.contains(&target)).then_some(source)
 }
 
 /// Makes the one move that best removes a zone conflict or else evens out the replica counts.

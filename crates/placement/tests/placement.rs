@@ -190,13 +190,25 @@ fn a_node_that_cannot_take_a_copy_gets_none_and_delays_no_rebuild() {
         observation.dead_nodes.insert(0);
         match is_silent {
             true => observation.silent_nodes.insert(1),
-            false => observation.disk_fault_nodes.insert(1),
+            false => observation.stalled_nodes.insert(1),
         };
         let lagging_shards: Vec<_> = map.get_assigned_shards(1).collect();
         lagging_shards.iter().for_each(|&shard| observation.is_converged[shard as usize] = false);
         converge_placement(&mut map, &observation);
         assert_eq!(map.get_assigned_shards(0).count(), 0);
         assert_eq!(map.get_assigned_shards(1).collect::<Vec<_>>(), lagging_shards);
+    }
+}
+
+#[test]
+fn no_shard_keeps_a_majority_of_full_disks_if_other_nodes_have_space() {
+    for (full_count, is_expected_to_move) in [(3, true), (6, false)] {
+        let mut map = create_map(64, 6, 0);
+        let mut observation = create_observation(&map);
+        observation.full_nodes.extend(0..full_count);
+        assert_eq!(converge_placement(&mut map, &observation) > 0, is_expected_to_move);
+        let has_space = |nodes: &Vec<NodeId>| nodes.iter().filter(|&&it| it < 3).count() <= 1;
+        assert_eq!(map.placement.iter().all(has_space), is_expected_to_move);
     }
 }
 

@@ -38,7 +38,8 @@ pub struct Controller {
 struct NodeObservation {
     received: Duration,
     is_congested: bool,
-    has_disk_fault: bool,
+    disk_full: bool,
+    disk_stalled: bool,
     slowdown_percent: u64,
 }
 
@@ -80,7 +81,7 @@ impl Controller {
     pub fn record_report(&mut self, report: &Report, now: Duration) {
         let node = self.nodes.entry(report.node).or_default();
         (node.received, node.is_congested) = (now, report.is_congested);
-        node.has_disk_fault = report.has_disk_fault;
+        (node.disk_full, node.disk_stalled) = (report.disk_full, report.disk_stalled);
         node.slowdown_percent = match report.is_congested {
             true => SLOWDOWN_PERCENT_MAX.min(node.slowdown_percent + SLOWDOWN_STEP_PERCENT),
             false => node.slowdown_percent.saturating_sub(1),
@@ -116,10 +117,10 @@ impl Controller {
                 .entry(node)
                 .or_insert(NodeObservation { received: now, ..Default::default() });
         }
-        let find_silent_nodes = |timeout: Duration| {
-            let nodes = self.nodes.iter().filter(|(_, node)| now >= node.received + timeout);
-            nodes.map(|(&node, _)| node).collect()
+        let find_nodes = |is_match: &dyn Fn(&NodeObservation) -> bool| {
+            self.nodes.iter().filter_map(|(&id, node)| is_match(node).then_some(id)).collect()
         };
+        let find_silent_nodes = |timeout| find_nodes(&|node| now >= node.received + timeout);
         // A handover takes several slow commits then, and no node has room for another leader.
         let is_overloaded =
             self.nodes.values().filter(|node| node.is_congested).count() * 2 > self.nodes.len();
@@ -136,9 +137,8 @@ impl Controller {
         let observation = Observation {
             dead_nodes: find_silent_nodes(context.options.dead_node_timeout),
             silent_nodes: find_silent_nodes(REPORT_TIMEOUT),
-            disk_fault_nodes: (self.nodes.iter())
-                .filter_map(|(&id, it)| it.has_disk_fault.then_some(id))
-                .collect(),
+            full_nodes: find_nodes(&|node| node.disk_full),
+            stalled_nodes: find_nodes(&|node| node.disk_stalled),
             silent_shards: (0..)
                 .zip(recent_reports.clone())
                 .filter_map(|(shard, report)| report.is_none().then_some(shard))

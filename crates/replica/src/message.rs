@@ -303,8 +303,8 @@ pub struct Report {
     pub map_version: u64,
     /// The commits of its leaders are slow.
     pub is_congested: bool,
-    /// Its disk is full or stalled.
-    pub has_disk_fault: bool,
+    pub disk_full: bool,
+    pub disk_stalled: bool,
     pub shards: Vec<ShardReport>,
 }
 

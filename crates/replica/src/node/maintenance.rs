@@ -156,8 +156,8 @@ impl Node {
             node: host.context.node,
             map_version: host.context.map.version,
             is_congested: host.congestion.is_congested(),
-            has_disk_fault: host.context.is_disk_full()
-                || host.context.wal.is_stalled(host.get_time()),
+            disk_full: host.context.is_disk_full(),
+            disk_stalled: host.context.wal.is_stalled(host.get_time()),
             shards,
         };
         host.send_to_leader(CLUSTER_MAP_SHARD, true, RoutedMessage::Report(report));
