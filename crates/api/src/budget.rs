@@ -7,6 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{Extensions, Method};
 use axum::response::{IntoResponse, Response};
 use bursa_budget::{ConnectionMemory, Encoders, MemoryClass, Reservation};
+use bursa_protocol::{Event, RecordKind, Reference};
 use bytes::Bytes;
 use http_body::Body as _;
 use serde::Serialize;
@@ -16,8 +17,14 @@ use crate::Problem;
 /// A smaller response counts as one of the connection's fixed buffers.
 const CHARGED_RESPONSE_BYTES_MIN: usize = 16 << 10;
 
-/// The most that one record of a page takes: decoded, and as up to two JSON objects.
+/// The most that one record of a page takes without details: decoded, and as up to two JSON objects.
 const RECORD_BYTES: usize = 512;
+
+/// What details add to a JSON object, besides the text of the reference.
+const DETAIL_FIELD_BYTES: usize = 66;
+
+/// JSON writes a control character as `\u0001`.
+const ESCAPE_BYTES: usize = 5;
 
 /// A longer page reserves its memory only once it is known to have more records than this. Readers
 /// that are caught up, or whose shard has no leader, then hold little.
@@ -27,6 +34,12 @@ const SHORT_PAGE_LENGTH: u32 = 1024;
 pub(crate) struct ReservedPage<T> {
     content: T,
     reservation: Reservation,
+}
+
+#[derive(Default)]
+pub(crate) struct PageSize {
+    record_count: usize,
+    bytes: usize,
 }
 
 /// Marks a response whose body holds its own reservation.
@@ -60,36 +73,59 @@ fn create_shortage_problem() -> Problem {
     Problem::unavailable("the node has no memory free for a request of this size")
 }
 
-/// Calls `read` with a limit of at most `limit`. `count_records` measures its result.
+pub(crate) fn measure_events<'a>(events: impl IntoIterator<Item = &'a Event>) -> PageSize {
+    let mut size = PageSize::default();
+    for Event { record, details, .. } in events {
+        size.record_count += 1;
+        size.bytes += RECORD_BYTES;
+        if !details.is_empty() {
+            let text = details.reference.as_ref().map_or("", Reference::as_str);
+            let is_escaped = |&byte: &u8| byte < b' ' || byte == b'"' || byte == b'\\';
+            let text_bytes = text.len() + ESCAPE_BYTES * text.bytes().filter(is_escaped).count();
+            let object_count = if record.kind == RecordKind::Local { 2 } else { 1 };
+            size.bytes += object_count * (DETAIL_FIELD_BYTES + text_bytes);
+        }
+    }
+    size
+}
+
+/// Calls `read` with a limit of at most `limit`.
 pub(crate) async fn read_page<T, Read: Future<Output = Result<T, Problem>>>(
     memory: &Arc<ConnectionMemory>,
     limit: u32,
     read: impl Fn(u32) -> Read,
-    count_records: impl Fn(&T) -> usize,
+    measure_page: impl Fn(&T) -> PageSize,
 ) -> Result<ReservedPage<T>, Problem> {
     let mut length = limit.min(SHORT_PAGE_LENGTH);
     loop {
-        let mut reservation =
-            reserve_memory(memory, MemoryClass::Page, length as usize * RECORD_BYTES).await?;
-        let content = read(length).await?;
-        let record_count = count_records(&content);
-        if length == limit || record_count < length as usize {
-            reservation.resize(record_count * RECORD_BYTES);
-            return Ok(ReservedPage { content, reservation });
+        let page = read_planned_page(memory, length, || read(length), &measure_page).await?;
+        if length == limit || measure_page(&page.content).record_count < length as usize {
+            return Ok(page);
         }
         length = limit;
     }
 }
 
-/// Awaits `read`, which returns at most `length` records.
-pub(crate) async fn read_planned_page<T>(
+/// Calls `read`, which returns at most `length` records. If their details need more memory than is
+/// free, it reads them again later, since pages that waited with memory could block each other.
+pub(crate) async fn read_planned_page<T, Read: Future<Output = Result<T, Problem>>>(
     memory: &Arc<ConnectionMemory>,
     length: u32,
-    read: impl Future<Output = Result<T, Problem>>,
+    read: impl Fn() -> Read,
+    measure_page: impl Fn(&T) -> PageSize,
 ) -> Result<ReservedPage<T>, Problem> {
-    let bytes = length as usize * RECORD_BYTES;
-    let reservation = reserve_memory(memory, MemoryClass::Page, bytes).await?;
-    Ok(ReservedPage { content: read.await?, reservation })
+    let mut bytes = length as usize * RECORD_BYTES;
+    loop {
+        let mut reservation = reserve_memory(memory, MemoryClass::Page, bytes).await?;
+        let content = read().await?;
+        bytes = measure_page(&content).bytes;
+        if let Some(added_bytes @ 1..) = bytes.checked_sub(reservation.get_bytes()) {
+            let Some(added) = memory.try_reserve(MemoryClass::Page, added_bytes) else { continue };
+            reservation.merge(added);
+        }
+        reservation.resize(bytes);
+        return Ok(ReservedPage { content, reservation });
+    }
 }
 
 impl<T: Send + 'static> ReservedPage<T> {
@@ -149,4 +185,33 @@ pub(crate) async fn charge_response(
     let (parts, body) = response.into_parts();
     let bytes = axum::body::to_bytes(body, length).await.expect("the body is in memory");
     Response::from_parts(parts, Body::from(Bytes::from_owner(ChargedBytes { bytes, _reservation })))
+}
+
+#[cfg(test)]
+mod tests {
+    use bursa_budget::MemoryBudget;
+    use bursa_protocol::{Details, Record, Stamp};
+
+    use super::*;
+    use crate::routes::events::create_views;
+
+    #[tokio::test]
+    async fn the_reservation_of_a_page_covers_its_escaped_references() {
+        let details = Details {
+            reference: "\u{1}".repeat(64).parse().ok(),
+            refund_of: Some(uuid::Uuid::max()),
+            leg: None,
+        };
+        let record = Record::new(RecordKind::Local, 1, 2);
+        let events = vec![Event { index: 0, stamp: Stamp::default(), record, details }; 2000];
+        let memory = MemoryBudget::new(256 << 20).add_connection();
+        let read = async |limit| Ok(events[..events.len().min(limit as usize)].to_vec());
+        let page = read_page(&memory, 4000, read, |page: &Vec<_>| measure_events(page)).await;
+        let views = Vec::from_iter(
+            page.as_ref().ok().unwrap().content.iter().copied().flat_map(create_views),
+        );
+        assert_eq!(views.len(), 4000);
+        let json_bytes = serde_json::to_vec(&views).unwrap().len();
+        assert!(memory.get_held_bytes() >= json_bytes, "the JSON has {json_bytes} bytes");
+    }
 }

@@ -35,6 +35,7 @@ pub struct FeedPage {
 }
 
 /// The reads that make up one page.
+#[derive(Clone)]
 pub struct FeedPlan {
     cursor: FeedCursor,
     shares: Vec<(ShardId, u32)>,

@@ -11,7 +11,7 @@ use uuid::Uuid;
 use super::shards::ShardPath;
 use super::{validate_limit, validate_shard};
 use crate::auth::ReadAccess;
-use crate::budget::read_page;
+use crate::budget::{measure_events, read_page};
 use crate::details_view::DetailsView;
 use crate::extract::{Path, Query};
 use crate::json::Decimal;
@@ -87,7 +87,7 @@ pub enum EventKind {
 }
 
 /// A local transfer is one record, and is shown as a debit followed by a credit.
-pub(super) fn create_views(
+pub(crate) fn create_views(
     Event { stamp, record, details, .. }: Event,
 ) -> impl Iterator<Item = EventView> {
     let (kind, sequence, reason) = match record.kind {
@@ -149,7 +149,7 @@ pub(super) async fn get_events(
         let page = client.get_event_page(shard, cursor, limit).await;
         page.map_err(|error| Problem::from_client_error("cursor", error))
     };
-    let page = read_page(&access.memory, limit, read, |page| page.content.len()).await?;
+    let page = read_page(&access.memory, limit, read, |page| measure_events(&page.content)).await?;
     let create_view = |Page { content, next_cursor }: Page<Vec<Event>>| EventPage {
         events: content.into_iter().flat_map(create_views).collect(),
         next_cursor,

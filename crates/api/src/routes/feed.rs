@@ -12,7 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::events::{EventView, create_views};
 use super::validate_limit;
 use crate::auth::ReadAccess;
-use crate::budget::read_planned_page;
+use crate::budget::{measure_events, read_planned_page};
 use crate::extract::Query;
 use crate::{Gateway, Problem};
 
@@ -93,7 +93,8 @@ pub(super) async fn get_feed(
         access.client.plan_feed_page(&query.cursor, limit, wait).await.map_err(to_problem)?
     };
     let length = plan.get_length();
-    let read = async { access.client.read_feed_page(plan).await.map_err(to_problem) };
-    let page = read_planned_page(&access.memory, length, read).await?;
+    let read = || async { access.client.read_feed_page(plan.clone()).await.map_err(to_problem) };
+    let measure_page = |page: &FeedPage| measure_events(page.events.iter().map(|(_, event)| event));
+    let page = read_planned_page(&access.memory, length, read, measure_page).await?;
     Ok(page.encode_json(&gateway.encoders, FeedView::from).await)
 }

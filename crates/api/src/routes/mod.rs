@@ -3,7 +3,7 @@
 mod accounts;
 mod closures;
 mod cluster;
-mod events;
+pub(crate) mod events;
 mod feed;
 mod holds;
 mod service;

@@ -19,7 +19,7 @@ use super::accounts::{AccountPath, require_account};
 use super::validate_limit;
 use crate::account_input::AccountParameter;
 use crate::auth::ReadAccess;
-use crate::budget::read_page;
+use crate::budget::{measure_events, read_page};
 use crate::details_view::DetailsView;
 use crate::extract::{Path, Query};
 use crate::json::Decimal;
@@ -177,7 +177,8 @@ pub(super) async fn get_statement(
         let page = client.get_ordered_statement_page(id, period, order, cursor, limit).await;
         require_account(id, page.map_err(|error| Problem::from_client_error("cursor", error))?)
     };
-    let page = read_page(&access.memory, limit, read, |page| page.content.events.len()).await?;
+    let page =
+        read_page(&access.memory, limit, read, |page| measure_events(&page.content.events)).await?;
     let create_view = move |page: Page<StatementPage>| Statement {
         account: id,
         account_name: get_account_name(id),
@@ -218,9 +219,10 @@ pub(super) async fn export_statement(
                 client.get_ordered_statement_page(id, period, order, cursor, limit).await?,
             )
         };
-        let page =
-            read_page(&access.memory, EXPORT_PAGE_LENGTH, read, |page| page.content.events.len())
-                .await?;
+        let page = read_page(&access.memory, EXPORT_PAGE_LENGTH, read, |page| {
+            measure_events(&page.content.events)
+        })
+        .await?;
         let next_cursor = page.get_content().next_cursor.clone();
         let has_next = page.get_content().has_successor(order, end_index);
         let rows = page

@@ -372,6 +372,29 @@ fn under_congestion_splits_pay_for_each_leg_and_share_the_window() {
 }
 
 #[test]
+#[should_panic(expected = "no split with the highest bid was saved")]
+fn known_issue_a_split_with_more_legs_than_a_congested_pair_is_granted_is_never_saved() {
+    let (mut cluster, mut requests) = (Cluster::new(7, 64), Vec::new());
+    for block in 0..40_u64 {
+        for from in 8..14 {
+            let create =
+                |id| Transfer { max_fee: 50, ..create_transfer(100 * block + id, from, 0, 1) };
+            cluster.submit_transfers(&Vec::from_iter((0..64).map(create)), Wait::Saved);
+        }
+        if (20..35).contains(&block) {
+            let mut split = create_split(block, 1, &[(0, 1); LEG_COUNT_MAX]);
+            split.transfer.max_fee = BALANCE / 2;
+            requests.push(submit_detailed(&mut cluster, &[split], Wait::Saved));
+        }
+        cluster.run_blocks(1);
+    }
+    let outcomes =
+        Vec::from_iter(requests.iter().flat_map(|&it| get_outcomes(&cluster.wait_for_results(it))));
+    assert!(outcomes.iter().all(|it| ["saved", "congested"].contains(it)), "{outcomes:?}");
+    assert!(outcomes.contains(&"saved"), "no split with the highest bid was saved");
+}
+
+#[test]
 fn each_payee_of_a_split_can_refund_its_own_legs() {
     let mut cluster = Cluster::new(3, 100);
     let split = create_split(1, 0, &[(3, 10), (1, 20), (4, 30), (1, 5)]);
