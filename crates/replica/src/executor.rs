@@ -99,7 +99,14 @@ pub enum ShardInput {
     },
     PairMessage {
         source: ShardId,
+        /// The sender, unless it sends as the leader of `source`.
+        standby_node: Option<NodeId>,
         message: PairMessage,
+    },
+    /// See [`crate::message::RoutedMessage::Arrival`].
+    Arrival {
+        destination: ShardId,
+        arrived_end: u64,
     },
     Request {
         id: RequestId,
@@ -275,10 +282,14 @@ impl ShardExecutor {
             ShardInput::Start => self.start(context),
             ShardInput::Tick => self.tick(context),
             ShardInput::Message { peer, message } => self.receive(peer, message, context),
-            ShardInput::PairMessage { source, message } => {
+            ShardInput::PairMessage { source, standby_node, message } => {
                 self.run_pipeline(context, |pipeline, context| {
                     pipeline.receive_pair_message(source, message, context)
                 });
+                self.report_arrival(source, standby_node);
+            }
+            ShardInput::Arrival { destination, arrived_end } => {
+                self.record_arrival(destination, arrived_end)
             }
             ShardInput::Request { id, operation } => {
                 self.submit_request(id, context, |pipeline, context| {

@@ -75,6 +75,10 @@ impl Host {
             Action::SendPairMessage { term, destination, message } => {
                 self.send_pair_message(shard, term, destination, message)
             }
+            Action::ReportArrival { node, source, arrived_end } => self.send_routed(
+                node,
+                RoutedMessage::Arrival { source, destination: shard, arrived_end },
+            ),
             Action::Respond { id, response } => self.respond(id, response),
             Action::Run { class, work } => {
                 self.run_job(class, move || Outcome::Shard { shard, outcome: work() })

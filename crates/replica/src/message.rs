@@ -276,6 +276,12 @@ pub enum RoutedMessage {
         target: NodeId,
         first_hop: NodeId,
     },
+    /// Answers a standby delivery: the receipts below `arrived_end` have reached `destination`.
+    Arrival {
+        source: ShardId,
+        destination: ShardId,
+        arrived_end: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -336,9 +342,11 @@ impl RoutedMessage {
             Self::FindLeader { .. } | Self::Report(_) | Self::PathProbe { .. } => {
                 Direction::Request
             }
-            Self::Pair(_) | Self::Leader { .. } | Self::ReportReceived | Self::PathReply { .. } => {
-                Direction::Reply
-            }
+            Self::Pair(_)
+            | Self::Arrival { .. }
+            | Self::Leader { .. }
+            | Self::ReportReceived
+            | Self::PathReply { .. } => Direction::Reply,
             Self::EpochRefused { .. } => Direction::Reply,
         }
     }
@@ -354,6 +362,7 @@ impl RoutedMessage {
             Self::Pair(_)
             | Self::Leader { .. }
             | Self::EpochRefused { .. }
+            | Self::Arrival { .. }
             | Self::ReportReceived => None,
             // A probe must not redirect the replies to other requests.
             Self::PathProbe { .. } | Self::PathReply { .. } => None,

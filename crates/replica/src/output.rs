@@ -44,6 +44,12 @@ pub enum Action {
         destination: ShardId,
         message: PairMessage,
     },
+    /// Tells the replica of `source` on `node` how far its receipts have arrived.
+    ReportArrival {
+        node: NodeId,
+        source: ShardId,
+        arrived_end: u64,
+    },
     Respond {
         id: RequestId,
         response: Response,

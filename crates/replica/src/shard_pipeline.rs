@@ -198,6 +198,10 @@ impl ShardPipeline {
         }
     }
 
+    pub fn get_arrived_end(&self, source: ShardId) -> Option<u64> {
+        Some(self.leader.as_ref()?.get_arrived_end(source))
+    }
+
     pub fn handle_peer_leader_change(&mut self, peer: ShardId, context: &mut PipelineContext) {
         self.run_leader(context, |leader, ledger, output| {
             leader.handle_peer_leader_change(ledger, peer, output);

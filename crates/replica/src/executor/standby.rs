@@ -5,6 +5,9 @@
 
 use std::time::Duration;
 
+use bursa_ledger::{PairMessage, StandbySender};
+use bursa_protocol::{NodeId, ShardId};
+
 use super::{RETRY_INTERVAL, ShardExecutor};
 use crate::context::NodeContext;
 use crate::output::Action;
@@ -17,6 +20,7 @@ const STANDBY_DELAY: Duration = Duration::from_millis(300);
 #[derive(Default)]
 pub struct Standby {
     pub next_delivery: Duration,
+    sender: StandbySender,
     /// The applied index, and the first tick that saw it.
     last_applied: (u64, Duration),
     /// The commit index at the last tick, and the last one that was persisted or needed no sync.
@@ -31,6 +35,7 @@ impl ShardExecutor {
         let (now, applied_index) = (context.get_time(), self.consensus.raft.get_applied_index());
         if self.standby.last_applied.0 != applied_index {
             self.standby.last_applied = (applied_index, now);
+            self.standby.sender.stop_rounds();
         }
         let last_contact = self
             .consensus
@@ -46,10 +51,33 @@ impl ShardExecutor {
             && now >= self.standby.next_delivery
         {
             self.standby.next_delivery = now + RETRY_INTERVAL;
-            let term = get_first_term(self.consensus.get_recovery_epoch());
-            for (destination, message) in machine.ledger.get_undelivered_messages() {
-                self.output.push(Action::SendPairMessage { term, destination, message });
-            }
+            let messages = self.standby.sender.retransmit(&machine.ledger);
+            self.send_standby_messages(messages);
+        }
+    }
+
+    /// The feedback for `source` goes to its leader, so a standby sender needs a report of its own.
+    pub(super) fn report_arrival(&mut self, source: ShardId, standby_node: Option<NodeId>) {
+        if let Some(node) = standby_node
+            && let Some(arrived_end) =
+                self.pipeline.as_ref().and_then(|it| it.get_arrived_end(source))
+        {
+            self.output.push(Action::ReportArrival { node, source, arrived_end });
+        }
+    }
+
+    pub(super) fn record_arrival(&mut self, destination: ShardId, arrived_end: u64) {
+        if let Some(machine) = &self.machine {
+            let messages =
+                self.standby.sender.record_arrival(&machine.ledger, destination, arrived_end);
+            self.send_standby_messages(messages);
+        }
+    }
+
+    fn send_standby_messages(&mut self, messages: Vec<(ShardId, PairMessage)>) {
+        let term = get_first_term(self.consensus.get_recovery_epoch());
+        for (destination, message) in messages {
+            self.output.push(Action::SendPairMessage { term, destination, message });
         }
     }
 

@@ -162,6 +162,9 @@ impl Node {
             RoutedMessage::EpochRefused { shard, epoch } if is_valid(shard) => {
                 self.refuse_epoch(shard, epoch)
             }
+            RoutedMessage::Arrival { source, destination, arrived_end } if is_valid(source) => {
+                self.dispatch(source, ShardInput::Arrival { destination, arrived_end })
+            }
             RoutedMessage::Report(report) => self.receive_report(report),
             RoutedMessage::ReportReceived => {
                 self.host.context.router.record_answer(CLUSTER_MAP_SHARD)
@@ -180,14 +183,16 @@ impl Node {
     fn receive_pair_envelope(&mut self, mut envelope: PairEnvelope) {
         let host = &mut self.host;
         let PairEnvelope { source, destination, origin, .. } = envelope;
-        if origin.term != get_first_term(get_recovery_epoch(origin.term)) {
+        let is_standby = origin.term == get_first_term(get_recovery_epoch(origin.term));
+        let standby_node = is_standby.then_some(origin.node);
+        if !is_standby {
             host.learn_leader(source, origin);
         }
         if envelope.message.is_answer() {
             host.context.router.record_answer(source);
         }
         if self.replicas.get(&destination).is_some_and(ExecutorSlot::is_leading) {
-            let input = ShardInput::PairMessage { source, message: envelope.message };
+            let input = ShardInput::PairMessage { source, standby_node, message: envelope.message };
             return self.dispatch(destination, input);
         }
         let (hint, host) = (self.get_leader_hint(destination), &mut self.host);

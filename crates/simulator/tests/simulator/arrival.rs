@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bursa_ledger::Limits;
 use bursa_protocol::{NodeId, RecordKind, ShardId, Transfer, TransferResult, Wait};
+use bursa_replica::Lane;
 use bursa_simulator::{Harness, Stop};
 
 use crate::scenario::{BLOCK_INTERVAL, Scenario, create_options, is_committed, is_credited};
@@ -178,4 +179,25 @@ fn a_leader_that_has_contact_but_cannot_commit_delivers() {
     scenario.cluster.network.clear_faults();
     let height = get_height(&scenario, 1);
     assert_credited_within_bound(&mut scenario, &transfers, height);
+}
+
+#[test]
+fn a_source_without_a_majority_does_not_repeat_what_has_arrived() {
+    let mut options = create_options(2, 6);
+    options.ledger.receipt_quota = 1000;
+    let mut scenario = Scenario::with_options(options);
+    let ([survivor, others @ ..], [leader, ..]) =
+        (scenario.get_replica_nodes(0), scenario.get_replica_nodes(1));
+    scenario.cluster.network.drops_pair_messages = true;
+    let transfers = save_transfers(&mut scenario, 2000);
+    others.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.network.clear_faults();
+    scenario.wait_until(|harness| is_credited(harness, &transfers[1999]));
+
+    let get_bytes =
+        |scenario: &Scenario| scenario.cluster.network.get_sent_bytes(survivor, leader, Lane::Data);
+    let first_bytes = get_bytes(&scenario);
+    scenario.advance(Duration::from_secs(3));
+    let bytes = get_bytes(&scenario) - first_bytes;
+    assert!(bytes < transfers.len() as u64, "{bytes} bytes in 3 s");
 }
