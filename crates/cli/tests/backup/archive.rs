@@ -218,6 +218,7 @@ fn no_command_exits_with_0_while_the_archive_lacks_an_object() {
         cluster
             .run_command(command)
             .assert_code(1)
+            .assert_contains("could not copy shard 0")
             .assert_contains(&archive.get_object_name(&segment));
     }
     cluster

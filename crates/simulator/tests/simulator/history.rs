@@ -403,6 +403,8 @@ fn a_damaged_object_stays_reported_after_every_node_restarts() {
     scenario.settle_new_transfers(0, 1, 4000);
     scenario.send(0, Operation::History(HistoryQuery::GetEvents { first_index: 0, limit: 1 }));
     scenario.advance(Duration::from_secs(2));
+    // No read can find the damage again.
+    scenario.cluster.store.set_fault(Some(StoreFault::Down));
     (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::PowerLoss));
     (0..3).for_each(|node| scenario.cluster.start_node(node));
     scenario.advance(Duration::from_secs(5));
