@@ -328,8 +328,12 @@ fn a_restored_shard_saves_nothing_until_its_peers_are_back() {
 
 #[test]
 fn a_rolled_back_shard_stops_at_first_contact_and_pays_everything_after_its_recovery() {
-    let (mut cluster, nodes) = start_cluster(6);
-    let other_nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
+    // The restored shard waits 5 s for its peer, which must not count as unavailable by then.
+    let flags =
+        format!("--shards 2 --accounts 4 --initial-balance {BALANCE} --round-trip-limit-blocks 64");
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, &flags));
+    let [other_nodes, nodes] =
+        [0, 1].map(|shard| cluster.client.get_map().get_replica_nodes(shard).to_vec());
     take_all_images(&mut cluster);
     let mut transfers = create_transfers(1, 0, 1, 5);
     settle_transfers(&cluster, &transfers);

@@ -302,11 +302,15 @@ fn a_client_ignores_the_map_of_a_removed_node_that_runs_on_restored_files() {
     }
     restore_copies(&mut cluster, &ALL_NODES);
     wait_until_healthy(&cluster);
-    // Each command starts at a random endpoint.
+    // Each command starts at a random endpoint. The restored nodes have the first map.
     for _ in 0..12 {
         cluster.run_json("transfer --from 1 --to 0 --amount 0.01", 0);
+        let status: Value =
+            serde_json::from_str(&cluster.run_command("status --json").stdout).unwrap();
+        assert!(status["map_version"].as_u64().unwrap() > 1, "{status}");
     }
-    assert_eq!(cluster.run_json("status", 0)["health"], "healthy");
+    // Leaderships may still be moving after the removals.
+    assert_eq!(cluster.run_json("status --wait 60s", 0)["health"], "healthy");
 }
 
 #[test]
