@@ -48,7 +48,7 @@ use self::receiver::{ENTRY_ENQUEUES_MAX, Receiver};
 use self::reconciler::Reconciler;
 use self::refunds::{Refunds, WAITING_REFUNDS_MAX};
 use self::requests::{OpenRequests, Slot};
-use self::sender::{Sender, WAITING_SPLITS_MAX};
+use self::sender::{Sender, WAITING_LEGS_MAX};
 use self::speculative_state::{EntryEffects, SpeculativeState};
 use crate::entry::{Header, NO_DIGEST, PairUpdate, SECTION_LENGTH_MAX, encode_entry};
 use crate::ledger::Ledger;
@@ -591,8 +591,7 @@ impl Leader {
 
 /// Returns how many records an entry has room for, besides operations, waiting attempts and sweeps.
 fn get_free_record_count(options: &LeaderOptions) -> usize {
-    let waiting_count_max =
-        options.waiting_transfers_max + WAITING_REFUNDS_MAX + WAITING_SPLITS_MAX * LEG_COUNT_MAX;
+    let waiting_count_max = options.waiting_transfers_max + WAITING_REFUNDS_MAX + WAITING_LEGS_MAX;
     SECTION_LENGTH_MAX.saturating_sub(waiting_count_max + OPERATION_WEIGHT_MAX + BLOCK_STEPS_MAX)
 }
 

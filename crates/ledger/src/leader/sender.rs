@@ -4,7 +4,7 @@ mod splits;
 
 use bursa_protocol::{AccountId, Quote, ShardId, split_account};
 
-pub use self::splits::WAITING_SPLITS_MAX;
+pub use self::splits::WAITING_LEGS_MAX;
 use self::splits::WaitingSplit;
 use super::admission::{AdmissionControl, AdmissionRule};
 use super::decisions::{Attempt, Decisions};
@@ -39,6 +39,8 @@ pub struct Sender {
     due: ShardSet,
     waiting_count: usize,
     splits: Vec<WaitingSplit>,
+    /// The sum of `unpaid_leg_count` over `splits`.
+    unpaid_leg_count: usize,
     split_demand: WaitingDemand,
     pub recent_fees: RecentFees,
 }
@@ -59,6 +61,7 @@ impl Sender {
             due: ShardSet::default(),
             waiting_count: 0,
             splits: Vec::new(),
+            unpaid_leg_count: 0,
             split_demand: WaitingDemand::default(),
             recent_fees: RecentFees::default(),
         };

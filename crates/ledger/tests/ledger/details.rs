@@ -372,6 +372,71 @@ fn under_congestion_splits_pay_for_each_leg_and_share_the_window() {
 }
 
 #[test]
+fn the_total_fee_of_a_split_is_capped_at_the_fee_ceiling() {
+    for bid_factor in [4, 1] {
+        let (mut cluster, mut requests) = (Cluster::new(3, 20), Vec::new());
+        let fee_ceiling = cluster.config.fee_ceiling;
+        for block in 0..20_u64 {
+            let create_bid = |id| Transfer {
+                max_fee: fee_ceiling * 2 / 5,
+                ..create_transfer(100 * block + id, 3 + 3 * (id % 4), 1, 1)
+            };
+            cluster.submit_transfers(&Vec::from_iter((0..60).map(create_bid)), Wait::Saved);
+            let mut split = create_split(block, 0, &[(1, 1); 4]);
+            split.transfer.max_fee = bid_factor * fee_ceiling;
+            requests.push(submit_detailed(&mut cluster, &[split], Wait::Saved));
+            cluster.run_blocks(1);
+        }
+        let fees = requests.iter().map(|&request| match cluster.wait_for_results(request)[0] {
+            TransferResult::Saved { fee, .. } => fee,
+            result => panic!("{result:?} with max_fee of {bid_factor} * fee_ceiling"),
+        });
+        let fees = Vec::from_iter(fees);
+        assert_eq!(fees.iter().max(), Some(&fee_ceiling));
+        let debited_amount: Amount = fees.iter().map(|fee| fee + 4).sum();
+        assert_eq!(get_changes(&cluster, [0]), [-(debited_amount as i64)]);
+    }
+}
+
+/// Submits `split_count` splits from account 0, each with `leg_count` legs to `payee`.
+fn submit_split_burst(
+    cluster: &mut Cluster,
+    payee: AccountId,
+    split_count: u64,
+    leg_count: usize,
+) -> Vec<u64> {
+    let legs = vec![(payee, 1); leg_count];
+    let splits =
+        Vec::from_iter((0..split_count).map(|id| create_split(payee << 32 | id, 0, &legs)));
+    splits.chunks(1000).map(|batch| submit_detailed(cluster, batch, Wait::Saved)).collect()
+}
+
+#[test]
+fn a_burst_of_splits_below_the_quota_waits_for_its_window() {
+    for (split_count, leg_count) in [(2_000, LEG_COUNT_MAX), (30_000, 1)] {
+        let mut cluster = Cluster::new(16, 40_000);
+        cluster.run_blocks(1);
+        for request in submit_split_burst(&mut cluster, 1, split_count, leg_count) {
+            let results = cluster.wait_for_results(request);
+            assert_eq!(count_outcome(&results, "saved"), results.len(), "leg_count {leg_count}");
+        }
+    }
+}
+
+#[test]
+fn splits_to_a_silent_shard_leave_queue_capacity_for_other_destinations() {
+    let mut cluster = Cluster::new(16, 4_000);
+    cluster.run_blocks(1);
+    cluster.stop_leader(1, false);
+    let flood_requests = submit_split_burst(&mut cluster, 1, 18_000, LEG_COUNT_MAX);
+    let last_results = cluster.wait_for_results(*flood_requests.last().unwrap());
+    assert_eq!(count_outcome(&last_results, "congested"), last_results.len());
+    let request = submit_split_burst(&mut cluster, 2, 100, LEG_COUNT_MAX)[0];
+    assert_eq!(count_outcome(&cluster.wait_for_results(request), "saved"), 100);
+    assert!(!cluster.is_finished(flood_requests[1]));
+}
+
+#[test]
 #[should_panic(expected = "no split with the highest bid was saved")]
 fn known_issue_a_split_with_more_legs_than_a_congested_pair_is_granted_is_never_saved() {
     let (mut cluster, mut requests) = (Cluster::new(7, 64), Vec::new());

@@ -1,7 +1,8 @@
 //! Admission of splits, which take the windows of all their destinations at once.
 //!
 //! A split holds no window while it waits, so it can block neither another split nor a transfer.
-//! It enters no auction, but pays each destination's current fee. See journal/splits.md.
+//! It enters no auction, but pays each destination's current fee, up to `fee_ceiling` in total.
+//! See journal/splits.md.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,16 +15,21 @@ use crate::leader::auction::BidStatus;
 use crate::leader::decisions::{Attempt, Decisions, UnpaidLeg};
 use crate::ledger::Ledger;
 
-pub const WAITING_SPLITS_MAX: usize = 1 << 14;
+/// The most legs, local ones included, of all waiting splits. One entry may save them all.
+pub const WAITING_LEGS_MAX: usize = 1 << 18;
 
-/// The most legs that wait for one destination, so that a congested one leaves room for the others.
-const DESTINATION_LEGS_MAX: u64 = WAITING_SPLITS_MAX as u64 / 4;
+/// The most legs that wait for a congested destination, or for any once `BURST_LEGS_MAX` wait in
+/// total, so that a congested or silent one leaves room for the others.
+const DESTINATION_LEGS_MAX: usize = 1 << 12;
+
+const BURST_LEGS_MAX: usize = WAITING_LEGS_MAX - DESTINATION_LEGS_MAX * LEG_COUNT_MAX;
 
 #[derive(Clone, Debug)]
 pub struct WaitingSplit {
     attempt: Attempt,
     /// Empty unless a recovery has restored only those.
     paid_legs: Vec<DetailedRecord>,
+    unpaid_leg_count: usize,
     arrival_height: u64,
     /// The number of legs to each other shard. Empty until the split has been found funded.
     leg_counts: BTreeMap<ShardId, u64>,
@@ -66,6 +72,7 @@ impl Sender {
         let split = WaitingSplit {
             attempt: *attempt,
             paid_legs,
+            unpaid_leg_count: 0,
             arrival_height,
             leg_counts,
             counted_amount: None,
@@ -86,13 +93,16 @@ impl Sender {
         let is_due = |split: &mut WaitingSplit| is_seal || is_disk_full || self.is_unblocked(split);
         let mut due = Vec::from_iter(waiting.extract_if(.., is_due));
         self.splits = waiting;
-        due.sort_by_key(|split| {
-            Reverse(split.attempt.transfer.max_fee / split.leg_counts.values().sum::<u64>().max(1))
+        let fee_ceiling = decisions.ledger.config.fee_ceiling;
+        due.sort_by_key(|split| match split.attempt.transfer.max_fee {
+            bid if bid >= fee_ceiling => Reverse(fee_ceiling),
+            bid => Reverse(bid / split.leg_counts.values().sum::<u64>().max(1)),
         });
         for (&peer, count) in due.iter().flat_map(|split| &split.leg_counts) {
             self.links[peer as usize].waiting_leg_count -= count;
         }
         for split in &due {
+            self.unpaid_leg_count -= split.unpaid_leg_count;
             self.split_demand.remove_attempt(&split.attempt.transfer, split.counted_amount);
         }
         let mut turn = Turn { is_seal, reserved_windows: BTreeMap::new() };
@@ -129,6 +139,7 @@ impl Sender {
             Err(Obstacle::Refuse(reason, fee)) => decisions.refuse(&attempt, reason, fee),
             Err(Obstacle::Wait(peer, blocker)) => {
                 split.blocker = Some((peer, blocker));
+                split.unpaid_leg_count = legs.len();
                 let is_seal = turn.is_some_and(|turn| turn.is_seal);
                 match self.find_refusal(decisions.ledger, &split, peer, is_seal) {
                     Some(reason) => {
@@ -180,9 +191,12 @@ impl Sender {
             return Err(Obstacle::Refuse(RetryReason::FeeTooLow, fee));
         }
         self.check_windows(height, split, turn)?;
+        let mut remaining_fee = fee;
         for leg in legs.iter_mut().filter(is_remote) {
             let link = &mut self.links[leg.destination as usize];
-            (leg.fee, leg.sequence) = (link.get_current_fee(height), link.next_send);
+            leg.fee = link.get_current_fee(height).min(remaining_fee);
+            remaining_fee -= leg.fee;
+            leg.sequence = link.next_send;
             link.next_send += 1;
         }
         Ok(())
@@ -221,7 +235,8 @@ impl Sender {
         let get_fee = |(&peer, count): (&ShardId, &u64)| {
             self.links[peer as usize].get_current_fee(ledger.get_height()).saturating_mul(*count)
         };
-        split.leg_counts.iter().map(get_fee).fold(0, Amount::saturating_add)
+        let total_fee = split.leg_counts.iter().map(get_fee).fold(0, Amount::saturating_add);
+        total_fee.min(ledger.config.fee_ceiling)
     }
 
     /// A new split overtakes no waiting transfer. One that has waited leaves them half of the
@@ -275,9 +290,11 @@ impl Sender {
             _ => limits.wait_timeout_blocks,
         };
         let silence_blocks = link.retransmitter.get_silence_blocks(height);
+        let is_destination_limited =
+            link.get_base_fee(height).is_some() || self.unpaid_leg_count >= BURST_LEGS_MAX;
         let is_refused = is_seal && height - split.arrival_height >= timeout_blocks
-            || self.splits.len() >= WAITING_SPLITS_MAX
-            || link.waiting_leg_count >= DESTINATION_LEGS_MAX;
+            || self.unpaid_leg_count + split.unpaid_leg_count > WAITING_LEGS_MAX
+            || is_destination_limited && link.waiting_leg_count >= DESTINATION_LEGS_MAX as u64;
         is_refused.then_some(match silence_blocks > limits.round_trip_blocks {
             true => RetryReason::DestinationUnavailable,
             false => RetryReason::Congested,
@@ -296,6 +313,7 @@ impl Sender {
             }
         }
         self.split_demand.add_attempt(&split.attempt.transfer, split.counted_amount);
+        self.unpaid_leg_count += split.unpaid_leg_count;
         self.splits.push(split);
     }
 }
