@@ -1,7 +1,9 @@
 //! Accepts peer connections, and feeds their packets to the core.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bursa_protocol::NodeId;
 use bursa_replica::{Input, Lane, PACKET_BYTES_MAX};
@@ -35,7 +37,7 @@ pub async fn serve_peers(
             handshakes.admit_connection(acceptor.sessions.get_budget().add_connection()).await;
         let acceptor = Arc::clone(&acceptor);
         tokio::spawn(async move {
-            match acceptor.serve_connection(socket, slot).await {
+            match acceptor.serve_connection(socket, address, slot).await {
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     tracing::warn!(%address, %error, "invalid data on the peer port");
                 }
@@ -56,6 +58,7 @@ impl Acceptor {
     async fn serve_connection(
         &self,
         socket: TcpStream,
+        address: SocketAddr,
         handshake_slot: ConnectionSlot,
     ) -> io::Result<()> {
         let handshake =
@@ -66,7 +69,8 @@ impl Acceptor {
         self.network.get_arrival_signal(peer).notify_waiters();
         match purpose {
             Purpose::Packets(lane) => {
-                let receiver = Arc::clone(&self.network).receive_packets(peer, lane, stream);
+                let receiver =
+                    Arc::clone(&self.network).receive_packets(peer, address, lane, stream);
                 match self.network.get_lane_runtime(lane) {
                     Some(runtime) => runtime.spawn(receiver).await?,
                     None => receiver.await,
@@ -89,9 +93,22 @@ impl Acceptor {
 }
 
 impl Network {
+    fn report_duplicate_process(&self, peer: NodeId, address: SocketAddr) {
+        let other_address = self
+            .duplicate_detectors
+            .lock()
+            .entry(peer)
+            .or_default()
+            .record_packet(address, Instant::now());
+        if let Some(other_address) = other_address {
+            tracing::warn!(peer, %address, %other_address, "two machines run as one node; stop the one that was replaced");
+        }
+    }
+
     async fn receive_packets(
         self: Arc<Self>,
         peer: NodeId,
+        address: SocketAddr,
         lane: Lane,
         stream: IncomingStream,
     ) -> io::Result<()> {
@@ -101,6 +118,9 @@ impl Network {
             let (packet, length) = reader.read_frame().await?;
             if is_removed(&self.map.borrow(), peer) {
                 return Ok(());
+            }
+            if lane == Lane::Control {
+                self.report_duplicate_process(peer, address);
             }
             let bytes = budget_bytes.min(length + PACKET_OVERHEAD_BYTES) as u32;
             let permit = Arc::clone(budget).acquire_many_owned(bytes).await;

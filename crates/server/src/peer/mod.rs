@@ -3,6 +3,7 @@
 //! Packets travel only from the dialing node to the accepting one, on connections of their lane.
 //! Another kind of connection carries client requests that a gateway forwards.
 
+mod duplicates;
 mod handshake;
 mod incoming;
 mod link;
@@ -19,6 +20,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio_rustls::TlsAcceptor;
 
+use self::duplicates::DuplicateDetector;
 pub use self::handshake::{Dialer, Purpose};
 pub use self::incoming::serve_peers;
 pub use self::link::Links;
@@ -43,6 +45,7 @@ pub struct Network {
     /// Encrypts and copies large entries and segments, so that the core's thread does not.
     bulk_runtime: Handle,
     arrivals: Mutex<HashMap<NodeId, Arc<Notify>>>,
+    duplicate_detectors: Mutex<HashMap<NodeId, DuplicateDetector>>,
 }
 
 impl Network {
@@ -69,6 +72,7 @@ impl Network {
             bulk_budget: Arc::new(Semaphore::new(RECEIVED_BULK_BYTES_MAX)),
             bulk_runtime,
             arrivals: Mutex::default(),
+            duplicate_detectors: Mutex::default(),
         }
     }
 
