@@ -43,6 +43,16 @@ impl Packet {
         let messages: Vec<_> = self.messages.extract_if(.., is_pair).collect();
         (!messages.is_empty()).then_some(Packet { messages })
     }
+
+    /// Returns the shard and term of each vote request, so that a simulation knows the candidates.
+    pub fn list_vote_requests(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.messages.iter().filter_map(|message| match message {
+            Message::Shard { shard, message: ShardMessage::Raft(raft) } => {
+                (raft.kind == RaftMessageKind::Vote).then_some((*shard, raft.term))
+            }
+            _ => None,
+        })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

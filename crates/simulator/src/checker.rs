@@ -67,8 +67,10 @@ pub struct Checker {
     maps: BTreeMap<u64, Arc<ClusterMap>>,
     /// Segment files that were damaged on purpose, with their nodes.
     pub damaged_files: BTreeMap<String, BTreeSet<NodeId>>,
-    /// The recovery epochs of clones, by shard. Their replicas are not a part of any history.
-    pub clone_epochs: BTreeSet<(ShardId, u64)>,
+    /// The node, shard and recovery epoch of each replica of a clone. It is not a part of any history.
+    pub clone_epochs: BTreeSet<(NodeId, ShardId, u64)>,
+    /// By shard and term. Unlike `traces`, it covers losses, after which a term can have two leaders.
+    pub observed_leaders: BTreeMap<(ShardId, u64), BTreeSet<NodeId>>,
     /// By node.
     disks: Vec<MemoryDisk>,
     /// By node.
@@ -109,6 +111,7 @@ impl Checker {
             maps: BTreeMap::new(),
             damaged_files: BTreeMap::new(),
             clone_epochs: BTreeSet::new(),
+            observed_leaders: BTreeMap::new(),
             disks: Vec::new(),
             retained: BTreeMap::new(),
             last_request: 0,

@@ -400,6 +400,8 @@ impl Cluster {
 
     fn send_packet(&mut self, sender: NodeId, receiver: NodeId, lane: Lane, mut packet: Packet) {
         self.counters.add("network/packets", 1);
+        let vote_requests = packet.list_vote_requests().map(|(shard, term)| (sender, shard, term));
+        self.network.vote_requests.extend(vote_requests);
         let bytes = packet.get_size_hint();
         self.counters.add("network/bytes", bytes as u64);
         // A node handles its peers before its clients, so their work only delays requests.

@@ -22,6 +22,30 @@ pub fn check_outcomes(history: &History, report: &mut Report) {
         check_rejection_event(history, located, report);
     }
     check_status_regressions(history, report);
+    check_cancel_refusals(history, report);
+}
+
+/// Only a payee's cancel is refused. A rewind can have lost the credit that justified the refusal.
+fn check_cancel_refusals(history: &History, report: &mut Report) {
+    let mut refusals = HashMap::new();
+    for operation in &history.record.operations {
+        if let Call::RefuseCancel { key } = operation.call {
+            refusals.insert(key, operation);
+        }
+    }
+    for operation in history.record.operations.iter().filter(|_| history.record.rewind.is_some()) {
+        if let Call::Send { transfer: Transfer { to, id, .. }, outcome } = operation.call
+            && outcome.may_move_money()
+        {
+            refusals.remove(&TransferKey { account: to, id });
+        }
+    }
+    for event in history.record.events.iter().flatten().filter(|it| it.kind == EventKind::Credit) {
+        refusals.remove(&TransferKey { account: event.to, id: event.id });
+    }
+    for operation in refusals.values() {
+        report.add_violation(Promise::Cancel, format_args!("no credit justifies {operation:?}"));
+    }
 }
 
 /// Every reply repeats the one decision that the log holds for its key.

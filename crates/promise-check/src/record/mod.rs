@@ -132,6 +132,10 @@ pub enum Call {
         key: TransferKey,
         outcome: Outcome,
     },
+    /// A cancel answered 409, which says that `key.account` has received a transfer with that id.
+    RefuseCancel {
+        key: TransferKey,
+    },
     SendPayment {
         payment: Box<Payment>,
         outcome: Outcome,

@@ -190,7 +190,10 @@ impl<'a> Session<'a> {
         let path = format!("/v1/accounts/{}/transfers/{}/cancel", key.account, key.id);
         let outcome = match self.send_request(ApiRequest::new(&path, Some(""))) {
             // The workload reuses ids across payers. The account's own id is cancelled too.
-            Err(RequestError::NotPayer) => Outcome::Rejected { reason: Rejection::Cancelled },
+            Err(RequestError::NotPayer) => {
+                self.record_calls(start, [Call::RefuseCancel { key }]);
+                Outcome::Rejected { reason: Rejection::Cancelled }
+            }
             reply => reply
                 .inspect_err(|error| self.record_error(&path, error))
                 .unwrap_or(Outcome::Unknown),

@@ -78,7 +78,7 @@ impl Checker {
                 .iter()
                 .find(|replica| replica.shard == shard)
                 .expect("it has a ledger");
-            if self.clone_epochs.contains(&(shard, get_recovery_epoch(replica.term))) {
+            if self.clone_epochs.contains(&(node, shard, get_recovery_epoch(replica.term))) {
                 *cursor = ReplicaCursor::default();
                 continue;
             }
@@ -107,8 +107,11 @@ impl Checker {
 
     pub fn check_replica_status(&mut self, node: NodeId, replica: &ReplicaStatus) -> Verdict {
         let &ReplicaStatus { shard, role, term, applied_index, .. } = replica;
+        if role == Role::Leader {
+            self.observed_leaders.entry((shard, term)).or_default().insert(node);
+        }
         if self.is_expecting_loss()
-            || self.clone_epochs.contains(&(shard, get_recovery_epoch(term)))
+            || self.clone_epochs.contains(&(node, shard, get_recovery_epoch(term)))
         {
             return Ok(());
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use bursa_protocol::NodeId;
+use bursa_protocol::{NodeId, ShardId};
 use bursa_replica::Lane;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -16,7 +16,7 @@ use super::draw_delay;
 const REORDER_DELAY_MAX: Duration = Duration::from_secs(2);
 
 pub struct Network {
-    latency: RangeInclusive<Duration>,
+    pub latency: RangeInclusive<Duration>,
     pub faults: PacketFaults,
     /// Added to the latency of messages between shards, but not to that of Raft.
     pub pair_message_delay: Duration,
@@ -24,6 +24,8 @@ pub struct Network {
     pub drops_pair_messages: bool,
     /// Only the control connections of this node carry its packets, as with too small a path MTU.
     pub control_only_sender: Option<NodeId>,
+    /// The sender, shard and term of every vote request so far.
+    pub vote_requests: BTreeSet<(NodeId, ShardId, u64)>,
     /// Directed, as (sender, receiver).
     blocked_links: BTreeSet<(NodeId, NodeId)>,
     /// The last arrival on each connection, which delivers in order.
@@ -55,6 +57,7 @@ impl Network {
             pair_message_delay: Duration::ZERO,
             drops_pair_messages: false,
             control_only_sender: None,
+            vote_requests: BTreeSet::new(),
             blocked_links: BTreeSet::new(),
             last_arrivals: BTreeMap::new(),
             transmitters: BTreeMap::new(),

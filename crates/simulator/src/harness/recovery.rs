@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    NodeId, NodeStatus, RecoveryPhase, RecoveryPlan, ReplicaStatus, Request, Response, Role,
-    ShardCondition, ShardId, ShardSurvey,
+    NodeId, NodeStatus, REPLICA_COUNT, RecoveryPhase, RecoveryPlan, ReplicaStatus, Request,
+    Response, Role, ShardCondition, ShardId, ShardSurvey,
 };
 
 use super::Harness;
@@ -33,7 +33,8 @@ impl Harness {
     /// Replaces the disk of a node with that of its recovered clone, and restarts it. The checker
     /// expects no loss, and exempts only the clone's own replicas.
     pub fn replace_with_clone(&mut self, clone: RecoveredClone) {
-        self.checker.clone_epochs.extend(clone.epochs);
+        let replicas = clone.epochs.iter().map(|&(shard, epoch)| (clone.node, shard, epoch));
+        self.checker.clone_epochs.extend(replicas);
         self.cluster.stop_node(clone.node, Stop::Kill);
         self.cluster.get_disk(clone.node).restore_image(clone.image);
         self.cluster.start_node(clone.node);
@@ -72,7 +73,18 @@ impl Harness {
         let log_end = replica.and_then(|(_, replica)| replica.log_end);
         let applied_count = replica.map_or(0, |(_, replica)| replica.event_count);
         let commit = plan.commits.iter().max();
-        let is_log_kept = plan.is_lossless || commit == Some(&plan.last_entry);
+        let leaders = self.checker.observed_leaders.get(&(shard, plan.highest_term));
+        // A voter and the leader that sent its last entry are a majority of three. A candidate
+        // does not store whether it won, so it recovers like a leader, which is a known issue.
+        let has_followed_last_leader = plan.last_entry.term == plan.highest_term
+            && leaders.is_some_and(|leaders| !leaders.contains(&node))
+            && !self.cluster.network.vote_requests.contains(&(node, shard, plan.highest_term))
+            && replica.zip(log_end).is_some_and(|((_, replica), end)| {
+                replica.voter_ids.len() <= REPLICA_COUNT
+                    && replica.voter_ids.contains(&end.replica_id)
+            });
+        let is_log_kept =
+            plan.is_lossless || commit == Some(&plan.last_entry) || has_followed_last_leader;
         self.cluster.counters.add("paths/lossless recoveries", plan.is_lossless.into());
         let response =
             self.request_node(node, Request::RecoverShard { shard, plan: plan.into() })?;

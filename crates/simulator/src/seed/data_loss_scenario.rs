@@ -358,6 +358,7 @@ impl SeedRun {
         let cluster = &mut self.harness.cluster;
         cluster.counters.add("faults/block-level rollback of a shard", 1);
         nodes.iter().for_each(|&node| cluster.stop_node(node, Stop::Kill));
+        let witness_count = cluster.get_options().node.outside_witness_count;
         // As if the outside witnesses were down, which leaves it to the other shards to notice.
         if self.rng.random_ratio(3, 4) {
             cluster.get_node_options_mut().outside_witness_count = 0;
@@ -366,6 +367,7 @@ impl SeedRun {
             cluster.get_disk(node).restore_image(image.disks[&node].clone());
             cluster.start_node(node);
         }
+        cluster.get_node_options_mut().outside_witness_count = witness_count;
         cluster.network.drops_pair_messages = true;
         self.run_for_up_to(2 * OPERATOR_DELAY)?;
         self.harness.cluster.network.drops_pair_messages = false;

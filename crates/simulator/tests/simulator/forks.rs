@@ -86,6 +86,63 @@ fn known_issue_a_clone_whose_clock_is_years_off_is_taken_for_a_real_recovery() {
     assert!(is_clone_refused(&mut scenario, 0), "the live replicas gave way to the clone");
 }
 
+#[test]
+#[should_panic(expected = "the live replicas gave way to the clone")]
+fn known_issue_a_clone_of_a_replica_that_was_moved_before_the_drill_is_not_refused() {
+    let mut scenario = Scenario::new(1, 4);
+    let nodes @ [leader, follower, original] = scenario.get_replica_nodes(0);
+    let spare = (0..4).find(|node| !nodes.contains(node)).unwrap();
+    let clone = scenario.cluster.recover_clone(original);
+    update_map(&mut scenario, |map| map.placement[0] = vec![leader, follower, spare]);
+    let drill_duration = clone.end_time - scenario.get_time();
+    scenario.advance(drill_duration);
+    scenario.settle_new_transfers(0, 1, 5);
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.replace_with_clone(clone);
+    scenario.advance(Duration::from_secs(10));
+    assert!(scenario.cluster.find_leader(0).is_some(), "the live replicas gave way to the clone");
+}
+
+/// Repeats elections on a slow network until one has two candidates. Returns its winner and its loser.
+fn run_contested_election(scenario: &mut Scenario) -> [NodeId; 2] {
+    let latency = scenario.cluster.network.latency.clone();
+    for _ in 0..200 {
+        scenario.cluster.network.latency = Duration::from_millis(50)..=Duration::from_millis(200);
+        if let Some(node) = scenario.cluster.find_leader(0) {
+            scenario.cluster.stop_node(node, Stop::PowerLoss);
+            scenario.cluster.start_node(node);
+        }
+        scenario.wait_until(|harness| harness.cluster.find_leader(0).is_some());
+        scenario.cluster.network.latency = latency.clone();
+        scenario.advance(Duration::from_secs(1));
+        let Some(leader) = scenario.cluster.find_leader(0) else { continue };
+        let term = scenario.get_replica(leader, 0).term;
+        let requests = &scenario.cluster.network.vote_requests;
+        if let Some(loser) = (0..3).find(|&it| it != leader && requests.contains(&(it, 0, term))) {
+            return [leader, loser];
+        }
+    }
+    panic!("no election had two candidates");
+}
+
+#[test]
+#[should_panic(expected = "the recovery omitted a confirmed transfer")]
+fn known_issue_a_recovery_from_a_follower_that_lost_the_election_omits_its_last_entry() {
+    let mut scenario = Scenario::new(1, 3);
+    let [leader, survivor] = run_contested_election(&mut scenario);
+    let third = 3 - leader - survivor;
+    scenario.cluster.stop_node(third, Stop::Kill);
+    settle_through(&mut scenario, leader);
+    [leader, survivor].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    scenario.cluster.start_node(survivor);
+    scenario.advance(Duration::from_secs(10));
+    scenario.recover_shard_from(0, survivor).unwrap();
+    let ledger = scenario.cluster.get_node(survivor).unwrap().get_ledger(0).unwrap();
+    let balance = ledger.get_account(2).unwrap().balance;
+    assert_eq!(balance, INITIAL_BALANCE + 1, "the recovery omitted a confirmed transfer");
+}
+
 /// No process remembers that the original kept working.
 #[test]
 fn a_recovered_clone_that_returns_with_a_restart_of_all_nodes_rewinds_nothing() {

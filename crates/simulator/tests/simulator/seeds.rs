@@ -18,6 +18,7 @@ const EXPECTED_COUNTERS: &[&str] = &[
     "faults/loss of a recovered history",
     "faults/loss of two nodes",
     "faults/old files on a majority",
+    "faults/recovered clone",
     "faults/recovery command beside a majority",
     "faults/recovery command during a fault",
     "faults/redeployed first state",

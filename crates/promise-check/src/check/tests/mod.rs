@@ -406,6 +406,15 @@ fn detects_stale_reads() {
 }
 
 #[test]
+fn detects_a_refused_cancel_of_an_account_that_is_not_the_payee() {
+    let build_refusal = |account| Call::RefuseCancel { key: TransferKey { account, id: FIRST.id } };
+    assert_late_call_violates(Promise::Cancel, "no credit justifies", build_refusal(CAROL));
+    let mut record = build_record();
+    append_call(&mut record, build_refusal(BOB));
+    assert!(check_record(&record).violations.is_empty());
+}
+
+#[test]
 fn detects_reads_of_states_that_did_not_exist() {
     let future_read = build_balance_read(ALICE, 63, 0);
     assert_violation(Promise::Reads, "held at no time", |r| insert_call(r, 16, 17, future_read));

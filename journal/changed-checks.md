@@ -1,0 +1,71 @@
+# Checks that changed since 0.2.0
+
+A model that wrote none of these changes read the changes to existing tests, checkers and harnesses since `af38788`, and judged whether
+each is as strict as before. Renames, new fields and new tests are not listed. Its own four changes, under "Tightened", had no second reader.
+
+## Weakened in 0.2.0, and restored
+
+| Check | Now |
+|---|---|
+| The archive outage used ids dated 9 s ahead | The ids have the current time |
+| No fault exercised the peers' watermarks | `RollBackImage` does, and fails if the node notices the image by itself |
+| Damage to a file excused its name on every node | Only on the damaged node, or while a node marks its download as incomplete. Archived objects have no excuse. |
+| CI skipped `ArchivedRewinds`, five copy tools, two model checks and the 200 erases | `.ci/run` selects them all |
+
+## Tightened
+
+| Check | Weakness | Now |
+|---|---|---|
+| A recovery keeps the whole log | After [N6](bugs/N6-recovery-executes-cancelled-transfer.md) it held only for a lossless plan or a committed log, although a follower keeps its log too | It also holds for a follower of the last leader, unless it was a candidate in that term |
+| The exemption of a clone | It covered any replica in the clone's epoch, even a live one that adopted it | Only the clone's node. The fixed seeds must reach that fault. |
+| A simulated rollback without outside witnesses | They stayed off for every later start of the run | Off only for the start from the image |
+| A cancel's 409 in the promise check | It counted as `cancelled`, whether or not the account was a payee | The account needs a credit with that id, or after a rewind an attempt that can have made one |
+
+A sweep of the seeds 0 to 7,999, at `4f9e857` with these changes but no exception for candidates, failed twice. Both bugs are open, and no fix was tried.
+
+| Seed | Bug | Test |
+|---|---|---|
+| 1555 | A recovery takes a replica that voted for itself for the leader. A follower that lost the election therefore omits its last entries, which may be confirmed. | `known_issue_a_recovery_from_a_follower_that_lost_the_election_omits_its_last_entry` |
+| 2890, also without these changes | A replica was moved off its node between the copy and the drill. Nothing then proves that the recovery ran on a clone, and the live shard stops. | `known_issue_a_clone_of_a_replica_that_was_moved_before_the_drill_is_not_refused` |
+
+## Weaker, for a reason
+
+| Check | Change | Reason |
+|---|---|---|
+| The whole log of a surviving leader | Only its applied events are required | The old rule required the bug N6 |
+| `a_recovery_needs_a_key_…` | Waits for the stored map and for four more entries before the kill | The second wait is the cost of N6. The assertions are the same. |
+| Clones in random runs | Skipped if the clock is outside 2025 to 2059 | It avoids an open bug, which has a `known_issue_` test |
+| `receipts_are_credited_after_their_source_loses_…` | Waits until the survivor has applied the debits | It avoids [K7](bugs/K7-lone-source-replica-missed-the-commit.md), which has one too |
+| A credit has its debit's sequence | Not required of a debit that a rewind may have lost | The manual allows it. Sequences must still be consecutive. |
+| Old files on a majority | Skipped if the shard would have no state left | Only a backup covers that |
+| Two model checks with two leader changes and reordering | Start after the first probes | [The search exceeded 17 GB](model-check.md#probes-at-genesis) |
+| Seven planted bugs | Searched in directed runs | They show that the checker detects each bug, but no longer that an undirected run reaches it |
+| Concurrent recoveries in the checker | The one commanded later may replace the other | Documented. It is allowed once, on the commanded node. |
+| A frozen payer is never debited | A closing account may be swept | The closure rules require an admin's request |
+| Schemathesis | Three more patterns of 400 are accepted | The schema cannot express these rules of new fields |
+
+## As strict
+
+| Check | Change |
+|---|---|
+| `a_losing_history_is_retained_…` | Forces a lossless plan, which builds the same two histories. The assertions are the same. |
+| `catch_up_slows_to_its_floor_…` | Each measurement starts after a read. The limits and durations are the same. |
+| `start_node` | Waits until the node listens or exits. The kills during a first start, and the benchmark's faults, do not use it. |
+| `add_node` | Uses reserved ports. `concurrent_commands_add_distinct_nodes_…` covers the default ones. |
+| `a_client_ignores_the_map_of_a_removed_node_…` | Waits for `healthy`, which alone could hide a stale map, but also checks the map's version 12 times |
+| `a_rolled_back_shard_…`, and the tests of ids reused across a rewind | Remove the new witnesses or raise the round trip limit, and one uses the default block interval, so that the rollback still goes unnoticed |
+| `a_peer_that_was_replaced_while_absent_…` | Also stops the fourth node, which is a witness |
+| The random rollback of one disk | Three runs in four let an election pass before the absent peer restarts |
+| Restored majorities, in all three harnesses | Need an operator's command, and must not serve before it |
+| A damaged last record or snapshot does not elect | Such damage is now repaired. Forty positions must lose no commit, and erased appends still must not elect. |
+| WAL damage is reported | By range, or as an unknown end, and again at the second start |
+| `a_removed_replica_votes_until_…` | No longer answers a probe before the deletion. The simulator checks that no last copy is deleted. |
+| A second backup is refused | Abandoned backups must neither block nor displace one that is polled |
+| `the_first_response_returns_the_transfer_budget` | Removed with that budget. Admission control has its own tests. |
+| `the_runbook_works_as_written`, `a_file_has_one_currency`, the dashboard's search | Moved and extended |
+| `a_node_of_another_cluster_is_refused` | A command dials with the foreign key, since the node no longer starts |
+| The expiry of payroll state | Runs the time, plus up to 11 minutes of sampling, since a clock jump must expire nothing |
+| A freeze stops a sweep | An admin's resend no longer lifts it |
+| Exit code 4 of `trace` and `hold show`, one connection per shard, rows of zero | Follow changed behavior, with exact values |
+| The simulator's `is_healthy` | Accepts the new verdict for a cluster without redundancy, which used to be `healthy` |
+| `insufficient_funds` and `overloaded` in the promise check | Stricter |
