@@ -1,0 +1,8 @@
+# K3. Congestion or a catch-up delayed transfers to other shards (partly open)
+
+- **Found by:** benchmarks of 0.2.0.
+- **Showed as:** Payroll was late beside a congested merchant, and the hot streams fell to 90% on time when a node returned.
+- **Cause:** Transfers for a congested shard shared the client's and the leader's capacity with all others. Segments came from the leader, on the connection of its entries.
+- **Fix:** Bucketed auctions and flow control per shard; paced catch-up from a follower, on its own connections. Near peak load, one run of each case was still 91% on time, which no test shows. See [bulk-transfer.md](../bulk-transfer.md).
+- **Cost:** A simulated catch-up takes 17.6 s instead of 12.3 s, to spare the leader.
+- **Test:** `a_backlog_of_one_shard_delays_another_by_one_turn`, `segments_delay_no_commit_that_needs_the_same_follower`.
