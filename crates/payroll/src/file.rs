@@ -10,9 +10,9 @@ use rayon::prelude::*;
 use crate::columns::{REFERENCE, create_columns};
 use crate::normalize::normalize_appearance;
 use crate::reference::normalize_reference;
-use crate::results::is_results_file;
+use crate::results::{RESULTS_HEADER, is_results_file};
 use crate::row_parser::RowParser;
-use crate::sheet::{PROBLEM_COUNT_MAX, Sheet, is_workbook};
+use crate::sheet::{Column, PROBLEM_COUNT_MAX, Sheet, is_workbook};
 use crate::split_amount::SplitDetector;
 use crate::{ColumnHeader, DecimalSeparator, Problem, SkippedRow};
 
@@ -134,6 +134,15 @@ fn open_sheet<'a>(bytes: &'a [u8], options: &FileOptions) -> Result<Sheet<'a>, P
     let sheet_name = options.sheet_name.filter(|_| is_workbook(bytes));
     let default_columns = create_columns(&[]).map_err(Problem::for_file)?;
     let results = Sheet::open(bytes, sheet_name, &default_columns).ok().filter(is_results_file);
+    // Ignoring a flag that selects an added column would pay other cells than the user chose.
+    let names = results.as_ref().map_or(&[][..], Sheet::get_column_names);
+    let is_added = |name: &String| names.contains(name) && !RESULTS_HEADER.contains(&&name[..]);
+    if let Some(name) = columns.iter().map(Column::get_normalized_header).find(is_added) {
+        return Err(Problem::for_file(format!(
+            "--column selects {name}, but does not apply to a results file; omit the flag, or \
+             delete the status column to make this an ordinary file"
+        )));
+    }
     results.map_or(sheet, Ok)
 }
 

@@ -14,7 +14,7 @@ pub async fn find_lookalikes(
     client: &Client,
     external_ids: &[&str],
 ) -> Result<Vec<(usize, String)>, ClientError> {
-    let has_numbers = external_ids.iter().any(|id| is_digits(id));
+    let has_numbers = external_ids.iter().any(|id| is_digits(trim_cell(id)));
     let paddings = if has_numbers { client.get_id_paddings().await? } else { Vec::new() };
     let mut candidates = Vec::new();
     for (index, id) in external_ids.iter().enumerate() {
@@ -101,10 +101,12 @@ pub async fn check_new_accounts(
 
 /// Returns the texts that may have been rewritten to `id`.
 fn list_originals(id: &str, paddings: &[IdPadding]) -> Vec<String> {
+    let id = trim_cell(id);
     if !id.is_ascii() {
         vec![id.nfc().collect(), id.nfd().collect()]
     } else if is_digits(id) && (id == "0" || !id.starts_with('0')) {
-        paddings.iter().filter_map(|padding| padding.pad_number(id)).collect()
+        let padded_ids = paddings.iter().filter_map(|padding| padding.pad_number(id));
+        padded_ids.chain([format!("{id}.0"), format!("{id}.00")]).collect()
     } else if id
         .split_once('.')
         .is_some_and(|(integer, fraction)| is_digits(integer) && is_digits(fraction))

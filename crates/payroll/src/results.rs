@@ -10,7 +10,7 @@ use crate::sheet::Sheet;
 use crate::spreadsheet::escape_cell;
 use crate::{Entry, Payroll, RowState};
 
-const RESULTS_HEADER: [&str; 9] =
+pub(crate) const RESULTS_HEADER: [&str; 9] =
     ["line", "reference", "account", "external_id", "amount", "status", "reason", "fee", "id"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

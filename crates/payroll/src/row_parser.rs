@@ -10,11 +10,11 @@ use crate::joined_rows::JoinedRowDetector;
 use crate::reference::create_row_key;
 use crate::results::is_results_file;
 use crate::sheet::{Sheet, SheetRow};
-use crate::skipped_rows::UsedCells;
+use crate::skipped_rows::{UsedCells, is_blank};
 use crate::split_amount::SplitDetector;
 use crate::spreadsheet::{
-    check_identifier, has_digit, has_nonzero_digit, is_total_label, parse_external_id,
-    unescape_cell,
+    check_identifier, has_digit, has_nonzero_digit, is_error_value, is_total_label,
+    parse_external_id, unescape_cell,
 };
 use crate::truncation::TruncationDetector;
 use crate::{
@@ -112,10 +112,19 @@ impl<'a> RowParser<'a> {
             (row.get_cell(self.reference_column), get_cell(self.account_column));
         let payee = if account.is_empty() { get_cell(self.external_id_column) } else { account };
         let Some(amount) = amount else {
+            // An account whose lookup has failed must not hide the external id.
+            let external_id = get_cell(self.external_id_column);
+            let payee = if is_blank(payee) && !is_blank(external_id) { external_id } else { payee };
+            let has_own_reference = self.external_id_column != Some(self.reference_column);
+            if !is_blank(external_id)
+                && (is_error_value(account) || (has_own_reference && reference == external_id))
+            {
+                return None;
+            }
             let cells = UsedCells {
                 reference,
                 payee,
-                is_account: !account.is_empty(),
+                is_account: !account.is_empty() && payee == account,
                 amount: row.get_cell(self.amount_column),
                 amount_column: self.amount_column,
             };
@@ -183,8 +192,10 @@ impl<'a> RowParser<'a> {
     fn parse_amount(&self, row: &SheetRow) -> Result<Amount, Problem> {
         let column = self.amount_column;
         let parse_text = |text| {
-            if row.is_numeric(column) || (self.is_results_file && self.amounts.is_canonical(text)) {
+            if row.is_numeric(column) {
                 self.amounts.parse_number(text)
+            } else if self.is_results_file {
+                self.parse_results_amount(text)
             } else if self.has_separator_conflict && self.amounts.is_canonical(text) {
                 Err("is ambiguous: a comma-separated file implies a decimal point, but \
                      --decimal-separator is comma; omit that flag, or the thousands separator"
@@ -204,6 +215,23 @@ impl<'a> RowParser<'a> {
             return Ok(amount);
         }
         Err(row.create_format_problem(column, "use a number format that shows the exact amount"))
+    }
+
+    /// Results are written with commas between cells and a decimal point, whatever the options.
+    /// A cell of an edited file could follow either that or the options, so both must agree.
+    fn parse_results_amount(&self, text: &str) -> Result<Amount, String> {
+        let parsed = self.amounts.parse_cell(text);
+        if self.amounts.is_canonical(text) {
+            let written = self.amounts.parse_number(text);
+            if self.sheet.is_comma_separated() || parsed.is_err() || parsed == written {
+                return written;
+            }
+        } else if !self.has_separator_conflict || parsed.is_err() || !text.contains(['.', ',']) {
+            return parsed;
+        }
+        Err("is ambiguous: a results file has a decimal point, but this one was edited and \
+             --decimal-separator is comma; omit that flag, or delete the status column"
+            .into())
     }
 }
 

@@ -88,7 +88,9 @@ impl UsedCells<'_> {
         }
         // Formulas that are filled down past the data fail too, but in rows that name nobody.
         let is_failed = |cell: &str| is_error_value(cell) || cell.starts_with("##");
-        if (is_failed(payee) || is_failed(amount)) && !(is_blank(reference) && is_blank(payee)) {
+        if (is_error_value(reference) || is_failed(payee) || is_failed(amount))
+            && !(is_blank(reference) && is_blank(payee))
+        {
             return false;
         }
         // The header of another table would give the rows below it other columns.
@@ -140,7 +142,7 @@ impl UsedCells<'_> {
 }
 
 /// A placeholder such as `-` counts as blank.
-fn is_blank(cell: &str) -> bool {
+pub fn is_blank(cell: &str) -> bool {
     !cell.contains(char::is_alphanumeric) || is_error_value(cell)
 }
 

@@ -145,6 +145,10 @@ fn a_row_that_could_be_a_payment_is_never_skipped() {
     for row in rows {
         assert_refused(format!("{HEADER}\n{PAYMENTS}\n{row}"), "line 4", "");
     }
+    for row in ["#N/A,#N/A,bob,#N/A", ",#N/A,bob,", "#REF!,,bob,", "Bob Ray,,Bob Ray,"] {
+        let text = format!("reference,account,external_id,amount\nE-1,,e1,5.00\n{row}\n");
+        assert_refused(text, "line 3", "");
+    }
     let joined = format!("{HEADER},x,y\nE-1,e1,5\nE-2,e2,0,E-3,e3,100.00\n");
     assert_refused(joined, "line 3", "a second payment");
 }

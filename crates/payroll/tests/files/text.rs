@@ -220,9 +220,31 @@ fn a_results_file_gives_the_same_rows_under_any_options() {
                     ..OPTIONS
                 };
                 let file = read_rows(text.replace(',', delimiter).as_bytes(), &options);
-                assert_eq!(file.unwrap().rows, expected, "{options:?}");
+                if (decimals, decimal_separator, delimiter) == (3, separators[2], ";") {
+                    assert!(format!("{:?}", file.unwrap_err()).contains("is ambiguous"));
+                } else {
+                    assert_eq!(file.unwrap().rows, expected, "{options:?}");
+                }
             }
         }
+    }
+}
+
+#[test]
+fn an_edited_results_file_is_refused_if_it_would_ignore_an_option() {
+    let column_headers = &["amount=Difference".parse().unwrap()];
+    let text = format!("{RESULTS_HEADER},difference\n2,a,1,,1010.00,credited,,0.00,x,10.00\n");
+    assert_eq!(read_amounts(&text, &OPTIONS), Ok(vec![101_000]));
+    let message = read_amounts(&text, &FileOptions { column_headers, ..OPTIONS }).unwrap_err();
+    assert!(message.contains("--column selects difference"), "{message}");
+
+    let (currency, decimal_separator) = (Currency { decimals: 3 }, Some(DecimalSeparator::Comma));
+    let options = FileOptions { currency, decimal_separator, ..OPTIONS };
+    for delimiter in [",", ";"] {
+        let text = format!("{RESULTS_HEADER}\n2,a,1,,?,pending,,,x\n3,b,2,,1.250,pending,,,y\n");
+        let text = text.replace(',', delimiter).replace('?', "\"1.100,500\"");
+        let message = read_amounts(text, &options).unwrap_err();
+        assert!(message.contains("is ambiguous"), "{message}");
     }
 }
 
