@@ -382,3 +382,22 @@ machines. The runs were grouped afterwards by the hypervisor's average steal on 
 | 6,000,000 | 0.2.0 | 0.8 | **0 of 1** | **90.3%** | 5.3 s | 609,000 | 176 ms |
 | 7,500,000 | 0.3.0 | 0.6 | **0 of 1** | **90.2%** | 7.0 s | 566,000 | 225 ms |
 | 3,000,000, through HTTP and JSON in batches of 1,000 | 0.3.0 | Not noted | **0 of 1** | **92.7%** | 2.6 s | 238,000 | 422 ms |
+
+## Promise check scenarios
+
+Commit `34858a1`, with `local --seed 3 --scenarios NAME` in the dev profile, on one 32-core machine at a load average of about 80. Each
+scenario ran once, beside the others, and none had a violation. These figures include no run on separate machines, and so no partition.
+
+| Scenario | Operations | Faults | Time |
+|---|---|---|---|
+| `nodes` | 292,354 | 22 | 150 s |
+| `bursts` | 834,239 | 7 | 66 s |
+| `history` | 483,168 | 5 | 72 s |
+| `rewinds` | 250,537 | 5 | 123 s |
+| `wallet-rewinds` | 227,642 | 4 | 108 s |
+| `archived-rewinds` | 1,789,567 | 4 | 184 s |
+| `resend` | 58,685 | 1 | 33 s |
+| `archived-resend` | 1,216,849 | 1 | 89 s |
+
+An operation is one read or one element of a batch, including those that fill history. The six erases count as one fault,
+as do the six leader kills.

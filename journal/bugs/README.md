@@ -1,0 +1,216 @@
+# Bugs
+
+Each file says who found the bug, its cause, its fix and its test. K, R, W, D and N ids were found in 0.2.0 (`af38788`), and the others while
+0.3.0 was tested. *Narrowed* means that a case remains, which the file describes. The [known issues](../../README.md#known-issues) list
+what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had documented.
+
+| Id | Bug | Status |
+|---|---|---|
+| K1 | [A late resend was paid twice](K1-late-resend-paid-twice.md) | Fixed |
+| K2 | [The cluster stayed late after a surge](K2-overload-outlasts-surge.md) | Narrowed |
+| K3 | [Congestion or a catch-up delayed transfers to other shards](K3-congestion-and-catch-up-delay-others.md) | Narrowed |
+| K4 | [A shard served its old state after a rollback of disk images](K4-image-rollback-serves-old-state.md) | Narrowed; the rest is shown unfixable |
+| K5 | [A recovery silently replaced what another history confirmed after it](K5-recoveries-ordered-by-clock.md) | Narrowed; the rest is shown unfixable |
+| K6 | [An overwrite in place went unnoticed on a full disk, or after a power loss](K6-overwrite-in-place-undetected.md) | Narrowed |
+| K7 | [A receipt waits if the only surviving source replica missed its commit](K7-lone-source-replica-missed-the-commit.md) | Shown unfixable |
+| K8 | [A node that was cut off obeyed a revoked admin token](K8-cut-off-node-accepts-revoked-admin.md) | Narrowed; the rest is shown unfixable |
+| K9 | [Cut-off files, split cents and lost line breaks were paid](K9-damaged-payroll-files.md) | Narrowed; the rest is shown unfixable |
+| K10 | [Leaderships kept moving while every disk was slow](K10-leaderships-move-while-all-disks-are-slow.md) | Narrowed |
+| K11 | [`drain-node` was refused during a handover](K11-drain-refused-during-handover.md) | Fixed |
+| K12 | [The test of page repair timed out now and then](K12-repair-test-times-out.md) | Fixed |
+| K13 | [The promise check reported refusals after a restore](K13-promise-check-uses-stale-token.md) | Fixed |
+| K14 | Seeds 48044556383, 700015534, 700037732 and 700043201 fail at `af38788`. They take other courses on later code. | Open: not traced, no test |
+| K14 | [A repaired log did not apply its membership changes](K14-repaired-log-stays-leaderless.md) | Narrowed |
+| R1 | [Restored files forked the ledger](R1-restored-files-fork-ledger.md) | Fixed |
+| R2 | [`recover-shard` destroyed a working majority](R2-recovery-destroys-working-majority.md) | Fixed |
+| R3 | [A revoked token erased commits and revived itself](R3-revoked-token-recovers-shard.md) | Fixed |
+| R4 | [One flipped WAL bit per node lost everything since the last snapshot](R4-flipped-wal-bits-lose-log.md) | Fixed |
+| R5 | [The recovery report hid the loss](R5-recovery-report-hides-loss.md) | Fixed |
+| R6 | [A rolled-back shard served before its peers answered](R6-rolled-back-shard-serves-early.md) | Fixed |
+| R7 | [Moving all three states lost an acknowledged account](R7-moved-states-lose-account.md) | Fixed |
+| R8 | [`resume-pair` started a recovery](R8-resume-pair-starts-recovery.md) | Fixed |
+| R9 | [`restore` picked another cluster's backup](R9-restore-picks-other-cluster.md) | Fixed |
+| R10 | [A backup that could not be restored reported success](R10-unrestorable-backup-succeeds.md) | Fixed |
+| R11 | [Missing archived objects went unnoticed](R11-missing-objects-unnoticed.md) | Fixed |
+| R12 | [The documented resend after a restore rejected paid transfers](R12-resend-after-restore-rejects.md) | Fixed |
+| R13 | [A token for one account read others' payments](R13-limited-token-reads-other-accounts.md) | Fixed |
+| R14 | [Secrets leaked, and a restore revived revoked tokens](R14-secrets-leak.md) | Fixed |
+| R15 | [A token for an empty account exhausted every replica's memory](R15-payroll-claims-exhaust-memory.md) | Narrowed |
+| R16 | [The cluster was `healthy` while new random ids failed](R16-healthy-without-id-index.md) | Fixed |
+| R17 | [A wiped node never rejoined](R17-wiped-node-never-rejoins.md) | Fixed |
+| R18 | [An archive outage showed as working](R18-archive-outage-not-shown.md) | Fixed |
+| R19 | [Lost redundancy was invisible](R19-lost-redundancy-not-shown.md) | Fixed |
+| R20 | [Backups and restores stalled](R20-backups-stall.md) | Fixed |
+| R21 | [An HTTP cancel that named the payee answered `cancelled`](R21-http-cancel-by-payee.md) | Narrowed |
+| W1 | [A formula's stale result was paid](W1-stale-formula-paid.md) | Fixed |
+| W2 | [A number that a workbook shows as `####` was paid](W2-number-too-wide-for-its-column.md) | Narrowed |
+| W2 | [Values that a workbook does not show were paid](W2-hidden-cells-paid.md) | Fixed |
+| W3 | [Two currencies were paid as one](W3-mixed-currencies-paid.md) | Fixed |
+| W4 | [A formatted payee was read as its stored number](W4-formatted-payee-misread.md) | Fixed |
+| W5 | [A near copy of a batch was paid again](W5-near-copy-paid-again.md) | Fixed |
+| W6 | [A corrected batch of 0.1.0 was paid again](W6-corrected-old-batch-paid-again.md) | Fixed |
+| W7 | [Floating-point error was refused](W7-floating-point-error-refused.md) | Fixed |
+| W8 | [Other headers were refused](../payroll-workbooks.md) | Fixed (a missing feature) |
+| W9 | [A total row was refused](../payroll-workbooks.md) | Fixed (a missing feature) |
+| W10 | [Headings, footers and rows of zero pay were refused](../payroll-workbooks.md) | Fixed (a missing feature) |
+| W11 | [A refusal did not name its cause](W11-refusal-omits-cause.md) | Fixed |
+| W12 | [A small workbook took gigabytes](W12-small-workbook-exhausts-memory.md) | Fixed |
+| D1 | [Search failed while an unrelated shard was down](D1-search-needs-other-shards.md) | Fixed |
+| D2 | [A search by payee called a credited transfer in progress](D2-transfer-not-found-by-payee.md) | Fixed |
+| D3 | [A trace opened off screen](D3-trace-opens-off-screen.md) | Fixed |
+| D4 | [Amounts were clipped on a phone](D4-clipped-amounts.md) | Fixed |
+| D5 | [A hidden tab raised a false alarm](D5-hidden-tab-false-alarm.md) | Fixed |
+| D6 | [The Python client failed on an unknown scope](D6-python-refuses-unknown-scope.md) | Fixed |
+| D7 | Certificates could not name a load balancer | Fixed (a missing feature) |
+| D8 | [Search results outlived their token](D8-data-outlived-its-token.md) | Fixed |
+| D9 | [Replies stayed in the browser's disk cache](D9-replies-in-the-disk-cache.md) | Fixed |
+| D10 | [A majority without disk space read as degraded](D10-majority-without-disk-space.md) | Fixed |
+| D11 | [The token stayed in the browser's profile](D11-token-in-the-browser-profile.md) | Fixed |
+| D12 | [Search trimmed external ids](D12-search-trimmed-external-ids.md) | Fixed |
+| D13 | [A large account id was rounded](D13-rounded-account-id.md) | Fixed |
+| D14 | [A link was also read as an external id](D14-link-read-as-external-id.md) | Fixed |
+| D15 | [A balance disagreed with its statement](D15-balance-and-statement-disagreed.md) | Fixed |
+| D16 | [A removed node reported an outage](D16-removed-node-reported-an-outage.md) | Fixed |
+| D17 | [The page kept a replaced cluster's decimals](D17-decimals-of-a-replaced-cluster.md) | Fixed |
+| D18 | [Abandoned searches used up the browser's connections](D18-abandoned-searches.md) | Fixed |
+| D19 | [An idle shard was shown as congested](N26-stale-demand.md) | Fixed |
+| D20 | [An audit from before a recovery was shown as current](D20-audit-from-before-a-recovery.md) | Fixed |
+| D21 | [An unknown payer got the advice to name a payer](D21-unknown-payer-advice.md) | Fixed |
+| D22 | [No balance was shown while the archive was down](D22-no-balance-without-the-archive.md) | Fixed |
+| N1 | [The original of moved files was trusted](N1-original-of-moved-state-trusted.md) | Fixed |
+| N2 | [A restart hid a rollback](N2-restart-hides-rollback.md) | Narrowed |
+| N3 | [A redeployed first state served as `healthy`](N3-redeployed-first-state.md) | Narrowed; the rest is shown unfixable |
+| N4 | [One unreadable sector deleted the WAL](N4-unused-bad-sector-deletes-wal.md) | Fixed |
+| N5 | [A bad sector under direct I/O was not treated as damage](N5-medium-error-is-not-damage.md) | Fixed |
+| N6 | [A recovery paid a transfer that was never saved](N6-recovery-executes-cancelled-transfer.md) | Narrowed |
+| N7 | [A recovery overflowed a balance, and stopped the last replica](N7-recovery-overflows-balance.md) | Narrowed |
+| N8 | [The audit failed after a recovery had lost a mint](N8-audit-fails-after-recovered-burn.md) | Fixed |
+| N9 | [One node on another cluster's state stopped every shard](N9-foreign-state-directory.md) | Narrowed |
+| N10 | [Two removals took a majority away for good](N10-concurrent-remove-node.md) | Fixed |
+| N11 | ["Drained" while the node was still a voter](N11-drain-reports-drained-too-early.md) | Fixed |
+| N12 | [A backup to an unmounted volume exited with 0](N12-backup-unmounted-volume.md) | Fixed |
+| N13 | [A clock that was ahead hid later backups](N13-backups-ordered-by-clock.md) | Fixed |
+| N14 | [A damaged object was not repaired from the followers, and a drain deleted their copies](N14-follower-copy-never-uploaded.md) | Fixed |
+| N15 | [An archive move lost a manifest node](N15-archive-move-loses-manifest-node.md) | Fixed |
+| N16 | [`repair-archive --all` exited with 0 although an object was missing](N16-repair-archive-empty-source.md) | Fixed |
+| N17 | A gateway's abandoned unfreeze undoes a later freeze | Open |
+| N18 | A resent unfreeze undoes a later freeze | Open |
+| N19 | [A 401 or exit code 2 for money that had moved](N19-refusal-after-moved-money.md) | Fixed |
+| N20 | [A node that had missed a token's creation refused it as final](N20-stale-node-refuses-token.md) | Fixed |
+| N21 | [Exit code 2 after paying, if the result could not be written](N21-output-error-after-payment.md) | Fixed |
+| N22 | [`trace` called a missing transfer final](N22-trace-not-final.md) | Fixed |
+| N23 | [Over HTTP/1.0, a cut-off statement looked complete](N23-truncated-csv.md) | Narrowed |
+| N24 | [A resend bid against its own transfer](N24-resend-bids-against-itself.md) | Fixed |
+| N25 | [Catching up after a failover of the source was charged](N25-catch-up-is-charged.md) | Fixed |
+| N26 | [A new destination leader counted old offers](N26-stale-demand.md) | Fixed |
+| N27 | [A source within its share was charged after a change of leader](N27-light-source-charged.md) | Fixed |
+| N28 | [A rerun after a recovery paid retried rows twice](N28-retried-rows-after-recovery.md) | Fixed |
+| N29 | [A wrong clock paid a payroll twice](N29-clock-jump-ends-repeat-guard.md) | Fixed |
+| N30 | [The same file was paid twice once its unknown payee existed](N30-same-file-after-allow-partial.md) | Fixed |
+| N31 | [`202701` was not similar to `2027-01`](N31-batch-name-without-separators.md) | Fixed |
+| N32 | [A payroll paid another account when an external id ended in a space](N32-trimmed-external-id.md) | Fixed |
+| N33 | [Ids with one hash took quadratic memory and time](N33-colliding-ids.md) | Fixed |
+| N34 | [An erased node trusted its first map after a restart](N34-erased-node-trusts-first-map.md) | Fixed |
+| N35 | [Duplicate appends kept a restarted node from catching up](N35-restarted-node-never-catches-up.md) | Fixed |
+| N36 | [A leader that could send heartbeats but no appends never stepped down](N36-leader-that-cannot-commit.md) | Narrowed |
+| N37 | [A leader that could not create files stopped its shard, and was `healthy`](N37-leader-that-cannot-write-segments.md) | Fixed |
+| N38 | [A source leader that could not commit never retransmitted](N38-stalled-source-never-retransmits.md) | Fixed |
+| N39 | [A source without a majority never delivered more than 64 MiB](N39-standby-delivery-is-truncated.md) | Fixed |
+| N40 | [With full disks, moves to an added node deadlocked](N40-full-disks-block-replica-moves.md) | Narrowed |
+| N41 | [Nodes that restarted on a full disk never served](N41-restart-on-full-disk.md) | Fixed |
+| N42 | [Token changes stopped every replica move](N42-token-changes-stall-placement.md) | Fixed |
+| N43 | [A dead node was not replaced while an added node had never started](N43-dead-node-never-replaced.md) | Fixed |
+| N44 | [The first node of a grown cluster did not rejoin](N44-first-node-never-rejoins.md) | Fixed |
+| N45 | [Two concurrent drains never ended](N45-concurrent-drains-hang.md) | Fixed |
+| N46 | [A damaged manifest node was never rebuilt](N46-manifest-node-never-rebuilt.md) | Narrowed |
+| N47 | [No command refilled a lost archive from a backup](N47-lost-archive-cannot-be-repaired.md) | Fixed |
+| N48 | [`backup create` waited forever for a cut-off follower](N48-backup-hangs-on-cut-off-follower.md) | Fixed |
+| N49 | [`set-archive` accepted a store that took no upload](N49-set-archive-unusable-store.md) | Fixed |
+| N50 | [A long archived statement failed every time](N50-archived-statement-never-completes.md) | Narrowed |
+| N51 | [One late resend delayed other connections by 4 s](N51-hung-archive-delays-other-batches.md) | Narrowed |
+| N52 | [Reads of intact blocks failed near damage](N52-intact-pages-fail-near-damage.md) | Fixed |
+| N53 | [`/readyz` was 200 on a node that was far behind](N53-lagging-node-is-ready.md) | Fixed |
+| N54 | [A removed node answered `/readyz` with 200](N54-removed-node-is-ready.md) | Fixed |
+| N55 | [A node could not serve a shard while its link to that leader was blocked](N55-gateway-blocked-link.md) | Narrowed |
+| N56 | [Transfers to a long-silent shard were saved](N56-silent-destination-debits.md) | Fixed |
+| N56b | [Quotes for a dead shard displaced other operations](N56b-quotes-shrink-the-intake.md) | Fixed |
+| N57 | [A node could not start on a new ext4 volume](N57-lost-and-found-blocks-start.md) | Fixed |
+| N58 | [`status` reported an outage to a token that may not read it](N58-status-with-limited-token.md) | Fixed |
+| N59 | [`backup create` left no audit record](N59-backup-not-logged.md) | Fixed |
+| N60 | [A payer who could not afford the fee got `congested`](N60-unaffordable-fee.md) | Fixed |
+| N61 | [The Python client stayed with a node that answered `unknown`](N61-python-stays-on-cut-off-node.md) | Fixed |
+| N62 | [`iterate_statement` never ended on a busy account](N62-python-statement-never-ends.md) | Fixed |
+| N63 | [One transfer to a dead shard kept the rest of a long list from being sent](N63-list-blocked-by-dead-shard.md) | Fixed |
+| N64 | [Two unfinished batches blocked each other after a recovery](N64-batches-block-each-other.md) | Fixed |
+| N65 | [An interrupted run panicked and left an empty results file](N65-interrupted-run-loses-results.md) | Fixed |
+| N66 | [Concurrent runs corrupted their results file](N66-concurrent-results-file.md) | Fixed |
+| N67 | [A lost replica released its shard's only log](N67-lost-replica-discards-only-log.md) | Fixed |
+| N68 | [A recovered clone stopped or rewound the live cluster](N68-recovered-clone-fences-live-cluster.md) | Narrowed |
+| N69 | [`set-archive` accepted a different directory on each node](N69-per-node-archive-directories.md) | Narrowed |
+| N70 | [Concurrent commands registered one port twice and lost lines of `client.toml`](N70-concurrent-add-node.md) | Fixed |
+| N71 | [A results file paid 1,000 times each amount](N71-results-file-pays-thousandfold.md) | Fixed |
+| N72 | [A clock jump dropped the guard on restored debits](N72-clock-jump-drops-restored-debits.md) | Fixed |
+| N73 | [Cancelled or unfunded bids set the fee](N73-void-bids-set-the-price.md) | Fixed |
+| N74 | [A cancel that named the payee missed a receipt in flight](N74-cancel-by-payee.md) | Narrowed |
+| N75 | [A 401 after a freeze, a cancel or a bulk creation had changed the ledger](N75-refusal-after-other-writes.md) | Fixed |
+| N76 | [A removed node answered 401 to a valid token](N76-removed-node-refuses-token.md) | Fixed |
+| N77 | [A delayed opening reverted a completed batch](N77-late-open.md) | Fixed |
+| N77b | [A token creation landed after `token revoke` had found no such token](N77b-late-token-creation.md) | Fixed |
+| N78 | [A revocation that was never recorded looked like one that completes by itself](N78-revocation-without-shard-0.md) | Fixed |
+| N79 | [Payroll requests built an entry that could not be sent](N79-oversized-entry.md) | Fixed |
+| N80 | [After a restart, new random ids needed the archive](N80-restart-needs-archive-for-id-index.md) | Fixed |
+| N81 | [A node without its id index took the leadership](N81-leader-without-id-index.md) | Fixed |
+| N82 | [One damaged object stopped every later upload](N82-damaged-segment-blocks-uploads.md) | Fixed |
+| N83 | [An ordinary transfer with a version 8 id counts as a payroll debit](N83-version-8-id-counts-as-payroll.md) | Narrowed |
+| N84 | [A clock before 1970 aborted the node](N84-clock-before-1970.md) | Fixed |
+| N85 | [`bursa up` started removed nodes, and reported the nodes of another command as ready](N85-up-reports-wrong-nodes-as-ready.md) | Fixed |
+| A1 | [A batch that repeated a much-refunded id exhausted memory](A1-refunded-id-exhausts-memory.md) | Fixed |
+| A2 | [With relay routing, receipts waited although a two-hop path was open](A2-relay-ignores-open-path.md) | Fixed |
+| A3 | [A burst of splits below the quota got `congested`](A3-split-burst-refused-below-quota.md) | Fixed |
+| A4 | [One batch of refunds took every archive read](A4-refunds-take-every-archive-read.md) | Fixed |
+| A5 | [A resent batch of archived transfers stayed `unknown`](A5-archived-resends-never-finish.md) | Fixed |
+| C15 | [Statement cursors did not survive a restore](C15-cursors-after-restore.md) | Narrowed |
+| E2 | [A frozen account was swept to a target that no admin had named](E2-frozen-account-swept.md) | Fixed |
+| E4 | [A refund to an unknown account had the wrong reason](E4-refund-to-unknown-account.md) | Fixed |
+| E5 | [An export claimed a period that it lacked](E5-export-claims-missing-period.md) | Fixed |
+| E6 | [Payroll skipped an employee whose amount was an error value](E6-payroll-skips-payee-with-error-amount.md) | Fixed |
+| E7 | [A resent close request overrode a later freeze](E7-resent-close-overrides-freeze.md) | Fixed |
+| E8 | [The statement of a past period changed under a slow clock](E8-past-period-changes.md) | Narrowed |
+| G1 | [A split paid more than `fee_ceiling`](G1-split-fee-exceeds-ceiling.md) | Fixed |
+| G7 | [A replaced machine that returned kept the cluster `degraded`, with no cause in any log](G7-replaced-machine-returns.md) | Narrowed |
+| O1 | [`resend` refused an export that had a closure](O1-resend-refuses-export.md) | Fixed |
+| O2 | [`resend` got a confirmed refund rejected for good](O2-resend-rejects-refund-of-lost-leg.md) | Fixed |
+| O3 | [A recovery created money for a payer whose hold had expired](O3-shortfall-beside-expired-hold.md) | Narrowed |
+| O4 | [`resend` never finished after a partly restored split](O4-resend-never-finishes.md) | Fixed |
+| O5 | [A recovery created money by restoring a debit before the capture that funded it](O5-debit-restored-before-capture.md) | Fixed |
+| O7 | [A closure did not count a restored sweep](O7-closure-omits-restored-sweep.md) | Fixed |
+| O8 | [A stray file made a backup unrestorable](O8-stray-file-hides-backup.md) | Fixed |
+| O9 | [An archive move lost a retained history](O9-archive-move-loses-retained-history.md) | Fixed |
+| P1 | A payroll rerun before or during `resend` pays retried rows twice | Open |
+| P2 | After a recovery, a refused run removes every guard on its restored debits | Open |
+| P3 | Rerunning one resent batch hides another's debits | Open |
+| P4 | Payroll rows resent with a `reference` column escape the guards | Open |
+| P5 | Resent payroll rows have no guard if the payer has any earlier batch | Open |
+| P6 | [An edited results file ignored its options](P6-results-file-ignores-options.md) | Fixed |
+| P7 | The second file of a batch never claims its payees after a restore or recovery | Open |
+| P8 | A results header overrides `--decimal-separator comma` in an edited file | Open |
+| P8 | [A results header overrode a decimal comma](P6-results-file-ignores-options.md) | Fixed |
+| P9 | [Three ways around the guard on rewritten external ids](P9-lookalike-guard-bypassed.md) | Fixed |
+| P10 | [Rows that name a payee and lack an amount were skipped](P10-payee-without-amount-skipped.md) | Fixed |
+| P11 | A results file omits the account that protected the id `1.0` | Open |
+| P11 | [An external id that ends in `.0` was unguarded](P9-lookalike-guard-bypassed.md) | Fixed |
+| P12 | Space after a delimiter bypasses the lookalike guard | Open |
+| P12 | [White space bypassed the lookalike guard](P9-lookalike-guard-bypassed.md) | Fixed |
+| S1 | With a wrong clock, a returning node stops a correctly recovered shard | Open |
+|  | [A request head above the limit was accepted](lead-request-head-limit.md) | Fixed |
+|  | [A split with many legs to one congested shard is never saved](wide-split-starves.md) | Open |
+|  | [A truncated object counted as an outage](lead-truncated-object-is-outage.md) | Fixed |
+|  | [An existing account was not replayed on a full disk](lead-account-replay-on-a-full-disk.md) | Fixed |
+|  | [Damage to archived objects was forgotten at a restart](lead-damaged-objects-forgotten.md) | Fixed |
+|  | [HTTP pages with references reserved too little memory](page-memory-with-references.md) | Fixed |
+|  | [The id index could not load on a full disk](lead-id-index-on-full-disk.md) | Fixed |
+|  | [The runs of the id index were never scrubbed](lead-id-index-not-scrubbed.md) | Fixed |
+|  | [The text of `retained show` lacked details](retained-show-omits-details.md) | Fixed |
+|  | [`backup create` exited with 2 while its store was down](lead-backup-exit-code-in-outage.md) | Fixed |
+|  | [`resend` gave up on congested captures, and took a split for a capture](resend-captures.md) | Fixed |
+|  | [`resend` misread a statement and a raw reference](resend-misreads-files.md) | Fixed |
