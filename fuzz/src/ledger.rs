@@ -163,6 +163,10 @@ fn create_steps() -> Vec<Step> {
             shard.submit(LedgerOperation::SetFrozen {
                 account: from + 2,
                 frozen: round.is_multiple_of(2),
+                freeze_version: shard
+                    .ledger
+                    .get_account(from + 2)
+                    .map_or(0, |it| it.freeze_version),
             });
             shard.submit(LedgerOperation::Audit { epoch: round / 3 });
             shard.submit(create_payroll_operation(from, round));

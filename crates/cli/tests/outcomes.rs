@@ -7,7 +7,8 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 use bursa_client::create_transfer_id;
-use bursa_protocol::{NodeId, Scope, Transfer, Wait};
+use bursa_protocol::{AccountStatus, NodeId, Scope, Transfer, Wait};
+use serde_json::{Value, json};
 use support::{CommandOutput, TIMEOUT, TestCluster, TestDirectory, wait_until};
 
 const INIT_FLAGS: &str = "--shards 2 --accounts 8 --initial-balance 10000000";
@@ -35,6 +36,41 @@ fn a_command_that_cannot_print_its_result_exits_as_unknown() {
         let output = command.stdout(File::create("/dev/full").unwrap()).output().unwrap();
         CommandOutput::from(output).assert_code(code).assert_contains("No space left");
     }
+}
+
+#[test]
+fn a_delayed_http_request_with_a_version_changes_nothing() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let config = cluster.nodes.get_client_config();
+    let send_request = |path: &str, body: Value| {
+        let request = ureq::post(format!("{}{path}", config.endpoints[0])).config();
+        let request = request.http_status_as_error(false).proxy(None).build();
+        let request = request.header("Authorization", format!("Bearer {}", config.token));
+        let mut response = request.send_json(body).unwrap();
+        (response.status().as_u16(), response.body_mut().read_json::<Value>().unwrap())
+    };
+    let unfreeze = "/v1/accounts/1/unfreeze?freeze_version=1";
+    assert_eq!(send_request("/v1/accounts/1/freeze", json!({})).1["freeze_version"], 1);
+    for _ in 0..2 {
+        assert_eq!(send_request(unfreeze, json!({})).1["freeze_version"], 2);
+    }
+    cluster.run_command("account freeze 1").assert_code(0);
+    cluster.run_command("token revoke shop").assert_code(1);
+    for (path, body, field) in [
+        (unfreeze, json!({}), "freeze_version"),
+        ("/v1/accounts/1/close?freeze_version=2", json!({"sweep_to": 3}), "freeze_version"),
+        ("/v1/tokens?map_version=1", json!({"name": "shop", "scope": "admin"}), "map_version"),
+    ] {
+        // After a change of leader, the conflict is reported as an unknown outcome.
+        let mut answer = (503, Value::Null);
+        wait_until("the request is answered", || {
+            answer = send_request(path, body.clone());
+            answer.0 != 503
+        });
+        assert_eq!((answer.0, &answer.1["field"]), (409, &json!(field)), "{answer:?}");
+    }
+    let account = cluster.block_on(cluster.client.get_account(1)).unwrap().unwrap();
+    assert_eq!((account.frozen, account.status), (true, AccountStatus::Open));
 }
 
 #[test]

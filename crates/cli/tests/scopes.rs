@@ -180,8 +180,9 @@ fn list_ledger_cases() -> Vec<(LedgerOperation, &'static str)> {
     let id = create_transfer_id();
     let create_batch =
         |from, to| Transfer { transfers: create_transfers(from, to), wait: Wait::Saved };
-    let create_closure = |account, may_sweep_frozen| {
-        CloseAccount(CloseRequest { account, sweep_to: 99, may_sweep_frozen })
+    let create_closure = |account, may_sweep_frozen| CloseAccount {
+        request: CloseRequest { account, sweep_to: 99, may_sweep_frozen },
+        freeze_version: 0,
     };
     let create_lookup = |name: &str| ResolveExternalIds { external_ids: vec![name.into()] };
     let mut cases = vec![
@@ -199,7 +200,7 @@ fn list_ledger_cases() -> Vec<(LedgerOperation, &'static str)> {
         (Cancel { from: ISSUER_ACCOUNT, id }, MINT_ALL),
         (Cancel { from: get_fee_account(0), id }, ADMIN),
         (CreateAccounts { external_ids: vec!["own".into()] }, WRITE_ALL),
-        (SetFrozen { account: OWN, frozen: false }, ADMIN),
+        (SetFrozen { account: OWN, frozen: false, freeze_version: 0 }, ADMIN),
         (ResumePair { peer: 0 }, ADMIN),
         // The sweep target does not exist, so these close nothing.
         (create_closure(OWN, false), WRITE_OWN),

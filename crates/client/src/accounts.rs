@@ -2,7 +2,7 @@
 
 use bursa_protocol::{
     Account, AccountId, AccountStatus, Amount, CreatedAccount, EXTERNAL_ID_BYTES_MAX, IdPadding,
-    LedgerOperation, Operation, RECOVERY_ACCOUNT, Response, SUPPLY_MAX, ShardId,
+    LedgerOperation, Operation, RECOVERY_ACCOUNT, RequestError, Response, SUPPLY_MAX, ShardId,
     get_external_id_shard,
 };
 
@@ -47,6 +47,7 @@ impl Client {
             balance: balance.clamp(0, Amount::MAX.into()) as Amount,
             held: 0,
             frozen: false,
+            freeze_version: 0,
             status: AccountStatus::Open,
             external_id: None,
             height: self.get_shard_status(self.get_shard(RECOVERY_ACCOUNT)).await?.summary.height,
@@ -136,8 +137,46 @@ impl Client {
         account: AccountId,
         frozen: bool,
     ) -> Result<Option<Account>, ClientError> {
-        let operation = LedgerOperation::SetFrozen { account, frozen };
+        self.write_at_freeze_version(account, |client, version| async move {
+            let Some(version) = version else { return Ok(None) };
+            client.set_frozen_at_version(account, frozen, version).await
+        })
+        .await
+    }
+
+    /// Like [`Self::set_frozen`], but changes the account only while it has `freeze_version`. After
+    /// that it fails with `FreezeVersionConflict`, unless the account is in the requested state.
+    pub async fn set_frozen_at_version(
+        &self,
+        account: AccountId,
+        frozen: bool,
+        freeze_version: u64,
+    ) -> Result<Option<Account>, ClientError> {
+        let operation = LedgerOperation::SetFrozen { account, frozen, freeze_version };
         Ok(self.fetch_accounts(self.get_shard(account), 1, operation).await?.pop().flatten())
+    }
+
+    /// Runs `write` with the account's current freeze version, or `None` if it does not exist, and
+    /// repeats both after a conflict. A conflict that follows an attempt in doubt is
+    /// `OutcomeUnknown`, so the write takes effect at most once.
+    pub(crate) async fn write_at_freeze_version<T, Write>(
+        &self,
+        account: AccountId,
+        write: impl Fn(Self, Option<u64>) -> Write,
+    ) -> Result<T, ClientError>
+    where
+        Write: Future<Output = Result<T, ClientError>>,
+    {
+        let (deadline, shard) = (self.get_deadline(), self.get_shard(account));
+        loop {
+            let read = LedgerOperation::GetAccounts { accounts: vec![account] };
+            let found = self.with_deadline(deadline).fetch_accounts(shard, 1, read).await?;
+            let version = found[0].as_ref().map(|account| account.freeze_version);
+            match write(self.with_deadline(deadline), version).await {
+                Err(ClientError::Request(RequestError::FreezeVersionConflict(_))) => {}
+                result => return result,
+            }
+        }
     }
 
     /// Returns a page of the shard's balances, indexed by `id / shard_count`.

@@ -58,6 +58,10 @@ impl Client {
         Self { timeout: timeout.min(TIMEOUT_MAX), ..self.clone() }
     }
 
+    pub(crate) fn with_deadline(&self, deadline: Instant) -> Self {
+        self.with_timeout(deadline.saturating_duration_since(Instant::now()))
+    }
+
     /// Returns a clone that records all its writes in `log`, for a program that makes several calls.
     pub fn with_write_log(&self, log: Arc<WriteLog>) -> Self {
         Self { write_log: Some(log), ..self.clone() }

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, AccountStatus, CloseError, CloseRequest, Closure, LedgerOperation, RequestError,
-    Response,
+    AccountId, AccountStatus, CloseError, CloseRequest, Closure, LedgerOperation, Operation,
+    RequestError, Response,
 };
 use tokio::time::{sleep, timeout_at};
 
 use crate::error::match_response;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, WriteLog};
 
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
 
@@ -21,9 +21,28 @@ impl Client {
         account: AccountId,
         sweep_to: AccountId,
     ) -> Result<Closure, ClientError> {
+        self.wait_for_closure(self.start_closure(account, sweep_to)).await
+    }
+
+    /// Like [`Self::close_account`], with the precondition of [`Self::start_closure_at_version`].
+    pub async fn close_account_at_version(
+        &self,
+        account: AccountId,
+        sweep_to: AccountId,
+        freeze_version: u64,
+    ) -> Result<Closure, ClientError> {
+        self.wait_for_closure(self.start_closure_at_version(account, sweep_to, freeze_version))
+            .await
+    }
+
+    async fn wait_for_closure(
+        &self,
+        start: impl Future<Output = Result<Closure, ClientError>>,
+    ) -> Result<Closure, ClientError> {
         let deadline = self.get_deadline();
         let interval = (self.get_map().ledger.get_block_interval() / 4).min(POLL_INTERVAL_MAX);
-        let mut closure = self.start_closure(account, sweep_to).await?;
+        let mut closure = start.await?;
+        let account = closure.account;
         while is_advancing(&closure) {
             let poll = async {
                 sleep(interval).await;
@@ -41,22 +60,39 @@ impl Client {
         account: AccountId,
         sweep_to: AccountId,
     ) -> Result<Closure, ClientError> {
-        let send_request = async |may_sweep_frozen| {
+        self.write_at_freeze_version(account, |client, version| async move {
+            client.start_closure_at_version(account, sweep_to, version.unwrap_or(0)).await
+        })
+        .await
+    }
+
+    /// Like [`Self::start_closure`], but starts or changes the closure only while the account has
+    /// `freeze_version`, and otherwise fails with `FreezeVersionConflict`.
+    pub async fn start_closure_at_version(
+        &self,
+        account: AccountId,
+        sweep_to: AccountId,
+        freeze_version: u64,
+    ) -> Result<Closure, ClientError> {
+        let log = &WriteLog::default();
+        let send_request = |may_sweep_frozen| async move {
             let request = CloseRequest { account, sweep_to, may_sweep_frozen };
-            let operation = LedgerOperation::CloseAccount(request);
-            let response = self.execute_ledger(self.get_shard(account), operation).await?;
+            let operation =
+                Operation::Ledger(LedgerOperation::CloseAccount { request, freeze_version });
+            let response = self.execute_step(self.get_shard(account), operation, log).await?;
             match_response!(response, Response::Closure(Some(closure)) => *closure)
         };
         // A freeze that comes after an admin's request must still stop the sweep, so the permission
         // is requested only for an account that is frozen now.
         let frozen_error = ClientError::Request(CloseError::AccountFrozen(account).into());
-        match send_request(false).await {
+        let result = match send_request(false).await {
             Err(error) if error == frozen_error => match send_request(true).await {
                 Err(ClientError::Request(RequestError::Forbidden { .. })) => Err(error),
                 result => result,
             },
             result => result,
-        }
+        };
+        result.map_err(|error| log.qualify_error(error))
     }
 
     /// Returns `None` if the account is open or does not exist.

@@ -364,3 +364,16 @@ async fn a_revocation_that_was_not_sent_says_so() {
     cluster.lock_state().leader = None;
     assert_eq!(client.revoke_token("shop").await, Ok(Revocation::NotRecorded));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unfreeze_keeps_its_version_once_an_attempt_is_in_doubt() {
+    let (cluster, client) = MockCluster::start();
+    let conflict = RequestError::FreezeVersionConflict(0);
+    let refusal = || vec![Response::Failed(conflict.clone())];
+    cluster.lock_state().write_scripts.extend([refusal(), vec![NOT_LEADER], refusal()]);
+    assert_eq!(client.set_frozen(0, false).await, Err(ClientError::OutcomeUnknown(conflict)));
+    let expected = [0, 1, 1].map(|freeze_version| {
+        Operation::Ledger(LedgerOperation::SetFrozen { account: 0, frozen: false, freeze_version })
+    });
+    assert_eq!(cluster.lock_state().scripted_writes, expected);
+}

@@ -108,7 +108,8 @@ fn close_accounts(
             let sweep_to = open[account as usize % open.len()];
             let request = CloseRequest { account, sweep_to, may_sweep_frozen: false };
             let (leader, _) = &mut shards[get_shard(account, SHARD_COUNT) as usize];
-            leader.submit(0, LedgerOperation::CloseAccount(request), &mut Output::default());
+            let operation = LedgerOperation::CloseAccount { request, freeze_version: 0 };
+            leader.submit(0, operation, &mut Output::default());
         }
         for _ in 0..4 {
             now.monotonic += Duration::from_millis(125);

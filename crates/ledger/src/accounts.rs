@@ -27,6 +27,8 @@ pub struct Accounts {
     /// Zero except on the issuer's shard.
     issuer_balance: Amount,
     frozen: BTreeSet<AccountId>,
+    /// Omits those that are zero.
+    pub freeze_versions: BTreeMap<AccountId, u64>,
     /// Shared, so that a clone for a snapshot copies no strings.
     created: Arc<CreatedAccounts>,
 }
@@ -56,6 +58,7 @@ impl Accounts {
             fee_balance: 0,
             issuer_balance: if has_issuer { config.get_genesis_balance(ISSUER_ACCOUNT) } else { 0 },
             frozen: BTreeSet::new(),
+            freeze_versions: BTreeMap::new(),
             created: Arc::default(),
         }
     }
@@ -135,6 +138,10 @@ impl Accounts {
     #[inline]
     pub fn is_frozen(&self, account: AccountId) -> bool {
         self.frozen.contains(&account)
+    }
+
+    pub fn get_freeze_version(&self, account: AccountId) -> u64 {
+        self.freeze_versions.get(&account).copied().unwrap_or(0)
     }
 
     pub fn set_frozen(&mut self, account: AccountId, is_frozen: bool) {

@@ -99,6 +99,10 @@ pub enum AccountUpdate {
     ExpirePayrollClaims,
     Closure(ClosureStep),
     ExpirePayrollState(Cutoffs),
+    /// Apart from `SetFrozen`, so that entries of earlier formats leave every version at zero.
+    AdvanceFreezeVersion {
+        account: AccountId,
+    },
 }
 
 /// Ends the open block.

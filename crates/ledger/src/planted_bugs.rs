@@ -25,6 +25,8 @@ pub enum PlantedBug {
     PartialSplit,
     /// A source confirms the closure of an account, and keeps paying it.
     ClosureIgnoredBySource,
+    /// A freeze or an unfreeze takes effect whatever its version, so a delayed copy does too.
+    FreezeVersionIgnored,
     /// A recovered shard serves at once, from the state that survived.
     RecoveryWithoutReconciliation,
     /// A halted pair resumes without a comparison, which skips or repeats receipts.

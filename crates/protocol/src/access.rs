@@ -153,7 +153,7 @@ impl TokenInfo {
             }
             CreateAccounts { .. } => self.require_whole_cluster(Scope::Transfer),
             SetFrozen { .. } | ResumePair { .. } => self.require_scope(Scope::Admin),
-            CloseAccount(request) => {
+            CloseAccount { request, .. } => {
                 let scope = if request.may_sweep_frozen { Scope::Admin } else { Scope::Transfer };
                 self.require_scope(scope).and(self.require_accounts([request.account]))
             }
@@ -409,7 +409,7 @@ mod tests {
             (Ledger(Cancel { from: 2, id }), ".xx....."),
             (Ledger(Cancel { from: ISSUER_ACCOUNT, id }), "..xx...."),
             (Ledger(CreateAccounts { external_ids: Vec::new() }), ".xx....."),
-            (Ledger(SetFrozen { account: 1, frozen: false }), "..x....."),
+            (Ledger(SetFrozen { account: 1, frozen: false, freeze_version: 0 }), "..x....."),
             (Ledger(GetAccounts { accounts: vec![1] }), "xxx..xx."),
             (Ledger(GetAccounts { accounts: vec![1, 2] }), "xxx....."),
             (Ledger(GetBalances { first_index: 0, limit: 1 }), "xxx....."),

@@ -73,6 +73,8 @@ pub struct Account {
     /// The sum of the account's open holds.
     pub held: Amount,
     pub frozen: bool,
+    /// Counts the account's freezes and unfreezes, also those that found it in that state.
+    pub freeze_version: u64,
     pub status: AccountStatus,
     pub external_id: Option<String>,
     /// The shard's height when the account was read.

@@ -83,10 +83,13 @@ pub enum LedgerOperation {
         #[serde(deserialize_with = "decode_batch")]
         external_ids: Vec<String>,
     },
-    /// Answered with one element in `Accounts`.
-    SetFrozen { account: AccountId, frozen: bool },
-    /// Starts or continues a closure. Answered with `Closure`, once the shard has committed it.
-    CloseAccount(CloseRequest),
+    /// Takes effect, and advances the version, only while the account has `freeze_version`, so a
+    /// delayed copy changes nothing. Answered with one element in `Accounts` if the account is then
+    /// in that state, and otherwise fails with `FreezeVersionConflict`.
+    SetFrozen { account: AccountId, frozen: bool, freeze_version: u64 },
+    /// Starts or continues a closure. Answered with `Closure`, once the shard has committed it. Fails
+    /// with `FreezeVersionConflict` if it would change an account that has another `freeze_version`.
+    CloseAccount { request: CloseRequest, freeze_version: u64 },
     /// Answered with `Closure`.
     GetClosure { account: AccountId },
     /// Waits until both directions between the shard and `peer` run. Answered with `PairResumed`.

@@ -9,6 +9,7 @@ mod copies;
 mod delay;
 mod details;
 mod fees;
+mod freezes;
 mod holds;
 mod model;
 mod past;
@@ -35,6 +36,7 @@ pub use self::copies::{CopyTracker, MountedDisk, take_inventories};
 use self::delay::BacklogTrace;
 use self::details::DetailChecker;
 use self::fees::FeeChecker;
+use self::freezes::FreezeHistory;
 use self::holds::HoldChecker;
 pub use self::model::{Model, TransferKey};
 pub use self::recovery::Loss;
@@ -55,6 +57,7 @@ pub struct Checker {
     fees: FeeChecker,
     external_ids: BTreeMap<String, AccountId>,
     closures: ClosureHistory,
+    freezes: FreezeHistory,
     /// By epoch and shard.
     audit_captures: BTreeMap<u64, BTreeMap<ShardId, AuditCapture>>,
     /// The cuts of lower epochs may span a recovery.
@@ -103,6 +106,7 @@ impl Checker {
             fees: FeeChecker::default(),
             external_ids: BTreeMap::new(),
             closures: ClosureHistory::default(),
+            freezes: FreezeHistory::default(),
             audit_captures: BTreeMap::new(),
             first_audit_epoch: 0,
             cursors: Vec::new(),
@@ -137,7 +141,10 @@ impl Checker {
             &Operation::Ledger(LedgerOperation::Cancel { from, id }) => {
                 self.record_cancel((from, id))
             }
-            &Operation::Ledger(LedgerOperation::CloseAccount(request)) => {
+            &Operation::Ledger(LedgerOperation::SetFrozen { account, frozen, freeze_version }) => {
+                self.freezes.record_request(account, frozen, freeze_version)
+            }
+            &Operation::Ledger(LedgerOperation::CloseAccount { request, .. }) => {
                 self.closures.record_request(request)
             }
             &Operation::Ledger(LedgerOperation::Audit { epoch }) => {
@@ -168,6 +175,7 @@ impl Checker {
         self.details.forget_state();
         self.holds.open.clear();
         self.closures.record_recovery();
+        self.freezes.record_recovery();
         self.keys.values_mut().for_each(KeyHistory::forget_results);
         let last_audit_epoch = self.get_unused_audit_epoch() - 1;
         self.audit_captures = BTreeMap::from([(last_audit_epoch, BTreeMap::new())]);
@@ -183,6 +191,9 @@ impl Checker {
         }
         let Some(mut request) = self.open_requests.remove(&id) else { return Ok(()) };
         self.counters.add("checks/responses", 1);
+        if let Response::Accounts(accounts) = response {
+            accounts.iter().flatten().for_each(|account| self.freezes.record_account(account));
+        }
         if let Response::Transfers(updates) = response {
             self.fees.record_results(request.shard, id, updates);
         }
@@ -193,6 +204,9 @@ impl Checker {
                 violate!("response", "valid {:?} failed with: {message}", request.operation)
             }
             Response::Failed(RequestError::Overloaded) => self.counters.add("paths/overloaded", 1),
+            Response::Failed(RequestError::FreezeVersionConflict(_)) => {
+                self.counters.add("paths/freeze version conflict", 1)
+            }
             &Response::Failed(RequestError::Close(error)) => {
                 self.check_close_error(request.shard, request.first_version, error)?
             }

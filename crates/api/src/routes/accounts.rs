@@ -83,6 +83,8 @@ pub(super) struct AccountView {
     available: Decimal,
     /// A frozen account cannot pay, but can be paid.
     frozen: bool,
+    /// Counts the account's freezes and unfreezes. Pass it to a freeze, an unfreeze or a close.
+    freeze_version: u64,
     /// Only an open account can pay or be paid.
     #[schema(value_type = AccountStatusName)]
     status: AccountStatus,
@@ -94,7 +96,8 @@ pub(super) struct AccountView {
 impl From<Account> for AccountView {
     fn from(account: Account) -> Self {
         let available = account.get_available().into();
-        let Account { id, balance, held, frozen, status, external_id, height } = account;
+        let Account { id, balance, held, frozen, freeze_version, status, external_id, height } =
+            account;
         Self {
             id,
             name: get_account_name(id),
@@ -102,6 +105,7 @@ impl From<Account> for AccountView {
             held: held.into(),
             available,
             frozen,
+            freeze_version,
             status,
             external_id,
             height,
@@ -116,6 +120,14 @@ pub(super) struct AccountQuery {
     /// Asks for only the balance after every line at or before this time, which must have passed.
     #[param(value_type = Option<String>, format = DateTime)]
     as_of: Option<Timestamp>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct FreezeQuery {
+    /// The request changes the account only while it has this version, so a delayed copy is harmless.
+    freeze_version: Option<u64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -258,31 +270,38 @@ pub(super) async fn get_account(
 
 /// Block debits from an account
 #[utoipa::path(post, path = "/v1/accounts/{id}/freeze", tag = "accounts",
-    security(("token" = ["admin"])), params(OrdinaryAccountPath),
+    security(("token" = ["admin"])), params(OrdinaryAccountPath, FreezeQuery),
     responses((status = OK, description = "The frozen account.", body = AccountView)))]
 pub(super) async fn freeze_account(
     access: AdminAccess,
     Path(OrdinaryAccountPath { id }): Path<OrdinaryAccountPath>,
+    Query(FreezeQuery { freeze_version }): Query<FreezeQuery>,
 ) -> Result<axum::Json<AccountView>, Problem> {
-    set_frozen(&access.client, id.0, true).await
+    set_frozen(&access.client, id.0, true, freeze_version).await
 }
 
 /// Allow debits from an account
 #[utoipa::path(post, path = "/v1/accounts/{id}/unfreeze", tag = "accounts",
-    security(("token" = ["admin"])), params(OrdinaryAccountPath),
+    security(("token" = ["admin"])), params(OrdinaryAccountPath, FreezeQuery),
     responses((status = OK, description = "The unfrozen account.", body = AccountView)))]
 pub(super) async fn unfreeze_account(
     access: AdminAccess,
     Path(OrdinaryAccountPath { id }): Path<OrdinaryAccountPath>,
+    Query(FreezeQuery { freeze_version }): Query<FreezeQuery>,
 ) -> Result<axum::Json<AccountView>, Problem> {
-    set_frozen(&access.client, id.0, false).await
+    set_frozen(&access.client, id.0, false, freeze_version).await
 }
 
 async fn set_frozen(
     client: &Client,
     id: AccountId,
     frozen: bool,
+    freeze_version: Option<u64>,
 ) -> Result<axum::Json<AccountView>, Problem> {
-    let account = client.set_frozen(validate_ordinary_account("id", id)?, frozen).await?;
+    let id = validate_ordinary_account("id", id)?;
+    let account = match freeze_version {
+        Some(version) => client.set_frozen_at_version(id, frozen, version).await?,
+        None => client.set_frozen(id, frozen).await?,
+    };
     Ok(axum::Json(require_account(id, account)?.into()))
 }

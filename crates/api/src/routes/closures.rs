@@ -29,6 +29,8 @@ pub(super) struct CloseQuery {
     #[serde(default)]
     #[param(value_type = ClosureStage)]
     wait: Stage,
+    /// The request changes the account only while it has this version, so a delayed copy is harmless.
+    freeze_version: Option<u64>,
 }
 
 #[derive(Default, Deserialize)]
@@ -80,14 +82,21 @@ impl From<Closure> for ClosureView {
 pub(super) async fn close_account(
     access: TransferAccess,
     Path(OrdinaryAccountPath { id }): Path<OrdinaryAccountPath>,
-    Query(CloseQuery { wait }): Query<CloseQuery>,
+    Query(CloseQuery { wait, freeze_version }): Query<CloseQuery>,
     Json(CloseBody { sweep_to }, _reservation): Json<CloseBody>,
 ) -> Result<axum::Json<ClosureView>, Problem> {
     let account = validate_ordinary_account("id", id.0)?;
     let sweep_to = validate_ordinary_account("sweep_to", sweep_to.0)?;
-    let closure = match wait {
-        Stage::Closing => access.client.start_closure(account, sweep_to).await,
-        Stage::Closed => access.client.close_account(account, sweep_to).await,
+    let client = &access.client;
+    let closure = match (wait, freeze_version) {
+        (Stage::Closing, None) => client.start_closure(account, sweep_to).await,
+        (Stage::Closed, None) => client.close_account(account, sweep_to).await,
+        (Stage::Closing, Some(version)) => {
+            client.start_closure_at_version(account, sweep_to, version).await
+        }
+        (Stage::Closed, Some(version)) => {
+            client.close_account_at_version(account, sweep_to, version).await
+        }
     };
     Ok(axum::Json(closure.map_err(|error| Problem::from_client_error("sweep_to", error))?.into()))
 }

@@ -38,6 +38,9 @@ pub struct State {
     pub loses_map_response: bool,
     /// The responses to the next cancels, creations of accounts and freezes.
     pub write_scripts: VecDeque<Vec<Response>>,
+    pub scripted_writes: Vec<Operation>,
+    /// Each read of an account reports this, and then advances it.
+    pub freeze_version: u64,
 }
 
 #[derive(Default)]
@@ -62,6 +65,8 @@ impl MockCluster {
             connect_count: 0,
             loses_map_response: false,
             write_scripts: VecDeque::new(),
+            scripted_writes: Vec::new(),
+            freeze_version: 0,
         })));
         (cluster.clone(), Client::with_connector(Arc::new(map), Arc::new(cluster)))
     }
@@ -165,7 +170,24 @@ impl State {
                     false => vec![Response::ClusterMap(map)],
                 }
             }
-            operation if operation.is_write() => self.write_scripts.pop_front().unwrap(),
+            operation if operation.is_write() => {
+                self.scripted_writes.push(operation);
+                self.write_scripts.pop_front().unwrap()
+            }
+            Operation::Ledger(LedgerOperation::GetAccounts { accounts }) => {
+                let account = Account {
+                    id: accounts[0],
+                    balance: 0,
+                    held: 0,
+                    frozen: true,
+                    freeze_version: self.freeze_version,
+                    status: AccountStatus::Open,
+                    external_id: None,
+                    height: 0,
+                };
+                self.freeze_version += 1;
+                vec![Response::Accounts(vec![Some(account)])]
+            }
             Operation::GetClusterMap => vec![Response::ClusterMap(Arc::new(self.map.clone()))],
             _ => vec![Response::Blocks(Vec::new())],
         }

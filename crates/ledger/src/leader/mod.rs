@@ -522,6 +522,7 @@ impl Leader {
             sender,
             created: Default::default(),
             closing: Default::default(),
+            freeze_requests: Default::default(),
             is_disk_full: self.is_disk_full,
         };
         for (request, operation, prefetched) in intake.operations {

@@ -12,6 +12,7 @@ use super::payroll;
 use super::sender::Sender;
 use crate::entry::{AccountUpdate, Header};
 use crate::ledger::Ledger;
+use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// Bounds the step of one audit, so that no request can exhaust the epochs.
 const AUDIT_EPOCH_STEP_MAX: u64 = 1 << 24;
@@ -28,6 +29,7 @@ pub enum Query {
     SetFrozen {
         account: Option<AccountId>,
         is_frozen: bool,
+        freeze_version: u64,
         /// At the point of the entry where the request takes effect.
         status: AccountStatus,
     },
@@ -35,6 +37,7 @@ pub enum Query {
     /// Waits for the feedback to `probe_number`, which shows whether the sweep target exists.
     VerifySweepTarget {
         request: CloseRequest,
+        freeze_version: u64,
         probe_number: u64,
     },
     GetAccounts(Vec<AccountId>),
@@ -105,7 +108,7 @@ pub fn validate(
         }
         GetIdPaddings => Ok(1),
         Cancel { from, .. } => check_account("from", from).map(|()| 1),
-        CloseAccount(request) => {
+        CloseAccount { request, .. } => {
             check_account("account", &request.account).and(validate_close_request(request))
         }
         GetClosure { account } => check_account("account", account).map(|()| 16),
@@ -162,6 +165,8 @@ pub struct Planner<'a, 'b> {
     pub created: BTreeSet<String>,
     /// The closures that this entry starts or changes.
     pub closing: BTreeMap<AccountId, CloseRequest>,
+    /// The accounts whose freeze version this entry advances.
+    pub freeze_requests: BTreeSet<AccountId>,
     pub is_disk_full: bool,
 }
 
@@ -181,8 +186,12 @@ impl Planner<'_, '_> {
                 }
             }
             LedgerOperation::CreateAccounts { external_ids } => self.create_accounts(external_ids),
-            LedgerOperation::SetFrozen { account, frozen } => self.set_frozen(account, frozen),
-            LedgerOperation::CloseAccount(request) => plan_close_request(self, request),
+            LedgerOperation::SetFrozen { account, frozen, freeze_version } => {
+                self.set_frozen(account, frozen, freeze_version)
+            }
+            LedgerOperation::CloseAccount { request, freeze_version } => {
+                plan_close_request(self, request, freeze_version)
+            }
             LedgerOperation::GetClosure { account } => Query::GetClosure(account),
             LedgerOperation::ResumePair { peer } => {
                 Query::ResumePair { peer, probe_number: self.sender.send_probe(peer) }
@@ -241,26 +250,45 @@ impl Planner<'_, '_> {
         Query::CreateAccounts(external_ids.into_iter().map(create).collect())
     }
 
-    fn set_frozen(&mut self, account: AccountId, is_frozen: bool) -> Query {
+    /// Whether `account` has `freeze_version` at this point of the entry.
+    pub fn has_freeze_version(&self, account: AccountId, freeze_version: u64) -> bool {
+        let is_current = !self.freeze_requests.contains(&account)
+            && self.decisions.ledger.accounts.get_freeze_version(account) == freeze_version;
+        is_current || is_planted(PlantedBug::FreezeVersionIgnored)
+    }
+
+    fn set_frozen(&mut self, account: AccountId, is_frozen: bool, expected_version: u64) -> Query {
         let accounts = &self.decisions.ledger.accounts;
         let exists = accounts.get_balance(account).is_some();
+        let is_change = exists && accounts.is_frozen(account) != is_frozen;
         // A request that changes nothing takes effect before all of the entry's updates.
         let mut status = self.decisions.ledger.closures.get_status(account);
-        if exists && accounts.is_frozen(account) != is_frozen {
+        let mut freeze_version = accounts.get_freeze_version(account);
+        if exists && self.has_freeze_version(account, expected_version) {
+            // Also without a change: the request supersedes those that are still on their way.
+            self.freeze_requests.insert(account);
+            self.header.account_updates.push(AccountUpdate::AdvanceFreezeVersion { account });
+            freeze_version = freeze_version.wrapping_add(1);
+        } else if is_change {
+            return Query::Fail(RequestError::FreezeVersionConflict(account));
+        }
+        if is_change {
             if self.closing.contains_key(&account) {
                 status = AccountStatus::Closing;
             }
             self.header.account_updates.push(AccountUpdate::SetFrozen { account, is_frozen });
         }
-        Query::SetFrozen { account: exists.then_some(account), is_frozen, status }
+        Query::SetFrozen { account: exists.then_some(account), is_frozen, freeze_version, status }
     }
 }
 
 impl Query {
     /// Returns the operation to plan again, now that the shard knows what it lacked.
     pub fn get_resubmission(&self, ledger: &Ledger) -> Option<LedgerOperation> {
-        let Self::VerifySweepTarget { request, .. } = *self else { return None };
-        ledger.is_known_account(request.sweep_to).then_some(LedgerOperation::CloseAccount(request))
+        let Self::VerifySweepTarget { request, freeze_version, .. } = *self else { return None };
+        ledger
+            .is_known_account(request.sweep_to)
+            .then_some(LedgerOperation::CloseAccount { request, freeze_version })
     }
 
     /// Returns the shard for which [`Self::answer`] can wait.
@@ -288,10 +316,11 @@ impl Query {
                 };
                 Response::AccountsCreated(results.iter().map(get_result).collect())
             }
-            Self::SetFrozen { account, is_frozen, status } => {
+            Self::SetFrozen { account, is_frozen, freeze_version, status } => {
                 let account = account.and_then(|id| ledger.get_account(id));
                 Response::Accounts(vec![account.map(|account| Account {
                     frozen: is_frozen,
+                    freeze_version,
                     status,
                     ..account
                 })])
@@ -299,7 +328,11 @@ impl Query {
             Self::GetClosure(account) => {
                 Response::Closure(closer.get_closure(ledger, account).map(Box::new))
             }
-            Self::VerifySweepTarget { request: CloseRequest { sweep_to, .. }, probe_number } => {
+            Self::VerifySweepTarget {
+                request: CloseRequest { sweep_to, .. },
+                probe_number,
+                ..
+            } => {
                 let is_missing = sender.is_account_missing(ledger, sweep_to, probe_number);
                 Response::Failed(
                     is_missing.then_some(CloseError::SweepTargetUnknown(sweep_to))?.into(),

@@ -248,6 +248,11 @@ impl Ledger {
                 let kind = if is_frozen { RecordKind::Frozen } else { RecordKind::Unfrozen };
                 records.push(Record::new(kind, account, 0));
             }
+            AccountUpdate::AdvanceFreezeVersion { account } => {
+                ensure!(self.accounts.get_balance(account).is_some(), "{update:?} has no account");
+                let version = self.accounts.get_freeze_version(account).wrapping_add(1);
+                self.accounts.freeze_versions.insert(account, version);
+            }
             AccountUpdate::PayrollBatch(ref key, ref update) => {
                 let unix_ms = self.get_stamp().unix_ms;
                 let result = Arc::make_mut(&mut self.payroll).apply_update(key, update, unix_ms);

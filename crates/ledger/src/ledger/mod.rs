@@ -33,7 +33,7 @@ use crate::stream::Side;
 
 /// Format 2 adds the account indexes, `backlogs`, `recovery` and `payroll` to format 1. Format 3
 /// adds to `payroll` and `recovery`. Format 4 adds the state of the wallet operations. Format 5 adds
-/// to `payroll`.
+/// to `payroll`, and adds the freeze versions.
 const SNAPSHOT_VERSION: u8 = 5;
 
 const RETAINED_BLOCK_COUNT: usize = 4096;
@@ -124,6 +124,7 @@ impl Ledger {
             encode_value(&(&outgoing.details, &incoming.details), output);
         }
         encode_value(&self.closures, output);
+        encode_value(&self.accounts.freeze_versions, output);
     }
 
     pub fn decode_snapshot(
@@ -162,6 +163,9 @@ impl Ledger {
                 (outgoing.details, incoming.details) = take_value(&mut input)?;
             }
             ledger.closures = take_value(&mut input)?;
+        }
+        if version >= 5 {
+            ledger.accounts.freeze_versions = take_value(&mut input)?;
         }
         if !input.is_empty() {
             return Err(DecodeError(format!("{} trailing bytes", input.len())));
@@ -270,6 +274,7 @@ impl Ledger {
             balance: self.accounts.get_balance(account)? + held,
             held,
             frozen: self.accounts.is_frozen(account),
+            freeze_version: self.accounts.get_freeze_version(account),
             status: self.closures.get_status(account),
             external_id: self.accounts.get_external_id(account).map(str::to_owned),
             height: self.get_height(),

@@ -42,6 +42,7 @@ fn creation_is_idempotent() {
         balance: 0,
         held: 0,
         frozen: false,
+        freeze_version: 0,
         status: AccountStatus::Open,
         external_id,
         height: 0,
@@ -80,14 +81,39 @@ fn an_unverifiable_payee_is_refused_and_not_rejected() {
 fn freezing_blocks_debits_only() {
     let mut cluster = Cluster::new(2, 100);
     for (id, frozen, expected) in [(1, true, "account_frozen"), (2, false, "credited")] {
-        let response = cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen });
+        let response = cluster
+            .execute(0, LedgerOperation::SetFrozen { account: 0, frozen, freeze_version: id - 1 });
         assert_eq!(response, Response::Accounts(vec![cluster.get_ledger(0).get_account(0)]));
         let transfers = [create_transfer(id, 0, 1, 5), create_transfer(id, 2, 0, 5)];
         let results = cluster.execute_transfers(&transfers, Wait::Credited);
         assert_eq!(get_outcomes(&results), [expected, "credited"]);
     }
-    let response = cluster.execute(0, LedgerOperation::SetFrozen { account: 200, frozen: true });
+    let response = cluster
+        .execute(0, LedgerOperation::SetFrozen { account: 200, frozen: true, freeze_version: 0 });
     assert_eq!(response, Response::Accounts(vec![None]));
+}
+
+#[test]
+fn a_delayed_unfreeze_does_not_undo_a_later_freeze() {
+    let create_operation =
+        |frozen, freeze_version| LedgerOperation::SetFrozen { account: 0, frozen, freeze_version };
+    // In the second case no copy of the unfreeze has arrived, so the last freeze changes no state.
+    for requests in [&[true, false, true][..], &[true, true]] {
+        let mut cluster = Cluster::new(2, 100);
+        for (freeze_version, &frozen) in (0..).zip(requests) {
+            cluster.execute(0, create_operation(frozen, freeze_version));
+        }
+        let conflict = Response::Failed(RequestError::FreezeVersionConflict(0));
+        assert_eq!(cluster.execute(0, create_operation(false, 1)), conflict);
+        let replay = cluster.execute(0, create_operation(true, 0));
+
+        let mut snapshot = Vec::new();
+        cluster.get_ledger(0).encode_snapshot(&mut snapshot);
+        let ledger = bursa_ledger::Ledger::decode_snapshot(cluster.config, 0, &snapshot).unwrap();
+        let account = ledger.get_account(0).unwrap();
+        assert_eq!((account.frozen, account.freeze_version), (true, requests.len() as u64));
+        assert_eq!(replay, Response::Accounts(vec![Some(account)]));
+    }
 }
 
 #[test]

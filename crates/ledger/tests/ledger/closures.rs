@@ -12,7 +12,9 @@ fn create_cluster(shard_count: u32) -> Cluster {
 
 fn submit_close(cluster: &mut Cluster, request: CloseRequest) -> u64 {
     let shard = get_shard(request.account, cluster.config.shard_count);
-    cluster.submit(shard, LedgerOperation::CloseAccount(request))
+    let account = cluster.get_ledger(shard).get_account(request.account);
+    let freeze_version = account.map_or(0, |account| account.freeze_version);
+    cluster.submit(shard, LedgerOperation::CloseAccount { request, freeze_version })
 }
 
 fn create_request(account: AccountId, sweep_to: AccountId) -> CloseRequest {
@@ -68,7 +70,8 @@ fn pay_account(cluster: &mut Cluster, id: u64, from: AccountId, to: AccountId) -
 
 fn set_frozen(cluster: &mut Cluster, account: AccountId) {
     let shard = get_shard(account, cluster.config.shard_count);
-    cluster.execute(shard, LedgerOperation::SetFrozen { account, frozen: true });
+    let freeze_version = cluster.get_ledger(shard).get_account(account).unwrap().freeze_version;
+    cluster.execute(shard, LedgerOperation::SetFrozen { account, frozen: true, freeze_version });
 }
 
 #[test]
@@ -189,7 +192,7 @@ fn a_freeze_stops_the_sweep_whoever_resends_the_request() {
         let Closure { balance, blocked_by, .. } = get_closure(&mut cluster, 0);
         assert_eq!((balance, blocked_by), (BALANCE, Some(SweepBlocker::AccountFrozen)));
     }
-    cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen: false });
+    cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen: false, freeze_version: 1 });
     wait_until_closed(&mut cluster, 0);
 }
 
@@ -200,7 +203,7 @@ fn the_permission_to_sweep_a_frozen_account_covers_no_later_freeze() {
     assert_eq!(execute_hold(&mut cluster, HoldAction::Create, hold), "held");
     set_frozen(&mut cluster, 0);
     execute_close(&mut cluster, create_admin_request(0, 1)).unwrap();
-    cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen: false });
+    cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen: false, freeze_version: 1 });
     set_frozen(&mut cluster, 0);
     assert_eq!(execute_hold(&mut cluster, HoldAction::Void, create_transfer(1, 0, 0, 0)), "voided");
     cluster.run_blocks(6);
@@ -211,7 +214,7 @@ fn the_permission_to_sweep_a_frozen_account_covers_no_later_freeze() {
 #[test]
 fn a_freeze_refuses_a_later_close_request_of_the_same_entry() {
     let mut cluster = create_cluster(1);
-    cluster.submit(0, LedgerOperation::SetFrozen { account: 0, frozen: true });
+    cluster.submit(0, LedgerOperation::SetFrozen { account: 0, frozen: true, freeze_version: 0 });
     let expected = Err(CloseError::AccountFrozen(0).into());
     assert_eq!(execute_close(&mut cluster, create_request(0, 1)), expected);
 }
@@ -299,11 +302,25 @@ fn what_a_source_without_a_witness_has_paid_fails_the_audit_until_it_is_swept() 
 }
 
 #[test]
+fn a_delayed_close_request_does_not_sweep_past_a_later_freeze() {
+    let mut cluster = create_cluster(1);
+    set_frozen(&mut cluster, 0);
+    let request = create_admin_request(0, 1);
+    let delayed = LedgerOperation::CloseAccount { request, freeze_version: 1 };
+    cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen: true, freeze_version: 1 });
+    let conflict = Response::Failed(RequestError::FreezeVersionConflict(0));
+    assert_eq!(cluster.execute(0, delayed), conflict);
+    cluster.run_blocks(4);
+    assert_eq!(cluster.get_balance(0), BALANCE);
+}
+
+#[test]
 fn an_unfreeze_reports_a_state_that_its_account_has_had() {
     let mut cluster = create_cluster(1);
-    cluster.submit(0, LedgerOperation::SetFrozen { account: 0, frozen: true });
     submit_close(&mut cluster, create_admin_request(0, 1));
-    let response = cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen: false });
+    cluster.submit(0, LedgerOperation::SetFrozen { account: 0, frozen: true, freeze_version: 0 });
+    let response = cluster
+        .execute(0, LedgerOperation::SetFrozen { account: 0, frozen: false, freeze_version: 0 });
     let Response::Accounts(accounts) = response else { panic!("{response:?}") };
     let states = [accounts[0].clone(), cluster.get_ledger(0).get_account(0)];
     let states = states.map(|account| account.map(|it| (it.frozen, it.status)).unwrap());

@@ -236,7 +236,7 @@ fn two_congested_shards_that_refund_each_other_both_drain() {
 #[test]
 fn a_split_pays_every_leg_or_none() {
     let mut cluster = Cluster::new(3, 100);
-    cluster.execute(0, LedgerOperation::SetFrozen { account: 6, frozen: true });
+    cluster.execute(0, LedgerOperation::SetFrozen { account: 6, frozen: true, freeze_version: 0 });
     let batch = [
         create_split(1, 0, &[(3, 1), (1, BALANCE)]),
         create_split(2, 0, &[(3, 1), (1, 1), (3000, 1)]),

@@ -224,12 +224,12 @@ fn a_freeze_delays_a_capture_and_allows_a_void() {
     for id in [1, 2] {
         execute_row(&mut cluster, create_hold(id, 1, 5));
     }
-    cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen: true });
+    cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen: true, freeze_version: 0 });
     let result = execute_row(&mut cluster, create_capture(1, 5));
     assert_eq!(result.get_status_name(), "retry_later");
     assert_eq!(get_outcome(&mut cluster, create_void(2)), "voided");
     assert_eq!(get_outcome(&mut cluster, create_hold(3, 1, 5)), "account_frozen");
-    cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen: false });
+    cluster.execute(0, LedgerOperation::SetFrozen { account: 0, frozen: false, freeze_version: 1 });
     assert_eq!(get_outcome(&mut cluster, create_capture(1, 5)), "credited");
 }
 

@@ -166,9 +166,13 @@ fn a_payee_is_claimed_by_a_debit_and_only_within_its_batch() {
         cluster.pay_rows("a", &[(1, 1), (2, 2), (3, 1), (4, 2), (1, 1)]),
         ["saved", "credited", "payee_already_paid", "payee_already_paid", "saved"]
     );
-    cluster.execute(0, LedgerOperation::SetFrozen { account: PAYER, frozen: true });
+    cluster
+        .execute(0, LedgerOperation::SetFrozen { account: PAYER, frozen: true, freeze_version: 0 });
     assert_eq!(cluster.pay_rows("a", &[(5, 4)]), ["account_frozen"]);
-    cluster.execute(0, LedgerOperation::SetFrozen { account: PAYER, frozen: false });
+    cluster.execute(
+        0,
+        LedgerOperation::SetFrozen { account: PAYER, frozen: false, freeze_version: 1 },
+    );
     cluster.start_leader(0);
     assert_eq!(cluster.pay_rows("a", &[(6, 4), (7, 1)]), ["credited", "payee_already_paid"]);
 

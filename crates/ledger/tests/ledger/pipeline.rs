@@ -75,7 +75,7 @@ fn a_rejection_that_rests_on_a_lost_entry_is_never_reported() {
 #[test]
 fn no_entry_follows_a_freeze_in_flight() {
     let mut cluster = create_cluster();
-    cluster.submit(0, LedgerOperation::SetFrozen { account: 0, frozen: true });
+    cluster.submit(0, LedgerOperation::SetFrozen { account: 0, frozen: true, freeze_version: 0 });
     cluster.run_tick();
     let request = build_entry(&mut cluster, create_transfer(1, 0, 2, 1), 0);
     assert_eq!(wait_for_outcome(&mut cluster, request), "account_frozen");

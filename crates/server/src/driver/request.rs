@@ -193,7 +193,7 @@ impl RequestCost {
                 Self::for_write(external_ids.len(), 2 * EXTERNAL_ID_BYTES)
             }
             Cancel { .. } | SetFrozen { .. } | ResumePair { .. } => Self::for_write(1, 0),
-            CloseAccount(_) => Self { is_write: true, ..Self::for_page(SHARD_COUNT_MAX, 4) },
+            CloseAccount { .. } => Self { is_write: true, ..Self::for_page(SHARD_COUNT_MAX, 4) },
             GetClosure { .. } => Self::for_page(SHARD_COUNT_MAX, 4),
             GetAccounts { accounts } | ResolveAccounts { accounts } => {
                 Self::for_read(accounts.len(), 8, ACCOUNT_BYTES)

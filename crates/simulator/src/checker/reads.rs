@@ -63,17 +63,18 @@ impl Checker {
                 };
                 versions.any(is_match)
             }
-            (&LedgerOperation::SetFrozen { account: id, frozen }, Response::Accounts(accounts)) => {
-                match &accounts[..] {
-                    [Some(account)] => {
-                        account.id == id
-                            && account.frozen == frozen
-                            && self.is_account_during(account, versions)
-                    }
-                    [None] => self.model.get_account_at(id, request.first_version).is_none(),
-                    _ => false,
+            (
+                &LedgerOperation::SetFrozen { account: id, frozen, .. },
+                Response::Accounts(accounts),
+            ) => match &accounts[..] {
+                [Some(account)] => {
+                    account.id == id
+                        && account.frozen == frozen
+                        && self.is_account_during(account, versions)
                 }
-            }
+                [None] => self.model.get_account_at(id, request.first_version).is_none(),
+                _ => false,
+            },
             (
                 &LedgerOperation::GetBalances { first_index, limit },
                 Response::Balances(balances),
@@ -121,7 +122,7 @@ impl Checker {
                 }
                 *current_epoch >= epoch
             }
-            (LedgerOperation::CloseAccount(request), Response::Closure(Some(closure))) => {
+            (LedgerOperation::CloseAccount { request, .. }, Response::Closure(Some(closure))) => {
                 self.is_closure_during(request.account, Some(closure), versions)
             }
             (&LedgerOperation::GetClosure { account }, Response::Closure(closure)) => {

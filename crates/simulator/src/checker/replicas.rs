@@ -204,6 +204,7 @@ impl Checker {
 
     fn append_event(&mut self, shard: ShardId, event: Event) -> Verdict {
         self.check_closure_rules(shard, &event.record)?;
+        self.freezes.check_record(&event.record)?;
         self.model.append_event(shard, event)?;
         self.check_hold_times(shard, &event)?;
         self.counters.add("checks/events", 1);

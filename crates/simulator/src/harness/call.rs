@@ -20,7 +20,12 @@ impl Call {
     pub fn is_answered(&self) -> bool {
         self.responses.last().is_some_and(|response| match response {
             Response::Failed(error) => {
-                matches!(error, RequestError::Invalid(_) | RequestError::VersionConflict)
+                matches!(
+                    error,
+                    RequestError::Invalid(_)
+                        | RequestError::VersionConflict
+                        | RequestError::FreezeVersionConflict(_)
+                )
             }
             response => response.is_last(),
         })

@@ -2,6 +2,7 @@
 
 mod closures;
 mod details;
+mod duplicates;
 mod holds;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::closures::ClosureLoad;
+use self::duplicates::Duplicates;
 pub use self::holds::has_holds;
 use super::past_reads::draw_past_read;
 use super::pick;
@@ -40,6 +42,9 @@ pub struct Load {
     /// Present once most account creations are of new customers: the ids that they were given.
     new_accounts: Option<Vec<AccountId>>,
     closures: ClosureLoad,
+    duplicates: Duplicates,
+    /// As the latest responses have shown them.
+    freeze_versions: BTreeMap<AccountId, u64>,
     rng: StdRng,
 }
 
@@ -62,6 +67,8 @@ impl Load {
             detailed: Vec::new(),
             new_accounts: None,
             closures: ClosureLoad::new(config, seed),
+            duplicates: Duplicates::new(seed),
+            freeze_versions: BTreeMap::new(),
             rng,
         }
     }
@@ -93,11 +100,14 @@ impl Load {
         if now >= self.next_operation {
             self.next_operation = now + self.rng.random_range(Duration::ZERO..2 * self.mean_gap);
             self.schedule_operation(now);
-            if let Some(operation) = self.closures.draw_operation() {
+            if let Some(operation) = self.closures.draw_operation(&self.freeze_versions) {
                 self.scheduled.push(now, operation);
             }
         }
         while let Some((_, (shard, operation))) = self.scheduled.pop_due(now) {
+            if let Some(delay) = self.duplicates.draw_delay(&operation) {
+                self.scheduled.push(now + delay, (shard, operation.clone()));
+            }
             // A client with a stale route is what exposes a deposed leader.
             if self.rng.random_ratio(1, 8) {
                 let node = pick(&mut self.rng, harness.cluster.get_map().get_replica_nodes(shard));
@@ -114,6 +124,10 @@ impl Load {
             (&mut self.new_accounts, &call.responses[..])
         {
             accounts.push(created[0].id);
+        }
+        if let [Response::Accounts(accounts)] = &call.responses[..] {
+            let versions = accounts.iter().flatten().map(|it| (it.id, it.freeze_version));
+            self.freeze_versions.extend(versions);
         }
         let time = now + self.rng.random_range(Duration::ZERO..Duration::from_millis(300));
         let is_open = |result| {
@@ -198,7 +212,9 @@ impl Load {
             68..71 => self.draw_account_creation(3 * self.config.shard_count),
             71..74 => {
                 let (account, frozen) = (self.draw_payer(shard), self.rng.random_ratio(1, 3));
-                (shard, Operation::Ledger(LedgerOperation::SetFrozen { account, frozen }))
+                let freeze_version = self.freeze_versions.get(&account).copied().unwrap_or(0);
+                let operation = LedgerOperation::SetFrozen { account, frozen, freeze_version };
+                (shard, Operation::Ledger(operation))
             }
             74..76 => return self.schedule_audit(now),
             76..88 => (shard, Operation::Ledger(self.draw_ledger_read(shard))),

@@ -72,6 +72,11 @@ fn a_source_that_keeps_paying_a_closed_account() {
 }
 
 #[test]
+fn a_delayed_copy_of_a_freeze_or_an_unfreeze_that_takes_effect() {
+    assert_detected(Some(PlantedBug::FreezeVersionIgnored), None, &["freezes"]);
+}
+
+#[test]
 fn refunds_that_total_more_than_their_original() {
     assert_detected(Some(PlantedBug::RefundsNotSummed), None, &["refunds"]);
 }

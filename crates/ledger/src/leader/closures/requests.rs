@@ -17,11 +17,19 @@ pub fn validate_close_request(request: &CloseRequest) -> Result<usize, String> {
     }
 }
 
-pub fn plan_close_request(planner: &mut Planner, request: CloseRequest) -> Query {
+pub fn plan_close_request(
+    planner: &mut Planner,
+    request: CloseRequest,
+    freeze_version: u64,
+) -> Query {
     let (ledger, CloseRequest { account, sweep_to, .. }) = (planner.decisions.ledger, request);
     match is_new_request(planner, request) {
         Err(error) => return Query::Fail(error),
         Ok(false) => return Query::GetClosure(account),
+        // A delayed copy must not sweep past a later freeze, or close after a later unfreeze.
+        Ok(true) if !planner.has_freeze_version(account, freeze_version) => {
+            return Query::Fail(RequestError::FreezeVersionConflict(account));
+        }
         Ok(true) => {}
     }
     let destination = planner.decisions.get_shard(sweep_to);
@@ -32,7 +40,8 @@ pub fn plan_close_request(planner: &mut Planner, request: CloseRequest) -> Query
     } else if destination == ledger.shard {
         Query::Fail(CloseError::SweepTargetUnknown(sweep_to).into())
     } else {
-        Query::VerifySweepTarget { request, probe_number: planner.sender.send_probe(destination) }
+        let probe_number = planner.sender.send_probe(destination);
+        Query::VerifySweepTarget { request, freeze_version, probe_number }
     }
 }
 

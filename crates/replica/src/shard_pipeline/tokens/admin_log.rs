@@ -14,10 +14,13 @@ pub fn describe_admin_action(operation: &Operation, current_map: &ClusterMap) ->
         _ => return None,
     };
     match *operation {
-        LedgerOperation::SetFrozen { account, frozen } => {
+        LedgerOperation::SetFrozen { account, frozen, .. } => {
             Some(format!("{} account {account}", if frozen { "freeze" } else { "unfreeze" }))
         }
-        LedgerOperation::CloseAccount(CloseRequest { account, sweep_to, may_sweep_frozen }) => {
+        LedgerOperation::CloseAccount {
+            request: CloseRequest { account, sweep_to, may_sweep_frozen },
+            ..
+        } => {
             let state = if may_sweep_frozen { "frozen " } else { "" };
             Some(format!("close {state}account {account} and sweep it to account {sweep_to}"))
         }

@@ -1,5 +1,7 @@
 //! Draws requests to close accounts, and to read their progress.
 
+use std::collections::BTreeMap;
+
 use bursa_protocol::{
     AccountId, CloseRequest, LedgerConfig, LedgerOperation, Operation, ShardId, get_shard,
 };
@@ -30,7 +32,10 @@ impl ClosureLoad {
         Self { config, probability: pick(&mut rng, &[0.0, 0.0, 0.0, 0.03, 0.15]), accounts, rng }
     }
 
-    pub fn draw_operation(&mut self) -> Option<(ShardId, Operation)> {
+    pub fn draw_operation(
+        &mut self,
+        freeze_versions: &BTreeMap<AccountId, u64>,
+    ) -> Option<(ShardId, Operation)> {
         let rng = &mut self.rng;
         if !rng.random_bool(self.probability) {
             return None;
@@ -42,9 +47,10 @@ impl ClosureLoad {
             _ => account / 2,
         };
         let request = CloseRequest { account, sweep_to, may_sweep_frozen: rng.random_ratio(1, 3) };
+        let freeze_version = freeze_versions.get(&account).copied().unwrap_or(0);
         let operation = match sweep_to == account || rng.random_ratio(1, 4) {
             true => LedgerOperation::GetClosure { account },
-            false => LedgerOperation::CloseAccount(request),
+            false => LedgerOperation::CloseAccount { request, freeze_version },
         };
         Some((get_shard(account, self.config.shard_count), Operation::Ledger(operation)))
     }
