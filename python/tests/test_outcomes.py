@@ -122,3 +122,57 @@ def test_the_statement_of_an_account_that_is_being_paid_ends(create_client: Crea
 
     lines = create_client(handle_request).iterate_statement(1)
     assert [line.height for line in lines] == [0, 1, 2, 3]
+
+
+def create_feed_page(start: int, end: int, *unavailable_shards: int) -> httpx.Response:
+    event = {"shard": 0, "kind": "debit", "height": 1, "unix_ms": 1, "id": str(ID), "sequence": 1}
+    event |= {"from": 1, "to": 2, "amount": "5", "fee": "0"}
+    events = [{**event, "index": index} for index in range(start, end)]
+    page = {"events": events, "next_cursor": str(end), "unavailable_shards": unavailable_shards}
+    return httpx.Response(200, json=page)
+
+
+class MockFeed:
+    """Commits one event during each long poll, and fails the first long poll."""
+
+    event_count = 0
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        cursor = request.url.params["cursor"]
+        start = self.event_count if cursor == "latest" else int(cursor)
+        if request.url.params["wait_ms"] != "0":
+            self.event_count += 1
+            if self.event_count == 1:
+                return create_problem(503)
+        return create_feed_page(start, self.event_count)
+
+
+def test_a_failed_long_poll_from_latest_skips_no_event(create_client: CreateClient) -> None:
+    page = create_client(MockFeed().handle_request).get_feed(cursor="latest", wait_seconds=3600)
+    assert [event.index for event in page.events] == [0, 1]
+
+
+def test_follow_feed_resolves_latest_before_it_returns(create_client: CreateClient) -> None:
+    feed = MockFeed()
+    pages = create_client(feed.handle_request).follow_feed(cursor="latest")
+    feed.event_count += 1
+    assert [event.index for event in next(pages).events] == [0, 1]
+
+
+def test_follow_feed_yields_the_page_that_resolves_latest(create_client: CreateClient) -> None:
+    client = create_client(script_responses(create_feed_page(0, 1), create_feed_page(1, 2)))
+    pages = client.follow_feed(cursor="latest")
+    assert [next(pages).next_cursor, next(pages).next_cursor] == ["1", "2"]
+
+
+def test_the_feed_fails_over_from_a_node_with_unavailable_shards(
+    create_client: CreateClient,
+) -> None:
+    hosts = []
+
+    def handle_request(request: httpx.Request) -> httpx.Response:
+        hosts.append(request.url.host)
+        return create_feed_page(0, 0, 0) if len(hosts) == 1 else create_feed_page(0, 1)
+
+    next(create_client(handle_request).follow_feed())
+    assert sorted(hosts) == ["a.invalid", "b.invalid"]

@@ -54,6 +54,7 @@ STREAM_PAGE_LENGTH = 16_384
 FIRST_DESCENDING_PAGE_LENGTH = 64
 # A longer wait takes several requests, so that a silent node is noticed.
 LONG_POLL_SECONDS_MAX = 5.0
+LATEST_FEED_CURSOR = "latest"
 BATCH_LENGTH_MAX = 16_384
 # JSON escapes can expand a 128-byte external id sixfold, and a body is limited to 4 MiB.
 EXTERNAL_ID_BATCH_LENGTH_MAX = 5000
@@ -353,8 +354,16 @@ class Client:
         deadline = time.monotonic() + wait_seconds
         while True:
             wait_ms = round(1000 * min(wait_seconds, self._long_poll_seconds))
+            if cursor == LATEST_FEED_CURSOR:
+                # A resend resolves it again, which would skip the events of a failed long poll.
+                wait_ms = 0
             query: dict[str, str | int] = {"cursor": cursor, "limit": limit, "wait_ms": wait_ms}
-            page = self._transport.send(Request("GET", "/v1/events", query=query), FeedPage)
+            page = self._transport.send(
+                Request("GET", "/v1/events", query=query),
+                FeedPage,
+                # Another node may reach the shards that this one does not.
+                is_unsettled=lambda page: bool(page.unavailable_shards),
+            )
             cursor, wait_seconds = page.next_cursor, deadline - time.monotonic()
             if page.events or wait_seconds <= 0:
                 return page
@@ -362,11 +371,23 @@ class Client:
     def follow_feed(
         self, *, cursor: str = "", limit: int = DEFAULT_PAGE_LENGTH
     ) -> Iterator[FeedPage]:
-        """Yield each page that has events, without end."""
-        while True:
-            page = self.get_feed(cursor=cursor, limit=limit, wait_seconds=math.inf)
-            yield page
-            cursor = page.next_cursor
+        """Return an endless iterator over the pages that have events.
+
+        The `cursor` "latest" is resolved before this returns, so no later event is skipped.
+        """
+
+        def iterate_pages(cursor: str, first_page: FeedPage | None = None) -> Iterator[FeedPage]:
+            if first_page is not None and first_page.events:
+                yield first_page
+            while True:
+                page = self.get_feed(cursor=cursor, limit=limit, wait_seconds=math.inf)
+                yield page
+                cursor = page.next_cursor
+
+        if cursor != LATEST_FEED_CURSOR:
+            return iterate_pages(cursor)
+        first_page = self.get_feed(cursor=cursor, limit=limit)
+        return iterate_pages(first_page.next_cursor, first_page)
 
     def create_token(
         self, name: str, scope: Scope, *, accounts: Iterable[int] | None = None

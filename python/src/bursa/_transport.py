@@ -98,7 +98,14 @@ class Transport:
     def schedule_attempts(self) -> AttemptSchedule:
         return AttemptSchedule(self._timeout)
 
-    def send(self, request: Request, response_type: type[T], *, is_idempotent: bool = True) -> T:
+    def send(
+        self,
+        request: Request,
+        response_type: type[T],
+        *,
+        is_idempotent: bool = True,
+        is_unsettled: Callable[[T], bool] = lambda _: False,
+    ) -> T:
         """Send `request` until a node answers. Unless idempotent, it reaches at most one node.
 
         A refusal covers only its own attempt, so after a write that may have arrived it is raised
@@ -107,7 +114,7 @@ class Transport:
         errors: list[AttemptError] = []
         for seconds_left in self.schedule_attempts():
             try:
-                return self.send_once(request, response_type, seconds_left)
+                return self.send_once(request, response_type, seconds_left, is_unsettled)
             except ApiError as error:
                 # A cancel that names the payee has that outcome on every attempt.
                 is_outcome = (error.status, error.field) == (httpx.codes.CONFLICT, "id")
