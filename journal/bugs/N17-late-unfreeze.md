@@ -33,3 +33,6 @@ WAL entries have the new update `AdvanceFreezeVersion`.
 **Test.** `a_delayed_unfreeze_does_not_undo_a_later_freeze` and `a_delayed_close_request_does_not_sweep_past_a_later_freeze` in the ledger's tests, and
 `an_unfreeze_keeps_its_version_once_an_attempt_is_in_doubt` in the client's. The simulator delays copies of all requests, and finds
 `PlantedBug::FreezeVersionIgnored`.
+
+**A mistake in the simulator.** At first a delayed copy was an ordinary request, which the load could copy again (60%) and resend after a failure (80%).
+A refused close then had 1.4 successors on average, and a run of 3,000 seeds took over 100 GB. A copy is now neither copied nor resent.

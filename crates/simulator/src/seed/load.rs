@@ -74,16 +74,19 @@ impl Load {
     }
 
     pub fn get_next_time(&self) -> Duration {
-        self.next_operation.min(self.scheduled.get_next_time().unwrap_or(Duration::MAX))
+        let times = [&self.scheduled, &self.duplicates.scheduled].map(EventQueue::get_next_time);
+        times.into_iter().flatten().fold(self.next_operation, Duration::min)
     }
 
     /// Drops the statement cursors and audit epochs from before a recovery, and resends splits.
     pub fn forget_positions(&mut self, unused_audit_epoch: u64) {
         self.next_audit_epoch = self.next_audit_epoch.max(unused_audit_epoch);
         self.schedule_split_resends();
-        self.scheduled.retain(|(_, operation)| {
-            !matches!(operation, Operation::History(HistoryQuery::GetStatement { .. }))
-        });
+        for queue in [&mut self.scheduled, &mut self.duplicates.scheduled] {
+            queue.retain(|(_, operation)| {
+                !matches!(operation, Operation::History(HistoryQuery::GetStatement { .. }))
+            });
+        }
     }
 
     /// From now on, new customers keep arriving, and pay and are paid.
@@ -105,9 +108,7 @@ impl Load {
             }
         }
         while let Some((_, (shard, operation))) = self.scheduled.pop_due(now) {
-            if let Some(delay) = self.duplicates.draw_delay(&operation) {
-                self.scheduled.push(now + delay, (shard, operation.clone()));
-            }
+            self.duplicates.draw_copy(shard, &operation, now);
             // A client with a stale route is what exposes a deposed leader.
             if self.rng.random_ratio(1, 8) {
                 let node = pick(&mut self.rng, harness.cluster.get_map().get_replica_nodes(shard));
@@ -116,10 +117,14 @@ impl Load {
                 harness.send(shard, operation);
             }
         }
+        self.duplicates.send_due_copies(harness);
     }
 
     /// Resends most of what failed, and follows statements to their next page.
     pub fn complete_call(&mut self, call: Call, now: Duration) {
+        if self.duplicates.complete_call(call.id) {
+            return;
+        }
         if let (Some(accounts), [Response::AccountsCreated(created)]) =
             (&mut self.new_accounts, &call.responses[..])
         {

@@ -37,6 +37,7 @@ const EXPECTED_COUNTERS: &[&str] = &[
     "paths/damage: truncated file",
     "paths/elections won",
     "paths/exits on an I/O error",
+    "paths/freeze version conflict",
     "paths/holds captured",
     "paths/holds created",
     "paths/holds expired",
