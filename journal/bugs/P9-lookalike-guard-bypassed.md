@@ -13,4 +13,4 @@ not see a number inside white space.
 
 **Cost.** Two more lookups for each row with a numeric external id, which were not timed.
 
-**Test.** `no_form_of_a_rewritten_external_id_is_paid` in `crates/cli/tests/payroll.rs`.
+**Test.** `no_form_of_a_rewritten_external_id_is_paid` in `crates/cli/tests/payroll_batches.rs`.

@@ -601,6 +601,34 @@ fn the_results_file_does_not_settle_an_ambiguous_external_id() {
 }
 
 #[test]
+fn no_form_of_a_rewritten_external_id_is_paid() {
+    let cluster = start_cluster("");
+    let run_file = |name: &str, flags: &str| {
+        cluster.run_command(&format!("payroll run {name} --from 0 --batch b {flags}"))
+    };
+    cluster.run_json("account create 123 1 1.0", 0);
+    cluster.run_json("account freeze 0", 0);
+    cluster.directory.write_file("pay.csv", "reference,external_id,amount\na,123,5\n");
+    run_file("pay.csv", "--allow-partial").assert_code(1).assert_contains("rejected");
+    cluster.run_json("account unfreeze 0", 0);
+    cluster.run_json("account create 00123", 0);
+    cluster.run_json("payroll status pay.csv --from 0 --batch b --results out.csv", 1);
+    run_file("out.csv", "--retry-rejected").assert_code(1).assert_contains("is ambiguous");
+
+    let mut command = cluster.directory.create_command("account create");
+    CommandOutput::from(command.arg(" 123").output().unwrap()).assert_code(0);
+    for (cell, original) in [("1", "\"1.0\""), (" 123", "\"00123\"")] {
+        let text = format!("reference,external_id,amount\nc,{cell},5\n");
+        cluster.directory.write_file("pay.csv", text);
+        run_file("pay.csv", "")
+            .assert_code(1)
+            .assert_contains("is ambiguous")
+            .assert_contains(original);
+    }
+    assert_eq!(cluster.get_balance(0), 100_000_000);
+}
+
+#[test]
 fn a_run_whose_output_is_closed_replaces_its_results_file_when_it_is_interrupted() {
     // The quota stretches the run over 400 blocks, so that the signal lands inside it.
     let cluster = start_cluster("--receipt-quota 1");

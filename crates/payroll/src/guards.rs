@@ -235,19 +235,19 @@ impl Payroll {
                 |(index, line)| Some((index, self.padded_lookalikes.get(line)?.clone()));
             lookalikes.extend(lines.iter().enumerate().filter_map(get_padded_id));
         }
-        let ambiguous_lines = lookalikes.iter().map(|&(index, _)| lines[index]).collect();
+        let ambiguous_lines = HashSet::from_iter(lookalikes.iter().map(|&(index, _)| lines[index]));
         let problems = lookalikes.into_iter().map(describe).collect();
-        self.ambiguous_lines = Some(ambiguous_lines);
+        self.unambiguous_lines = lines;
+        self.unambiguous_lines.retain(|line| !ambiguous_lines.contains(line));
+        self.unambiguous_lines.par_sort_unstable();
         Ok(problems)
     }
 
-    /// Whether the external id of a pending row is ambiguous, or could be and was not checked.
+    /// Whether the external id of `row` is ambiguous, or could be and was not checked.
     pub(crate) fn may_be_ambiguous(&self, row: &Row) -> bool {
         let Payee::ExternalId(id) = &row.payee else { return false };
-        match &self.ambiguous_lines {
-            Some(lines) => lines.contains(&row.line),
-            None => self.padded_lookalikes.contains_key(&row.line) || could_have_lookalike(id),
-        }
+        self.unambiguous_lines.binary_search(&row.line).is_err()
+            && (self.padded_lookalikes.contains_key(&row.line) || could_have_lookalike(id))
     }
 
     /// Finds the pending rows whose payee another row of the file pays or has paid.

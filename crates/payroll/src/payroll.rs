@@ -1,6 +1,6 @@
 //! Joins a file's rows with what the ledger knows about them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -63,8 +63,8 @@ pub struct Payroll {
     pub(crate) is_open: bool,
     /// By line, the external id of another account that the cell names with its white space.
     pub(crate) padded_lookalikes: BTreeMap<u64, String>,
-    /// The lines whose external id could stand for another account, once they were looked up.
-    pub(crate) ambiguous_lines: Option<BTreeSet<u64>>,
+    /// The sorted lines whose external id this run has looked up and found to name one account.
+    pub(crate) unambiguous_lines: Vec<u64>,
 }
 
 pub struct Entry {
@@ -140,7 +140,7 @@ impl Payroll {
             unix_ms: page.unix_ms.max(local_time.as_millis() as u64),
             is_open: false,
             padded_lookalikes,
-            ambiguous_lines: None,
+            unambiguous_lines: Vec::new(),
             client,
             batch_client,
             payer,

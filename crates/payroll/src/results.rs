@@ -110,7 +110,7 @@ impl Payroll {
         for entry @ Entry { row, .. } in &self.entries {
             let result = entry.get_result();
             // An account would settle an ambiguous external id, and so bypass its guard.
-            let is_ambiguous = entry.state == RowState::Pending && self.may_be_ambiguous(row);
+            let is_ambiguous = result.fee.is_none() && self.may_be_ambiguous(row);
             let account = entry.account.filter(|_| !is_ambiguous).or(row.payee.get_account());
             let padded_id = self.padded_lookalikes.get(&row.line).filter(|_| is_ambiguous);
             let external_id = padded_id.map(|id| &id[..]).or(row.payee.get_external_id());
