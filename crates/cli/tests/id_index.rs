@@ -60,8 +60,7 @@ impl ArchivedCluster {
     #[track_caller]
     fn wait_for_eviction(&self, node: NodeId, segment_count: u64) {
         wait_until("the node has evicted every segment", || {
-            let history = self.get_status(node).history;
-            (history.archived_segment_count, history.local_bytes) == (segment_count, 0)
+            self.cluster.has_evicted(node, segment_count)
         });
     }
 

@@ -163,11 +163,7 @@ fn newest_first_pages_reach_archived_history_and_need_only_the_segments_that_the
             std::iter::repeat_n((0, 2, 1), SEGMENT_LENGTH).chain([(4, 6, amount)]),
         );
     }
-    wait_until("the segments are evicted", || {
-        let statuses = cluster.block_on(cluster.client.get_node_statuses());
-        let mut histories = statuses.iter().flat_map(|(_, status)| status).map(|it| &it.history);
-        histories.all(|history| (history.archived_segment_count, history.local_bytes) == (6, 0))
-    });
+    cluster.wait_for_eviction(6);
     for (account, limit) in [(2, 65_536), (6, 2)] {
         let query = (account, StatementOrder::NewestFirst, limit);
         let lines = read_lines((&cluster, &cluster.client), query, || {});

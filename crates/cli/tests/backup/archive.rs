@@ -129,11 +129,7 @@ fn a_move_keeps_the_archived_segments_of_a_retained_history() {
     for segment_count in [1, 2] {
         send_credited_transfers(&cluster, 140_000);
         wait_until("the segment is evicted", || {
-            (1..3).all(|node| {
-                let history =
-                    cluster.block_on(cluster.client.get_node_status(node)).unwrap().history;
-                (history.archived_segment_count, history.local_bytes) == (segment_count, 0)
-            })
+            (1..3).all(|node| cluster.has_evicted(node, segment_count))
         });
     }
     (1..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
@@ -150,6 +146,24 @@ fn a_move_keeps_the_archived_segments_of_a_retained_history() {
     let id = list_histories()[0]["id"].as_str().unwrap().to_owned();
     let report = cluster.run_json(&format!("cluster retained show {id}"), 0);
     assert_eq!(report["transfers"].as_array().unwrap().len(), 280_000);
+}
+
+#[test]
+fn a_move_copies_an_archived_segment_that_the_followers_have_yet_to_write() {
+    let [archive, new_archive] = [(); 2].map(|()| Store::create());
+    let (cluster, _) = start_archived_cluster(&archive, 1, 0, 0);
+    let preferred_leader = cluster.client.get_map().get_replica_nodes(0)[0];
+    // A directory with the segment's name fails each write of it.
+    for node in (0..3).filter(|&node| node != preferred_leader) {
+        let path = format!("node-{node}/state/segment-0000-00000000");
+        fs::create_dir(cluster.directory.get_data_directory().join(path)).unwrap();
+    }
+    let transfers = send_credited_transfers(&cluster, 140_000);
+    wait_until("the leader has evicted the segment", || cluster.has_evicted(preferred_leader, 1));
+    run_documented_move(&cluster, &archive, &new_archive);
+    assert_eq!(new_archive.list_objects("segments").len(), 1);
+    drop(archive);
+    assert_history(&cluster, &transfers);
 }
 
 /// Leads each process to the directory `store` below its own working directory.
@@ -237,14 +251,7 @@ fn a_backup_refills_a_lost_archive_and_an_incomplete_one_only_if_told_to() {
     let (cluster, _) = start_archived_cluster(&archive, 1, 1000, 0);
     create_backup(&cluster, &early_store);
     let transfers = send_credited_transfers(&cluster, 140_000);
-    wait_until("the segment is evicted", || {
-        let pattern = |node| format!("node-{node}/state/segment-0000-00000000");
-        (0..3).all(|node| {
-            let history = cluster.block_on(cluster.client.get_node_status(node)).unwrap().history;
-            let path = cluster.directory.get_data_directory().join(pattern(node));
-            (history.archived_segment_count, history.local_bytes) == (1, 0) && !path.exists()
-        })
-    });
+    cluster.wait_for_eviction(1);
     create_backup(&cluster, &store);
     let lose_archive = || {
         for directory in ["markers", "segments"] {

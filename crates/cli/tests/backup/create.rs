@@ -12,10 +12,9 @@ use crate::*;
 fn a_backup_repairs_what_earlier_ones_left_damaged() {
     let (cluster, store) = (start_cluster(""), Store::create());
     let transfers = send_credited_transfers(&cluster, SEGMENT_TRANSFER_COUNT);
-    wait_until("a backup has every segment", || {
-        create_backup(&cluster, &store);
-        store.list_objects("segments").len() == 4
-    });
+    wait_for_written_segments(&cluster, 4);
+    create_backup(&cluster, &store);
+    assert_eq!(store.list_objects("segments").len(), 4);
     let (segments, verify) =
         (store.list_objects("segments"), format!("backup verify {}", store.get_url()));
     fs::remove_file(&segments[0]).unwrap();

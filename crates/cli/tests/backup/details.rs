@@ -7,12 +7,7 @@ use crate::*;
 /// Fills a segment of each of the two shards, and waits until no node has `segment_count` locally.
 fn archive_history(cluster: &TestCluster, segment_count: u64) {
     send_credited_transfers(cluster, 180_000);
-    wait_until("every segment is evicted", || {
-        (0..3).all(|node| {
-            let history = cluster.block_on(cluster.client.get_node_status(node)).unwrap().history;
-            (history.archived_segment_count, history.local_bytes) == (segment_count, 0)
-        })
-    });
+    cluster.wait_for_eviction(segment_count);
 }
 
 #[track_caller]

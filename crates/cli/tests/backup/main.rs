@@ -94,13 +94,19 @@ fn start_archived_cluster(
         archive.get_url()
     ));
     let transfers = send_credited_transfers(&cluster, transfer_count);
-    wait_until("every segment is evicted", || {
+    cluster.wait_for_eviction(segment_count);
+    (cluster, transfers)
+}
+
+/// A backup has an object for a segment only once the replica that it chooses has written it.
+#[track_caller]
+fn wait_for_written_segments(cluster: &TestCluster, segment_count: u64) {
+    wait_until("every node has written the segments", || {
         (0..3).all(|node| {
             let history = cluster.block_on(cluster.client.get_node_status(node)).unwrap().history;
-            (history.archived_segment_count, history.local_bytes) == (segment_count, 0)
+            history.archived_segment_count + history.unarchived_segment_count == segment_count
         })
     });
-    (cluster, transfers)
 }
 
 fn fetch_page(cluster: &TestCluster, path: &str) -> String {
@@ -299,6 +305,7 @@ fn backups_share_history_and_verify_names_each_damaged_or_missing_object() {
         cluster.run_command(command).assert_code(2).assert_contains("holds no backup");
     }
     let early_transfers = send_credited_transfers(&cluster, SEGMENT_TRANSFER_COUNT);
+    wait_for_written_segments(&cluster, 4);
     cluster.run_json("token create shop --scope transfer", 0);
     let first = cluster.run_json(&create, 0);
     let transfers = [early_transfers.clone(), send_credited_transfers(&cluster, 600)].concat();

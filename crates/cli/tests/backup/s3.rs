@@ -137,6 +137,7 @@ fn an_archive_that_fails_only_its_segments_is_failing_between_scrubs() {
 fn a_store_that_confirms_what_it_does_not_keep_makes_no_backup() {
     let (cluster, server) = (start_s3_cluster(), MockS3::start());
     send_credited_transfers(&cluster, 270_000);
+    wait_for_written_segments(&cluster, 2);
     for directory in ["segments/", "checkpoints/", "backups/"] {
         server.set_faults(move |method, name| {
             (method == "PUT" && name.contains(directory)).then_some(Fault::Truncate)

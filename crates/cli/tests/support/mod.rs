@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bursa_client::Client;
 use bursa_protocol::{AccountId, Amount, NodeId, ShardId};
-use bursa_server::{LocalCluster, find_free_base_port};
+use bursa_server::{LocalCluster, find_free_base_port, get_node_directory};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -93,6 +93,23 @@ impl TestCluster {
 
     pub fn get_balance(&self, account: AccountId) -> Amount {
         self.block_on(self.client.get_account(account)).unwrap().unwrap().balance
+    }
+
+    /// Whether `node` has `segment_count` archived segments, and no segment file. The status stops
+    /// counting a file before its deletion, and until then the node repairs the archive from it.
+    pub fn has_evicted(&self, node: NodeId, segment_count: u64) -> bool {
+        let history = self.block_on(self.client.get_node_status(node)).unwrap().history;
+        let directory = get_node_directory(&self.directory.get_data_directory(), node);
+        let mut files = std::fs::read_dir(directory.join("state")).unwrap().flatten();
+        (history.archived_segment_count, history.local_bytes) == (segment_count, 0)
+            && !files.any(|file| file.file_name().to_string_lossy().starts_with("segment-"))
+    }
+
+    #[track_caller]
+    pub fn wait_for_eviction(&self, segment_count: u64) {
+        wait_until("3 nodes have evicted every segment", || {
+            (0..3).all(|node| self.has_evicted(node, segment_count))
+        });
     }
 
     pub fn get_leader(&self, shard: ShardId) -> NodeId {

@@ -35,6 +35,7 @@ pub struct HistorySummary {
     pub unwritten_event_count: u64,
     pub local_bytes: u64,
     pub segment_count: u64,
+    /// Of the written segments. The log can be ahead of the replica's writes.
     pub archived_segment_count: u64,
 }
 
@@ -44,7 +45,8 @@ impl ShardExecutor {
             unwritten_event_count: machine.history.get_unwritten_count(),
             local_bytes: machine.history.get_local_bytes() as u64,
             segment_count: machine.history.get_manifest().get_segment_count(),
-            archived_segment_count: machine.history.get_manifest().get_archived_count(),
+            archived_segment_count: (machine.history.get_manifest().get_archived_count())
+                .min(machine.history.get_manifest().get_segment_count()),
         });
         ExecutorSummary {
             status: self.get_status(context),

@@ -180,7 +180,7 @@ impl Node {
         for ExecutorSummary { history, .. } in summaries {
             status.archived_segment_count += history.archived_segment_count;
             status.unarchived_segment_count +=
-                history.segment_count.saturating_sub(history.archived_segment_count);
+                history.segment_count - history.archived_segment_count;
         }
         status
     }

@@ -124,6 +124,33 @@ fn a_replica_that_lags_in_its_writes_follows_the_manifest() {
 }
 
 #[test]
+fn a_copy_has_every_archived_segment_however_far_the_writes_lag() {
+    for written_count in [0, 10, 32, 39] {
+        let (mut leader, mut follower) = (ArchivedModel::new(0, 10), ArchivedModel::new(0, 10));
+        follower.store = leader.store.clone();
+        leader.model.append(405);
+        follower.model.append(405);
+        leader.model.write_segments().unwrap();
+        while let Some(update) = leader.get_view().upload_next(u64::MAX).unwrap() {
+            leader.model.history.apply_manifest_update(&update);
+            follower.model.history.apply_manifest_update(&update);
+        }
+        for _ in 0..written_count {
+            let writer = follower.model.history.take_segment_writer().unwrap();
+            follower.model.history.complete_segment(Some(writer.write().unwrap()));
+        }
+        let copy = MemoryObjectStore::default();
+        follower.get_view().copy_objects(&copy).unwrap();
+        assert_eq!(copy.list("segments").unwrap(), leader.store.list("segments").unwrap());
+        assert_eq!(follower.get_view().copy_objects(&copy).unwrap(), CopyReport::default());
+
+        let view = follower.get_view().with_archive(Arc::new(Archive::for_backup(Arc::new(copy))));
+        let events = view.download_segments().unwrap().get_events(0, 1000).unwrap();
+        assert_eq!(events, leader.model.events, "written_count {written_count}");
+    }
+}
+
+#[test]
 fn a_quiet_account_costs_reads_by_its_lines_and_not_by_the_age_of_the_history() {
     const QUIET_ACCOUNT: u64 = 777;
     let count_reads = |segment_count: usize| {

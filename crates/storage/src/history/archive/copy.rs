@@ -47,7 +47,7 @@ impl HistoryView {
             listed_names.get(index).is_some_and(|name| name.starts_with(&path))
         };
         let mut report = CopyReport::default();
-        self.visit_objects(|object| {
+        let mut copy_object = |object: &HistoryObject, payload: Option<Bytes>| {
             if is_listed(object.get_path()) {
                 return Ok(None);
             }
@@ -55,7 +55,7 @@ impl HistoryView {
                 Err(StorageError::DamagedObject { .. }) => {}
                 result => return result.map(Some),
             }
-            let contents = self.read_source_object(object)?;
+            let contents = payload.map_or_else(|| self.read_source_object(object), Ok)?;
             report.object_count += 1;
             report.byte_count += contents.len() as u64;
             put_object(destination, &object.get_directory(), contents)?;
@@ -63,7 +63,17 @@ impl HistoryView {
                 let message = format!("it does not return what was written: {error}");
                 StorageError::StoreUnavailable(io::Error::other(message))
             })
-        })?;
+        };
+        self.visit_objects(|object| copy_object(object, None))?;
+        // The log can show that a segment is archived before this replica has written it.
+        for number in self.get_segment_count()..self.segments.get_archived_count() {
+            if let Some(digest) = self.segments.find_unfolded_object(number)
+                && let Some((segment, payload)) = self.encode_unwritten_segment(number)
+            {
+                let object = HistoryObject::Archived(Child::Segment(segment, digest));
+                copy_object(&object, Some(payload))?;
+            }
+        }
         Ok(report)
     }
 
@@ -97,7 +107,10 @@ impl HistoryView {
         let (store, mut manifest) = (self.get_archive()?.get_store(), SegmentManifest::default());
         self.visit_objects(|object| {
             let contents = self.read_object(store, object)?;
-            if let Some(segment) = object.as_segment() {
+            // The tree can also have segments that this view holds in memory.
+            if let Some(segment) = object.as_segment()
+                && segment.get_number() < self.get_segment_count()
+            {
                 write_file(&*self.disk, &segment.get_file_name(), &contents)?;
                 manifest.push(segment.clone());
             }

@@ -2,6 +2,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bursa_protocol::ShardId;
+use bytes::Bytes;
 use zerocopy::IntoBytes;
 
 use super::index::{IndexEntry, encode_page, partition_entries};
@@ -69,6 +70,21 @@ impl SegmentWriter {
             number: view.get_segment_count(),
             blocks: view.unwritten[0].clone(),
         }
+    }
+}
+
+impl HistoryView {
+    /// Returns the description and the payload of the full segment `number`, which is still in memory.
+    pub(in crate::history) fn encode_unwritten_segment(
+        &self,
+        number: u64,
+    ) -> Option<(SegmentInfo, Bytes)> {
+        let blocks = self.unwritten.get(number.checked_sub(self.get_segment_count())? as usize);
+        let blocks = blocks.filter(|blocks| blocks.len() == self.layout.get_block_count())?;
+        let blocks = blocks.iter().map(|block| (&block.bytes[..], block.parse()));
+        Some(encode_segment(self.shard, number, blocks, |info, payload| {
+            (info, Bytes::copy_from_slice(payload.get_payload()))
+        }))
     }
 }
 
