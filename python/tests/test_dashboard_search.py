@@ -1,5 +1,6 @@
 """The dashboard's search in headless Chromium."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -50,6 +51,20 @@ def test_long_statement_starts_with_the_newest_line(
     expect(page.get_by_role("button", name="Show more")).to_be_focused()
     expect(rows.last.locator("td").nth(5)).to_have_text("10,064.72")
     assert_search(page, f"2 {oldest.id}", "Payer1", "Amount7.00", "StageCredited")
+
+
+def test_short_page_does_not_end_the_statement(
+    page: Page, cluster: LocalCluster, client: Client
+) -> None:
+    def shorten_page(route: Route) -> None:
+        route.continue_(url=re.sub(r"limit=\d+", "limit=5", route.request.url))
+
+    client.send_transfers([Transfer(1, 2, 1) for _ in range(27)], wait="credited")
+    open_dashboard(page, cluster)
+    page.route("**/statement?*", shorten_page)
+    assert_search(page, "2", "The newest 20 lines")
+    page.get_by_role("button", name="Show more").click()
+    expect(page.locator("#results")).to_contain_text("The whole statement: 27 lines")
 
 
 def test_trace_opens_in_view_and_back_returns_to_its_line(

@@ -36,11 +36,15 @@ export function createStatement(account, search, showBalance) {
 
   const appendPage = async () => {
     const [firstRow, limit] = [body.rows.length, Math.min(Math.max(FIRST_PAGE_LENGTH, body.rows.length), PAGE_LENGTH_MAX)];
-    const page = await fetchPage(account, cursor, limit, search);
-    if (firstRow === 0 && page.lines.length > 0) showBalance(page.lines[0].balance);
-    cursor = page.next_cursor;
-    body.append(...page.lines.map((line) => createLineRow(line, search)));
-    const [count, isWhole] = [formatCount(body.rows.length, "line"), page.lines.length < limit];
+    // A page may be shorter than its limit, so only an empty one ends the statement.
+    let isWhole = false;
+    while (!isWhole && body.rows.length < firstRow + limit) {
+      const page = await fetchPage(account, cursor, firstRow + limit - body.rows.length, search);
+      if (body.rows.length === 0 && page.lines.length > 0) showBalance(page.lines[0].balance);
+      [cursor, isWhole] = [page.next_cursor, page.lines.length === 0];
+      body.append(...page.lines.map((line) => createLineRow(line, search)));
+    }
+    const count = formatCount(body.rows.length, "line");
     note.replaceChildren(isWhole ? `The whole statement: ${count}, newest first.` : `The newest ${count}.`);
     if (isWhole && document.activeElement === moreButton) {
       (body.rows[firstRow] ?? body.lastChild)?.querySelector("button").focus({ preventScroll: true });
