@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    Account, AccountId, AccountStatus, Amount, Capture, DetailedTransfer, Leg, RejectReason,
-    RetryReason, Transfer, TransferDetails, TransferId, TransferResult, Wait, is_system_account,
+    Account, AccountId, AccountStatus, Amount, Capture, DetailedTransfer, Leg, RECOVERY_ACCOUNT,
+    RejectReason, RetryReason, Transfer, TransferDetails, TransferId, TransferResult, Wait,
+    is_system_account,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -196,8 +197,10 @@ impl Resender<'_> {
     async fn withhold_invalid(&mut self) -> Result<(), ClientError> {
         let queued = Vec::from_iter(self.queues.values().flatten().copied());
         let payees = queued.iter().flat_map(|&index| self.get_payees(index));
-        let accounts =
+        let mut accounts =
             self.fetch_accounts(payees.chain(self.queues.keys().copied()).collect()).await?;
+        // The client derives this account from an audit. The ledger rejects it as unknown.
+        accounts.remove(&RECOVERY_ACCOUNT);
         let mut withheld = BTreeSet::new();
         for index in queued {
             let ids =

@@ -39,14 +39,16 @@ pub struct NoOutcome(pub String, pub String);
 #[error("the command may have taken effect, so repeat it only with the same ids")]
 pub struct FailureAfterWrite;
 
-/// Marks an error that would otherwise say that nothing was changed: lost output, or a token that
-/// was revoked between two calls.
+/// Marks an error that would otherwise say that nothing was changed, if it follows a write.
 pub fn qualify_error(error: anyhow::Error) -> anyhow::Error {
     let is_refused =
         error.downcast_ref() == Some(&ClientError::Request(RequestError::Unauthorized));
-    let is_unrelated = is_refused || find_io_error(&error).is_some();
-    match is_unrelated && Exit::from_error(&error) == Exit::BadInput && WRITE_LOG.may_have_effect()
-    {
+    // As in `WriteLog::qualify_error`, no other error can hide the effect of a dropped request.
+    let may_have_effect = match is_refused || find_io_error(&error).is_some() {
+        true => WRITE_LOG.may_have_effect(),
+        false => WRITE_LOG.has_unrefused_request(),
+    };
+    match may_have_effect && Exit::from_error(&error) == Exit::BadInput {
         true => error.context(FailureAfterWrite),
         false => error,
     }

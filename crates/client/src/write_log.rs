@@ -17,8 +17,11 @@ pub struct WriteLog {
 
 impl WriteLog {
     pub fn may_have_effect(&self) -> bool {
+        self.has_unrefused_request() || self.has_dropped_request.load(Ordering::Relaxed)
+    }
+
+    pub fn has_unrefused_request(&self) -> bool {
         self.unrefused_count.load(Ordering::Relaxed) > 0
-            || self.has_dropped_request.load(Ordering::Relaxed)
     }
 
     /// Returns `error`, as [`ClientError::OutcomeUnknown`] if it would wrongly say that nothing
@@ -31,7 +34,7 @@ impl WriteLog {
             ClientError::Request(Unauthorized | DiskFull | FreezeVersionConflict(_)) => {
                 self.may_have_effect()
             }
-            _ => self.unrefused_count.load(Ordering::Relaxed) > 0,
+            _ => self.has_unrefused_request(),
         };
         if is_in_doubt { error.into_unknown_outcome() } else { error }
     }

@@ -7,7 +7,7 @@ use anyhow::{Context as _, ensure};
 use bursa_payroll::spreadsheet::unescape_cell;
 use bursa_protocol::{
     AccountId, Amount, DetailedTransfer, Details, LEG_COUNT_MAX, Leg, LegPosition, RecordKind,
-    Transfer, TransferId, parse_account,
+    Transfer, TransferId, is_system_account, parse_account,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -70,6 +70,11 @@ pub fn read_transfers(
             let amount = context.parse_amount("amount", &row.amount)?;
             ensure!(amount > 0, "amount must be greater than zero");
             ensure!(from != to, "from and to are the same account");
+            ensure!(
+                row.leg_index.is_none() || !is_system_account(to),
+                "to is {:?}, but a leg cannot pay a system account",
+                row.to
+            );
             list.push((Transfer { id, from, to, amount, max_fee }, parse_details(&row)?));
             Ok(())
         })?;
