@@ -60,15 +60,15 @@ fn opening_a_wal_raises_an_earlier_state_version_and_refuses_a_later_one() {
     let options = WalOptions { file_bytes: 8192 };
     let mut wal = Wal::create(disk.clone(), options).unwrap();
     wal.append(&[WalRecord { group: 7, header: vec![1], body: vec![3; 100].into() }]).unwrap();
-    for version in [1, 2, 3] {
-        assert_eq!(set_state_version(&disk, version), 4);
+    for version in 1..=4 {
+        assert_eq!(set_state_version(&disk, version), 5);
         assert_eq!(Wal::open(disk.clone(), options).unwrap().1.records.len(), 1);
     }
-    assert_eq!(set_state_version(&disk, 5), 4);
+    assert_eq!(set_state_version(&disk, 6), 5);
 
     let checksums = compute_checksums(&*disk);
     let error = Wal::open(disk.clone(), options).err().unwrap();
-    assert!(matches!(error, StorageError::UnsupportedVersion { version: 5, .. }), "{error}");
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 6, .. }), "{error}");
     assert_eq!(compute_checksums(&*disk), checksums);
 }
 
