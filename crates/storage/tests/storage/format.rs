@@ -31,8 +31,8 @@ fn the_wal_format_is_unchanged() {
     let mut wal = Wal::create(disk.clone(), WalOptions { file_bytes: 8192 }).unwrap();
     wal.set_group_state(7, &[4, 5]);
     wal.append(&[WalRecord { group: 7, header: vec![1, 2], body: vec![3; 100].into() }]).unwrap();
-    let format_4 = compute_checksums(&*disk);
-    assert_eq!(format_4[2], ("wal-bounds".to_owned(), 4037223061));
+    let format_5 = compute_checksums(&*disk);
+    assert_eq!(format_5[2], ("wal-bounds".to_owned(), 1121085449));
     set_state_version(&disk, 1);
     let expected = [("wal-000000", 2769837457), ("wal-000001", 0), ("wal-bounds", 146583314)];
     assert_eq!(compute_checksums(&*disk), expected.map(|(name, sum)| (name.to_owned(), sum)));
