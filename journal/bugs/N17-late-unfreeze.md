@@ -36,3 +36,7 @@ WAL entries have the new update `AdvanceFreezeVersion`.
 
 **A mistake in the simulator.** At first a delayed copy was an ordinary request, which the load could copy again (60%) and resend after a failure (80%).
 A refused close then had 1.4 successors on average, and a run of 3,000 seeds took over 100 GB. A copy is now neither copied nor resent.
+
+**A bug that the fix caused.** `Ledger::predict_end` counted `AdvanceFreezeVersion` as an event, so a replica with an unapplied freeze overstated the end of
+its log to `recover-shard`, and the recovery took itself to have omitted events. The simulator found it in 7 of the seeds 8800000 to 8801999. The match is now
+exhaustive, and the ledger's tests compare the prediction with every entry that they apply.

@@ -193,9 +193,10 @@ impl Ledger {
             AccountUpdate::Recovery(_)
             | AccountUpdate::PayrollBatch(..)
             | AccountUpdate::ExpirePayrollClaims
-            | AccountUpdate::ExpirePayrollState(_) => false,
+            | AccountUpdate::ExpirePayrollState(_)
+            | AccountUpdate::AdvanceFreezeVersion { .. } => false,
             AccountUpdate::Closure(step) => step.has_record(),
-            _ => true,
+            AccountUpdate::Create { .. } | AccountUpdate::SetFrozen { .. } => true,
         };
         let update_count = updates.filter(has_record).count();
         let credit_count: usize = header.credit_runs.iter().map(|run| run.length).sum();

@@ -119,11 +119,20 @@ impl Shard {
         let History { records, details, settled } = &mut self.history;
         let first = records.len();
         let is_open = self.ledger.get_recovery_phase() == RecoveryPhase::Open;
+        let is_reconciling = !is_open || self.ledger.get_summary().halted_pair_count > 0;
         let mut append = |_, applied: &RecordBatch| {
             details.append_range(&applied.details, 0..applied.get_length(), records.len());
             records.extend(applied.iter());
         };
         self.ledger.apply(&entry, &mut append).unwrap();
+        let start = HistoryPoint { last_entry: self.ledger.get_stamp(), event_count: first as u64 };
+        let predicted_count = Ledger::predict_end(start, &entry).event_count as usize;
+        // The prediction omits the events of a reconciliation, on either side of the pair.
+        assert!(
+            predicted_count == records.len() || is_reconciling && predicted_count < records.len(),
+            "predict_end gave {predicted_count} events, but there are {}",
+            records.len()
+        );
         for (index, &record) in (first..).zip(&records[first..]).filter(|it| it.1.kind.settles_id())
         {
             let (earlier, details) =
