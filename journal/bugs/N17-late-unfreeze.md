@@ -22,7 +22,10 @@ entries from different snapshots gives the same state.
 | `Payroll` | None | Rows have transfer ids, an opening names the record's version (N77), and a completion names the content |
 | `UpdateClusterMap` | Creation and revocation of tokens | The map's version |
 | Recovery of a shard | None | The end of the replica's log |
+| `StoreChunk` of a payroll | None | The file's digest and the index. A stored chunk is never replaced. |
+| `RestoreClaims` of a payroll | None | It only adds payees, and completes the claims only at the batch's number of payments |
 | Backups, retained histories | None | Their ids |
+| `ProbeArchive` | None | It writes objects that its nonce names, and constant ones. Only the map selects a store. |
 
 **Options.** A fence by term needs no stored state, but after each election a resend could not tell whether it had been applied and overwritten. A stored
 id stops duplicates, but not the first arrival of a request that timed out. Resetting the socket only narrows the race.

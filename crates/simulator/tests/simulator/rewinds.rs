@@ -6,7 +6,9 @@ use bursa_protocol::{
     AccountId, HistoryQuery, LedgerOperation, NodeId, Operation, RecoveryPhase, RejectReason,
     Request, Response, Role, ShardId, Transfer, TransferResult, Wait, get_external_id_shard,
 };
-use bursa_simulator::{ClusterOptions, Harness, Loss, Stop, create_transfer_operation};
+use bursa_simulator::{
+    ClusterOptions, Harness, Loss, Stop, create_node_info, create_transfer_operation,
+};
 use bursa_storage::{DiskImage, MemoryDisk, StoreFault};
 
 use crate::membership::update_map;
@@ -597,4 +599,20 @@ fn a_dead_peer_delays_a_restarted_shard_but_not_a_later_election() {
     let [leader, ..] = scenario.get_replica_nodes(0);
     scenario.cluster.stop_node(leader, Stop::Kill);
     assert_eq!(measure_payment(&mut scenario), 0);
+}
+
+/// The restored nodes have no address for the new one, so they cannot ask it for its map.
+#[test]
+fn a_node_that_was_added_after_the_images_gives_its_map_to_the_rolled_back_nodes() {
+    let mut scenario = Scenario::new(3, 5);
+    let images = take_images(&mut scenario, &[0, 1, 2, 3, 4]);
+    update_map(&mut scenario, |map| map.nodes.push(create_node_info(5)));
+    scenario.wait_until(|harness| harness.cluster.get_map().get_assigned_shards(5).count() > 0);
+    scenario.assert_convergence();
+    scenario.expect_loss(0..3, Loss::Unnoticed).unwrap();
+    scenario.cluster.get_node_options_mut().outside_witness_count = 0;
+    restore_images(&mut scenario, &images, MemoryDisk::restore_image);
+    assert_recovery(&mut scenario);
+    update_map(&mut scenario, |_| {});
+    scenario.assert_convergence();
 }
