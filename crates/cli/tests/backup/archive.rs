@@ -246,6 +246,86 @@ fn no_command_exits_with_0_while_the_archive_lacks_an_object() {
 }
 
 #[test]
+fn a_full_repair_reads_the_objects_that_its_source_lacks() {
+    let [archive, early_store] = [(); 2].map(|()| Store::create());
+    let cluster = start_unscrubbed_cluster(&archive, 0);
+    create_backup(&cluster, &early_store);
+    send_credited_transfers(&cluster, 140_000);
+    cluster.wait_for_eviction(1);
+    let segment = archive.list_objects("segments").remove(0);
+    flip_bit(&segment);
+    let command = format!("cluster repair-archive --all --from {}", early_store.get_url());
+    cluster
+        .run_command(&command)
+        .assert_code(1)
+        .assert_contains(&archive.get_object_name(&segment));
+}
+
+/// Starts one shard whose nodes read an object back only before they delete its file.
+fn start_unscrubbed_cluster(archive: &Store, local_history_mib: u64) -> TestCluster {
+    let flags = format!(
+        "--shards 1 --accounts {ACCOUNT_COUNT} --initial-balance {BALANCE} --archive {} \
+         --local-history-mib {local_history_mib}",
+        archive.get_url()
+    );
+    let directory = TestDirectory::init_cluster(3, &flags);
+    // With a longer WAL, a restart would write the segment anew from it.
+    let tuning = Tuning {
+        wal_max_mib: Some(1),
+        archive_scrub_mib_per_second: Some(0),
+        dead_node_timeout_ms: Some(2000),
+        ..Tuning::default()
+    };
+    write_tuning(&directory.get_data_directory(), &tuning).unwrap();
+    TestCluster::launch(directory)
+}
+
+/// Leaves the only copy of an archived segment on node 2, which is down and has lost its snapshot
+/// and its log. Requires that the archive has the segment once the node has deleted it.
+fn check_last_copy_survives(prepare_restart: impl FnOnce(&mut TestCluster)) {
+    let archive = Store::create();
+    let mut cluster = start_unscrubbed_cluster(&archive, 100);
+    let transfers = send_credited_transfers(&cluster, 140_000);
+    wait_until("the segment is archived", || {
+        let get_status = |node| cluster.block_on(cluster.client.get_node_status(node)).unwrap();
+        (0..3).all(|node| get_status(node).history.archived_segment_count == 1)
+    });
+    // A new replica fetches no archived segment.
+    for node in 0..2 {
+        cluster.nodes.wipe_node(node).unwrap();
+        cluster.nodes.start_node(node).unwrap();
+        cluster.wait_until_ready();
+        cluster.run_command("status --wait 60s").assert_code(0);
+    }
+    cluster.nodes.kill_node(2).unwrap();
+    run_script(cluster.directory.get_path(), "cd bursa-data/node-2/state; rm -f snapshot-* wal-*");
+    prepare_restart(&mut cluster);
+    fs::remove_file(&archive.list_objects("segments")[0]).unwrap();
+
+    cluster.nodes.start_node(2).unwrap();
+    let file = cluster.directory.get_data_directory().join("node-2/state/segment-0000-00000000");
+    wait_until("the file is deleted", || !file.exists());
+    assert_eq!(archive.list_objects("segments").len(), 1);
+    assert_history(&cluster, &transfers);
+}
+
+#[test]
+fn a_replica_that_is_rebuilt_in_place_repairs_the_archive_before_it_deletes_a_segment() {
+    check_last_copy_survives(|_| {});
+}
+
+#[test]
+fn a_moved_replica_without_state_repairs_the_archive_before_it_deletes_a_segment() {
+    check_last_copy_survives(|cluster| {
+        cluster.add_node();
+        wait_until("the shard has left node 2", || {
+            let map = cluster.block_on(cluster.client.fetch_map()).unwrap();
+            !map.get_replica_nodes(0).contains(&2)
+        });
+    });
+}
+
+#[test]
 fn a_backup_refills_a_lost_archive_and_an_incomplete_one_only_if_told_to() {
     let [archive, early_store, store] = [(); 3].map(|()| Store::create());
     let (cluster, _) = start_archived_cluster(&archive, 1, 1000, 0);

@@ -102,7 +102,13 @@ impl ShardExecutor {
         let (id, now, is_assigned) =
             (self.consensus.raft.get_id(), context.get_time(), context.is_assigned(self.shard));
         if !is_assigned && self.is_empty() && !self.consensus.state.is_removed() {
-            return self.mark_removed();
+            // It may have the files of the replica that it replaced, and knows of no upload.
+            if self.run_maintainer(context, |maintainer, replica| {
+                maintainer.prepare_deletion(u64::MAX, replica, context)
+            }) {
+                self.mark_removed();
+            }
+            return;
         }
         let join_as = match self.consensus.state.is_active() {
             false

@@ -128,6 +128,9 @@ impl Archiver {
         context: &NodeContext,
         output: &mut MaintenanceOutput,
     ) {
+        if context.is_assigned(replica.shard) {
+            self.deletable_end = 0;
+        }
         let Some(machine) = &mut replica.machine else { return };
         let archived_count = machine.history.get_manifest().get_archived_count();
         let missing_segments = &mut self.missing_segments;
@@ -213,17 +216,23 @@ impl Archiver {
         context: &NodeContext,
         output: &mut MaintenanceOutput,
     ) -> bool {
-        let segment_count =
-            replica.get_history().map_or(0, |it| it.get_manifest().get_segment_count());
-        let remaining = self.deletable_end..archived_count.min(segment_count);
-        if remaining.is_empty() {
+        let remaining = self.deletable_end..archived_count;
+        if remaining.is_empty() || context.map.archive.is_none() {
             return true;
         }
         let (disk, shard) = (context.store.disk.clone(), replica.shard);
-        self.start_task(Task::PrepareDeletion, replica, context, output, move |view, report| {
+        let (view, options) =
+            (replica.get_history().map(History::get_view), context.options.history);
+        self.start_job(Task::PrepareDeletion, replica, context, output, move |archive, report| {
+            let view = view.map(|view| view.with_archive(archive.clone()));
+            // The files can be ahead of a state whose log was lost, or can have no state at all.
+            let ensure_archived = |number| match &view {
+                Some(view) if number < view.get_segment_count() => view.ensure_archived(number),
+                _ => archive.ensure_file_archived(&*disk, (shard, number), options),
+            };
             let result = list_segment_files(&*disk, shard, remaining.clone()).and_then(|numbers| {
                 for &number in numbers.iter().take(EVICTED_SEGMENTS_MAX) {
-                    report.repaired_count += usize::from(view.ensure_archived(number)?);
+                    report.repaired_count += usize::from(ensure_archived(number)?);
                     report.deletable_end = number + 1;
                 }
                 report.deletable_end = *numbers.get(EVICTED_SEGMENTS_MAX).unwrap_or(&remaining.end);
@@ -288,21 +297,36 @@ impl Archiver {
         output: &mut MaintenanceOutput,
         work: impl FnOnce(&HistoryView, &mut TaskReport) + Send + 'static,
     ) {
+        if let Some(view) = replica.get_history().map(History::get_view) {
+            self.start_job(task, replica, context, output, move |archive, report| {
+                work(&view.with_archive(archive), report)
+            });
+        }
+    }
+
+    fn start_job(
+        &mut self,
+        task: Task,
+        replica: &ReplicaView,
+        context: &NodeContext,
+        output: &mut MaintenanceOutput,
+        work: impl FnOnce(Arc<Archive>, &mut TaskReport) + Send + 'static,
+    ) {
         let permits = match task {
             Task::Upload => &context.limits.uploads,
             Task::Evict | Task::PrepareDeletion => &context.limits.evictions,
             Task::Scrub => &context.limits.archive_scrubs,
         };
-        if let Some((history, archive)) = replica.get_history().zip(context.archive.as_ref())
+        if let Some(archive) = &context.archive
             && self.can_start(task, context.get_time())
             && let Some(permit) = permits.try_acquire()
         {
             self.tasks[task as usize].is_running = true;
-            let view = history.get_view().with_archive(archive.clone());
+            let job_archive = archive.clone();
             let (replica, archive) = (replica.id, Arc::downgrade(archive));
             output.run_job(JobClass::Archive, move || {
                 let (_permit, mut report) = (permit, Box::<TaskReport>::default());
-                work(&view, &mut report);
+                work(job_archive, &mut report);
                 MaintenanceOutcome::ArchiveTask(TaskOutcome { replica, archive, task, report })
             });
         }

@@ -240,7 +240,7 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
         };
         let (repaired, mut failures) =
             block_in_place(|| repair_objects(&*source, archive.get_store(), names));
-        let result = store.complete_history(config, ObjectCheck::Presence).await?;
+        let result = store.complete_history(config, ObjectCheck::Digest).await?;
         failures.extend(result.as_ref().err().map(ToString::to_string));
         if !has_marker && (result.is_ok() || arguments.accept_data_loss) {
             block_in_place(|| archive.write_marker()).map_err(to_refusal)?;

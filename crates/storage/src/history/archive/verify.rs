@@ -2,15 +2,16 @@
 
 use std::io;
 
+use bursa_protocol::ShardId;
 use bytes::Bytes;
 
 use super::Archive;
 use super::objects::HistoryObject;
 use super::rebuild::skip_damage;
 use crate::history::manifest::Child;
-use crate::history::segment::{Segment, read_segment_copy};
-use crate::history::{HistoryView, SegmentInfo};
-use crate::{StorageError, get_object, put_object};
+use crate::history::segment::{Segment, get_segment_name, read_segment_copy};
+use crate::history::{HistoryOptions, HistoryView, Layout, SegmentInfo};
+use crate::{Disk, ObjectDigest, StorageError, get_object, put_object, read_file};
 
 impl HistoryView {
     /// Verifies the object of the archived segment `number`, and those of the nodes that end with
@@ -81,6 +82,31 @@ impl HistoryView {
 }
 
 impl Archive {
+    /// Like [`HistoryView::ensure_archived`], for a file that no history describes. A damaged file
+    /// is of no use, since nothing tells which of its pages are intact.
+    pub fn ensure_file_archived(
+        &self,
+        disk: &dyn Disk,
+        (shard, number): (ShardId, u64),
+        options: HistoryOptions,
+    ) -> Result<bool, StorageError> {
+        self.check_marker()?;
+        let payload = match read_file(disk, &get_segment_name(shard, number)) {
+            Err(error) if error.is_damage() || error.is_not_found() => return Ok(false),
+            result => result?,
+        };
+        let layout = Layout::new(options.segment_length).ok();
+        let info = layout.and_then(|it| Segment::recover_info((shard, number), it, &payload));
+        let Some(directory) = info.map(|(info, _)| info.get_directory()) else { return Ok(false) };
+        let name = ObjectDigest::compute(&payload).get_object_name(&directory);
+        let is_missing = skip_damage(get_object(self.get_store(), &name))?.is_none();
+        if is_missing {
+            put_object(self.get_store(), &directory, payload.into())?;
+            get_object(self.get_store(), &name)?;
+        }
+        Ok(is_missing)
+    }
+
     /// Returns the unverified copies of `segment` in the store. It needs no manifest, so it also
     /// serves a replica whose log has lost the record of the upload.
     pub fn find_copies(&self, segment: &Segment) -> io::Result<Vec<Bytes>> {
