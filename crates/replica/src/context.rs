@@ -47,6 +47,9 @@ pub struct NodeContext {
     pub store: StateStore,
     /// Absent if the cluster has none, or if this node cannot open it.
     pub archive: Option<Arc<Archive>>,
+    /// Whether a peer has shown that it reaches the same store. Until then the node uploads and
+    /// deletes no segment.
+    pub is_archive_shared: bool,
     pub wal: WalStatus,
     pub peers: Peers,
     pub router: Router,

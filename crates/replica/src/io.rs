@@ -135,7 +135,14 @@ pub(crate) enum Outcome {
         id: uuid::Uuid,
         progress: bursa_protocol::BackupProgress,
     },
-    ArchiveProbed(Result<(), StorageError>),
+    /// Has the nonce of the shared probe, if one was written.
+    ArchiveProbed(Result<Option<u128>, StorageError>),
+    ArchiveQueried {
+        peer: bursa_protocol::NodeId,
+        nonce: u128,
+        /// Absent if the store failed.
+        is_found: Option<bool>,
+    },
     FreeSpaceMeasured(std::io::Result<u64>),
     Shard {
         shard: ShardId,

@@ -91,6 +91,15 @@ pub enum Message {
     },
     ClusterMap(Arc<ClusterMap>),
     EpochReports(Vec<EpochReport>),
+    /// Asks whether the peer's store at `url` has the probe `nonce`, which the sender has written.
+    ArchiveQuery {
+        url: String,
+        nonce: u128,
+    },
+    ArchiveReply {
+        nonce: u128,
+        is_found: bool,
+    },
 }
 
 /// How far a node's disk has come. A disk behind its own earlier watermark was rolled back.

@@ -9,6 +9,7 @@ mod messages;
 mod open;
 mod retained;
 mod scheduler;
+mod sharing_check;
 mod wal_maintenance;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,7 @@ use crate::boot::Boot;
 use crate::executor::{ExecutorSummary, ShardInput};
 use crate::host::Host;
 use crate::io::Outcome;
+use crate::message::Message;
 use crate::pacer::Pacer;
 use crate::raft_types::advance_to_epoch;
 
@@ -242,6 +244,11 @@ impl Node {
                 self.history.retained.copies.insert(id, progress);
             }
             Outcome::ArchiveProbed(result) => self.history.probe.record_result(result, host),
+            Outcome::ArchiveQueried { peer, nonce, is_found } => {
+                if let Some(is_found) = is_found {
+                    host.send(peer, Message::ArchiveReply { nonce, is_found });
+                }
+            }
             Outcome::FreeSpaceMeasured(result) => {
                 self.is_measuring_disk = false;
                 host.context.disk_free_bytes = result

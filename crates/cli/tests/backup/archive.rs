@@ -202,6 +202,43 @@ fn a_move_is_refused_if_each_node_has_its_own_copy_of_the_store() {
 
 #[test]
 #[cfg(target_os = "linux")]
+fn an_added_node_deletes_nothing_while_its_store_is_a_private_copy() {
+    let (archive, volume) = (Store::create(), Store::create());
+    let mut cluster = start_archived_cluster(&archive, 1, 0, 0).0;
+    let (source, volume) = (archive.0.path().display(), volume.0.path().display());
+    let script = format!(
+        "cp -r {source}/markers {volume}; for node in bursa-data/node-?; do ln -s {volume} $node/store; done"
+    );
+    run_script(cluster.directory.get_path(), &script);
+    restart_in_directory(&mut cluster, "$3");
+    cluster.run_command(&format!("cluster set-archive {RELATIVE_URL}")).assert_code(0);
+
+    let port = find_free_base_port(1).unwrap();
+    cluster.run_command(&format!("cluster add-node --port {port}")).assert_code(0);
+    run_script(cluster.directory.get_path(), &format!("cp -r {volume} bursa-data/node-3/store"));
+    cluster.nodes.start_node(3).unwrap();
+    cluster.block_on(cluster.client.fetch_map()).unwrap();
+    cluster.run_command("cluster drain-node 2 --timeout 60s").assert_code(0);
+    let transfers = send_credited_transfers(&cluster, 140_000);
+    let get_status = || cluster.block_on(cluster.client.get_node_status(3)).unwrap();
+    wait_until("node 3 has the segment, and reports its store", || {
+        let status = get_status();
+        assert_eq!(status.counters.segments_evicted, 0);
+        status.history.local_bytes > 0 && status.history.archive_error.is_some()
+    });
+    cluster.run_command("status").assert_contains("degraded").assert_contains("private copy");
+    assert!(!cluster.directory.get_data_directory().join("node-3/store/segments").exists());
+
+    // As if the volume were mounted over the copy.
+    let script = format!("cd bursa-data/node-3; mv store copy; ln -s {volume} store");
+    run_script(cluster.directory.get_path(), &script);
+    wait_until("the segment is evicted", || [0, 1, 3].iter().all(|&it| cluster.has_evicted(it, 1)));
+    cluster.run_command("status --wait 60s").assert_code(0);
+    assert_history(&cluster, &transfers);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
 fn a_backup_fails_if_only_the_nodes_have_its_volume_mounted() {
     let (mut cluster, volume) = (start_cluster(""), Store::create());
     restart_in_directory(&mut cluster, volume.0.path().to_str().unwrap());

@@ -154,6 +154,7 @@ impl Archiver {
             });
         }
         if context.archive.is_some()
+            && context.is_archive_shared
             && self.proposal.is_none()
             && machine.history.get_manifest().has_pending_upload(now_unix_ms)
             && replica.leader_phase == LeaderPhase::Serving
@@ -223,6 +224,7 @@ impl Archiver {
         let (disk, shard) = (context.store.disk.clone(), replica.shard);
         let (view, options) =
             (replica.get_history().map(History::get_view), context.options.history);
+        let is_shared = context.is_archive_shared;
         self.start_job(Task::PrepareDeletion, replica, context, output, move |archive, report| {
             let view = view.map(|view| view.with_archive(archive.clone()));
             // The files can be ahead of a state whose log was lost, or can have no state at all.
@@ -231,6 +233,9 @@ impl Archiver {
                 _ => archive.ensure_file_archived(&*disk, (shard, number), options),
             };
             let result = list_segment_files(&*disk, shard, remaining.clone()).and_then(|numbers| {
+                if !is_shared && !numbers.is_empty() {
+                    return Ok(());
+                }
                 for &number in numbers.iter().take(EVICTED_SEGMENTS_MAX) {
                     report.repaired_count += usize::from(ensure_archived(number)?);
                     report.deletable_end = number + 1;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bursa_storage::StorageError;
 
+use super::sharing_check::SharingCheck;
 use crate::JobClass;
 use crate::host::Host;
 use crate::io::Outcome;
@@ -25,28 +26,40 @@ pub struct ArchiveProbe {
     probe_count: u64,
     /// That of the last probe.
     error: Option<String>,
+    pub sharing_check: SharingCheck,
 }
 
 impl ArchiveProbe {
-    pub fn get_error(&self) -> Option<&String> {
-        self.error.as_ref()
+    pub fn get_error(&self) -> Option<String> {
+        self.error.clone().or_else(|| self.sharing_check.get_error())
+    }
+
+    /// Starts over with the store of another URL.
+    pub fn restart_sharing_check(&mut self) {
+        (self.sharing_check, self.next_start) = (SharingCheck::default(), Duration::ZERO);
     }
 
     pub fn start_if_due(&mut self, host: &mut Host) {
+        self.sharing_check.send_queries_if_due(host);
         let is_due = !self.is_running && host.get_time() >= self.next_start;
         let Some(archive) = host.context.archive.as_ref().filter(|_| is_due).map(Arc::clone) else {
             return;
         };
         (self.is_running, self.probe_count) = (true, self.probe_count + 1);
         let writes = self.error.is_some() || self.probe_count.is_multiple_of(PROBES_PER_WRITE);
-        let node = host.context.node;
+        let (node, nonce) = (host.context.node, self.sharing_check.get_pending_nonce(host));
         host.run_job(JobClass::Archive, move || {
             let write = |()| if writes { archive.write_probe(node) } else { Ok(()) };
-            Outcome::ArchiveProbed(archive.check_marker().and_then(write))
+            let write_shared = |()| nonce.map_or(Ok(()), |it| archive.write_shared_probe(it));
+            let result = archive.check_marker().and_then(write).and_then(write_shared);
+            Outcome::ArchiveProbed(result.map(|()| nonce))
         });
     }
 
-    pub fn record_result(&mut self, result: Result<(), StorageError>, host: &Host) {
+    pub fn record_result(&mut self, result: Result<Option<u128>, StorageError>, host: &Host) {
+        if let Ok(Some(nonce)) = result {
+            self.sharing_check.record_write(nonce);
+        }
         let error = result.err().map(|error| error.to_string());
         match &error {
             _ if error == self.error => {}

@@ -76,6 +76,12 @@ impl Node {
     pub(super) fn update_archive(&mut self) {
         let context = &mut self.host.context;
         if self.history.archive_config != context.map.archive {
+            let [old_url, url] = [&self.history.archive_config, &context.map.archive]
+                .map(|config| config.as_ref().map(|config| &config.url));
+            if old_url != url {
+                context.is_archive_shared = false;
+                self.history.probe.restart_sharing_check();
+            }
             self.history.archive_config = context.map.archive.clone();
             let open = |config| open_archive(&context.options.open_store, config);
             let result = context.map.archive.as_ref().map(open).transpose();
@@ -91,6 +97,8 @@ impl Node {
         self.start_scrub(ScrubTarget::Disk);
         if self.host.context.archive.is_some() {
             self.history.probe.start_if_due(&mut self.host);
+        }
+        if self.host.context.archive.is_some() && self.host.context.is_archive_shared {
             self.start_scrub(ScrubTarget::Archive);
             self.start_eviction(summaries);
         }
@@ -159,13 +167,9 @@ impl Node {
     pub(super) fn get_history_status(&self, summaries: &[ExecutorSummary]) -> HistoryStatus {
         let context = &self.host.context;
         let task_error = summaries.iter().find_map(|summary| summary.archive_error.as_ref());
-        let archive_error = self
-            .history
-            .open_error
-            .as_ref()
-            .or(self.history.probe.get_error())
-            .or(task_error)
-            .cloned();
+        let archive_error = (self.history.open_error.clone())
+            .or_else(|| self.history.probe.get_error())
+            .or(task_error.cloned());
         let is_bounded = context.archive.is_some() && archive_error.is_none();
         let usable_bytes = (context.disk_free_bytes.filter(|_| !is_bounded))
             .map(|free_bytes| free_bytes.saturating_sub(context.options.disk_reserve_bytes));

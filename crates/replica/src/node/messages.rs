@@ -5,6 +5,7 @@ use std::time::Duration;
 use bursa_protocol::{CLUSTER_MAP_SHARD, DIRECT_NODE_COUNT_MAX, MapRevision, NodeId, ShardId};
 
 use super::Node;
+use super::sharing_check::answer_archive_query;
 use crate::context::NodeContext;
 use crate::executor::ShardInput;
 use crate::message::{Health, LeaderHint, Message, PairEnvelope, Report, RoutedMessage};
@@ -73,6 +74,14 @@ impl Node {
             }
             Message::EpochReports(reports) => {
                 reports.iter().for_each(|report| self.receive_epoch_report(peer, report))
+            }
+            Message::ArchiveQuery { url, nonce } => {
+                // An earlier message may have changed the map.
+                self.update_archive();
+                answer_archive_query(peer, &url, nonce, &mut self.host)
+            }
+            Message::ArchiveReply { nonce, is_found } => {
+                self.history.probe.sharing_check.receive_reply(peer, nonce, is_found, host)
             }
             Message::ClusterMap(map) => {
                 if !self.is_map_doubtful(peer, &map) {

@@ -123,6 +123,7 @@ impl Node {
                 ledger_config: map.ledger,
             },
             archive: None,
+            is_archive_shared: false,
             wal: wal.get_status(),
             peers: Peers::default(),
             router: Router::new(node, options.routing, &map),

@@ -1,7 +1,7 @@
 //! Shows that several machines reach one store, and can upload to it.
 //!
 //! The marker cannot show that, since every copy of the store has it. A probe is an object that did
-//! not exist before the command that asks.
+//! not exist before the command or the node that asks.
 
 use std::io;
 
@@ -19,14 +19,22 @@ impl Archive {
             .map(drop)
     }
 
-    /// Fails unless this is the store of [`Self::write_shared_probe`].
+    /// Returns whether this is the store of [`Self::write_shared_probe`].
+    pub fn has_shared_probe(&self, nonce: u128) -> Result<bool, StorageError> {
+        match get_object(&*self.store, &get_shared_name(nonce)) {
+            Err(error) if error.is_object_damage() => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    /// Fails unless [`Self::has_shared_probe`].
     pub fn check_shared_probe(&self, nonce: u128) -> Result<(), StorageError> {
-        let name = ObjectDigest::compute(SHARED_CONTENTS).get_object_name(&get_directory(nonce));
-        match get_object(&*self.store, &name) {
-            Err(error) if error.is_object_damage() => Err(create_error(format!(
-                "it lacks the new object {name}, so it is not the store that the cluster shares"
+        match self.has_shared_probe(nonce)? {
+            true => Ok(()),
+            false => Err(create_error(format!(
+                "it lacks the new object {}, so it is not the store that the cluster shares",
+                get_shared_name(nonce)
             ))),
-            result => result.map(drop),
         }
     }
 
@@ -42,6 +50,10 @@ impl Archive {
             false => Err(create_error(format!("it does not list the new object {name}"))),
         }
     }
+}
+
+fn get_shared_name(nonce: u128) -> String {
+    ObjectDigest::compute(SHARED_CONTENTS).get_object_name(&get_directory(nonce))
 }
 
 fn get_directory(nonce: u128) -> String {
