@@ -132,7 +132,12 @@ fn create_payroll_operation(payer: u64, round: u64) -> LedgerOperation {
             let id = |to| TransferId::from_u64_pair(round << 16 | 0x8000, to);
             let create_row = |to| Transfer { id: id(to), from: payer, to, amount: 1, max_fee: 9 };
             let transfers = [6, 7].map(create_row).into();
-            PayrollAction::Pay { transfers, wait: Wait::Saved, allows_repeated_payee: false }
+            PayrollAction::Pay {
+                transfers,
+                wait: Wait::Saved,
+                allows_repeated_payee: false,
+                expected_restored_count: 0,
+            }
         }
         2 => PayrollAction::RestoreClaims { payees: vec![5], payment_count: Some(2) },
         _ => PayrollAction::Complete { digest },

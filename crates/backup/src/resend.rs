@@ -4,6 +4,8 @@
 //! second: its funds may come from another lost transfer, and its accounts may be gone. So a transfer
 //! is sent only while the ledger would accept it. No other client may debit its payers meanwhile.
 
+mod payroll_rows;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -26,7 +28,8 @@ pub enum ResendOutcome {
     Sent(TransferResult),
     /// The ledger would have rejected it for this reason. Its id is still unused.
     Withheld(RejectReason),
-    /// It was not sent, because an earlier transfer of its payer has no final result.
+    /// It was not sent, because an earlier transfer of its payer has no final result, or a
+    /// payroll run of its payer is paying.
     Postponed,
 }
 
@@ -50,6 +53,8 @@ struct Resender<'a> {
     outcomes: Vec<ResendOutcome>,
     /// By payer, the indexes of its unsent transfers, in order.
     queues: BTreeMap<AccountId, VecDeque<usize>>,
+    /// By payer, the paid rows of its batches when its payroll rows were compared with the history.
+    paid_row_counts: BTreeMap<AccountId, u64>,
     /// Since when every attempt has been refused.
     stalled_since: Option<Instant>,
 }
@@ -76,6 +81,7 @@ pub async fn resend_transfers(
         originals: BTreeMap::new(),
         missing_legs: BTreeMap::new(),
         queues: BTreeMap::new(),
+        paid_row_counts: BTreeMap::new(),
         stalled_since: None,
     };
     for (index, DetailedTransfer { transfer, .. }) in transfers.iter().enumerate() {
@@ -83,6 +89,7 @@ pub async fn resend_transfers(
     }
     resender.replay_settled().await?;
     resender.withhold_invalid().await?;
+    resender.withhold_repeated_rows().await?;
     resender.find_originals().await?;
     resender.pay_funded().await?;
     Ok(resender.outcomes)
@@ -340,16 +347,14 @@ impl Resender<'_> {
     /// nothing. So such a payer sends no more.
     async fn send_transfers(&mut self, attempts: &[Attempt]) -> Result<(), ClientError> {
         for attempts in attempts.chunks(CALL_LENGTH_MAX) {
-            let create_transfer = |&(index, max_fee): &Attempt| {
-                let mut detailed = self.transfers[index].clone();
-                detailed.transfer.max_fee = max_fee;
-                detailed
-            };
-            let transfers = attempts.iter().map(create_transfer).collect();
-            let results = self.client.transfer_detailed(transfers, Wait::Credited).await?;
-            for (&(index, _), result) in attempts.iter().zip(results) {
-                self.outcomes[index] = ResendOutcome::Sent(result);
-                if let TransferResult::Unknown { .. } = result {
+            for (index, result) in self.submit_attempts(attempts).await? {
+                let is_stale = matches!(
+                    result,
+                    TransferResult::Rejected { reason: RejectReason::BatchNotOpen, .. }
+                );
+                self.outcomes[index] =
+                    if is_stale { ResendOutcome::Postponed } else { ResendOutcome::Sent(result) };
+                if is_stale || matches!(result, TransferResult::Unknown { .. }) {
                     self.postpone_payer(self.transfers[index].transfer.from);
                 }
             }

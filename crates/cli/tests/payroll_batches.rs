@@ -6,13 +6,15 @@ use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
 use bursa_client::create_transfer_id;
-use bursa_payroll::{FileOptions, Overrides, Payroll, read_rows};
-use bursa_protocol::{AccountId, Amount, Role, Transfer, Wait};
+use bursa_payroll::{FileOptions, Overrides, PaymentOptions, Payroll, read_rows};
+use bursa_protocol::{
+    AccountId, Amount, RejectReason, Role, Transfer, TransferId, TransferResult, Wait,
+};
 use bursa_server::{Tuning, write_tuning};
 use ring::digest::{SHA256, digest};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
-use support::{CommandOutput, TestCluster, TestDirectory, wait_until};
+use support::{CommandOutput, TIMEOUT, TestCluster, TestDirectory, wait_until};
 
 const JANUARY: &str = "E-1,1,100\nE-2,2,200\nE-3,3,300\n";
 const JANUARY_BALANCES: [Amount; 4] = [10_000, 20_000, 30_000, 0];
@@ -39,20 +41,26 @@ fn get_balances<const N: usize>(cluster: &TestCluster) -> [Amount; N] {
     std::array::from_fn(|index| accounts[index].as_ref().unwrap().balance)
 }
 
+fn derive_row_id(name: &str, reference: &str, generation: u32) -> TransferId {
+    let parts = [
+        &b"bursa payroll id, format 1"[..],
+        &generation.to_le_bytes(),
+        &(name.len() as u64).to_le_bytes(),
+        name.as_bytes(),
+        reference.as_bytes(),
+    ];
+    let bytes = *digest(&SHA256, &parts.concat()).as_ref().first_chunk().unwrap();
+    uuid::Builder::from_custom_bytes(bytes).into_uuid()
+}
+
 /// Pays as version 0.1.0 did: plain transfers under the rows' ids, and no record of the batch.
 fn pay_unrecorded(cluster: &TestCluster, name: &str, rows: &[(&str, AccountId, Amount)]) {
-    let create_transfer = |&(reference, to, amount): &(&str, AccountId, Amount)| {
-        let length = (name.len() as u64).to_le_bytes();
-        let parts = [
-            &b"bursa payroll id, format 1"[..],
-            &[0; 4],
-            &length,
-            name.as_bytes(),
-            reference.as_bytes(),
-        ];
-        let bytes = *digest(&SHA256, &parts.concat()).as_ref().first_chunk().unwrap();
-        let id = uuid::Builder::from_custom_bytes(bytes).into_uuid();
-        Transfer { id, from: 0, to, amount, max_fee: 0 }
+    let create_transfer = |&(reference, to, amount): &(&str, AccountId, Amount)| Transfer {
+        id: derive_row_id(name, reference, 0),
+        from: 0,
+        to,
+        amount,
+        max_fee: 0,
     };
     let transfers = rows.iter().map(create_transfer).collect();
     cluster.block_on(cluster.client.transfer(transfers, Wait::Credited)).unwrap();
@@ -284,24 +292,31 @@ fn recover_after(balance: u64, send_requests: impl FnOnce(&TestCluster)) -> Test
     let flags = "--shards 2 --accounts 6 --block-interval-ms 100";
     let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
     cluster.run_json(&format!("mint --to 0 --amount {balance}"), 0);
+    rewind_shard(&mut cluster, send_requests);
+    cluster
+}
+
+/// Recovers shard 0 from a replica that has its events so far, and misses `send_requests`.
+fn rewind_shard(cluster: &mut TestCluster, send_requests: impl FnOnce(&TestCluster)) {
     cluster.run_command("status --wait 60s").assert_code(0);
+    let height = cluster.block_on(cluster.client.get_shard_status(0)).unwrap().summary.height;
     let nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
     let get_replica = |cluster: &TestCluster| {
         let status = cluster.block_on(cluster.client.get_node_status(nodes[2])).ok()?;
         status.replicas.into_iter().find(|replica| replica.shard == 0)
     };
-    wait_until("the survivor has the mint", || {
-        get_replica(&cluster).is_some_and(|replica| replica.event_count > 0)
+    // A recovery from the leader leaves out the last entries, whose commit it has not saved.
+    wait_until("the survivor has 10 more blocks", || {
+        get_replica(cluster).and_then(|it| it.summary).is_some_and(|it| it.height >= height + 10)
     });
     cluster.nodes.kill_node(nodes[2]).unwrap();
-    send_requests(&cluster);
+    send_requests(cluster);
     nodes[..2].iter().for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
     nodes.iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
     wait_until("the survivor campaigns", || {
-        get_replica(&cluster).is_some_and(|replica| replica.role == Role::Candidate)
+        get_replica(cluster).is_some_and(|replica| replica.role == Role::Candidate)
     });
     cluster.run_json("cluster recover-shard 0 --accept-data-loss --timeout 60s", 0);
-    cluster
 }
 
 #[test]
@@ -337,6 +352,192 @@ fn two_unfinished_batches_both_finish_after_a_recovery() {
         run_payroll(&cluster, "run", batches[index].0, batches[index].1).assert_code(code);
     }
     assert_eq!(get_balances(&cluster), [61_000, 0, 52_000]);
+}
+
+/// Pays `rows`, and writes them to the file `path` for `resend`, with a reference each.
+fn pay_and_list_rows(cluster: &TestCluster, name: &str, rows: &str, path: &str) {
+    let output = run_payroll(cluster, "run --retry-rejected --json", name, rows).assert_code(0);
+    let report: serde_json::Value = serde_json::from_str(&output.stdout).unwrap();
+    let results = report["results"].as_array().unwrap().iter().zip(rows.lines());
+    let lines =
+        results.map(|(result, row)| format!("{},0,{row}\n", result["id"].as_str().unwrap()));
+    cluster
+        .directory
+        .write_file(path, format!("id,from,reference,to,amount\n{}", String::from_iter(lines)));
+}
+
+#[test]
+fn resend_withholds_a_retried_row_that_a_rerun_has_paid() {
+    let cluster = recover_after(1, |cluster| {
+        run_payroll(cluster, "run --allow-partial", "jan", JANUARY).assert_code(1);
+        cluster.run_json("mint --to 0 --amount 10000", 0);
+        pay_and_list_rows(cluster, "jan", JANUARY, "jan.csv");
+        pay_and_list_rows(cluster, "bonus", "a,4,5\n", "bonus.csv");
+    });
+    cluster.run_json("mint --to 0 --amount 10000", 0);
+    run_payroll(&cluster, "run", "jan", JANUARY).assert_code(0);
+    let output = cluster.run_command("resend jan.csv bonus.csv");
+    output.assert_code(1).assert_contains("payee_already_paid");
+
+    // A concurrent resend has read the history before the rerun's debit.
+    let id = uuid::Builder::from_custom_bytes([7; 16]).into_uuid();
+    let rows = [Transfer { id, from: 0, to: 2, amount: 20_000, max_fee: 0 }.into()];
+    let outcomes = cluster.block_on(cluster.client.resend_payroll_rows(0, &rows, 2)).unwrap();
+    let reason = RejectReason::BatchNotOpen;
+    assert_eq!(outcomes.results, [TransferResult::Rejected { reason, replayed: false }]);
+    assert_eq!(get_balances(&cluster), [10_000, 20_000, 30_000, 500]);
+}
+
+/// Returns a funded cluster that has lost the rejection of `rows`, and their payment under their
+/// second ids, which `jan.csv` lists. Only the debits to odd accounts are restored.
+fn lose_retried_rows(rows: &str) -> TestCluster {
+    let cluster = recover_after(1, |cluster| {
+        run_payroll(cluster, "run --allow-partial", "jan", rows).assert_code(1);
+        cluster.run_json("mint --to 0 --amount 10000", 0);
+        pay_and_list_rows(cluster, "jan", rows, "jan.csv");
+    });
+    cluster.run_json("mint --to 0 --amount 10000", 0);
+    cluster
+}
+
+#[test]
+fn resend_withholds_a_retried_row_that_a_rerun_has_paid_before_a_second_rewind() {
+    let mut cluster = lose_retried_rows("a,2,200\n");
+    run_payroll(&cluster, "run", "jan", "a,2,200\n").assert_code(0);
+    rewind_shard(&mut cluster, |_| {});
+    cluster.run_command("resend jan.csv").assert_code(1).assert_contains("payee_already_paid");
+    assert_eq!(get_balances(&cluster), [0, 20_000]);
+}
+
+#[test]
+fn resend_withholds_a_retried_row_whose_rerun_a_second_recovery_has_restored() {
+    let mut cluster = recover_after(10_000, |_| {});
+    let id = derive_row_id("jan", "a", 1);
+    cluster.directory.write_file("jan.csv", format!("id,from,to,amount\n{id},0,1,200\n"));
+    rewind_shard(&mut cluster, |it| _ = run_payroll(it, "run", "jan", "a,1,200\n").assert_code(0));
+    cluster.run_command("resend jan.csv").assert_code(1).assert_contains("payee_already_paid");
+    assert_eq!(get_balances(&cluster), [20_000]);
+}
+
+#[test]
+fn resend_withholds_a_retried_row_whose_rerun_is_listed_too() {
+    let cluster = lose_retried_rows("a,2,200\n");
+    pay_and_list_rows(&cluster, "jan", "a,2,200\n", "rerun.csv");
+    let output = cluster.run_command("resend jan.csv rerun.csv");
+    output.assert_code(1).assert_contains("payee_already_paid");
+    assert_eq!(get_balances(&cluster), [0, 20_000]);
+}
+
+#[test]
+fn resend_withholds_a_retried_row_that_each_of_two_rewinds_has_lost() {
+    let mut cluster = lose_retried_rows("a,2,200\n");
+    rewind_shard(&mut cluster, |it| pay_and_list_rows(it, "jan", "a,2,200\n", "rerun.csv"));
+    let output = cluster.run_command("resend jan.csv rerun.csv");
+    output.assert_code(1).assert_contains("payee_already_paid");
+    run_payroll(&cluster, "run", "jan", "a,2,200\n").assert_code(0);
+    assert_eq!(get_balances(&cluster), [0, 20_000]);
+}
+
+/// A backup that is restored twice can lose both payments, and shows only one rewind.
+#[test]
+#[should_panic(expected = "the row is paid twice")]
+fn known_issue_resend_pays_two_listed_ids_of_one_lost_row() {
+    let cluster = recover_after(10_000, |_| {});
+    let lines = [0, 1].map(|it| format!("{},0,2,200\n", derive_row_id("jan", "a", it))).concat();
+    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{lines}"));
+    cluster.run_command("resend sent.csv");
+    assert_ne!(get_balances(&cluster), [0, 40_000], "the row is paid twice");
+}
+
+#[test]
+fn a_run_that_allows_repeated_payees_does_not_pay_a_row_that_was_resent_meanwhile() {
+    let cluster = lose_retried_rows("a,2,200\n");
+    let options = FileOptions::new(cluster.client.get_currency());
+    let rows = read_rows(&b"reference,account,amount\na,2,200\n"[..], &options).unwrap();
+    let payer = cluster.block_on(cluster.client.get_account(0)).unwrap().unwrap();
+    let loading = Payroll::load(cluster.client.clone(), payer, "jan", rows, SystemTime::now());
+    let mut payroll = cluster.block_on(loading).unwrap();
+    let overrides = Overrides { allows_repeated_payee: true, ..Default::default() };
+    assert_eq!(cluster.block_on(payroll.open_batch(overrides)).unwrap().len(), 0);
+    cluster.run_command("resend jan.csv").assert_code(0);
+    let options =
+        PaymentOptions { max_fee: 0, stall_timeout: TIMEOUT, allows_repeated_payee: true };
+    cluster.block_on(payroll.pay_rows(options, &false.into(), |_| {})).unwrap();
+    let output = run_payroll(&cluster, "run --allow-repeated-payee", "jan", "a,2,200\n");
+    output.assert_code(0).assert_contains("0 paid now, 1 already paid");
+    assert_eq!(get_balances(&cluster), [0, 20_000]);
+}
+
+#[test]
+fn a_row_that_was_resent_with_a_reference_is_guarded_after_a_second_recovery() {
+    let mut cluster = recover_after(10_000, |_| {});
+    let id = derive_row_id("jan", "a", 1);
+    cluster
+        .directory
+        .write_file("jan.csv", format!("id,from,reference,to,amount\n{id},0,a,1,200\n"));
+    rewind_shard(&mut cluster, |cluster| _ = cluster.run_command("resend jan.csv").assert_code(0));
+    run_payroll(&cluster, "run", "salaries", "a,1,200\n").assert_code(1);
+    run_payroll(&cluster, "run", "jan", "a,1,200\n").assert_code(0);
+    assert_eq!(get_balances(&cluster), [20_000]);
+}
+
+#[test]
+fn resend_pays_ordinary_transfers_and_mints_with_version_8_ids() {
+    let cluster = recover_after(1, |_| {});
+    let rows = ["issuer,0,50", "0,2,30", "0,2,10", "2,4,25", "2,1,5", "4,3,20"];
+    let create_line = |(index, row)| {
+        format!("{},{row}\n", uuid::Builder::from_custom_bytes([index; 16]).into_uuid())
+    };
+    let lines = String::from_iter((0..).zip(rows).map(create_line));
+    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{lines}"));
+    for summary in ["Paid 6 transfers", "6 were paid already"] {
+        cluster.run_command("resend sent.csv").assert_code(0).assert_contains(summary);
+    }
+    assert_eq!(get_balances(&cluster), [500, 1000, 2000, 500]);
+}
+
+#[test]
+fn resent_rows_are_guarded_until_their_own_batch_claims_them() {
+    let (salaries, bonuses) = ("a,2,100\nb,4,200\n", "a,2,1\nb,4,2\n");
+    let cluster = recover_after(10_000, |cluster| {
+        pay_and_list_rows(cluster, "jan", salaries, "jan.csv");
+        pay_and_list_rows(cluster, "bonus", bonuses, "bonus.csv");
+    });
+    run_payroll(&cluster, "run", "expenses", "a,5,1\n").assert_code(0);
+    cluster.run_command("resend jan.csv bonus.csv").assert_code(0);
+    run_payroll(&cluster, "run", "salaries", salaries).assert_code(1);
+    run_payroll(&cluster, "run", "bonus", bonuses).assert_code(0);
+    run_payroll(&cluster, "run", "jan", "a,2,100\nB,4,200\n").assert_code(1);
+    run_payroll(&cluster, "run", "jan", salaries).assert_code(0);
+    assert_eq!(get_balances(&cluster), [0, 10_100, 0, 20_200]);
+    run_payroll(&cluster, "run", "travel", "a,2,7\nb,4,8\n").assert_code(0);
+}
+
+#[test]
+fn a_refused_run_leaves_its_restored_rows_guarded() {
+    let cluster = recover_after(10_000, |cluster| {
+        run_payroll(cluster, "run", "jan", JANUARY).assert_code(0);
+    });
+    run_payroll(&cluster, "run", "jan", &format!("{JANUARY}E-9,98,7\n")).assert_code(1);
+    let payroll_client = cluster.client.create_payroll_client(0, "jan-v2");
+    assert_eq!(cluster.block_on(payroll_client.read_chunks(0)).unwrap().len(), 1);
+    assert_repeat(&cluster, "jan-v2", &format!("{JANUARY}E-9,4,7\n"), 2, "batch \"jan\"");
+}
+
+#[test]
+fn each_file_of_a_batch_claims_its_restored_debits() {
+    let files = ["a,1,10\nb,3,20\n", "c,5,30\n"];
+    let run_files = |cluster: &TestCluster| {
+        for rows in files {
+            run_payroll(cluster, "run", "jan", rows).assert_code(0);
+        }
+    };
+    let cluster = recover_after(10_000, run_files);
+    run_files(&cluster);
+    let batch = cluster.run_json("payroll show --from 0 --batch jan", 0);
+    assert_eq!((&batch["status"], &batch["paid"]["rows"]), (&json!("complete"), &json!(3)));
+    run_payroll(&cluster, "run", "jan", "C,5,30\n").assert_code(1);
+    run_payroll(&cluster, "run", "bonus", "c,5,1\n").assert_code(0);
 }
 
 #[test]

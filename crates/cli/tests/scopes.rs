@@ -137,15 +137,27 @@ fn list_payroll_cases() -> Vec<(LedgerOperation, &'static str)> {
         allows_similar_name: false,
         allows_same_content: false,
     };
-    let create_payment = |from| Pay {
-        transfers: create_transfers(from, 3),
+    let create_payment = |from, to| Pay {
+        transfers: create_transfers(from, to),
         wait: Wait::Saved,
         allows_repeated_payee: false,
+        expected_restored_count: 0,
+    };
+    let create_resend = |from, to| Resend {
+        transfers: create_transfers(from, to),
+        details: vec![TransferDetails::default()],
+        wait: Wait::Saved,
+        expected_paid_count: 0,
     };
     let create_operation = |payer, action| {
         LedgerOperation::Payroll(Box::new(PayrollRequest { payer, batch_name: "a".into(), action }))
     };
-    let mut cases = vec![(create_operation(OWN, create_payment(OTHER)), WRITE_ALL)];
+    let mut cases = vec![
+        (create_operation(OWN, create_payment(OTHER, 3)), WRITE_ALL),
+        (create_operation(OWN, create_resend(OTHER, 3)), WRITE_ALL),
+        (create_operation(OWN, create_payment(OWN, ISSUER_ACCOUNT)), ADMIN),
+        (create_operation(OWN, create_resend(OWN, ISSUER_ACCOUNT)), ADMIN),
+    ];
     for (payer, read, write) in [
         (OWN, READ_OWN, WRITE_OWN),
         (OTHER, READ_ALL, WRITE_ALL),
@@ -154,7 +166,7 @@ fn list_payroll_cases() -> Vec<(LedgerOperation, &'static str)> {
         let actions = [
             (List { limit: 1 }, read),
             (Check(opening.clone()), read),
-            (FindClaims { payees: vec![3] }, read),
+            (FindClaims { includes_restored_debits: true, payees: vec![3] }, read),
             (ReadChunks { compared_revision: 0, first_key: ChunkKey::default() }, read),
             (StoreChunk { digest: [0; 32], index: 0, rows: vec![3, 1].into() }, write),
             (
@@ -167,7 +179,8 @@ fn list_payroll_cases() -> Vec<(LedgerOperation, &'static str)> {
                 write,
             ),
             (RestoreClaims { payees: vec![3], payment_count: None }, write),
-            (create_payment(payer), write),
+            (create_payment(payer, 3), write),
+            (create_resend(payer, 3), write),
             (Complete { digest: [0; 32] }, write),
         ];
         cases.extend(actions.map(|(action, expected)| (create_operation(payer, action), expected)));

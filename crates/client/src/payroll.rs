@@ -1,9 +1,10 @@
 //! Recording and reading payroll batches. The `bursa-payroll` crate builds a payout from these.
 
 use bursa_protocol::{
-    AccountId, BATCH_LENGTH_MAX, ChunkKey, ContentDigest, EncodedRows, LedgerOperation,
-    PAYROLL_PAGE_LENGTH_MAX, PayrollAction, PayrollBatch, PayrollOpening, PayrollPage,
-    PayrollRequest, PayrollResponse, PayrollReview, Response, RowChunk, Transfer, Wait,
+    AccountId, BATCH_LENGTH_MAX, ChunkKey, ContentDigest, DetailedTransfer, EncodedRows,
+    LedgerOperation, PAYROLL_PAGE_LENGTH_MAX, PayrollAction, PayrollBatch, PayrollOpening,
+    PayrollPage, PayrollRequest, PayrollResponse, PayrollReview, Response, RowChunk, Transfer,
+    Wait,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -23,6 +24,23 @@ pub struct PayrollClient {
 impl Client {
     pub fn create_payroll_client(&self, payer: AccountId, batch_name: &str) -> PayrollClient {
         PayrollClient { client: self.clone(), payer, batch_name: batch_name.into() }
+    }
+
+    /// Pays lost payroll rows of `payer` with `Wait::Credited`. See [`PayrollAction::Resend`].
+    pub async fn resend_payroll_rows(
+        &self,
+        payer: AccountId,
+        rows: &[DetailedTransfer],
+        expected_paid_count: u64,
+    ) -> Result<TransferOutcomes, ClientError> {
+        let payroll_client = self.create_payroll_client(payer, "");
+        let create_operation = |transfers, indexes: &[u32], wait| {
+            let details = indexes.iter().map(|&it| rows[it as usize].details.clone()).collect();
+            let action = PayrollAction::Resend { transfers, details, wait, expected_paid_count };
+            payroll_client.create_operation(action)
+        };
+        let transfers = rows.iter().map(|row| row.transfer).collect();
+        self.collect_outcomes(transfers, Wait::Credited, &create_operation).await
     }
 
     /// Returns the payer's batches in the order of their names.
@@ -109,23 +127,33 @@ impl PayrollClient {
         Ok(all_chunks)
     }
 
-    /// Returns those of `payees` that the batch has paid, as far as it has its claims.
-    pub async fn find_claims(&self, payees: &[AccountId]) -> Result<Vec<AccountId>, ClientError> {
+    /// Returns those of `payees` that the batch has paid, as far as it has its claims. With
+    /// `includes_restored_debits`, also those that any batch may have paid before a recovery.
+    pub async fn find_claims(
+        &self,
+        payees: &[AccountId],
+        includes_restored_debits: bool,
+    ) -> Result<Vec<AccountId>, ClientError> {
         let mut claimed = Vec::new();
         for payees in payees.chunks(BATCH_LENGTH_MAX) {
-            let response =
-                self.execute(PayrollAction::FindClaims { payees: payees.into() }).await?;
+            let action =
+                PayrollAction::FindClaims { includes_restored_debits, payees: payees.into() };
+            let response = self.execute(action).await?;
             claimed.extend(match_response!(response, Response::Payroll(PayrollResponse::Claims(found)) => found)?);
         }
         Ok(claimed)
     }
 
-    /// `payees` has one element per payment. If they are all of the batch's payments, the batch
-    /// then has all its claims.
-    pub async fn restore_claims(&self, payees: &[AccountId]) -> Result<(), ClientError> {
+    /// `payees` has one element per payment. `payment_count` is the number of payments that the
+    /// claims then cover. If those are all of the batch's, it has all its claims.
+    pub async fn restore_claims(
+        &self,
+        payees: &[AccountId],
+        payment_count: u64,
+    ) -> Result<(), ClientError> {
         let mut chunks = payees.chunks(BATCH_LENGTH_MAX);
         while let Some(chunk) = chunks.next() {
-            let payment_count = (chunks.len() == 0).then_some(payees.len() as u64);
+            let payment_count = (chunks.len() == 0).then_some(payment_count);
             self.execute(PayrollAction::RestoreClaims { payees: chunk.into(), payment_count })
                 .await?;
         }
@@ -137,9 +165,15 @@ impl PayrollClient {
         &self,
         transfers: Vec<Transfer>,
         allows_repeated_payee: bool,
+        expected_restored_count: u64,
     ) -> Result<TransferOutcomes, ClientError> {
         let create_operation = |transfers, _: &[u32], wait| {
-            self.create_operation(PayrollAction::Pay { transfers, wait, allows_repeated_payee })
+            self.create_operation(PayrollAction::Pay {
+                transfers,
+                wait,
+                allows_repeated_payee,
+                expected_restored_count,
+            })
         };
         self.client.collect_outcomes(transfers, Wait::Credited, &create_operation).await
     }

@@ -8,7 +8,7 @@ mod timeline;
 mod unrecorded;
 mod usage;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -46,13 +46,19 @@ pub struct PayrollBatches {
     rows: StoredRows,
     unrecorded_debits: UnrecordedDebits,
     usage: MemoryUsage,
-    /// Snapshots have this and the next field from format 5 on.
+    /// Snapshots have this and the next fields from format 5 on.
     #[serde(skip)]
     timeline: Timeline,
-    /// Debits with payroll ids that were restored, or sent as plain transfers as `resend` does.
+    /// Debits with payroll ids that were restored, resent, or sent as plain transfers.
     /// Their rows' earlier ids may have lost their rejections.
     #[serde(skip)]
     batchless_debits: UnrecordedDebits,
+    /// By payer, how many debits were ever restored or resent.
+    #[serde(skip)]
+    restored_counts: BTreeMap<AccountId, u64>,
+    /// Where each rewind began, and when the shard reopened after it.
+    #[serde(skip)]
+    rewinds: Vec<(HistoryPoint, u64)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -71,8 +77,8 @@ struct Claims {
     used_unix_ms: u64,
 }
 
-/// The payroll debits that a recovery has restored. A receipt does not name its batch, so each
-/// counts for every batch of the payer, until one of them restores its claim on the payee.
+/// The payroll debits that a recovery or `resend` has restored. Neither knows a debit's batch, so
+/// each counts for every batch of the payer, until one of them restores its claim on the payee.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct RestoredDebits {
     counts_by_payee: BTreeMap<AccountId, u64>,
@@ -104,6 +110,10 @@ pub enum BatchUpdate {
     AcceptRows {
         digest: ContentDigest,
     },
+    /// Has one element per resent row. Only the payer of its key is used.
+    AddRestoredDebits {
+        payees: Vec<AccountId>,
+    },
 }
 
 /// The debits of one batch in one entry.
@@ -118,6 +128,7 @@ pub struct BatchDebits {
 impl PayrollBatches {
     pub fn encode(&self, output: &mut Vec<u8>) {
         encode_value(&(self, &self.timeline, &self.batchless_debits), output);
+        encode_value(&(&self.restored_counts, &self.rewinds), output);
     }
 
     /// Reads its part of a ledger snapshot of format `version`. Those before 3 do not say which
@@ -134,6 +145,7 @@ impl PayrollBatches {
         };
         if version >= 5 {
             (batches.timeline, batches.batchless_debits) = take_value(input)?;
+            (batches.restored_counts, batches.rewinds) = take_value(input)?;
         } else {
             for (&payer, debits) in &batches.restored_debits {
                 batches.batchless_debits.add_debit(payer, debits.last_unix_ms);
@@ -208,27 +220,44 @@ impl PayrollBatches {
         let debits = self.restored_debits.entry(payer).or_insert_with(create_debits);
         *debits.counts_by_payee.entry(payee).or_default() += 1;
         debits.last_unix_ms = unix_ms;
+        *self.restored_counts.entry(payer).or_default() += 1;
         self.unrecorded_debits.add_debit(payer, unix_ms);
         self.batchless_debits.add_debit(payer, unix_ms);
     }
 
-    /// Returns the payers whose batches pay rows in the entry with `updates`.
-    pub fn find_batch_payers(updates: &[AccountUpdate]) -> BTreeSet<AccountId> {
-        let get_payer = |update: &AccountUpdate| match update {
-            AccountUpdate::PayrollBatch(key, update) => {
-                matches!(**update, BatchUpdate::Pay(_)).then_some(key.0)
-            }
-            _ => None,
-        };
-        updates.iter().filter_map(get_payer).collect()
+    pub fn get_restored_count(&self, payer: AccountId) -> u64 {
+        self.restored_counts.get(&payer).copied().unwrap_or(0)
     }
 
-    /// Notes the payroll debits in `records` whose payer has never stored rows, or is not among
-    /// the entry's `batch_payers`.
+    pub fn add_rewind(&mut self, point: HistoryPoint, reopened_unix_ms: u64) {
+        self.rewinds.push((point, reopened_unix_ms));
+    }
+
+    /// Returns where the rewinds within the claim retention time began.
+    pub fn get_rewind_points(&self, cutoffs: Cutoffs) -> impl Iterator<Item = HistoryPoint> {
+        let recent = self.rewinds.iter().filter(move |it| it.1 >= cutoffs.claims_unix_ms);
+        recent.map(|&(point, _)| point)
+    }
+
+    /// Returns by payer how many rows its batches pay in the entry with `updates`.
+    pub fn count_batch_debits(updates: &[AccountUpdate]) -> BTreeMap<AccountId, u64> {
+        let mut counts = BTreeMap::new();
+        for update in updates {
+            if let AccountUpdate::PayrollBatch(key, update) = update
+                && let BatchUpdate::Pay(debits) = &**update
+            {
+                *counts.entry(key.0).or_default() += debits.count;
+            }
+        }
+        counts
+    }
+
+    /// Notes the payroll debits in `records` whose payer has never stored rows, and those beyond
+    /// the entry's `batch_debit_counts`, from which it subtracts the others.
     pub fn track_debits(
         batches: &mut Arc<Self>,
         records: &RecordBatch,
-        batch_payers: &BTreeSet<AccountId>,
+        batch_debit_counts: &mut BTreeMap<AccountId, u64>,
         unix_ms: u64,
     ) {
         let mut previous_payer = None;
@@ -236,14 +265,16 @@ impl PayrollBatches {
         {
             if is_payroll_id(TransferId::from_u64_pair(id_high, id_low))
                 && matches!(records.kind[index], RecordKind::Local | RecordKind::Debit)
-                && let payer = records.from[index]
-                && previous_payer.replace(payer) != Some(payer)
             {
-                if batches.rows.get_first_unix_ms(payer).is_none() {
+                let payer = records.from[index];
+                if previous_payer.replace(payer) != Some(payer)
+                    && batches.rows.get_first_unix_ms(payer).is_none()
+                {
                     Arc::make_mut(batches).unrecorded_debits.add_debit(payer, unix_ms);
                 }
-                if !batch_payers.contains(&payer) {
-                    Arc::make_mut(batches).batchless_debits.add_debit(payer, unix_ms);
+                match batch_debit_counts.get_mut(&payer) {
+                    Some(count @ 1..) => *count -= 1,
+                    _ => Arc::make_mut(batches).batchless_debits.add_debit(payer, unix_ms),
                 }
             }
         }
@@ -282,6 +313,10 @@ impl PayrollBatches {
                 Ok(())
             }
             BatchUpdate::AcceptRows { digest } => self.rows.accept_file(key, *digest, unix_ms),
+            BatchUpdate::AddRestoredDebits { payees } => {
+                payees.iter().for_each(|&payee| self.add_restored_debit(key.0, payee, unix_ms));
+                Ok(())
+            }
             _ => {
                 self.usage.remove_bytes(key.0, self.get_batch_bytes(key));
                 self.update_batch(key, update, unix_ms)?;
@@ -311,7 +346,8 @@ impl PayrollBatches {
         match update {
             BatchUpdate::Open(_)
             | BatchUpdate::StoreChunk { .. }
-            | BatchUpdate::AcceptRows { .. } => {}
+            | BatchUpdate::AcceptRows { .. }
+            | BatchUpdate::AddRestoredDebits { .. } => {}
             BatchUpdate::RestoreClaims { payees, payment_count } => {
                 // A restored debit has the time of its recovery, so an older batch owns none.
                 let mut restored = (self.restored_debits.get_mut(&key.0))

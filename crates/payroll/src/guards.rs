@@ -5,7 +5,8 @@
 
 use bursa_client::ClientError;
 use bursa_protocol::{
-    AccountId, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, PayrollOpening, PayrollReview,
+    AccountId, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, PayrollOpening, PayrollPayments,
+    PayrollReview,
 };
 use foldhash::{HashMap, HashSet};
 use rayon::slice::ParallelSliceMut;
@@ -88,33 +89,56 @@ impl Payroll {
             }
         }
         self.is_open = true;
-        self.restore_claims().await?;
+        self.restore_claims(opening.paid.count).await?;
         Ok(Vec::new())
     }
 
-    /// Claims the payees of the rows that a recovery has restored, which releases them for the
-    /// payer's other batches. It precedes the guards, since two batches may each be refused for
-    /// the other's debits.
+    /// Claims the payees of the rows that a recovery or `resend` has restored, which releases them
+    /// for the payer's other batches. It precedes the guards, since two batches may each be refused
+    /// for the other's debits.
     pub async fn claim_restored_debits(&mut self) -> Result<(), ClientError> {
-        let paid = self.get_earlier_payments();
-        let recorded_count = self.batch.as_ref().map_or(0, |batch| batch.paid.count);
-        if !self.has_restored_debits || paid.count <= recorded_count {
+        if !self.has_restored_debits || self.get_earlier_payments().count == 0 {
             return Ok(());
         }
-        // The pending rows have passed no guard, so they must not become the batch's content.
+        let paid = self.sum_batch_payments().await?;
+        if self.batch.as_ref().is_some_and(|batch| paid.count <= batch.paid.count) {
+            return Ok(());
+        }
+        // The stored rows guard the released payees against other batches. The pending rows have
+        // passed no guard, so they must not become the batch's content.
         let payments = self.entries.iter().filter_map(Entry::get_earlier_payment);
-        let compute_paid_content =
-            || compute_content(payments.map(|(payee, amount, _)| (payee, amount)).collect()).0;
+        let (content, chunks) =
+            compute_content(payments.map(|(payee, amount, _)| (payee, amount)).collect());
+        self.batch_client.store_chunks(content.digest, &chunks).await?;
         let opening = PayrollOpening {
-            content: self.batch.as_ref().map_or_else(compute_paid_content, |batch| batch.content),
+            content,
+            paid,
             has_pending_rows: false,
             ..self.create_opening(Overrides::default())
         };
         // Otherwise a concurrent run has opened the batch, and restores the claims.
-        if self.send_opening(opening, 0).await?.is_none() {
-            self.restore_claims().await?;
+        if self.send_opening(opening, chunks.len() as u32).await?.is_none() {
+            self.is_open = true;
+            self.restore_claims(paid.count).await?;
         }
         Ok(())
+    }
+
+    /// Sums the payments of the batch's record and of this file. A record that has all its claims
+    /// lacks every payment to another payee.
+    async fn sum_batch_payments(&self) -> Result<PayrollPayments, ClientError> {
+        let file_payments = self.get_earlier_payments();
+        let Some(batch) = self.batch.as_ref().filter(|batch| batch.has_all_claims) else {
+            return Ok(file_payments);
+        };
+        let payments = self.entries.iter().filter_map(Entry::get_earlier_payment);
+        let payees = Vec::from_iter(payments.clone().map(|(payee, ..)| payee));
+        let claimed = HashSet::from_iter(self.batch_client.find_claims(&payees, false).await?);
+        let mut paid = batch.paid;
+        for (_, amount, unix_ms) in payments.filter(|(payee, ..)| !claimed.contains(payee)) {
+            paid.add_payments(1, amount.into(), unix_ms);
+        }
+        Ok(if paid.count > file_payments.count { paid } else { file_payments })
     }
 
     async fn send_opening(
@@ -127,7 +151,7 @@ impl Payroll {
     }
 
     /// Gives the open batch the payees of its earlier payments, unless it has all its claims.
-    async fn restore_claims(&self) -> Result<(), ClientError> {
+    async fn restore_claims(&self, payment_count: u64) -> Result<(), ClientError> {
         let mut payees = Vec::from_iter(
             self.entries.iter().filter_map(|entry| Some(entry.get_earlier_payment()?.0)),
         );
@@ -135,7 +159,7 @@ impl Payroll {
             let page = self.batch_client.get_batch().await?;
             if !page.batches.iter().all(|batch| batch.has_all_claims) {
                 payees.par_sort_unstable();
-                self.batch_client.restore_claims(&payees).await?;
+                self.batch_client.restore_claims(&payees, payment_count).await?;
             }
         }
         Ok(())
@@ -298,7 +322,7 @@ impl Payroll {
             ))]);
         }
         let payees = Vec::from_iter(self.get_pending_entries().map(|(account, _)| account));
-        let claimed = HashSet::from_iter(self.batch_client.find_claims(&payees).await?);
+        let claimed = HashSet::from_iter(self.batch_client.find_claims(&payees, true).await?);
         // A concurrent run may have paid these very rows since they were looked up.
         let is_claimed = |entry: &Entry| {
             entry.state == RowState::Pending
@@ -317,7 +341,7 @@ impl Payroll {
     fn describe_restored_payee(&self, entry: &Entry, account: AccountId) -> Problem {
         let (name, payee) = (self.batch_client.get_batch_name(), entry.describe_payee(account));
         let message = format!(
-            "batch {name:?} may have already paid {payee}: a recovery of the payer's shard has \
+            "batch {name:?} may have already paid {payee}: a recovery or a resend has \
              restored payments without their batch names; first run the files that paid them \
              again, or {REPEATED_PAYEE_ADVICE}"
         );

@@ -38,6 +38,7 @@ struct Sender<'a, F> {
     client: &'a PayrollClient,
     is_stopping: &'a AtomicBool,
     payer: AccountId,
+    restored_count: u64,
     options: PaymentOptions,
     window_max: usize,
     on_progress: F,
@@ -66,6 +67,7 @@ impl Payroll {
             client: &self.batch_client,
             is_stopping,
             payer: self.payer.id,
+            restored_count: self.restored_count,
             options,
             window_max,
             on_progress,
@@ -114,8 +116,10 @@ impl<F: Fn(usize)> Sender<'_, F> {
             amount: entry.row.amount,
             max_fee: self.options.max_fee,
         });
-        let TransferOutcomes { results, retry_after_ms: shed_delay_ms } =
-            self.client.pay_rows(transfers.collect(), self.options.allows_repeated_payee).await?;
+        let allows_repeated_payee = self.options.allows_repeated_payee;
+        let payment =
+            self.client.pay_rows(transfers.collect(), allows_repeated_payee, self.restored_count);
+        let TransferOutcomes { results, retry_after_ms: shed_delay_ms } = payment.await?;
 
         let (mut settled_count, mut retry_delay_ms) = (0, 0);
         for ((entry, result), previous_state) in

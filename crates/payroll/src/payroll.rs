@@ -53,6 +53,8 @@ pub struct Payroll {
     pub(crate) unrecorded_until_unix_ms: Option<u64>,
     /// Whether a recovery has restored debits of the payer that no batch has claimed yet.
     pub(crate) has_restored_debits: bool,
+    /// The payer's count of restored debits, from before the rows were looked up.
+    pub(crate) restored_count: u64,
     /// The version of `batch`.
     pub(crate) batch_version: u64,
     /// A batch that was active from this time on counts as recent.
@@ -135,6 +137,7 @@ impl Payroll {
             batch: page.batches.pop(),
             first_recorded_unix_ms: page.first_recorded_unix_ms,
             has_restored_debits: page.has_restored_debits,
+            restored_count: page.restored_count,
             batch_version: page.batch_version,
             recent_since_unix_ms: page.recent_since_unix_ms,
             unix_ms: page.unix_ms.max(local_time.as_millis() as u64),

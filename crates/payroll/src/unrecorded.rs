@@ -133,7 +133,7 @@ impl Payroll {
             let payees = debits.iter().filter(|it| is_in_period(it)).map(|it| it.record.to);
             let batch_client = self.client.create_payroll_client(self.payer.id, &name);
             let claimed =
-                HashSet::from_iter(batch_client.find_claims(&Vec::from_iter(payees)).await?);
+                HashSet::from_iter(batch_client.find_claims(&Vec::from_iter(payees), true).await?);
             debits.retain(|event| !(is_in_period(event) && claimed.contains(&event.record.to)));
         }
         Ok(())

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::batch_name::BatchName;
 use crate::bounded::decode_batch;
-use crate::{AccountId, Transfer, TransferId, Wait};
+use crate::{AccountId, HistoryPoint, Transfer, TransferDetails, TransferId, Wait};
 
 pub const PAYROLL_NAME_BYTES_MAX: usize = 1024;
 
@@ -59,9 +59,10 @@ pub enum PayrollAction {
         /// version, so a delayed request cannot undo a later run.
         batch_version: u64,
     },
-    /// Returns those of `payees` that the batch has paid, or may have paid before a recovery.
-    /// Answered with `Claims`.
+    /// Returns those of `payees` that the batch has claimed. Answered with `Claims`.
     FindClaims {
+        /// Also returns those that any batch may have paid before a recovery.
+        includes_restored_debits: bool,
         #[serde(deserialize_with = "decode_batch")]
         payees: Vec<AccountId>,
     },
@@ -78,6 +79,9 @@ pub enum PayrollAction {
         transfers: Vec<Transfer>,
         wait: Wait,
         allows_repeated_payee: bool,
+        /// The [`PayrollPage::restored_count`] from before the rows were looked up. If it has
+        /// changed, a row may be paid under another id, and is refused with `BatchNotOpen`.
+        expected_restored_count: u64,
     },
     /// Marks the batch as fully paid, if its content has `digest`. Answered with `Done`.
     Complete { digest: ContentDigest },
@@ -87,6 +91,19 @@ pub enum PayrollAction {
     /// Reads the rows of the payer's other batches that were active within the last day, and were
     /// opened after `compared_revision`. Answered with `Chunks`, in key order from `first_key` on.
     ReadChunks { compared_revision: u64, first_key: ChunkKey },
+    /// Pays lost rows of unknown batches, so `batch_name` is unused. Each debit then counts as a
+    /// restored one, until its batch claims it.
+    Resend {
+        #[serde(deserialize_with = "decode_batch")]
+        transfers: Vec<Transfer>,
+        /// One per transfer, with at most a reference.
+        #[serde(deserialize_with = "decode_batch")]
+        details: Vec<TransferDetails>,
+        wait: Wait,
+        /// The paid rows of all the payer's batches when the client read the history. If the count
+        /// has changed, a transfer is refused with `BatchNotOpen`.
+        expected_paid_count: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -165,6 +182,10 @@ pub struct PayrollPage {
     pub unrecorded_until_unix_ms: Option<u64>,
     /// Whether a recovery has restored payroll debits of the payer that no batch has claimed yet.
     pub has_restored_debits: bool,
+    /// How many payroll debits of the payer were ever restored or resent.
+    pub restored_count: u64,
+    /// Where the shard's latest rewind began, and each one within the claim retention time.
+    pub rewind_points: Vec<HistoryPoint>,
     /// Whether a row of the payer may be paid under a later id while an earlier one has no record,
     /// because the shard lost that rejection.
     pub may_have_batchless_debits: bool,
@@ -211,8 +232,8 @@ impl PayrollRequest {
         use PayrollAction::*;
         match &self.action {
             List { limit } => *limit as usize,
-            FindClaims { payees } | RestoreClaims { payees, .. } => payees.len(),
-            Pay { transfers, .. } => transfers.len(),
+            FindClaims { payees, .. } | RestoreClaims { payees, .. } => payees.len(),
+            Pay { transfers, .. } | Resend { transfers, .. } => transfers.len(),
             Check(_) | Open { .. } | Complete { .. } | StoreChunk { .. } | ReadChunks { .. } => 1,
         }
     }

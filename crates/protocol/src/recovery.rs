@@ -85,7 +85,7 @@ pub struct RecoveryDetails {
 }
 
 /// The end of a history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HistoryPoint {
     pub last_entry: Stamp,
     pub event_count: u64,

@@ -324,7 +324,9 @@ impl LedgerOperation {
             }
             Self::Hold { rows, .. } => Some(rows),
             Self::Payroll(request) => match &request.action {
-                PayrollAction::Pay { transfers, .. } => Some(transfers),
+                PayrollAction::Pay { transfers, .. } | PayrollAction::Resend { transfers, .. } => {
+                    Some(transfers)
+                }
                 _ => None,
             },
             _ => None,
@@ -333,10 +335,16 @@ impl LedgerOperation {
 
     /// Keeps the details at the ascending `indexes`, after the other transfers were removed.
     pub fn retain_details(&mut self, indexes: &[u32]) {
-        if let Self::DetailedTransfer { details, .. } = self {
-            let take_details = |&index: &u32| details.get_mut(index as usize).map(std::mem::take);
-            *details = indexes.iter().filter_map(take_details).collect();
-        }
+        let details = match self {
+            Self::DetailedTransfer { details, .. } => details,
+            Self::Payroll(request) => match &mut request.action {
+                PayrollAction::Resend { details, .. } => details,
+                _ => return,
+            },
+            _ => return,
+        };
+        let take_details = |&index: &u32| details.get_mut(index as usize).map(std::mem::take);
+        *details = indexes.iter().filter_map(take_details).collect();
     }
 
     pub fn get_transfers_mut(&mut self) -> Option<&mut Vec<Transfer>> {
@@ -346,7 +354,9 @@ impl LedgerOperation {
             }
             Self::Hold { rows, .. } => Some(rows),
             Self::Payroll(request) => match &mut request.action {
-                PayrollAction::Pay { transfers, .. } => Some(transfers),
+                PayrollAction::Pay { transfers, .. } | PayrollAction::Resend { transfers, .. } => {
+                    Some(transfers)
+                }
                 _ => None,
             },
             _ => None,

@@ -75,9 +75,13 @@ impl Intake {
                 (transfers, wait, None)
             }
             LedgerOperation::Payroll(payroll)
-                if matches!(payroll.action, PayrollAction::Pay { .. }) =>
+                if matches!(
+                    payroll.action,
+                    PayrollAction::Pay { .. } | PayrollAction::Resend { .. }
+                ) =>
             {
-                let (transfers, wait, tag) = BatchTag::split_payment(*payroll);
+                let (transfers, own_details, wait, tag) = BatchTag::split_payment(*payroll);
+                details = own_details;
                 (transfers, wait, Some(tag))
             }
             operation => {

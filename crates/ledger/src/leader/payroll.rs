@@ -22,8 +22,9 @@ const NAME_BYTES_PER_WEIGHT: usize = 32;
 pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
     let check_name =
         |field, name: &str, min| check_range(field, name.len(), min..=PAYROLL_NAME_BYTES_MAX);
-    let is_list = matches!(request.action, PayrollAction::List { .. });
-    check_name("the byte length of the batch name", &request.batch_name, usize::from(!is_list))?;
+    let needs_name =
+        !matches!(request.action, PayrollAction::List { .. } | PayrollAction::Resend { .. });
+    check_name("the byte length of the batch name", &request.batch_name, needs_name.into())?;
     let weight = match &request.action {
         PayrollAction::List { limit } => {
             check_range("limit", *limit as usize, 1..=PAYROLL_PAGE_LENGTH_MAX as usize)
@@ -39,10 +40,16 @@ pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
         PayrollAction::ReadChunks { first_key, .. } => {
             check_name("the byte length of first_key", &first_key.batch_name, 0).map(|_| 256)
         }
-        PayrollAction::Pay { transfers, .. }
+        PayrollAction::Pay { transfers, .. } | PayrollAction::Resend { transfers, .. }
             if transfers.iter().any(|row| row.from != request.payer) =>
         {
             Err(format!("every transfer must be from the batch's payer, {}", request.payer))
+        }
+        PayrollAction::Resend { transfers, details, .. }
+            if details.len() != transfers.len()
+                || details.iter().any(|it| it.refund_of.is_some() || !it.legs.is_empty()) =>
+        {
+            Err("details must have one element per transfer, without refund_of or legs".into())
         }
         _ => check_range("the batch length", request.get_length(), 0..=BATCH_LENGTH_MAX),
     }?;
@@ -67,7 +74,9 @@ pub fn plan_request(
         batches.get_usage().reserve_bytes(reserved, key.0, balance, bytes)
     };
     let updates = match request.action {
-        PayrollAction::Pay { .. } => unreachable!("payments go with the transfers"),
+        PayrollAction::Pay { .. } | PayrollAction::Resend { .. } => {
+            unreachable!("payments go with the transfers")
+        }
         PayrollAction::List { limit } => {
             let records = batches.get_records(key.0, &key.1).take(limit as usize);
             let times = batches.get_records(key.0, "").map(|record| record.batch.recorded_unix_ms);
@@ -76,17 +85,19 @@ pub fn plan_request(
                 first_recorded_unix_ms: times.min(),
                 unrecorded_until_unix_ms: batches.get_unrecorded_until(key.0),
                 has_restored_debits: batches.has_restored_debits(key.0),
+                restored_count: batches.get_restored_count(key.0),
+                rewind_points: list_rewind_points(ledger, header),
                 may_have_batchless_debits: batches.may_have_batchless_debits(key.0),
                 unix_ms: header.unix_ms,
                 recent_since_unix_ms: cutoff_unix_ms,
                 batch_version: batches.get_record(&key).map_or(0, BatchRecord::get_version),
             }));
         }
-        PayrollAction::FindClaims { mut payees } => {
+        PayrollAction::FindClaims { includes_restored_debits, mut payees } => {
             let claims = batches.get_claims(&key);
             payees.retain(|&payee| {
                 claims.is_some_and(|claims| claims.contains(payee))
-                    || batches.has_restored_debit(key.0, payee)
+                    || includes_restored_debits && batches.has_restored_debit(key.0, payee)
             });
             return Ok(PayrollResponse::Claims(payees));
         }
@@ -166,6 +177,11 @@ pub fn plan_expiry(ledger: &Ledger, header: &mut Header) {
     {
         header.account_updates.push(AccountUpdate::ExpirePayrollState(cutoffs));
     }
+}
+
+fn list_rewind_points(ledger: &Ledger, header: &Header) -> Vec<HistoryPoint> {
+    let recent = Vec::from_iter(ledger.payroll.get_rewind_points(get_cutoffs(ledger, header)));
+    if recent.is_empty() { Vec::from_iter(ledger.get_rewind_point()) } else { recent }
 }
 
 fn get_cutoffs(ledger: &Ledger, header: &Header) -> Cutoffs {

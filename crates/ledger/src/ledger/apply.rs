@@ -67,11 +67,16 @@ impl Ledger {
             self.apply_pair_update(peer, update, &mut emit)?;
         }
         let mut records = RECORD_BUFFER.take();
-        let batch_payers = PayrollBatches::find_batch_payers(&header.account_updates);
+        let mut debit_counts = PayrollBatches::count_batch_debits(&header.account_updates);
         for indexes in split_into_batches(encoded.transfers.length) {
             encoded.unpack_transfers(indexes, &mut records);
             self.apply_transfers(&mut records)?;
-            PayrollBatches::track_debits(&mut self.payroll, &records, &batch_payers, stamp.unix_ms);
+            PayrollBatches::track_debits(
+                &mut self.payroll,
+                &records,
+                &mut debit_counts,
+                stamp.unix_ms,
+            );
             emit(&records);
         }
         self.apply_receipts(&header, &encoded, &mut records, &mut emit)?;

@@ -233,6 +233,15 @@ impl Ledger {
         self.recovery.summary.recovery_count > 0
     }
 
+    /// Returns where the latest rewind began, which is the start of the history if that is unknown.
+    pub(crate) fn get_rewind_point(&self) -> Option<HistoryPoint> {
+        let summary = &self.recovery.summary;
+        self.has_recovered().then(|| HistoryPoint {
+            last_entry: summary.last_intact_entry.unwrap_or_default(),
+            event_count: summary.intact_event_count,
+        })
+    }
+
     /// Returns the error for every client request, unless the shard is open.
     pub fn get_closure_error(&self) -> Option<RequestError> {
         self.get_recovery_phase().describe_closure(self.shard).map(RequestError::Unavailable)
@@ -338,6 +347,9 @@ impl Ledger {
             (Reopen, Resuming) => {
                 ensure!(!self.has_halted_pair(), "shard {} reopens with a halted pair", self.shard);
                 self.recovery.summary.phase = Open;
+                if let (Some(point), stamp) = (self.get_rewind_point(), self.get_stamp()) {
+                    Arc::make_mut(&mut self.payroll).add_rewind(point, stamp.unix_ms);
+                }
                 records.push(Record::new(RecordKind::Recovered, 0, 0));
             }
             (_, phase) => {
@@ -460,7 +472,13 @@ impl Ledger {
                 Receipt { from: RECOVERY_ACCOUNT, to: receipt.from, amount: shortfall, ..*receipt };
             records.push(payment.to_record(RecordKind::Shortfall, 0));
         }
-        if is_payroll_id(debit.id) && details.is_empty() {
+        // A row has no reference, unless `resend` has paid it after an earlier rewind.
+        let summary = &self.recovery.summary;
+        let may_be_resent = summary.recovery_count > 1 || summary.last_intact_entry.is_none();
+        if is_payroll_id(debit.id)
+            && (details.refund_of, details.leg) == (None, None)
+            && (details.reference.is_none() || may_be_resent)
+        {
             let unix_ms = self.get_stamp().unix_ms;
             Arc::make_mut(&mut self.payroll).add_restored_debit(receipt.from, receipt.to, unix_ms);
         }

@@ -36,12 +36,20 @@ fn create_payment(
     name: &str,
     rows: &[(u64, AccountId)],
     allows_repeated_payee: bool,
+    expected_restored_count: u64,
 ) -> LedgerOperation {
     let transfers = rows.iter().map(|&(id, to)| create_transfer(id, PAYER, to, 10)).collect();
+    let wait = Wait::Saved;
     create_operation(
         name,
-        PayrollAction::Pay { transfers, wait: Wait::Saved, allows_repeated_payee },
+        PayrollAction::Pay { transfers, wait, allows_repeated_payee, expected_restored_count },
     )
+}
+
+fn create_resend(id: u64, to: AccountId, expected_paid_count: u64) -> LedgerOperation {
+    let transfers = vec![create_transfer(id, PAYER, to, 10)];
+    let (details, wait) = (vec![TransferDetails::default()], Wait::Saved);
+    create_operation("", PayrollAction::Resend { transfers, details, wait, expected_paid_count })
 }
 
 /// Opens a batch without rows, as version 0.2.0 did.
@@ -135,7 +143,8 @@ impl Cluster {
     }
 
     fn pay_rows(&mut self, name: &str, rows: &[(u64, AccountId)]) -> Vec<&'static str> {
-        let request = self.submit(0, create_payment(name, rows, false));
+        let restored_count = self.get_page(name).restored_count;
+        let request = self.submit(0, create_payment(name, rows, false, restored_count));
         get_outcomes(&self.wait_for_results(request))
     }
 
@@ -177,7 +186,7 @@ fn a_payee_is_claimed_by_a_debit_and_only_within_its_batch() {
     assert_eq!(cluster.pay_rows("a", &[(6, 4), (7, 1)]), ["credited", "payee_already_paid"]);
 
     // The refusal of id 4 left no record, so the override can pay it.
-    let request = cluster.submit(0, create_payment("a", &[(4, 2)], true));
+    let request = cluster.submit(0, create_payment("a", &[(4, 2)], true, 0));
     assert_eq!(get_outcomes(&cluster.wait_for_results(request)), ["credited"]);
     assert_eq!(cluster.open_batch("b", create_opening("b", 2)), []);
     assert_eq!(cluster.pay_rows("b", &[(8, 2)]), ["credited"]);
@@ -297,7 +306,7 @@ fn concurrent_runs_pay_each_payee_once_under_failover() {
                 4..16 => cluster.start_leader(shard),
                 _ => {
                     let rows = payees.map(|to| (100 * run + to, to));
-                    cluster.submit(0, create_payment("a", &rows, false));
+                    cluster.submit(0, create_payment("a", &rows, false, 0));
                 }
             }
             cluster.run_tick();
@@ -329,8 +338,12 @@ fn recover_payment(loses_record: bool) -> Cluster {
     let backup = if loses_record { before_opening } else { cluster.shards[0].clone() };
     let id = TransferId::from_u64_pair(0x8000, 1 << 63);
     let transfers = vec![Transfer { id, ..create_transfer(0, PAYER, 1, 10) }];
-    let payment =
-        PayrollAction::Pay { transfers, wait: Wait::Credited, allows_repeated_payee: false };
+    let payment = PayrollAction::Pay {
+        transfers,
+        wait: Wait::Credited,
+        allows_repeated_payee: false,
+        expected_restored_count: 0,
+    };
     let request = cluster.submit(0, create_operation("a", payment));
     assert_eq!(get_outcomes(&cluster.wait_for_results(request)), ["credited"]);
     cluster.execute_transfers(&[create_transfer(9, PAYER, 3, 10)], Wait::Credited);
@@ -417,12 +430,97 @@ fn only_a_payroll_id_that_no_batch_paid_marks_its_payer() {
     let opening = cluster.store_rows("a", 1, 0);
     cluster.execute(0, opening);
     let (transfers, wait) = (vec![create_row(0)], Wait::Saved);
-    let payment = PayrollAction::Pay { transfers, wait, allows_repeated_payee: false };
+    let payment = PayrollAction::Pay {
+        transfers,
+        wait,
+        allows_repeated_payee: false,
+        expected_restored_count: 0,
+    };
     cluster.execute(0, create_operation("a", payment));
     assert!(!cluster.get_page("a").may_have_batchless_debits);
     cluster.execute_transfers(&[create_row(1)], wait);
     cluster.start_leader(0);
     assert!(cluster.get_page("a").may_have_batchless_debits);
+}
+
+#[test]
+fn a_plain_payroll_id_in_the_entry_of_a_batch_payment_marks_its_payer() {
+    let mut cluster = create_seal_only_cluster(3);
+    let create_row = |to: AccountId| Transfer {
+        id: TransferId::from_u64_pair(0x8000, (1 << 63) + to),
+        ..create_transfer(0, PAYER, to, 10)
+    };
+    cluster.open_batch("a", create_opening("a", 1));
+    let payment = PayrollAction::Pay {
+        transfers: vec![create_row(1)],
+        wait: Wait::Saved,
+        allows_repeated_payee: false,
+        expected_restored_count: 0,
+    };
+    cluster.submit(0, create_operation("a", payment));
+    cluster.execute_transfers(&[create_row(2)], Wait::Saved);
+    assert!(cluster.get_page("a").may_have_batchless_debits);
+}
+
+/// The run and the resend have different ids for one row. The delays put them in one entry, in
+/// entries that are in flight together, and after each other.
+#[test]
+fn a_concurrent_run_and_resend_pay_a_row_once() {
+    let flags = [[false, false], [false, true], [true, false], [true, true]];
+    for [allows_repeated_payee, is_resend_first] in flags {
+        for (payee, delay_ticks) in (0..2 * TICKS_PER_BLOCK).flat_map(|it| [(1, it), (2, it)]) {
+            let mut cluster = Cluster::new(2, 100);
+            cluster.open_batch("a", create_opening("a", 1));
+            cluster.run_blocks(2);
+            let payment = create_payment("a", &[(1, payee)], allows_repeated_payee, 0);
+            let mut operations = [payment, create_resend(2, payee, 0)];
+            operations.rotate_left(is_resend_first.into());
+            let requests = operations.map(|operation| {
+                let request = cluster.submit(0, operation);
+                (0..delay_ticks).for_each(|_| cluster.run_tick());
+                request
+            });
+            let outcomes = requests.map(|it| get_outcomes(&cluster.wait_for_results(it))[0]);
+            cluster.run_blocks(4);
+            let case = (allows_repeated_payee, is_resend_first, payee, delay_ticks);
+            assert_eq!(cluster.get_balance(payee), BALANCE + 10, "{case:?}");
+            assert!(outcomes.contains(&"batch_not_open"), "{case:?}: {outcomes:?}");
+        }
+    }
+}
+
+#[test]
+fn two_claims_in_one_entry_release_one_restored_debit() {
+    let mut cluster = create_seal_only_cluster(2);
+    for id in [1, 2] {
+        cluster.execute(0, create_resend(id, 1, 0));
+    }
+    let mut opening = create_opening("a", 1);
+    opening.paid.add_payments(1, 10, cluster.get_time().unix_ms);
+    assert_eq!(cluster.open_batch("a", opening), []);
+    let action = PayrollAction::RestoreClaims { payees: vec![1], payment_count: Some(1) };
+    cluster.submit(0, create_operation("a", action.clone()));
+    cluster.execute(0, create_operation("a", action));
+    assert_eq!(cluster.open_batch("b", create_opening("b", 2)), []);
+    assert_eq!(cluster.pay_rows("b", &[(3, 1)]), ["payee_already_paid"]);
+}
+
+#[test]
+fn an_earlier_rewind_counts_for_the_claim_retention_time() {
+    let mut cluster = create_slow_cluster(create_config(2, 100));
+    assert_eq!(cluster.get_page("").rewind_points, []);
+    let points = [1, 2].map(|id| {
+        cluster.execute_transfers(&[create_transfer(id, PAYER, 2, 10)], Wait::Credited);
+        let point = HistoryPoint { last_entry: cluster.get_ledger(0).get_stamp(), event_count: id };
+        cluster.shards[0].ledger.mark_recovered(Some(point));
+        cluster.start_leader(0);
+        cluster.run_blocks(8);
+        point
+    });
+    cluster.run_for_ms(PAYROLL_CLAIM_RETENTION_MS - PAYROLL_REPEAT_INTERVAL_MS);
+    assert_eq!(cluster.get_page("").rewind_points, points);
+    cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS + EXPIRY_DELAY_MS);
+    assert_eq!(cluster.get_page("").rewind_points, points[1..]);
 }
 
 #[test]
@@ -491,7 +589,15 @@ fn long_batch_names_cannot_make_an_entry_too_large_to_send() {
     }
     let payments = (1..=BATCH_COUNT).map(|payer| {
         let (transfers, wait) = (vec![create_transfer(1, payer, 0, 1)], Wait::Saved);
-        create_request(payer, PayrollAction::Pay { transfers, wait, allows_repeated_payee: false })
+        create_request(
+            payer,
+            PayrollAction::Pay {
+                transfers,
+                wait,
+                allows_repeated_payee: false,
+                expected_restored_count: 0,
+            },
+        )
     });
     assert_entries_fit(&mut cluster, payments);
     let completions = (1..=BATCH_COUNT)

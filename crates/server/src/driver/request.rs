@@ -184,11 +184,9 @@ impl RequestCost {
                 transfers.len(),
                 UNDECIDED_TRANSFER_BYTES + UNCREDITED_TRANSFER_BYTES,
             ),
-            // Only the shard checks that every transfer has its details.
-            DetailedTransfer { transfers, details, .. } => Self::for_write(
-                transfers.len().max(details.iter().map(TransferDetails::get_record_count).sum()),
-                UNDECIDED_TRANSFER_BYTES + UNCREDITED_TRANSFER_BYTES + size_of::<TransferDetails>(),
-            ),
+            DetailedTransfer { transfers, details, .. } => {
+                Self::for_detailed_transfers(transfers.len(), details)
+            }
             CreateAccounts { external_ids } => {
                 Self::for_write(external_ids.len(), 2 * EXTERNAL_ID_BYTES)
             }
@@ -214,6 +212,9 @@ impl RequestCost {
                     request.get_length(),
                     UNDECIDED_TRANSFER_BYTES + UNCREDITED_TRANSFER_BYTES,
                 ),
+                PayrollAction::Resend { ref transfers, ref details, .. } => {
+                    Self::for_detailed_transfers(transfers.len(), details)
+                }
                 PayrollAction::List { limit } => {
                     Self::for_page(limit.min(PAYROLL_PAGE_LENGTH_MAX), 2 * PAYROLL_NAME_BYTES_MAX)
                 }
@@ -229,6 +230,14 @@ impl RequestCost {
                 },
             },
         }
+    }
+
+    /// Only the shard checks that every transfer has its details.
+    fn for_detailed_transfers(transfer_count: usize, details: &[TransferDetails]) -> Self {
+        Self::for_write(
+            transfer_count.max(details.iter().map(TransferDetails::get_record_count).sum()),
+            UNDECIDED_TRANSFER_BYTES + UNCREDITED_TRANSFER_BYTES + size_of::<TransferDetails>(),
+        )
     }
 
     fn for_write(length: usize, item_bytes: usize) -> Self {

@@ -7,7 +7,7 @@ use anyhow::bail;
 use bursa_backup::{ResendOutcome, resend_transfers};
 use bursa_client::Client;
 use bursa_protocol::{
-    AccountId, DetailedTransfer, Transfer, TransferId, TransferResult, format_account,
+    AccountId, DetailedTransfer, RejectReason, Transfer, TransferId, TransferResult, format_account,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -23,6 +23,9 @@ const CONCURRENT_LOOKUPS_MAX: usize = 256;
 
 /// Longer lists are only in the JSON.
 const PRINTED_ROWS_MAX: usize = 20;
+
+const PAYROLL_ADVICE: &str = "\nA payroll run may have paid the rows with payee_already_paid under \
+    other ids. Run their payroll files again, which pays only what is missing, and remove them from FILE.";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -173,8 +176,11 @@ impl Report {
                 let reason = it.reason.unwrap_or_default().into();
                 [it.id.to_string(), format_account(it.from), it.status.into(), reason]
             });
+            let payroll_reason = Some(RejectReason::PayeeAlreadyPaid.get_name());
+            let has_payroll_rows = unpaid.iter().any(|it| it.reason == payroll_reason);
+            let advice = if has_payroll_rows { PAYROLL_ADVICE } else { "" };
             format!(
-                "{}{}Paid {paid_count} transfers. {replayed_count} were paid already, and {} are unpaid.",
+                "{}{}Paid {paid_count} transfers. {replayed_count} were paid already, and {} are unpaid.{advice}",
                 format_rows(["external_id", "former id", "new id"], accounts),
                 format_rows(["id", "from", "status", "reason"], transfers),
                 unpaid.len()

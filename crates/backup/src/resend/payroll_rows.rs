@@ -1,0 +1,118 @@
+//! A payroll row takes its next id after each rejection. Once a rewind has lost the rejections, a
+//! run pays the row under an earlier id than the listed one, so an unused id does not prove it unpaid.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bursa_client::{Client, ClientError};
+use bursa_protocol::{
+    AccountId, DetailedTransfer, PayrollBatch, RejectReason, StatementCursor, Transfer,
+    TransferResult, Wait, is_payroll_id,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{Attempt, CONCURRENT_LOOKUPS_MAX, ResendOutcome, Resender};
+
+/// What one payer's batches may have paid since the recent rewinds.
+struct BatchActivity {
+    paid_row_count: u64,
+    payees: BTreeSet<AccountId>,
+    /// Each rewind may then have lost a payment of the same row.
+    has_two_rewinds: bool,
+}
+
+/// A row has no reference, but a list that is made from a results file may give it one.
+fn is_payroll_row(DetailedTransfer { transfer, details }: &DetailedTransfer) -> bool {
+    is_payroll_id(transfer.id) && details.refund_of.is_none() && details.legs.is_empty()
+}
+
+impl Resender<'_> {
+    /// Withholds the payroll rows that a run may have paid under other ids.
+    pub(super) async fn withhold_repeated_rows(&mut self) -> Result<(), ClientError> {
+        let (client, transfers) = (self.client, self.transfers);
+        let queued = self.queues.values().flatten().copied();
+        let mut indexes = BTreeSet::from_iter(queued.filter(|&it| is_payroll_row(&transfers[it])));
+        let payers = BTreeSet::from_iter(indexes.iter().map(|&it| transfers[it].transfer.from));
+        let lookups = payers.into_iter().map(|payer| async move {
+            Ok::<_, ClientError>((payer, read_activity(client, payer).await?))
+        });
+        let activities: BTreeMap<_, _> =
+            stream::iter(lookups).buffer_unordered(CONCURRENT_LOOKUPS_MAX).try_collect().await?;
+        let get_payment = |index: usize| {
+            let Transfer { from, to, amount, .. } = transfers[index].transfer;
+            (from, to, amount)
+        };
+        let mut counts = BTreeMap::<_, usize>::new();
+        indexes.iter().for_each(|&index| *counts.entry(get_payment(index)).or_default() += 1);
+        indexes.retain(|&index| {
+            let payment @ (from, to, _) = get_payment(index);
+            (activities[&from].as_ref()).is_some_and(|it| {
+                it.payees.contains(&to) || it.has_two_rewinds && counts[&payment] > 1
+            })
+        });
+        for &index in &indexes {
+            self.outcomes[index] = ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid);
+        }
+        self.retain_queued(|index| !indexes.contains(&index));
+        self.paid_row_counts = (activities.into_iter())
+            .filter_map(|(payer, activity)| Some((payer, activity?.paid_row_count)))
+            .collect();
+        Ok(())
+    }
+
+    /// Sends the payroll rows of each payer in a request of their own, beside the other transfers.
+    /// The attempts are funded together, so their order does not matter.
+    pub(super) async fn submit_attempts(
+        &self,
+        attempts: &[Attempt],
+    ) -> Result<Vec<(usize, TransferResult)>, ClientError> {
+        let mut groups = BTreeMap::<_, (Vec<usize>, Vec<DetailedTransfer>)>::new();
+        for &(index, max_fee) in attempts {
+            let mut detailed = self.transfers[index].clone();
+            detailed.transfer.max_fee = max_fee;
+            let precondition = self.paid_row_counts.get_key_value(&detailed.transfer.from);
+            let group = groups.entry(precondition.filter(|_| is_payroll_row(&detailed)));
+            group.or_default().extend([(index, detailed)]);
+        }
+        let client = self.client;
+        let calls = groups.into_iter().map(|(precondition, (indexes, transfers))| async move {
+            let results = match precondition {
+                Some((&payer, &count)) => {
+                    client.resend_payroll_rows(payer, &transfers, count).await?.results
+                }
+                None => client.transfer_detailed(transfers, Wait::Credited).await?,
+            };
+            Ok(Vec::from_iter(indexes.into_iter().zip(results)))
+        });
+        stream::iter(calls).buffer_unordered(CONCURRENT_LOOKUPS_MAX).try_concat().await
+    }
+}
+
+/// Returns `None` if the shard of `payer` was never rewound, and so has lost no row.
+async fn read_activity(
+    client: &Client,
+    payer: AccountId,
+) -> Result<Option<BatchActivity>, ClientError> {
+    let page = client.create_payroll_client(payer, "").get_batch().await?;
+    let Some(rewind_point) = page.rewind_points.iter().min_by_key(|it| it.event_count) else {
+        return Ok(None);
+    };
+    let has_two_rewinds = page.rewind_points.len() > 1;
+    // Read before the statement, so that a debit which the statement lacks changes the count.
+    let batches = client.list_payroll_batches(payer).await?;
+    let paid_row_count = batches.iter().map(|it| it.paid.count).fold(0, u64::wrapping_add);
+    let has_paid =
+        |batch: &PayrollBatch| batch.paid.last_unix_ms >= rewind_point.last_entry.unix_ms;
+    let mut payees = BTreeSet::new();
+    // A second rewind may have lost a rerun's batch, and restored its debits.
+    if batches.iter().any(has_paid) || has_two_rewinds && page.has_restored_debits {
+        let cursor = StatementCursor { event_index: rewind_point.event_count, balance: 0 };
+        let mut pages = Box::pin(client.stream_statement(payer, Some(cursor)).await?);
+        while let Some(page) = pages.try_next().await? {
+            let debits = page.events.iter().map(|event| event.record).filter(|record| {
+                record.from == payer && record.kind.debits_payer() && is_payroll_id(record.id)
+            });
+            payees.extend(debits.map(|record| record.to));
+        }
+    }
+    Ok(Some(BatchActivity { paid_row_count, payees, has_two_rewinds }))
+}
