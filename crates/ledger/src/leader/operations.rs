@@ -257,6 +257,15 @@ impl Planner<'_, '_> {
         is_current || is_planted(PlantedBug::FreezeVersionIgnored)
     }
 
+    /// Includes the updates that the entry already has.
+    pub fn is_frozen(&self, account: AccountId) -> bool {
+        let planned = self.header.account_updates.iter().rev().find_map(|update| match *update {
+            AccountUpdate::SetFrozen { account: id, is_frozen } if id == account => Some(is_frozen),
+            _ => None,
+        });
+        planned.unwrap_or_else(|| self.decisions.ledger.accounts.is_frozen(account))
+    }
+
     fn set_frozen(&mut self, account: AccountId, is_frozen: bool, expected_version: u64) -> Query {
         let accounts = &self.decisions.ledger.accounts;
         let exists = accounts.get_balance(account).is_some();
@@ -269,7 +278,9 @@ impl Planner<'_, '_> {
             self.freeze_requests.insert(account);
             self.header.account_updates.push(AccountUpdate::AdvanceFreezeVersion { account });
             freeze_version = freeze_version.wrapping_add(1);
-        } else if is_change {
+        } else if is_change
+            || (self.freeze_requests.contains(&account) && self.is_frozen(account) != is_frozen)
+        {
             return Query::Fail(RequestError::FreezeVersionConflict(account));
         }
         if is_change {

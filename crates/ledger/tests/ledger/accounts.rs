@@ -117,6 +117,17 @@ fn a_delayed_unfreeze_does_not_undo_a_later_freeze() {
 }
 
 #[test]
+fn a_freeze_that_follows_an_unfreeze_in_one_entry_is_a_conflict() {
+    let create_operation =
+        |frozen, freeze_version| LedgerOperation::SetFrozen { account: 0, frozen, freeze_version };
+    let mut cluster = Cluster::new(2, 100);
+    cluster.execute(0, create_operation(true, 0));
+    let [_, freeze] = [false, true].map(|frozen| cluster.submit(0, create_operation(frozen, 1)));
+    let conflict = Response::Failed(RequestError::FreezeVersionConflict(0));
+    assert_eq!(cluster.wait_for_request(freeze), conflict);
+}
+
+#[test]
 fn mint_and_burn_change_the_audited_supply() {
     let mut cluster = Cluster::new(2, 100);
     let genesis_supply = cluster.run_audit(1).supply;

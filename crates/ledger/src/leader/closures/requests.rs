@@ -70,7 +70,7 @@ fn is_new_request(planner: &Planner, request: CloseRequest) -> Result<bool, Requ
         return Ok(false);
     }
     let closing_count = closures.unfinished.len() + planner.closing.len();
-    if !request.may_sweep_frozen && is_frozen(planner, account) {
+    if !request.may_sweep_frozen && planner.is_frozen(account) {
         Err(CloseError::AccountFrozen(account).into())
     } else if is_closed(sweep_to) {
         Err(CloseError::SweepTargetClosed(sweep_to).into())
@@ -81,13 +81,4 @@ fn is_new_request(planner: &Planner, request: CloseRequest) -> Result<bool, Requ
     } else {
         Ok(true)
     }
-}
-
-/// Whether `account` is frozen after the updates that the entry has so far.
-fn is_frozen(planner: &Planner, account: AccountId) -> bool {
-    let planned = planner.header.account_updates.iter().rev().find_map(|update| match *update {
-        AccountUpdate::SetFrozen { account: id, is_frozen } if id == account => Some(is_frozen),
-        _ => None,
-    });
-    planned.unwrap_or_else(|| planner.decisions.ledger.accounts.is_frozen(account))
 }
