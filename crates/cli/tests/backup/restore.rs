@@ -147,6 +147,26 @@ fn restore_reports_later_history_only_of_the_same_cluster() {
 }
 
 #[test]
+fn restore_omits_the_segments_of_a_test_copy_of_a_later_backup() {
+    let [archive, store, later_store] = [(); 3].map(|()| Store::create());
+    let (cluster, _) = start_archived_cluster(&archive, 1, 1000, 0);
+    create_backup(&cluster, &store);
+    send_credited_transfers(&cluster, 140_000);
+    cluster.wait_for_eviction(1);
+    create_backup(&cluster, &later_store);
+    let flags = format!("--archive {}", archive.get_url());
+    let (test_copy, _) = restore_cluster(&later_store, 1, &flags);
+    send_credited_transfers(&test_copy, 140_000);
+    wait_until("the copy has archived segment 1", || archive.list_objects("segments").len() == 2);
+
+    let command = format!("restore {} --dry-run --json", store.get_url());
+    let output = TestDirectory::create().run_command(&command).assert_code(0);
+    let report = &serde_json::from_str::<Value>(&output.stdout).unwrap()["old_archive"];
+    assert_eq!(report["later_event_count"], 131_072 - 1000, "{report}");
+    assert_eq!(report["shards"][0]["unattributed_segment_count"], 1, "{report}");
+}
+
+#[test]
 fn stray_files_in_the_store_hide_no_backup_and_add_none() {
     let (cluster, store) = (start_cluster(""), Store::create());
     let transfers = send_credited_transfers(&cluster, 100);

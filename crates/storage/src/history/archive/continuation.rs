@@ -24,7 +24,7 @@ pub struct Continuation {
 }
 
 impl HistoryView {
-    /// Lists `archive`, and reads only the segment in which this history ends.
+    /// Lists `archive`, and reads the segments from the one in which this history ends.
     pub fn find_continuation(
         &self,
         archive: &dyn ObjectStore,
@@ -41,10 +41,10 @@ impl HistoryView {
         let known_events = self.get_events(first_index, self.layout.segment_length)?;
         let first_candidates = candidates.get(&first_number).map_or(&[][..], Vec::as_slice);
         let mut segments = Vec::new();
+        // A cluster that was restored from a backup has the events before its cut too.
+        let is_restored = |event: &Event| event.record.kind == RecordKind::Recovered;
         for name in first_candidates {
             let events = self.read_segment_events(archive, name)?;
-            // A cluster that was restored from the same backup has the known events too.
-            let is_restored = |event: &Event| event.record.kind == RecordKind::Recovered;
             if events.strip_prefix(&known_events[..]).is_some_and(|it| !it.iter().any(is_restored))
             {
                 segments.push(name.clone());
@@ -57,7 +57,12 @@ impl HistoryView {
         }
         if segments.len() == 1 && first_candidates.len() == 1 {
             let later_names = (first_number + 1..).map_while(|number| candidates.get(&number));
-            segments.extend(later_names.take_while(|names| names.len() == 1).flatten().cloned());
+            for name in later_names.take_while(|names| names.len() == 1).flatten() {
+                if self.read_segment_events(archive, name)?.iter().any(is_restored) {
+                    break;
+                }
+                segments.push(name.clone());
+            }
         }
         let end_index = self.layout.get_first_index(first_number + segments.len() as u64, 0);
         Ok(Continuation {
