@@ -8,7 +8,7 @@
 in between. `follow_feed` was also a generator, so it sent nothing until the first `next`.
 
 **Fix.** A request that names `latest` does not wait, and `follow_feed` sends it before it returns. After a page with
-`unavailable_shards` the client uses the next node, since a node that reaches only some shards still answers 200.
+`unavailable_shards` the client [probes another node](python-feed-rotation.md), since a node that reaches only some shards still answers 200.
 
 **Options.** Empty pages were not the cause: their `next_cursor` was kept. The Rust client, and with it `bursa events`, resolves `latest`
 once in the caller's process, before it waits.

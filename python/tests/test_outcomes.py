@@ -175,4 +175,18 @@ def test_the_feed_fails_over_from_a_node_with_unavailable_shards(
         return create_feed_page(0, 0, 0) if len(hosts) == 1 else create_feed_page(0, 1)
 
     next(create_client(handle_request).follow_feed())
-    assert sorted(hosts) == ["a.invalid", "b.invalid"]
+    assert hosts[0] != hosts[1] == hosts[2]
+
+
+def test_the_feed_stays_on_its_node_while_the_other_is_silent(create_client: CreateClient) -> None:
+    hosts = []
+
+    def handle_request(request: httpx.Request) -> httpx.Response:
+        hosts.append(request.url.host)
+        if request.url.host == hosts[0]:
+            return create_feed_page(0, 1, 0)
+        assert request.extensions["timeout"]["read"] <= 1
+        raise httpx.ReadTimeout("silent")
+
+    pages = create_client(handle_request).follow_feed()
+    assert [len(next(pages).events) for _ in range(3)] == [1, 1, 1]

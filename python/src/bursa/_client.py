@@ -358,15 +358,20 @@ class Client:
                 # A resend resolves it again, which would skip the events of a failed long poll.
                 wait_ms = 0
             query: dict[str, str | int] = {"cursor": cursor, "limit": limit, "wait_ms": wait_ms}
-            page = self._transport.send(
-                Request("GET", "/v1/events", query=query),
-                FeedPage,
-                # Another node may reach the shards that this one does not.
-                is_unsettled=lambda page: bool(page.unavailable_shards),
-            )
+            page = self._transport.send(Request("GET", "/v1/events", query=query), FeedPage)
+            if page.unavailable_shards:
+                self._probe_feed(page)
             cursor, wait_seconds = page.next_cursor, deadline - time.monotonic()
             if page.events or wait_seconds <= 0:
                 return page
+
+    def _probe_feed(self, page: FeedPage) -> None:
+        """Look for a node that reaches more shards than the one that sent `page`."""
+        self._transport.probe_other_node(
+            Request("GET", "/v1/events", query={"cursor": page.next_cursor, "limit": 1}),
+            FeedPage,
+            lambda other: len(other.unavailable_shards) < len(page.unavailable_shards),
+        )
 
     def follow_feed(
         self, *, cursor: str = "", limit: int = DEFAULT_PAGE_LENGTH

@@ -4,6 +4,7 @@ import random
 import ssl
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -17,6 +18,8 @@ T = TypeVar("T")
 CONNECT_TIMEOUT_SECONDS = 2.0
 # A node retries internally for 10 s, so one that is silent for longer has failed.
 ATTEMPT_TIMEOUT_SECONDS = 12.0
+PROBE_TIMEOUT_SECONDS = 0.5
+PROBE_INTERVAL_SECONDS = 5.0
 FIRST_DELAY_SECONDS = 0.01
 DELAY_SECONDS_MAX = 0.5
 LOOKUP_PATH = "/v1/accounts/lookup"
@@ -84,6 +87,8 @@ class Transport:
             raise ValueError(f"timeout must be positive, not {timeout!r}")
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self._endpoint_index = random.randrange(len(endpoints))
+        self._probe_offset = 0
+        self._next_probe_time = time.monotonic()
         self._timeout = timeout
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
@@ -98,14 +103,7 @@ class Transport:
     def schedule_attempts(self) -> AttemptSchedule:
         return AttemptSchedule(self._timeout)
 
-    def send(
-        self,
-        request: Request,
-        response_type: type[T],
-        *,
-        is_idempotent: bool = True,
-        is_unsettled: Callable[[T], bool] = lambda _: False,
-    ) -> T:
+    def send(self, request: Request, response_type: type[T], *, is_idempotent: bool = True) -> T:
         """Send `request` until a node answers. Unless idempotent, it reaches at most one node.
 
         A refusal covers only its own attempt, so after a write that may have arrived it is raised
@@ -114,7 +112,7 @@ class Transport:
         errors: list[AttemptError] = []
         for seconds_left in self.schedule_attempts():
             try:
-                return self.send_once(request, response_type, seconds_left, is_unsettled)
+                return self.send_once(request, response_type, seconds_left)
             except ApiError as error:
                 # A cancel that names the payee has that outcome on every attempt.
                 is_outcome = (error.status, error.field) == (httpx.codes.CONFLICT, "id")
@@ -140,18 +138,40 @@ class Transport:
         index = self._endpoint_index
         next_index = (index + 1) % len(self._endpoints)
         try:
-            response = self._exchange(self._endpoints[index], request, seconds_left)
+            value = self._fetch_value(index, request, response_type, seconds_left)
         except AttemptError:
             self._endpoint_index = next_index
             raise
+        if is_unsettled(value):
+            self._endpoint_index = next_index
+        return value
+
+    def probe_other_node(
+        self, request: Request, response_type: type[T], is_better: Callable[[T], bool]
+    ) -> None:
+        """Switch to another node if its response `is_better`, at most once per probe interval.
+
+        A switch without a probe would make every thread wait for each silent node.
+        """
+        other_count = len(self._endpoints) - 1
+        if other_count == 0 or time.monotonic() < self._next_probe_time:
+            return
+        self._next_probe_time = time.monotonic() + PROBE_INTERVAL_SECONDS
+        self._probe_offset = self._probe_offset % other_count + 1
+        index = (self._endpoint_index + self._probe_offset) % len(self._endpoints)
+        with suppress(AttemptError, ApiError):
+            if is_better(self._fetch_value(index, request, response_type, PROBE_TIMEOUT_SECONDS)):
+                self._endpoint_index = index
+
+    def _fetch_value(
+        self, index: int, request: Request, response_type: type[T], seconds_left: float
+    ) -> T:
+        response = self._exchange(self._endpoints[index], request, seconds_left)
         if not response.is_success:
             problem = _decode_problem(response)
             raise ApiError(response.status_code, problem.detail, problem.field)
         # Lax mode converts the decimal strings of amounts to integers.
-        value = msgspec.json.decode(response.content or b"null", type=response_type, strict=False)
-        if is_unsettled(value):
-            self._endpoint_index = next_index
-        return value
+        return msgspec.json.decode(response.content or b"null", type=response_type, strict=False)
 
     def _exchange(self, endpoint: str, request: Request, seconds_left: float) -> httpx.Response:
         timeout = min(seconds_left, ATTEMPT_TIMEOUT_SECONDS)
