@@ -8,7 +8,7 @@ from dashboard_page import assert_page_fits_320_pixels, assert_search, open_dash
 from local_cluster import LocalCluster, run_cluster
 from playwright.sync_api import Page, Route, expect
 
-from bursa import Client, Transfer, create_transfer_id
+from bursa import ApiError, Client, Transfer, create_transfer_id
 
 
 def test_finds_accounts_and_transfers(page: Page, cluster: LocalCluster, client: Client) -> None:
@@ -27,6 +27,9 @@ def test_finds_accounts_and_transfers(page: Page, cluster: LocalCluster, client:
     assert_search(page, f"@alice {transfer.id}", "StageCredited", "Amount12.50")
     assert_search(page, f"{transfer.id} 7", "As payerNo outcome", "As payeeNo credit.")
     assert_search(page, f"{other} {str(transfer.id).upper()}", f"Payer{alice}", "StageCredited")
+    with pytest.raises(ApiError):
+        client.cancel_transfer(other, transfer.id)
+    assert_search(page, f"{other} {transfer.id}", f"Payer{alice}", "StageCredited")
     assert_search(page, "alice", "Balance87.50", "-12.50")
     assert_page_fits_320_pixels(page)
     page.get_by_role("button", name=str(mint_id)).click()

@@ -163,8 +163,9 @@ export function findProblems(cluster, status) {
 function findAuditProblems(cluster, { audit }) {
   if (audit?.ok !== false) return [];
   const total = BigInt(audit.balances) + BigInt(audit.fees) + BigInt(audit.in_flight);
-  const excess = formatMoney(total - BigInt(audit.supply) - BigInt(audit.recovery_adjustment), cluster.currency_decimals);
-  const text = `The money differs from the supply by ${excess}. Stop accepting transfers, and confirm with bursa audit.`;
+  const excess = total - BigInt(audit.supply) - BigInt(audit.recovery_adjustment);
+  const [cause, amount] = excess === 0n ? ["Closed accounts hold", audit.closed_balances] : ["The money differs from the supply by", excess];
+  const text = `${cause} ${formatMoney(amount, cluster.currency_decimals)}. Stop accepting transfers, and confirm with bursa audit.`;
   return [{ label: "Audit mismatch", severity: "critical", text }];
 }
 

@@ -126,10 +126,11 @@ export class Search {
   /** An id is unique per payer, so only the statement of a payee can lead to the transfer. */
   async #createTransferSection(account, id) {
     const fetchTrace = (payer) => this.#fetchOptional(`v1/accounts/${payer}/transfers/${id}/trace`);
-    let trace = await fetchTrace(account);
-    if (trace) return createSection(`Transfer ${id}`, this.#listTraceFields(trace));
+    const ownTrace = await fetchTrace(account);
+    // A cancel that names the payee stores its rejection there, although the transfer is paid.
+    if (ownTrace && ownTrace.result.reason !== "cancelled") return createSection(`Transfer ${id}`, this.#listTraceFields(ownTrace));
     const { line, searchedCount, isWhole } = await findCredit(account, id, this);
-    trace = line && (await fetchTrace(line.from_name ?? line.from));
+    const trace = line ? await fetchTrace(line.from_name ?? line.from) : ownTrace;
     if (trace) return createSection(`Transfer ${id}`, this.#listTraceFields(trace));
     const extent = isWhole ? "" : ` in its newest ${formatCount(searchedCount, "line")}`;
     return createSection(`Transfer ${id}`, [

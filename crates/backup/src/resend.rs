@@ -182,9 +182,13 @@ impl Resender<'_> {
                     self.outcomes[index] = ResendOutcome::Sent(result);
                     match result {
                         TransferResult::Unknown { .. } => self.postpone_payer(capture.from),
-                        TransferResult::RetryLater { reason, retry_after_ms, .. }
-                            if reason != RetryReason::AccountFrozen =>
-                        {
+                        TransferResult::RetryLater {
+                            reason: RetryReason::AccountFrozen, ..
+                        } => {
+                            self.outcomes[index] =
+                                ResendOutcome::Withheld(RejectReason::AccountFrozen);
+                        }
+                        TransferResult::RetryLater { retry_after_ms, .. } => {
                             refused.push((index, capture));
                             delay_ms = delay_ms.min(retry_after_ms);
                         }

@@ -157,10 +157,22 @@ fn report_hold_result(
 }
 
 async fn show_hold(context: &Context, from: AccountId, id: TransferId) -> anyhow::Result<Exit> {
-    let status = context.client.get_hold(from, id).await?;
-    let HoldStatus { to, amount, state, expires_at_ms, capture } = status.ok_or_else(|| {
-        NoOutcome(format!("hold {id} of account {from}"), format_cancel_command(from, id))
-    })?;
+    let (subject, mut status) =
+        (format!("hold {id} of account {from}"), context.client.get_hold(from, id).await?);
+    if status.is_none()
+        && let Some(outcome) = context.client.get_transfer(from, id).await?
+        && outcome.event.record.from == from
+    {
+        // The outcome may be the capture of a hold that was created since the first read.
+        status = context.client.get_hold(from, id).await?;
+        if status.is_none() {
+            let result = format_result(context, &outcome.result);
+            eprintln!("error: {subject} does not exist; the outcome of that id is {result}");
+            return Ok(Exit::Failed);
+        }
+    }
+    let HoldStatus { to, amount, state, expires_at_ms, capture } =
+        status.ok_or_else(|| NoOutcome(subject, format_cancel_command(from, id)))?;
     let mut json = json!({"id": id, "from": from, "to": to, "amount": amount.to_string(),
         "state": state.get_name()});
     let mut fields = vec![

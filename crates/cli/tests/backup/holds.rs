@@ -85,3 +85,14 @@ fn resend_waits_out_congestion_for_captures_and_takes_no_split_for_one() {
     assert_eq!(cluster.run_json("resend split.csv", 1)["unpaid"][0]["reason"], "id_conflict");
     assert_eq!(get_held(&cluster), 1000);
 }
+
+#[test]
+fn resend_withholds_the_capture_of_a_frozen_payer() {
+    let (cluster, hold) = (start_cluster(""), create_hold(1));
+    cluster.block_on(cluster.client.create_holds(vec![hold])).unwrap();
+    cluster.run_json("account freeze 0", 0);
+    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{},0,1,1\n", hold.id));
+    assert_eq!(cluster.run_json("resend sent.csv", 1)["unpaid"][0]["reason"], "account_frozen");
+    cluster.run_json("account unfreeze 0", 0);
+    assert_eq!(cluster.run_json("resend sent.csv", 0)["paid_count"], 1);
+}

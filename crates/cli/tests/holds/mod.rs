@@ -183,6 +183,12 @@ fn the_command_line_ends_holds_and_bad_input_names_its_field() {
     }
     assert_eq!(cluster.run_json(&format!("hold show 1 {captured}"), 0)["captured_amount"], "125");
     cluster.run_command(&format!("hold show 2 {captured}")).assert_code(4);
+    let [rejected, cancelled] = [(); 2].map(|()| create_transfer_id());
+    cluster.run_json(&format!("hold create --from 1 --to 2 --amount 1000 --id {rejected}"), 1);
+    cluster.run_json(&format!("cancel 1 {cancelled}"), 0);
+    for (id, reason) in [(rejected, "insufficient_funds"), (cancelled, "cancelled")] {
+        cluster.run_command(&format!("hold show 1 {id}")).assert_code(1).assert_contains(reason);
+    }
     for flags in
         ["--to 2 --amount 1 --expires-in 31d", "--to 2 --amount 0", "--to issuer --amount 1"]
     {
