@@ -49,6 +49,7 @@ impl OperatorKey {
         Ok(Self {
             dialer: Dialer {
                 node,
+                process_id: 0,
                 connector,
                 partition: Arc::default(),
                 is_removed: Arc::default(),

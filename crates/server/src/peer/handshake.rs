@@ -1,6 +1,7 @@
 //! Opens a peer connection: TCP, then TLS, then a request and a one-byte verdict.
 //!
-//! The request is three little-endian `u32` values: protocol version, node id and purpose.
+//! The request is three little-endian `u32` values: protocol version, node id and purpose. A
+//! `u64` follows: the id of the dialing process.
 
 use std::io;
 use std::sync::Arc;
@@ -33,6 +34,9 @@ const ACCEPTED: u8 = 0;
 const UNSUPPORTED_VERSION: u8 = 1;
 const WRONG_IDENTITY: u8 = 2;
 const NODE_REMOVED: u8 = 3;
+const PROCESS_REPLACED: u8 = 4;
+
+pub const REPLACED_ERROR_KIND: io::ErrorKind = io::ErrorKind::AlreadyExists;
 
 pub type OutgoingStream = client::TlsStream<BufReader<PeerSocket>>;
 pub type IncomingStream = server::TlsStream<BufReader<PeerSocket>>;
@@ -43,11 +47,13 @@ pub enum Purpose {
     Gateway,
     /// A gateway connection that the accepting node relays to another.
     Tunnel,
+    /// Asks whether the accepting process has the request's process id, and ends with the verdict.
+    IdentityCheck,
 }
 
 impl Purpose {
     /// Indexed by wire code.
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Packets(Lane::Control),
         Self::Packets(Lane::Data),
         Self::Gateway,
@@ -55,6 +61,7 @@ impl Purpose {
         Self::Packets(Lane::Bulk),
         Self::Packets(Lane::Large),
         Self::Tunnel,
+        Self::IdentityCheck,
     ];
 
     fn get_code(self) -> u32 {
@@ -70,6 +77,8 @@ impl Purpose {
 #[derive(Clone)]
 pub struct Dialer {
     pub node: NodeId,
+    /// Random for each start of a node. Zero for an operator, who sends no packets.
+    pub process_id: u64,
     pub connector: TlsConnector,
     pub partition: Arc<Partition>,
     /// Set once a peer has refused `node` as removed. Its own map may never say so.
@@ -77,8 +86,8 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    /// The error kind `ConnectionRefused` means that no process listens on the peer's port, and
-    /// `PermissionDenied` that the peer refused this node.
+    /// The error kind `ConnectionRefused` means that no process listens on the peer's port,
+    /// `PermissionDenied` that the peer refused this node, and [`REPLACED_ERROR_KIND`] this process.
     pub async fn dial_peer(
         &self,
         peer: NodeId,
@@ -92,7 +101,9 @@ impl Dialer {
             let mut stream = self.connector.connect(get_server_name(peer), socket).await?;
             stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
             let handshake_request = [PEER_PROTOCOL_VERSION, self.node, purpose.get_code()];
-            stream.write_all(handshake_request.map(u32::to_le_bytes).as_flattened()).await?;
+            let mut bytes = handshake_request.map(u32::to_le_bytes).concat();
+            bytes.extend(self.process_id.to_le_bytes());
+            stream.write_all(&bytes).await?;
             stream.flush().await?;
             let verdict = stream.read_u8().await?;
             self.is_removed.fetch_or(verdict == NODE_REMOVED, Ordering::Relaxed);
@@ -103,11 +114,13 @@ impl Dialer {
 }
 
 impl Network {
+    /// Returns the peer, the id of its process, and the connection.
     pub(super) async fn accept_peer(
         &self,
         socket: TcpStream,
-    ) -> io::Result<(NodeId, Purpose, IncomingStream)> {
+    ) -> io::Result<(NodeId, u64, Purpose, IncomingStream)> {
         configure_stream(&socket, GATEWAY_SILENCE_TIMEOUT)?;
+        let address = socket.peer_addr()?;
         timeout(HANDSHAKE_TIMEOUT, async {
             let mut stream =
                 self.acceptor.accept(wrap_socket(socket, &self.dialer.partition)).await?;
@@ -115,20 +128,29 @@ impl Network {
             let version = stream.read_u32_le().await?;
             let peer = stream.read_u32_le().await?;
             let purpose = Purpose::ALL.get(stream.read_u32_le().await? as usize).copied();
+            let is_supported = version == PEER_PROTOCOL_VERSION && purpose.is_some();
+            let process_id = if is_supported { stream.read_u64_le().await? } else { 0 };
             let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-            let verdict = if version != PEER_PROTOCOL_VERSION || purpose.is_none() {
+            let verdict = if !is_supported {
                 UNSUPPORTED_VERSION
             } else if certificate.is_none_or(|der| verify_identity(der, peer).is_err()) {
                 WRONG_IDENTITY
             } else if is_removed(&self.map.borrow(), peer) {
                 NODE_REMOVED
             } else {
-                ACCEPTED
+                let is_accepted = match purpose {
+                    Some(Purpose::Packets(_)) => {
+                        self.admit_process(peer, process_id, address).await
+                    }
+                    Some(Purpose::IdentityCheck) => process_id == self.dialer.process_id,
+                    _ => true,
+                };
+                if is_accepted { ACCEPTED } else { PROCESS_REPLACED }
             };
             stream.write_u8(verdict).await?;
             stream.flush().await?;
             check_verdict(verdict, peer)?;
-            Ok((peer, purpose.expect("the verdict covers the purpose"), stream))
+            Ok((peer, process_id, purpose.expect("the verdict covers the purpose"), stream))
         })
         .await?
     }
@@ -157,6 +179,11 @@ fn check_verdict(verdict: u8, dialer: NodeId) -> io::Result<()> {
         UNSUPPORTED_VERSION => "uses another version of the peer protocol",
         WRONG_IDENTITY => "presented the certificate of another node",
         NODE_REMOVED => "was removed from the cluster",
+        PROCESS_REPLACED => {
+            let message =
+                "the node's host name reaches another process, which has replaced this one";
+            return Err(io::Error::new(REPLACED_ERROR_KIND, message));
+        }
         _ => "was refused with an unknown code",
     };
     Err(io::Error::new(io::ErrorKind::PermissionDenied, format!("node {dialer} {cause}")))

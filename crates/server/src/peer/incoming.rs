@@ -1,9 +1,7 @@
 //! Accepts peer connections, and feeds their packets to the core.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
 
 use bursa_protocol::NodeId;
 use bursa_replica::{Input, Lane, PACKET_BYTES_MAX};
@@ -37,7 +35,7 @@ pub async fn serve_peers(
             handshakes.admit_connection(acceptor.sessions.get_budget().add_connection()).await;
         let acceptor = Arc::clone(&acceptor);
         tokio::spawn(async move {
-            match acceptor.serve_connection(socket, address, slot).await {
+            match acceptor.serve_connection(socket, slot).await {
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     tracing::warn!(%address, %error, "invalid data on the peer port");
                 }
@@ -58,24 +56,25 @@ impl Acceptor {
     async fn serve_connection(
         &self,
         socket: TcpStream,
-        address: SocketAddr,
         handshake_slot: ConnectionSlot,
     ) -> io::Result<()> {
         let handshake =
             handshake_slot.connection.run_until_evicted(self.network.accept_peer(socket));
-        let (peer, purpose, stream) = handshake.await.ok_or(io::ErrorKind::ConnectionAborted)??;
+        let (peer, process_id, purpose, stream) =
+            handshake.await.ok_or(io::ErrorKind::ConnectionAborted)??;
         let memory = handshake_slot.connection.get_memory();
         drop(handshake_slot);
         self.network.get_arrival_signal(peer).notify_waiters();
         match purpose {
             Purpose::Packets(lane) => {
                 let receiver =
-                    Arc::clone(&self.network).receive_packets(peer, address, lane, stream);
+                    Arc::clone(&self.network).receive_packets(peer, process_id, lane, stream);
                 match self.network.get_lane_runtime(lane) {
                     Some(runtime) => runtime.spawn(receiver).await?,
                     None => receiver.await,
                 }
             }
+            Purpose::IdentityCheck => Ok(()),
             Purpose::Tunnel => {
                 let network = Arc::clone(&self.network);
                 self.client_runtime
@@ -93,34 +92,20 @@ impl Acceptor {
 }
 
 impl Network {
-    fn report_duplicate_process(&self, peer: NodeId, address: SocketAddr) {
-        let other_address = self
-            .duplicate_detectors
-            .lock()
-            .entry(peer)
-            .or_default()
-            .record_packet(address, Instant::now());
-        if let Some(other_address) = other_address {
-            tracing::warn!(peer, %address, %other_address, "two machines run as one node; stop the one that was replaced");
-        }
-    }
-
     async fn receive_packets(
         self: Arc<Self>,
         peer: NodeId,
-        address: SocketAddr,
+        process_id: u64,
         lane: Lane,
         stream: IncomingStream,
     ) -> io::Result<()> {
         let (budget, budget_bytes) = self.get_receive_budget(lane);
         let mut reader = FrameReader::new(stream, PACKET_BYTES_MAX);
+        let processes = self.get_processes(peer);
         loop {
             let (packet, length) = reader.read_frame().await?;
-            if is_removed(&self.map.borrow(), peer) {
+            if is_removed(&self.map.borrow(), peer) || !processes.is_admitted(process_id) {
                 return Ok(());
-            }
-            if lane == Lane::Control {
-                self.report_duplicate_process(peer, address);
             }
             let bytes = budget_bytes.min(length + PACKET_OVERHEAD_BYTES) as u32;
             let permit = Arc::clone(budget).acquire_many_owned(bytes).await;

@@ -3,11 +3,11 @@
 //! Packets travel only from the dialing node to the accepting one, on connections of their lane.
 //! Another kind of connection carries client requests that a gateway forwards.
 
-mod duplicates;
 mod handshake;
 mod incoming;
 mod link;
 mod partition;
+mod processes;
 mod tunnel;
 
 use std::sync::Arc;
@@ -20,11 +20,11 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio_rustls::TlsAcceptor;
 
-use self::duplicates::DuplicateDetector;
 pub use self::handshake::{Dialer, Purpose};
 pub use self::incoming::serve_peers;
 pub use self::link::Links;
 pub use self::partition::Partition;
+use self::processes::PeerProcesses;
 use crate::driver::Inbox;
 use crate::tls::Tls;
 
@@ -45,7 +45,7 @@ pub struct Network {
     /// Encrypts and copies large entries and segments, so that the core's thread does not.
     bulk_runtime: Handle,
     arrivals: Mutex<HashMap<NodeId, Arc<Notify>>>,
-    duplicate_detectors: Mutex<HashMap<NodeId, DuplicateDetector>>,
+    processes: Mutex<HashMap<NodeId, Arc<PeerProcesses>>>,
 }
 
 impl Network {
@@ -60,6 +60,7 @@ impl Network {
         Self {
             dialer: Dialer {
                 node,
+                process_id: rand::random_range(1..=u64::MAX),
                 connector: tls.peer_connector,
                 partition,
                 is_removed: Arc::default(),
@@ -72,7 +73,7 @@ impl Network {
             bulk_budget: Arc::new(Semaphore::new(RECEIVED_BULK_BYTES_MAX)),
             bulk_runtime,
             arrivals: Mutex::default(),
-            duplicate_detectors: Mutex::default(),
+            processes: Mutex::default(),
         }
     }
 

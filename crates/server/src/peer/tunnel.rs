@@ -140,13 +140,13 @@ mod tests {
 
         let serve_relay = async {
             let socket = listeners[1].accept().await.unwrap().0;
-            let (peer, purpose, stream) = relay.accept_peer(socket).await.unwrap();
+            let (peer, _, purpose, stream) = relay.accept_peer(socket).await.unwrap();
             assert_eq!(purpose, Purpose::Tunnel);
             relay.serve_tunnel(peer, stream).await.unwrap();
         };
         let serve_target = async {
             let socket = listeners[2].accept().await.unwrap().0;
-            let (_, purpose, mut stream) = target.accept_peer(socket).await.unwrap();
+            let (_, _, purpose, mut stream) = target.accept_peer(socket).await.unwrap();
             assert_eq!(purpose, Purpose::Gateway);
             let request = stream.read_u8().await.unwrap();
             stream.write_u8(request + 1).await.unwrap();
