@@ -3,13 +3,15 @@
 mod load;
 mod support;
 
+use std::collections::BTreeSet;
+use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
 use std::process::Stdio;
 
 use bursa_client::ClientConfig;
 use bursa_protocol::{NodeId, NodeState, Role};
-use bursa_server::{LocalCluster, Tuning};
+use bursa_server::{LocalCluster, Tuning, write_tuning};
 use load::{SHARD_COUNT, start_cluster, start_load};
 use support::{CommandOutput, TestCluster, TestDirectory, wait_until};
 
@@ -199,5 +201,65 @@ fn a_rolling_restart_hands_leadership_over_with_no_failed_transfer() {
         cluster.wait_until_ready();
         wait_for_voters(&cluster, |_| true);
     }
+    load.assert_no_failure(&cluster);
+}
+
+#[test]
+fn the_removal_of_a_dead_node_moves_no_replica_to_a_full_disk() {
+    let directory = TestDirectory::init_cluster(5, "--shards 32");
+    let tuning = Tuning { disk_reserve_mib: Some(1 << 30), ..Tuning::default() };
+    write_tuning(&directory.get_data_directory(), &tuning).unwrap();
+    let full_settings = directory.read_file("bursa-data/node-4/node.toml");
+    write_tuning(&directory.get_data_directory(), &Tuning::default()).unwrap();
+    directory.write_file("bursa-data/node-4/node.toml", full_settings);
+    let mut cluster = TestCluster::launch(directory);
+    wait_until("the disk of node 4 is full", || {
+        cluster.block_on(cluster.client.get_node_status(4)).is_ok_and(|status| status.disk_full)
+    });
+    let map = cluster.block_on(cluster.client.fetch_map()).unwrap();
+    let dead_node = (0..4).find(|node| !map.placement[0].contains(node)).unwrap();
+    cluster.nodes.kill_node(dead_node).unwrap();
+    let removal = format!("cluster remove-node {dead_node}");
+    wait_until("the dead node is removed", || cluster.run_command(&removal).code == 0);
+
+    let new_map = cluster.block_on(cluster.client.fetch_map()).unwrap();
+    let [before, after] = [map, new_map].map(|it| BTreeSet::from_iter(it.get_assigned_shards(4)));
+    assert!(after.is_subset(&before), "node 4 had {before:?}, and has {after:?}");
+}
+
+/// Only Linux routes all of 127.0.0.0/8 to the loopback interface.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_replaced_machine_that_starts_again_is_refused() {
+    let mut cluster = start_cluster(3, &Tuning::default());
+    cluster.nodes.kill_node(2).unwrap();
+    // The node's host name does not reach the old machine's address.
+    let old_data_directory = cluster.directory.get_path().join("old-machine");
+    fs::create_dir(&old_data_directory).unwrap();
+    let mut copy = std::process::Command::new("cp");
+    copy.args(["-R", "bursa-data/node-2", "bursa-data/client.toml", "old-machine"]);
+    assert!(copy.current_dir(cluster.directory.get_path()).status().unwrap().success());
+    let settings = cluster.directory.read_file("old-machine/node-2/node.toml");
+    let settings = settings.replace("127.0.0.1", "127.0.0.2");
+    cluster.directory.write_file("old-machine/node-2/node.toml", settings);
+    cluster.nodes.wipe_node(2).unwrap();
+    cluster.nodes.start_node(2).unwrap();
+    wait_for_voters(&cluster, |_| true);
+
+    let load = start_load(&cluster);
+    let _old_machine =
+        LocalCluster::start(support::EXECUTABLE.as_ref(), &old_data_directory).unwrap();
+    wait_until("a peer refuses the old machine", || {
+        let read_log = |node| cluster.directory.read_file(&format!("bursa-data/node-{node}.log"));
+        (0..2).any(|node| read_log(node).contains("refused a machine that was replaced"))
+    });
+    // A peer that restarts may hear from the old machine first.
+    cluster.nodes.stop_node(0).unwrap();
+    cluster.nodes.start_node(0).unwrap();
+    wait_for_voters(&cluster, |_| true);
+    wait_until("the cluster is healthy", || {
+        let status = serde_json::from_str(&cluster.run_command("status --json").stdout);
+        status.is_ok_and(|status: serde_json::Value| status["health"] == "healthy")
+    });
     load.assert_no_failure(&cluster);
 }

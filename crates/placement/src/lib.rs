@@ -77,12 +77,15 @@ pub fn plan_placement(map: &ClusterMap, observation: &Observation) -> Option<Pla
 }
 
 /// Reassigns every replica of `node` at once, to active nodes that are not in `dead_nodes`.
+/// Those in `avoided_nodes` receive a replica only if no other node can.
 pub fn evacuate_node(
     map: &ClusterMap,
     node: NodeId,
     dead_nodes: &BTreeSet<NodeId>,
+    avoided_nodes: &BTreeSet<NodeId>,
 ) -> Result<Placement, NoTargetError> {
     let mut layout = Layout::new(&map.nodes, map.placement.clone(), dead_nodes);
+    layout.avoided_nodes.clone_from(avoided_nodes);
     for shard in map.get_assigned_shards(node) {
         let target = layout.find_target(shard, Some(node)).ok_or(NoTargetError { shard, node })?;
         layout.assign_replica(shard, Some(node), target);

@@ -179,7 +179,10 @@ fn a_shard_without_a_majority_or_a_spare_node_keeps_its_placement() {
     let map = create_map(1, 3, 0);
     observation.dead_nodes = [0].into();
     assert_eq!(plan_placement(&map, &observation), None);
-    assert_eq!(evacuate_node(&map, 0, &[].into()), Err(NoTargetError { shard: 0, node: 0 }));
+    assert_eq!(
+        evacuate_node(&map, 0, &[].into(), &[].into()),
+        Err(NoTargetError { shard: 0, node: 0 })
+    );
 }
 
 #[test]
@@ -216,7 +219,7 @@ fn no_shard_keeps_a_majority_of_full_disks_if_other_nodes_have_space() {
 fn evacuation_avoids_dead_nodes() {
     let mut map = create_map(64, 6, 0);
     let dead_count = map.get_assigned_shards(1).count();
-    map.placement = evacuate_node(&map, 0, &[1].into()).unwrap();
+    map.placement = evacuate_node(&map, 0, &[1].into(), &[].into()).unwrap();
     assert_eq!(map.get_assigned_shards(0).count(), 0);
     assert_eq!(map.get_assigned_shards(1).count(), dead_count);
 }

@@ -46,7 +46,7 @@ pub fn apply_drain(
     // This node may be the only target of a drain that is still running.
     let (mut drained_map, down_nodes) = (map.clone(), find_down_nodes(overview));
     for (other, _) in map.get_members().filter(|(_, info)| info.state == NodeState::Draining) {
-        drained_map.placement = evacuate_node(&drained_map, other, &down_nodes)?;
+        drained_map.placement = evacuate_node(&drained_map, other, &down_nodes, &BTreeSet::new())?;
     }
     Ok(())
 }
@@ -83,7 +83,7 @@ pub fn apply_removal(
     if !held_shards.is_empty() && !down_nodes.contains(&node) {
         return Err(CheckError::NotDrained { node, replica_count: held_shards.len() });
     }
-    map.placement = evacuate_node(map, node, &down_nodes)?;
+    map.placement = evacuate_node(map, node, &down_nodes, &find_unwritable_nodes(overview))?;
     map.nodes[node as usize].state = NodeState::Removed;
     Ok(())
 }
@@ -107,6 +107,12 @@ fn get_members(overview: &Overview, shard: ShardId) -> Result<&[MemberStatus], C
     let leader = overview.leaders[shard as usize].as_ref();
     let members = leader.map(|leader| leader.replica.members.as_slice());
     members.ok_or_else(|| CheckError::Unhealthy(format!("shard {shard} has no leader")))
+}
+
+/// These cannot finish the copy of a replica.
+fn find_unwritable_nodes(overview: &Overview) -> BTreeSet<NodeId> {
+    let statuses = overview.nodes.iter().flat_map(|node| &node.status);
+    statuses.filter(|it| it.disk_full || it.disk_stalled).map(|it| it.node).collect()
 }
 
 fn find_down_nodes(overview: &Overview) -> BTreeSet<NodeId> {
