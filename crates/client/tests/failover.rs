@@ -359,6 +359,15 @@ async fn a_delayed_token_creation_cannot_follow_a_revocation_that_found_no_token
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "a token write times out while later ones commit")]
+async fn known_issue_a_token_write_starves_behind_later_ones() {
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().map_conflict_count = 200;
+    let result = client.create_token("shop", Scope::Read).await;
+    assert!(result.is_ok(), "a token write times out while later ones commit");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_revocation_that_was_not_sent_says_so() {
     let (cluster, client) = MockCluster::start();
     cluster.lock_state().leader = None;

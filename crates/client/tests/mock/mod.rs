@@ -36,6 +36,8 @@ pub struct State {
     pub connect_count: usize,
     /// The next committed map update gets `NotLeader` instead of its response.
     pub loses_map_response: bool,
+    /// The number of map updates that lose against another client's.
+    pub map_conflict_count: usize,
     /// The responses to the next cancels, creations of accounts and freezes.
     pub write_scripts: VecDeque<Vec<Response>>,
     pub scripted_writes: Vec<Operation>,
@@ -64,6 +66,7 @@ impl MockCluster {
             request_count: 0,
             connect_count: 0,
             loses_map_response: false,
+            map_conflict_count: 0,
             write_scripts: VecDeque::new(),
             scripted_writes: Vec::new(),
             freeze_version: 0,
@@ -159,6 +162,11 @@ impl State {
                 let results = transfers.iter().map(|transfer| create_credited(transfer.amount));
                 let credit_all = || vec![create_updates((0..).zip(results), &[], true)];
                 self.scripts.pop_front().unwrap_or_else(credit_all)
+            }
+            Operation::UpdateClusterMap(_) if self.map_conflict_count > 0 => {
+                self.map_conflict_count -= 1;
+                self.map.version += 1;
+                vec![Response::Failed(RequestError::VersionConflict)]
             }
             Operation::UpdateClusterMap(map) if map.version != self.map.version + 1 => {
                 vec![Response::Failed(RequestError::VersionConflict)]
