@@ -33,5 +33,5 @@ Ids are scoped to the payer, so a cancel that names the payee succeeds. Only the
 search is now in the client, which the HTTP gateway uses. It first waits for the shard's backlog, which is where a saved transfer
 spends its time under congestion. A time-ordered id ends the search a day before its own time, so an old history is not read.
 
-Asking every shard for its outbox would also find a receipt that has not arrived yet, but a cancel would then need all shards. Only
-the issuer's is asked, for at most a second. An account that is neither payer nor payee still gets `cancelled`.
+Every shard is also asked for its outbox and its open holds, for at most a second: see
+[N74](bugs/N74-cancel-by-payee.md). An account that is neither payer nor payee still gets `cancelled`.

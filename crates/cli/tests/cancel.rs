@@ -3,7 +3,7 @@
 mod support;
 
 use bursa_client::{ClientError, create_transfer_id};
-use bursa_protocol::{AccountId, Transfer, TransferId, TransferResult, Wait};
+use bursa_protocol::{AccountId, Hold, Transfer, TransferId, TransferResult, Wait};
 use serde_json::{Value, json};
 use support::{TestCluster, TestDirectory, wait_until};
 
@@ -85,6 +85,37 @@ fn cancel_finds_a_transfer_that_waits_in_the_backlog_of_its_payee() {
     let index =
         results.iter().position(|it| matches!(it, TransferResult::Saved { sequence: 9, .. }));
     assert_not_payer(&cluster, transfers[index.unwrap()]);
+}
+
+#[test]
+fn cancel_that_names_the_payee_of_an_open_hold_reports_the_payer() {
+    let mut cluster = TestCluster::start("--shards 2 --accounts 4 --initial-balance 100");
+    let [remote, local] = [0, 3].map(|from| Hold {
+        id: create_transfer_id(),
+        from,
+        to: 1,
+        amount: 5,
+        expires_in_ms: 3_600_000,
+    });
+    cluster.block_on(cluster.client.create_holds(vec![remote, local])).unwrap();
+    (0..3).for_each(|node| cluster.nodes.stop_node(node).unwrap());
+    (0..3).for_each(|node| cluster.nodes.start_node(node).unwrap());
+    cluster.wait_until_ready();
+
+    for Hold { id, from, .. } in [remote, local] {
+        // A shard that is slow to answer is not searched.
+        let advice = format!("bursa cancel {from} {id}");
+        wait_until("the command names the payer", || {
+            let output = cluster.run_command(&format!("cancel 1 {id}"));
+            output.code == 1
+                && output.stdout.contains("open hold")
+                && output.stdout.contains(&advice)
+        });
+        wait_until("the API names the payer", || cancel_over_http(&cluster, "1", id).0 == 409);
+        assert_eq!(cancel_over_http(&cluster, "2", id).1["reason"], "cancelled");
+        assert_eq!(cluster.run_json(&format!("cancel {from} {id}"), 0)["reason"], "hold_voided");
+        assert_eq!(cluster.run_json(&format!("cancel 1 {id}"), 0)["reason"], "cancelled");
+    }
 }
 
 #[test]

@@ -219,6 +219,8 @@ fn list_ledger_cases() -> Vec<(LedgerOperation, &'static str)> {
         (create_closure(OWN, false), WRITE_OWN),
         (create_closure(OTHER, false), WRITE_ALL),
         (create_closure(OWN, true), ADMIN),
+        (FindPendingPayment { payee: OWN, id }, READ_OWN),
+        (FindPendingPayment { payee: OTHER, id }, READ_ALL),
         (GetClosure { account: OWN }, READ_OWN),
         (GetClosure { account: OTHER }, READ_ALL),
         (GetAccounts { accounts: vec![OWN] }, READ_OWN),

@@ -4,9 +4,11 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, ISSUER_ACCOUNT, LedgerOperation, PAGE_LENGTH_MAX, PairStatus, Record, RejectReason,
-    RequestError, Response, StatementCursor, TransferId, TransferResult,
+    AccountId, LedgerOperation, PAGE_LENGTH_MAX, PairStatus, Record, RejectReason, RequestError,
+    Response, StatementCursor, TransferId, TransferResult,
 };
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 
 use crate::error::match_response;
 use crate::{Client, ClientError};
@@ -22,15 +24,15 @@ const FIRST_RANGE_LENGTH: u64 = 1024;
 const CLOCK_SKEW_MS_MAX: u64 = 24 * 3600 * 1000;
 const USUAL_CLOCK_SKEW_MS: u64 = 10_000;
 
-/// A cancel must not need the issuer's shard.
-const MINT_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+/// A cancel must need no shard but the payer's.
+const SOURCE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Client {
     /// Settles an unknown outcome: returns the transfer's result if it has one, and otherwise
-    /// rejects the id permanently. Fails with [`ClientError::NotPayer`] if `from` has received a
-    /// transfer with that id.
+    /// rejects the id permanently. Fails with [`ClientError::NotPayer`] if `from` is the payee of
+    /// a transfer or an open hold with that id.
     pub async fn cancel(
         &self,
         from: AccountId,
@@ -42,19 +44,31 @@ impl Client {
         if !matches!(result, TransferResult::Rejected { reason: RejectReason::Cancelled, .. }) {
             return Ok(result);
         }
-        match tokio::join!(self.find_mint(from, id), self.find_credit(from, id)) {
-            (Some(record), _) | (_, Ok(Some(record))) => Err(ClientError::NotPayer(record)),
+        // In the order in which a payment moves, so that it cannot pass between the two searches.
+        if let Some(record) = self.find_pending_payment(from, id).await {
+            return Err(ClientError::NotPayer(record));
+        }
+        match self.find_credit(from, id).await {
+            Ok(Some(record)) => Err(ClientError::NotPayer(record)),
             // A `mint` token cannot read the issuer's statement.
-            (_, Ok(None) | Err(ClientError::Request(RequestError::Forbidden { .. }))) => Ok(result),
-            (_, Err(error)) => Err(error.into_unknown_outcome()),
+            Ok(None) | Err(ClientError::Request(RequestError::Forbidden { .. })) => Ok(result),
+            Err(error) => Err(error.into_unknown_outcome()),
         }
     }
 
-    /// Finds a mint that is not credited yet, if the token and the issuer's shard allow it.
-    async fn find_mint(&self, payee: AccountId, id: TransferId) -> Option<Record> {
-        let status = self.with_timeout(MINT_LOOKUP_TIMEOUT).get_transfer(ISSUER_ACCOUNT, id).await;
-        Some(status.ok()??.event.record)
-            .filter(|record| record.to == payee && !record.is_rejection())
+    /// Searches the outboxes and the open holds of every shard that answers in time.
+    async fn find_pending_payment(&self, payee: AccountId, id: TransferId) -> Option<Record> {
+        let client = &self.with_timeout(SOURCE_LOOKUP_TIMEOUT.min(self.get_timeout()));
+        let search_shard =
+            |shard| client.execute_ledger(shard, LedgerOperation::FindPendingPayment { payee, id });
+        let mut responses =
+            FuturesUnordered::from_iter((0..self.get_shard_count()).map(search_shard));
+        while let Some(response) = responses.next().await {
+            if let Ok(Response::PendingPayment(Some(record))) = response {
+                return Some(record);
+            }
+        }
+        None
     }
 
     /// A statement reads forward only, so the search steps back in ranges.

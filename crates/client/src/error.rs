@@ -19,10 +19,11 @@ pub enum ClientError {
     /// A request was refused after the call had sent a write, which may have taken effect.
     #[error("the outcome is unknown: an earlier attempt may have taken effect, and then {0}")]
     OutcomeUnknown(RequestError),
-    /// A cancel named the payee of this transfer, which stays paid.
+    /// A cancel named the payee of this transfer or open hold, which it has not changed.
     #[error(
-        "account {payee} will never pay {id}, but is the payee of a transfer with that id, which \
-         stays paid; its payer is account {payer}",
+        "account {payee} will never pay {id}, but is the payee of {payment}; its payer is account \
+         {payer}",
+        payment = describe_payment(.0),
         id = .0.id,
         payer = format_account(.0.from),
         payee = format_account(.0.to)
@@ -31,6 +32,13 @@ pub enum ClientError {
     /// A node's response breaks the protocol.
     #[error("protocol violation: {0}")]
     Protocol(String),
+}
+
+fn describe_payment(record: &Record) -> &'static str {
+    match record.kind.is_hold() {
+        true => "a hold with that id, which stays open",
+        false => "a transfer with that id, which stays paid",
+    }
 }
 
 impl ClientError {

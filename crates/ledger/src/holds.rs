@@ -1,5 +1,6 @@
 //! The open holds of one shard. An ended hold is only in the history.
 
+use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
@@ -23,6 +24,8 @@ pub struct Holds {
     open: DenseMap<HoldKey, OpenHold>,
     /// Derived from `open`.
     totals: DenseMap<AccountId, HoldTotal>,
+    /// Derived from `open`: the id, the payee and the payer. Time-ordered ids append to it.
+    payees: BTreeSet<(TransferId, AccountId, AccountId)>,
     created_count: u64,
 }
 
@@ -97,6 +100,13 @@ impl Holds {
         self.open.get((from, id.as_u64_pair())).copied()
     }
 
+    /// Returns the creation of an open hold that has `id` and would pay `payee`.
+    pub fn find_by_payee(&self, payee: AccountId, id: TransferId) -> Option<Record> {
+        let &(_, _, from) =
+            self.payees.range((id, payee, 0)..=(id, payee, AccountId::MAX)).next()?;
+        Some(self.find_hold(from, id)?.to_record(HoldState::Held, from, id))
+    }
+
     /// Loads what applying the holds among `records` will touch into the CPU cache.
     pub fn prefetch_records(&self, records: &RecordBatch) {
         let ids = records.id_high.iter().copied().zip(records.id_low.iter().copied());
@@ -138,12 +148,14 @@ impl Holds {
             (self.totals.get_or_insert(from, HoldTotal::default()), self.open.as_slice().len());
         (total.amount, total.count) = (total.amount.wrapping_add(hold.amount), total.count + 1);
         self.created_count += 1;
+        self.payees.insert((id, hold.to, from));
         self.open.get_or_insert((from, id.as_u64_pair()), hold);
         self.get_count() > count
     }
 
     pub fn remove_hold(&mut self, from: AccountId, id: TransferId) -> Option<OpenHold> {
         let hold = self.open.remove((from, id.as_u64_pair()))?;
+        self.payees.remove(&(id, hold.to, from));
         let total = self.totals.get_or_insert(from, HoldTotal::default());
         (total.amount, total.count) = (total.amount.wrapping_sub(hold.amount), total.count - 1);
         if total.count == 0 {

@@ -157,7 +157,7 @@ impl TokenInfo {
                 let scope = if request.may_sweep_frozen { Scope::Admin } else { Scope::Transfer };
                 self.require_scope(scope).and(self.require_accounts([request.account]))
             }
-            GetClosure { account } => {
+            GetClosure { account } | FindPendingPayment { payee: account, .. } => {
                 self.require_scope(Scope::Read).and(self.require_accounts([*account]))
             }
             GetAccounts { accounts } => {

@@ -136,6 +136,9 @@ pub enum LedgerOperation {
         rows: Vec<Transfer>,
         wait: Wait,
     },
+    /// Finds a payment to `payee`, of any shard, in the shard's outbox or its open holds. Answered
+    /// with `PendingPayment`.
+    FindPendingPayment { payee: AccountId, id: TransferId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -232,6 +235,7 @@ pub enum Response {
     EventCount(PastState<u64>),
     AccountPage(Box<AccountPage>),
     FeedHead(FeedHead),
+    PendingPayment(Option<Record>),
 }
 
 /// Progress of one `Transfer` request. Results are streamed, so a congested or dead destination

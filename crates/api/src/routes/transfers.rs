@@ -282,7 +282,7 @@ pub(super) async fn get_transfer(
 /// Settle an unknown outcome
 ///
 /// Returns the transfer's result if it has one, and otherwise rejects its id permanently. The
-/// status is 409 if the account is the payee of a transfer with that id, which stays paid.
+/// status is 409 if the account is the payee of a transfer or an open hold with that id.
 #[utoipa::path(post, path = "/v1/accounts/{id}/transfers/{uuid}/cancel", tag = "transfers",
     security(("token" = ["transfer"]), ("token" = ["mint"])), params(TransferPath),
     responses((status = OK, description = "The outcome of the id.", body = ResultView)))]

@@ -8,7 +8,9 @@ use crate::exit::Exit;
 use crate::submission::{format_cancel_command, report_result};
 
 #[derive(clap::Args)]
-#[command(after_help = "Exits with 0 if the transfer will never move money, and with 1 if it has.")]
+#[command(
+    after_help = "Exits with 0 if ACCOUNT will never pay this id, and with 1 if it has, or is its payee."
+)]
 pub struct Arguments {
     /// The payer: an account id, @EXTERNAL_ID, issuer (for a mint) or fees:SHARD
     account: AccountArgument,
@@ -36,15 +38,17 @@ pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result
 fn report_incoming_transfer(context: &Context, record: &Record) -> anyhow::Result<Exit> {
     let mut incoming = json!({"from": record.from, "amount": record.amount.to_string()});
     add_account_name(&mut incoming, "from_name", record.from);
-    let json = json!({"id": record.id, "incoming_transfer": incoming});
+    let key = if record.kind.is_hold() { "incoming_hold" } else { "incoming_transfer" };
+    let json = json!({"id": record.id, key: incoming});
     context.print_result(&json, || {
         let (payer, payee) = (format_account(record.from), format_account(record.to));
-        format!(
-            "This id has moved money: account {payer} paid {} to account {payee}.\n\
-             The command takes the payer, as in: {}",
-            context.format_amount(record.amount),
-            format_cancel_command(record.from, record.id),
-        )
+        let amount = context.format_amount(record.amount);
+        let state = match record.kind.is_hold() {
+            true => format!("is an open hold: account {payer} holds {amount} for account {payee}"),
+            false => format!("has moved money: account {payer} paid {amount} to account {payee}"),
+        };
+        let command = format_cancel_command(record.from, record.id);
+        format!("This id {state}.\nThe command takes the payer, as in: {command}")
     })?;
     Ok(Exit::Failed)
 }

@@ -57,6 +57,10 @@ pub enum Query {
     Payroll(PayrollResponse),
     GetIdPaddings,
     GetRecoveryDetails,
+    FindPendingPayment {
+        payee: AccountId,
+        id: TransferId,
+    },
     /// Waits for the feedback to `probe_number`.
     GetQuote {
         destination: ShardId,
@@ -141,6 +145,8 @@ pub fn validate(
                 .map(|limit| limit / 16)
         }
         GetBlocks { first_height: u64::MAX } => Ok(1),
+        // It scans one outbox.
+        FindPendingPayment { .. } => Ok(64),
         GetBlocks { .. } | Audit { .. } | GetRecoveryDetails => Ok(256),
     }
 }
@@ -202,6 +208,9 @@ impl Planner<'_, '_> {
                     Ok(response) => Query::Payroll(response),
                     Err(message) => Query::Fail(RequestError::Invalid(message)),
                 }
+            }
+            LedgerOperation::FindPendingPayment { payee, id } => {
+                Query::FindPendingPayment { payee, id }
             }
             LedgerOperation::GetIdPaddings => Query::GetIdPaddings,
             LedgerOperation::GetRecoveryDetails => Query::GetRecoveryDetails,
@@ -352,6 +361,9 @@ impl Query {
             Self::Payroll(ref response) => Response::Payroll(response.clone()),
             Self::GetRecoveryDetails => {
                 Response::RecoveryDetails(ledger.get_recovery_details().clone())
+            }
+            Self::FindPendingPayment { payee, id } => {
+                Response::PendingPayment(ledger.find_pending_payment(payee, id))
             }
             Self::GetIdPaddings => Response::IdPaddings(ledger.accounts.get_id_paddings()),
             Self::GetAccounts(ref ids) => {

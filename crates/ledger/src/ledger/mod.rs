@@ -259,6 +259,16 @@ impl Ledger {
         self.get_peers().any(|peer| self.is_halted(peer))
     }
 
+    /// Finds a payment to `payee` whose credit the shard has not seen, or an open hold for it.
+    pub(crate) fn find_pending_payment(&self, payee: AccountId, id: TransferId) -> Option<Record> {
+        let outgoing = &self.outgoing[get_shard(payee, self.config.shard_count) as usize];
+        let mut receipts = outgoing.outbox.iter().zip(outgoing.acknowledged.sequence..);
+        receipts
+            .find(|(saved, _)| (saved.receipt.id, saved.receipt.to) == (id.as_u64_pair(), payee))
+            .map(|(saved, sequence)| saved.receipt.to_record(RecordKind::Debit, sequence))
+            .or_else(|| self.holds.find_by_payee(payee, id))
+    }
+
     pub(crate) fn is_peer(&self, shard: ShardId) -> bool {
         shard != self.shard && shard < self.config.shard_count
     }

@@ -249,3 +249,23 @@ fn a_truncated_or_foreign_snapshot_is_refused() {
         assert!(Ledger::decode_snapshot(cluster.config, 0, &snapshot[..length]).is_err());
     }
 }
+
+#[test]
+fn a_saved_transfer_is_pending_at_its_source_until_it_is_credited() {
+    let (mut cluster, transfer) = (Cluster::new(2, 100), create_transfer(7, 0, 1, 5));
+    let find_payer = |cluster: &mut Cluster, payee, id| match cluster
+        .execute(0, LedgerOperation::FindPendingPayment { payee, id })
+    {
+        Response::PendingPayment(record) => record.map(|record| record.from),
+        response => panic!("{response:?}"),
+    };
+    cluster.run_blocks(2);
+    cluster.stop_leader(1, false);
+    assert_eq!(get_outcomes(&cluster.execute_transfers(&[transfer], Wait::Saved)), ["saved"]);
+    assert_eq!(find_payer(&mut cluster, 1, transfer.id), Some(0));
+    assert_eq!(find_payer(&mut cluster, 3, transfer.id), None);
+    assert_eq!(find_payer(&mut cluster, 1, TransferId::max()), None);
+    cluster.start_leader(1);
+    cluster.run_blocks(20);
+    assert_eq!(find_payer(&mut cluster, 1, transfer.id), None);
+}

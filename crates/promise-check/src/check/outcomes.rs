@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use super::history::{AccountState, History, LocatedEvent, list_run_events};
 use super::{Promise, Report, require};
 use crate::record::{
-    AccountStatus, Call, Event, EventKind, Leg, Operation, Outcome, Refusal, Rejection, Transfer,
-    TransferKey, UNKNOWN_ACCOUNT, compute_total,
+    AccountStatus, Call, Event, EventKind, Hold, Leg, Operation, Outcome, Refusal, Rejection,
+    Transfer, TransferKey, UNKNOWN_ACCOUNT, compute_total,
 };
 
 pub fn check_outcomes(history: &History, report: &mut Report) {
@@ -25,7 +25,7 @@ pub fn check_outcomes(history: &History, report: &mut Report) {
     check_cancel_refusals(history, report);
 }
 
-/// Only a payee's cancel is refused. A rewind can have lost the credit that justified the refusal.
+/// Only a payee's cancel is refused. A rewind can have lost the credit or the hold that justified the refusal.
 fn check_cancel_refusals(history: &History, report: &mut Report) {
     let mut refusals = HashMap::new();
     for operation in &history.record.operations {
@@ -34,13 +34,15 @@ fn check_cancel_refusals(history: &History, report: &mut Report) {
         }
     }
     for operation in history.record.operations.iter().filter(|_| history.record.rewind.is_some()) {
-        if let Call::Send { transfer: Transfer { to, id, .. }, outcome } = operation.call
+        if let Call::Send { transfer: Transfer { to, id, .. }, outcome }
+        | Call::CreateHold { hold: Hold { to, id, .. }, outcome } = operation.call
             && outcome.may_move_money()
         {
             refusals.remove(&TransferKey { account: to, id });
         }
     }
-    for event in history.record.events.iter().flatten().filter(|it| it.kind == EventKind::Credit) {
+    let events = history.record.events.iter().flatten();
+    for event in events.filter(|it| matches!(it.kind, EventKind::Credit | EventKind::HoldCreated)) {
         refusals.remove(&TransferKey { account: event.to, id: event.id });
     }
     for operation in refusals.values() {

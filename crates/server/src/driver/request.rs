@@ -205,6 +205,7 @@ impl RequestCost {
                 0,
                 64 * size_of::<Amount>(),
             ),
+            FindPendingPayment { .. } => Self::for_read(64, 0, 0),
             GetBlocks { .. } => Self::for_page(4096, 48),
             Audit { .. } | GetIdPaddings | GetRecoveryDetails => Self::for_status(),
             Payroll(request) => match request.action {
