@@ -16,16 +16,16 @@ each is as strict as before. Renames, new fields and new tests are not listed. I
 
 | Check | Weakness | Now |
 |---|---|---|
-| A recovery keeps the whole log | After [N6](bugs/N6-recovery-executes-cancelled-transfer.md) it held only for a lossless plan or a committed log, although a follower keeps its log too | It also holds for a follower of the last leader, unless it was a candidate in that term |
+| A recovery keeps the whole log | After [N6](bugs/N6-recovery-executes-cancelled-transfer.md) it held only for a lossless plan or a committed log, although a follower keeps its log too | It also holds for a follower of the last leader |
 | The exemption of a clone | It covered any replica in the clone's epoch, even a live one that adopted it | Only the clone's node. The fixed seeds must reach that fault. |
 | A simulated rollback without outside witnesses | They stayed off for every later start of the run | Off only for the start from the image |
 | A cancel's 409 in the promise check | It counted as `cancelled`, whether or not the account was a payee | The account needs a credit with that id, or after a rewind an attempt that can have made one |
 
-A sweep of the seeds 0 to 7,999, at `4f9e857` with these changes but no exception for candidates, failed twice. Both bugs are open, and no fix was tried.
+A sweep of the seeds 0 to 7,999, at `4f9e857` with these changes, failed twice. [The first bug](bugs/losing-candidate-omits-entries.md) is fixed, and [the second](bugs/clone-of-moved-replica.md) is open.
 
 | Seed | Bug | Test |
 |---|---|---|
-| 1555 | A recovery takes a replica that voted for itself for the leader. A follower that lost the election therefore omits its last entries, which may be confirmed. | `known_issue_a_recovery_from_a_follower_that_lost_the_election_omits_its_last_entry` |
+| 1555 | A recovery took a replica that voted for itself for the leader. A follower that lost the election therefore omitted its last entries, which may be confirmed. | `a_recovery_from_a_follower_that_lost_the_election_keeps_its_last_entry` |
 | 2890, also without these changes | A replica was moved off its node between the copy and the drill. Nothing then proves that the recovery ran on a clone, and the live shard stops. | `known_issue_a_clone_of_a_replica_that_was_moved_before_the_drill_is_not_refused` |
 
 ## Weaker, for a reason

@@ -23,7 +23,8 @@ use self::persistence::PendingReady;
 pub use self::promise::LogPromise;
 use crate::message::SnapshotOffer;
 use crate::raft_types::{
-    LogEntry, LogPosition, Membership, MembershipChange, RaftMessage, RaftMessageKind, ReplicaId,
+    FIRST_INCARNATION, LogEntry, LogPosition, Membership, MembershipChange, RaftMessage,
+    RaftMessageKind, ReplicaId, create_replica_id,
 };
 use crate::wal_record::DurableState;
 use crate::wal_writer::RecordSequence;
@@ -34,6 +35,9 @@ const ELECTION_TICKS_MAX: usize = 14;
 
 const APPEND_BYTES_MAX: u64 = 2 << 20;
 pub const APPENDS_IN_FLIGHT_MAX: usize = 64;
+
+/// The vote of a replica that did not lead its term and may grant no vote in it. No replica has this id.
+const SPENT_VOTE: ReplicaId = create_replica_id(0, FIRST_INCARNATION) - 1;
 
 pub struct RaftGroup {
     node: RawNode<Log>,
@@ -140,10 +144,17 @@ impl RaftGroup {
         Some(self.node.raft.leader_id).filter(|&id| id != INVALID_ID)
     }
 
-    /// Returns the replica that got this one's vote, if that was at most one tick ago.
+    /// Returns the replica that got this one's vote, if that was at most one tick ago. A spent vote
+    /// counts as one for itself.
     pub fn get_recent_vote(&self) -> Option<ReplicaId> {
         let raft = &self.node.raft;
-        (raft.vote != INVALID_ID && raft.election_elapsed < 2).then_some(raft.vote)
+        let vote = if raft.vote == SPENT_VOTE { raft.id } else { raft.vote };
+        (vote != INVALID_ID && raft.election_elapsed < 2).then_some(vote)
+    }
+
+    /// Whether the replica campaigned in its term, and has not followed another winner of it.
+    pub fn may_have_led_term(&self) -> bool {
+        self.node.raft.vote == self.node.raft.id
     }
 
     pub fn get_membership(&self) -> &Membership {
@@ -206,6 +217,11 @@ impl RaftGroup {
     fn step_raft(&mut self, message: eraftpb::Message) {
         // The only errors are for messages from replicas that are no longer members.
         let _ = self.node.step(message);
+        // A losing candidate's new vote is durable before it acknowledges an entry of the winner.
+        let raft = &mut self.node.raft;
+        if raft.vote == raft.id && ![INVALID_ID, raft.id].contains(&raft.leader_id) {
+            raft.vote = SPENT_VOTE;
+        }
     }
 
     /// Commits up to `position`, which a leader has committed, if the log holds that entry.
@@ -255,7 +271,7 @@ impl RaftGroup {
         let raft = &mut self.node.raft;
         raft.become_follower(term, INVALID_ID);
         if raft.vote == INVALID_ID {
-            raft.vote = raft.id;
+            raft.vote = SPENT_VOTE;
         }
     }
 

@@ -136,7 +136,7 @@ impl ShardExecutor {
         let raft = &self.consensus.raft;
         let (id, membership) = (raft.get_id(), raft.get_membership());
         raft.get_log().get_last().term == highest_term
-            && raft.get_durable_state(ReplicaValidity::Valid).vote != id
+            && !raft.may_have_led_term()
             && membership.is_committed_voter(id)
             && membership.voters.len() <= REPLICA_COUNT
     }

@@ -118,6 +118,34 @@ fn a_term_that_was_entered_without_a_vote_gets_none() {
 }
 
 #[test]
+fn a_follower_that_enters_its_own_term_without_a_vote_has_not_led_it() {
+    let mut follower = Follower::new();
+    follower.group.enter_term_without_vote(2);
+    assert!(!follower.group.may_have_led_term());
+}
+
+#[test]
+fn only_a_candidate_that_follows_the_winner_has_not_led_the_term() {
+    for is_winner in [false, true] {
+        let mut replica = Follower::new();
+        replica.group.campaign();
+        replica.group.step(create_message(RaftMessageKind::PreVoteResponse, 2, 3));
+        replica.sync();
+        let kind = if is_winner { RaftMessageKind::VoteResponse } else { RaftMessageKind::Append };
+        replica.group.step(create_message(kind, 3, 3));
+        assert_eq!(replica.group.is_leader(), is_winner);
+        assert!(is_winner || replica.take_messages().is_empty(), "the vote is not durable yet");
+        replica.sync();
+
+        let state = replica.group.get_durable_state(ReplicaValidity::Valid);
+        let membership = replica.group.get_membership().clone();
+        replica.group = RaftGroup::new(state, BASE, membership, Vec::new());
+        assert_eq!(replica.group.may_have_led_term(), is_winner);
+        assert!(!replica.grants_vote(3));
+    }
+}
+
+#[test]
 fn a_vote_leaves_only_once_it_is_durable() {
     let mut follower = Follower::new();
     follower.group.step_down();

@@ -74,11 +74,9 @@ impl Harness {
         let applied_count = replica.map_or(0, |(_, replica)| replica.event_count);
         let commit = plan.commits.iter().max();
         let leaders = self.checker.observed_leaders.get(&(shard, plan.highest_term));
-        // A voter and the leader that sent its last entry are a majority of three. A candidate
-        // does not store whether it won, so it recovers like a leader, which is a known issue.
+        // A voter and the leader that sent its last entry are a majority of three.
         let has_followed_last_leader = plan.last_entry.term == plan.highest_term
             && leaders.is_some_and(|leaders| !leaders.contains(&node))
-            && !self.cluster.network.vote_requests.contains(&(node, shard, plan.highest_term))
             && replica.zip(log_end).is_some_and(|((_, replica), end)| {
                 replica.voter_ids.len() <= REPLICA_COUNT
                     && replica.voter_ids.contains(&end.replica_id)

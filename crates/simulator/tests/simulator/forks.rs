@@ -126,8 +126,7 @@ fn run_contested_election(scenario: &mut Scenario) -> [NodeId; 2] {
 }
 
 #[test]
-#[should_panic(expected = "the recovery omitted a confirmed transfer")]
-fn known_issue_a_recovery_from_a_follower_that_lost_the_election_omits_its_last_entry() {
+fn a_recovery_from_a_follower_that_lost_the_election_keeps_its_last_entry() {
     let mut scenario = Scenario::new(1, 3);
     let [leader, survivor] = run_contested_election(&mut scenario);
     let third = 3 - leader - survivor;
@@ -208,6 +207,28 @@ fn an_idle_majority_gives_way_to_a_recovery_even_if_its_clock_was_set_back() {
         assert_recovery(&mut scenario);
         scenario.assert_replayed(&transfers);
     }
+}
+
+/// By the clocks, the lost transfer follows the recovery, as if a majority had kept serving.
+#[test]
+#[should_panic(expected = "the returning replica stopped the recovered shard")]
+fn known_issue_a_returning_replica_stops_a_shard_recovered_with_a_clock_that_is_behind() {
+    let mut scenario = Scenario::new(1, 3);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.set_isolated(survivor, true);
+    settle_through(&mut scenario, leader);
+    [leader, follower].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.set_isolated(survivor, false);
+    scenario.cluster.jump_clocks(survivor, -60_000, Duration::ZERO);
+    scenario.advance(Duration::from_secs(5));
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.recover_shard_from(0, survivor).unwrap();
+    scenario.wait_until(|harness| harness.cluster.find_leader(0).is_some());
+
+    scenario.cluster.start_node(leader);
+    scenario.advance(Duration::from_secs(10));
+    let role = scenario.get_replica(survivor, 0).role;
+    assert_ne!(role, Role::Diverged, "the returning replica stopped the recovered shard");
 }
 
 #[test]
