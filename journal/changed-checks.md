@@ -21,12 +21,12 @@ each is as strict as before. Renames, new fields and new tests are not listed. I
 | A simulated rollback without outside witnesses | They stayed off for every later start of the run | Off only for the start from the image |
 | A cancel's 409 in the promise check | It counted as `cancelled`, whether or not the account was a payee | The account needs a credit with that id, or after a rewind an attempt that can have made one |
 
-A sweep of the seeds 0 to 7,999, at `4f9e857` with these changes, failed twice. [The first bug](bugs/losing-candidate-omits-entries.md) is fixed, and [the second](bugs/clone-of-moved-replica.md) is open.
+A sweep of the seeds 0 to 7,999, at `4f9e857` with these changes, failed twice. [The first bug](bugs/losing-candidate-omits-entries.md) is fixed, and so is [the second](bugs/clone-of-moved-replica.md), unless the node restarts before the drill.
 
 | Seed | Bug | Test |
 |---|---|---|
 | 1555 | A recovery took a replica that voted for itself for the leader. A follower that lost the election therefore omitted its last entries, which may be confirmed. | `a_recovery_from_a_follower_that_lost_the_election_keeps_its_last_entry` |
-| 2890, also without these changes | A replica was moved off its node between the copy and the drill. Nothing then proves that the recovery ran on a clone, and the live shard stops. | `known_issue_a_clone_of_a_replica_that_was_moved_before_the_drill_is_not_refused` |
+| 2890, also without these changes | A replica was moved off its node between the copy and the drill. Nothing then proved that the recovery ran on a clone, and the live shard stopped. | `a_clone_of_a_replica_that_was_moved_before_the_drill_is_refused` |
 
 ## Weaker, for a reason
 

@@ -4,6 +4,9 @@
 //! the new epoch from its clock. So a voter that followed a leader of the old epoch both before and
 //! after that time, by its own clock, cannot be the one that was recovered. The replicas of a shard
 //! share those periods, which therefore last until all of them have restarted at once.
+//!
+//! Nor can a replica be recovered once its node has discarded it. That node goes on extending the
+//! replica's period for as long as its process runs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -38,6 +41,8 @@ pub struct EpochReport {
 #[derive(Default)]
 pub struct CloneDetector {
     replicas: BTreeMap<ShardId, ReplicaRecord>,
+    /// By shard, the period of the last replica that followed a leader here and was then discarded.
+    discarded_replicas: BTreeMap<ShardId, EpochReport>,
     /// The epochs that this node, or another, has shown to come from a clone.
     refused_epochs: BTreeSet<(ShardId, u64)>,
 }
@@ -45,10 +50,19 @@ pub struct CloneDetector {
 #[derive(Default)]
 struct ReplicaRecord {
     report: EpochReport,
+    /// The local replica, if it has followed a leader of the report's epoch in this process.
+    follower_id: Option<ReplicaId>,
     /// The replica counts as a part of a working majority until then.
     working_until: Duration,
     /// A later epoch whose voters include no clone.
     accepted_epoch: u64,
+}
+
+impl Period {
+    /// A clock that goes back starts a new period.
+    fn extend_to(&mut self, end: u64) {
+        *self = Self { start: if self.end <= end { self.start } else { end }, end };
+    }
 }
 
 impl EpochReport {
@@ -58,28 +72,28 @@ impl EpochReport {
 }
 
 impl CloneDetector {
-    /// Takes the status of each replica of `node`, once per tick.
-    pub fn record_statuses<'a>(
-        &mut self,
-        node: NodeId,
-        statuses: impl Iterator<Item = &'a ReplicaStatus>,
-        now: Time,
-    ) {
+    /// Takes the id and the status of each local replica, once per tick.
+    pub fn record_statuses(&mut self, statuses: &[(ReplicaId, &ReplicaStatus)], now: Time) {
+        let end = get_clock_epoch(now);
+        self.extend_discarded_periods(statuses, end);
         let mut previous_records = std::mem::take(&mut self.replicas);
-        for status @ &ReplicaStatus { shard, .. } in statuses {
+        for &(id, status @ &ReplicaStatus { shard, .. }) in statuses {
             let epoch = get_recovery_epoch(status.term);
             let previous = previous_records.remove(&shard).filter(|it| it.report.epoch == epoch);
             let record = self.replicas.entry(shard).or_insert(previous.unwrap_or_default());
             let report = &mut record.report;
             (report.shard, report.epoch) = (shard, epoch);
             report.voters.clone_from(&status.voter_ids);
-            let own_id = status.voter_ids.iter().find(|&&id| get_node(id) == node);
-            if let Some(&id) = own_id.filter(|_| is_following(status)) {
+            if status.voter_ids.contains(&id) && is_following(status) {
+                record.follower_id = Some(id);
                 record.working_until = now.monotonic + LEADERLESS_TIMEOUT;
-                let end = get_clock_epoch(now);
-                // A clock that goes back starts a new period.
-                let known = report.periods.get(&id).filter(|known| known.end <= end);
-                report.periods.insert(id, Period { start: known.map_or(end, |it| it.start), end });
+                report.periods.entry(id).or_insert(Period { start: end, end }).extend_to(end);
+            }
+            // Peers would take an earlier end from this node for a clock that went back.
+            if let Some(discarded) =
+                self.discarded_replicas.get(&shard).filter(|it| it.epoch == epoch)
+            {
+                report.periods.extend(&discarded.periods);
             }
             // The ends are by different clocks, so a voter's can be the lowest.
             while report.periods.len() > PERIODS_PER_SHARD_MAX
@@ -91,6 +105,29 @@ impl CloneDetector {
                 report.periods.remove(&id);
             }
         }
+    }
+
+    fn extend_discarded_periods(&mut self, statuses: &[(ReplicaId, &ReplicaStatus)], end: u64) {
+        let current_ids: BTreeMap<_, _> =
+            statuses.iter().map(|&(id, status)| (status.shard, id)).collect();
+        for (&shard, record) in &mut self.replicas {
+            if let Some(id) = record.follower_id.take_if(|id| current_ids.get(&shard) != Some(id))
+                && let Some(&period) = record.report.periods.get(&id)
+            {
+                let (epoch, periods) = (record.report.epoch, BTreeMap::from([(id, period)]));
+                let report = EpochReport { shard, epoch, voters: Vec::new(), periods };
+                self.discarded_replicas.insert(shard, report);
+            }
+        }
+        for report in self.discarded_replicas.values_mut() {
+            report.periods.values_mut().for_each(|period| period.extend_to(end));
+        }
+    }
+
+    /// Returns the reports of discarded replicas whose shards have no other replica on this node.
+    pub fn list_discarded_reports(&self) -> Vec<EpochReport> {
+        let reports = self.discarded_replicas.values();
+        reports.filter(|report| !self.replicas.contains_key(&report.shard)).cloned().collect()
     }
 
     pub fn get_report(&self, shard: ShardId) -> Option<&EpochReport> {

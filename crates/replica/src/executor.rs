@@ -70,6 +70,8 @@ pub struct ShardExecutor {
     machine: Option<StateMachine>,
     peer_check: PeerCheck,
     leader_check: Option<LeaderCheck>,
+    /// Its recovery epoch was refused, so a leader of an earlier epoch succeeds it.
+    is_refused_clone: bool,
     next_retry: Duration,
     standby: Standby,
     files: Files,
@@ -248,6 +250,7 @@ impl ShardExecutor {
             ),
             peer_check: PeerCheck::default(),
             leader_check: None,
+            is_refused_clone: false,
             machine,
             rng,
             next_retry: Duration::ZERO,

@@ -157,6 +157,7 @@ impl ShardExecutor {
     /// which any node may have adopted.
     pub fn handle_refused_epoch(&mut self, epoch: u64, context: &NodeContext) {
         if epoch == self.consensus.get_recovery_epoch() {
+            self.is_refused_clone = true;
             self.record_evidence(StateLossEvidence::RecoveredClone, context);
         } else if self.shard == CLUSTER_MAP_SHARD {
             self.run_pipeline(context, |pipeline, context| {

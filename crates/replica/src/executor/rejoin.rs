@@ -187,7 +187,9 @@ impl ShardExecutor {
         let is_same_epoch = self.check_recovery_epoch(reply.last_entry.term, context);
         let is_newer = match is_same_epoch {
             true => reply.applied_index >= self.consensus.get_known_commit_index(),
-            false => reply.last_entry > self.consensus.raft.get_log().get_last(),
+            false => {
+                self.is_refused_clone || reply.last_entry > self.consensus.raft.get_log().get_last()
+            }
         };
         if is_newer
             && reply.is_membership_final

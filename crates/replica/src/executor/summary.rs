@@ -5,9 +5,11 @@ use bursa_protocol::{NodeId, ReplicaStatus};
 use super::ShardExecutor;
 use crate::context::NodeContext;
 use crate::message::ShardReport;
+use crate::raft_types::ReplicaId;
 
 #[derive(Clone)]
 pub struct ExecutorSummary {
+    pub replica_id: ReplicaId,
     pub status: ReplicaStatus,
     /// Present on a leader.
     pub report: Option<ShardReport>,
@@ -49,6 +51,7 @@ impl ShardExecutor {
                 .min(machine.history.get_manifest().get_segment_count()),
         });
         ExecutorSummary {
+            replica_id: self.consensus.raft.get_id(),
             status: self.get_status(context),
             report: self.get_report(context),
             peer_nodes: self.get_peer_nodes(context).collect(),

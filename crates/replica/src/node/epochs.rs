@@ -12,8 +12,8 @@ impl Node {
     /// Runs during the boot too, so that a clone is refused before it serves.
     pub(super) fn tick_epochs(&mut self, summaries: &[ExecutorSummary]) {
         let host = &mut self.host;
-        let statuses = summaries.iter().map(|summary| &summary.status);
-        host.clone_detector.record_statuses(host.context.node, statuses, host.context.now);
+        let statuses = Vec::from_iter(summaries.iter().map(|it| (it.replica_id, &it.status)));
+        host.clone_detector.record_statuses(&statuses, host.context.now);
         for &peer in &self.raft_peers {
             let shared = summaries.iter().filter(|summary| summary.peer_nodes.contains(&peer));
             let reports = shared.filter_map(|it| host.clone_detector.get_report(it.status.shard));
@@ -22,6 +22,16 @@ impl Node {
         }
         for (shard, epoch) in self.host.clone_detector.list_refused_epochs() {
             self.pass_refusal(shard, epoch);
+        }
+    }
+
+    /// Tells the shards that have left this node that it still cannot have recovered them.
+    pub(super) fn send_discarded_reports(&mut self) {
+        let map = self.host.context.map.clone();
+        for report in self.host.clone_detector.list_discarded_reports() {
+            for &node in map.get_replica_nodes(report.shard) {
+                self.host.send(node, Message::EpochReports(vec![report.clone()]));
+            }
         }
     }
 

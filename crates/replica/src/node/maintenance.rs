@@ -58,6 +58,7 @@ impl Node {
         self.tick_history(summaries);
         if self.tick_count.is_multiple_of(TICKS_PER_REPORT) {
             self.send_report(summaries);
+            self.send_discarded_reports();
             self.measure_growth(summaries);
         }
     }

@@ -26,11 +26,16 @@ impl Cluster {
     /// Runs `recover-shard --all` on a copy of `node`, with that node's clock, and leaves this
     /// cluster as it is.
     pub fn recover_clone(&self, node: NodeId) -> RecoveredClone {
+        self.recover_clone_after(node, Duration::ZERO)
+    }
+
+    /// Like [`Self::recover_clone`], but the copy is started `delay` after it was made.
+    pub fn recover_clone_after(&self, node: NodeId, delay: Duration) -> RecoveredClone {
         let mut drill = Self::new(self.options.clone());
         drill.add_missing_machines(&self.map);
         drill.get_node_ids().for_each(|node| drill.stop_node(node, Stop::PowerLoss));
         drill.store.set_fault(Some(StoreFault::Down));
-        drill.run_unobserved(self.now);
+        drill.run_unobserved(self.now + delay);
         drill.rng = StdRng::seed_from_u64(self.now.as_nanos() as u64);
         let (machine, original) =
             (&mut drill.machines[node as usize], &self.machines[node as usize]);

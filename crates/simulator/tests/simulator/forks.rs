@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, Request, Role, Scope, TokenInfo, Transfer, TransferResult, Wait};
+use bursa_protocol::{
+    NodeId, Request, Role, Scope, TokenInfo, Transfer, TransferResult, Wait, get_replica_node,
+};
 use bursa_replica::get_recovery_epoch;
-use bursa_simulator::{Loss, Stop, create_transfer_operation};
+use bursa_simulator::{Loss, RecoveredClone, Stop, create_transfer_operation};
 
 use crate::membership::update_map;
 use crate::rewinds::{assert_recovery, recover_from_survivor};
 use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT};
+
+/// Long enough for a replica to be replaced and deleted.
+const REPLACEMENT_DURATION: Duration = Duration::from_secs(10);
 
 fn get_roles(scenario: &Scenario) -> Vec<Role> {
     scenario.get_replicas(0).iter().map(|(_, replica)| replica.role).collect()
@@ -86,14 +91,61 @@ fn known_issue_a_clone_whose_clock_is_years_off_is_taken_for_a_real_recovery() {
     assert!(is_clone_refused(&mut scenario, 0), "the live replicas gave way to the clone");
 }
 
+/// Moves a replica of shard 0 between its copy and the recovery of that copy. Returns the clone.
+fn recover_clone_of_moved_replica(scenario: &mut Scenario, index: usize) -> RecoveredClone {
+    let mut nodes = scenario.get_replica_nodes(0);
+    let spare = (0..4).find(|node| !nodes.contains(node)).unwrap();
+    scenario.settle_new_transfers(0, 1, 5);
+    let original = std::mem::replace(&mut nodes[index], spare);
+    let clone = scenario.cluster.recover_clone_after(original, 2 * REPLACEMENT_DURATION);
+    update_map(scenario, |map| map.placement[0] = nodes.to_vec());
+    scenario.advance(REPLACEMENT_DURATION);
+    assert!(scenario.get_replicas(0).iter().all(|&(node, _)| node != original));
+    clone
+}
+
 #[test]
-#[should_panic(expected = "the live replicas gave way to the clone")]
-fn known_issue_a_clone_of_a_replica_that_was_moved_before_the_drill_is_not_refused() {
+fn a_clone_of_a_replica_that_was_moved_before_the_drill_is_refused() {
+    for (index, settles_after_drill) in [(0, false), (0, true), (2, false), (2, true)] {
+        let mut scenario = Scenario::new(1, 4);
+        let clone = recover_clone_of_moved_replica(&mut scenario, index);
+        let mut transfers = scenario.settle_new_transfers(0, 1, 5);
+        let drill_duration = clone.end_time - scenario.get_time();
+        scenario.advance(drill_duration);
+        if settles_after_drill {
+            transfers.extend(scenario.settle_new_transfers(0, 1, 5));
+        }
+        scenario.replace_with_clone(clone);
+        scenario.advance(Duration::from_secs(10));
+        scenario.assert_replayed(&transfers);
+        scenario.assert_convergence();
+    }
+}
+
+#[test]
+fn a_refused_clone_leaves_a_node_that_its_shard_has_left_since_the_drill() {
     let mut scenario = Scenario::new(1, 4);
     let nodes @ [leader, follower, original] = scenario.get_replica_nodes(0);
     let spare = (0..4).find(|node| !nodes.contains(node)).unwrap();
     let clone = scenario.cluster.recover_clone(original);
+    let drill_duration = clone.end_time - scenario.get_time();
+    scenario.advance(drill_duration);
     update_map(&mut scenario, |map| map.placement[0] = vec![leader, follower, spare]);
+    scenario.advance(REPLACEMENT_DURATION);
+    scenario.replace_with_clone(clone);
+    scenario.advance(REPLACEMENT_DURATION);
+    assert!(scenario.get_replicas(0).iter().all(|&(node, _)| node != original));
+    scenario.assert_convergence();
+}
+
+/// The process that discarded the replica has ended before the drill.
+#[test]
+#[should_panic(expected = "the live replicas gave way to the clone")]
+fn known_issue_a_clone_of_a_moved_replica_is_not_refused_after_its_node_has_restarted() {
+    let mut scenario = Scenario::new(1, 4);
+    let clone = recover_clone_of_moved_replica(&mut scenario, 2);
+    scenario.cluster.stop_node(clone.node, Stop::Kill);
+    scenario.cluster.start_node(clone.node);
     let drill_duration = clone.end_time - scenario.get_time();
     scenario.advance(drill_duration);
     scenario.settle_new_transfers(0, 1, 5);
@@ -101,6 +153,31 @@ fn known_issue_a_clone_of_a_replica_that_was_moved_before_the_drill_is_not_refus
     scenario.replace_with_clone(clone);
     scenario.advance(Duration::from_secs(10));
     assert!(scenario.cluster.find_leader(0).is_some(), "the live replicas gave way to the clone");
+}
+
+/// The others have removed the replica, but its node still holds it.
+#[test]
+fn a_recovery_from_a_replica_that_missed_its_removal_is_not_taken_for_a_clone() {
+    let mut scenario = Scenario::new(1, 4);
+    let nodes @ [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    let spare = (0..4).find(|node| !nodes.contains(node)).unwrap();
+    scenario.cluster.set_isolated(survivor, true);
+    update_map(&mut scenario, |map| map.placement[0] = vec![leader, follower, spare]);
+    scenario.advance(Duration::from_secs(10));
+    assert!(
+        scenario
+            .get_replica(leader, 0)
+            .voter_ids
+            .iter()
+            .all(|&id| get_replica_node(id) != survivor)
+    );
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.recover_shard_from(0, survivor).unwrap();
+    scenario.advance(Duration::from_secs(1));
+    let transfers = settle_through(&mut scenario, survivor);
+    scenario.cluster.set_isolated(survivor, false);
+    assert_recovery(&mut scenario);
+    scenario.assert_replayed(&transfers);
 }
 
 /// Repeats elections on a slow network until one has two candidates. Returns its winner and its loser.
@@ -209,26 +286,58 @@ fn an_idle_majority_gives_way_to_a_recovery_even_if_its_clock_was_set_back() {
     }
 }
 
-/// By the clocks, the lost transfer follows the recovery, as if a majority had kept serving.
+/// Confirms a transfer on two nodes that then stop, and recovers shard 0 from the third. The clocks
+/// show the recovery first, whatever the real order. Returns the old leader, the third and the transfer.
+fn recover_beside_lost_transfer(
+    scenario: &mut Scenario,
+    is_recovery_first: bool,
+) -> ([NodeId; 2], Vec<Transfer>) {
+    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    match is_recovery_first {
+        true => drop(recover_beside_majority(scenario)),
+        false => scenario.cluster.set_isolated(survivor, true),
+    }
+    let transfers = settle_through(scenario, leader);
+    // The leader stores its commit index meanwhile.
+    scenario.advance(Duration::from_secs(1));
+    [leader, follower].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.set_isolated(survivor, false);
+    if !is_recovery_first {
+        scenario.cluster.jump_clocks(survivor, -60_000, Duration::ZERO);
+        scenario.advance(Duration::from_secs(5));
+        scenario.expect_loss([0], Loss::Overridden).unwrap();
+        scenario.recover_shard_from(0, survivor).unwrap();
+    }
+    scenario.wait_until(|harness| harness.cluster.find_leader(0) == Some(survivor));
+    ([leader, survivor], transfers)
+}
+
 #[test]
 #[should_panic(expected = "the returning replica stopped the recovered shard")]
 fn known_issue_a_returning_replica_stops_a_shard_recovered_with_a_clock_that_is_behind() {
     let mut scenario = Scenario::new(1, 3);
-    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
-    scenario.cluster.set_isolated(survivor, true);
-    settle_through(&mut scenario, leader);
-    [leader, follower].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
-    scenario.cluster.set_isolated(survivor, false);
-    scenario.cluster.jump_clocks(survivor, -60_000, Duration::ZERO);
-    scenario.advance(Duration::from_secs(5));
-    scenario.expect_loss([0], Loss::Overridden).unwrap();
-    scenario.recover_shard_from(0, survivor).unwrap();
-    scenario.wait_until(|harness| harness.cluster.find_leader(0).is_some());
-
+    let ([leader, survivor], _) = recover_beside_lost_transfer(&mut scenario, false);
     scenario.cluster.start_node(leader);
     scenario.advance(Duration::from_secs(10));
     let role = scenario.get_replica(survivor, 0).role;
     assert_ne!(role, Role::Diverged, "the returning replica stopped the recovered shard");
+}
+
+/// The nodes cannot tell this from the known issue above, so a fix of that would lose this transfer.
+#[test]
+fn a_transfer_from_after_a_recovery_stops_the_shard_although_its_node_was_down_and_clocks_differ() {
+    for clock_offset_ms in [0, -60_000] {
+        let mut scenario = Scenario::new(1, 3);
+        let ([leader, survivor], transfers) = recover_beside_lost_transfer(&mut scenario, true);
+        scenario.cluster.jump_clocks(survivor, clock_offset_ms, Duration::ZERO);
+        scenario.cluster.start_node(leader);
+        scenario.advance(Duration::from_secs(10));
+        assert_eq!(scenario.get_replica(survivor, 0).role, Role::Diverged);
+
+        scenario.expect_loss([0], Loss::Overridden).unwrap();
+        scenario.recover_shard_from(0, leader).unwrap();
+        scenario.assert_replayed(&transfers);
+    }
 }
 
 #[test]
