@@ -1,7 +1,7 @@
 # Checks that changed since 0.2.0
 
 A model that wrote none of these changes read the changes to existing tests, checkers and harnesses since `af38788`, and judged whether
-each is as strict as before. Renames, new fields and new tests are not listed. Its own four changes, under "Tightened", had no second reader.
+each is as strict as before. Renames, new fields and new tests are not listed. A second model read its own four changes, under "Tightened".
 
 ## Weakened in 0.2.0, and restored
 
@@ -20,6 +20,15 @@ each is as strict as before. Renames, new fields and new tests are not listed. I
 | The exemption of a clone | It covered any replica in the clone's epoch, even a live one that adopted it | Only the clone's node. The fixed seeds must reach that fault. |
 | A simulated rollback without outside witnesses | They stayed off for every later start of the run | Off only for the start from the image |
 | A cancel's 409 in the promise check | It counted as `cancelled`, whether or not the account was a payee | The account needs a credit with that id, or after a rewind an attempt that can have made one |
+
+The second reading of `2f94a85` found that each check still rejects all that it rejected before:
+
+| Check | Reason |
+|---|---|
+| A recovery keeps the whole log | The old condition is one alternative of the new one, and the whole log has at least the applied events. The exception for candidates has since gone too. |
+| The exemption of a clone | Its key gained the node, so it matches a subset. `observed_leaders` feeds only the check above. |
+| The rollback | No assertion or random draw changed, and the start from the image is the same. Later starts now have the default witnesses, so later faults of such a run no longer test the other shards alone. |
+| A cancel's 409 | The old `Cancel` is still recorded and checked, and `RefuseCancel` only adds a violation. It does not require that the credit preceded the refusal. |
 
 A sweep of the seeds 0 to 7,999, at `4f9e857` with these changes, failed twice. [The first bug](bugs/losing-candidate-omits-entries.md) is fixed, and so is [the second](bugs/clone-of-moved-replica.md), unless the node restarts before the drill.
 

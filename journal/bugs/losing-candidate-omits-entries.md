@@ -5,7 +5,7 @@ Found by the simulator, on seed 1555, after a model had tightened its checks.
 **Symptom.** A follower that had lost the last term's election acknowledged a transfer, which the leader confirmed. A recovery from that follower left it out.
 
 **Cause.** Since [N6](N6-recovery-executes-cancelled-transfer.md), only a follower keeps the entries beyond its commit index. `is_log_on_majority` took a replica
-that had voted for itself for the leader. A moved replica had the same fault, since it spent its vote by voting for itself.
+that had voted for itself for the leader. A moved replica had the same fault, since it spent its vote by voting for itself (seed 8908151 at `5928d93`).
 
 **Fix.** A candidate that follows the winner, and a moved replica that has not voted, store `SPENT_VOTE`, which names no replica. A leader keeps its own vote,
 so its uncommitted entries are still left out.
