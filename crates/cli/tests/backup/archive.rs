@@ -215,9 +215,14 @@ fn an_added_node_deletes_nothing_while_its_store_is_a_private_copy() {
 
     let port = find_free_base_port(1).unwrap();
     cluster.run_command(&format!("cluster add-node --port {port}")).assert_code(0);
-    run_script(cluster.directory.get_path(), &format!("cp -r {volume} bursa-data/node-3/store"));
+    let script = format!("cd bursa-data/node-3; mkdir store; cp -r {volume}/markers store");
+    run_script(cluster.directory.get_path(), &script);
     cluster.nodes.start_node(3).unwrap();
     cluster.block_on(cluster.client.fetch_map()).unwrap();
+    // A drain is refused while its only target does not answer.
+    wait_until("node 3 is ready", || {
+        cluster.block_on(cluster.client.get_node_status(3)).is_ok_and(|status| status.ready)
+    });
     cluster.run_command("cluster drain-node 2 --timeout 60s").assert_code(0);
     let transfers = send_credited_transfers(&cluster, 140_000);
     let get_status = || cluster.block_on(cluster.client.get_node_status(3)).unwrap();
@@ -226,7 +231,10 @@ fn an_added_node_deletes_nothing_while_its_store_is_a_private_copy() {
         assert_eq!(status.counters.segments_evicted, 0);
         status.history.local_bytes > 0 && status.history.archive_error.is_some()
     });
-    cluster.run_command("status").assert_contains("degraded").assert_contains("private copy");
+    wait_until("the cluster is degraded", || {
+        let status = cluster.run_command("status").stdout;
+        status.contains("degraded") && status.contains("private copy")
+    });
     assert!(!cluster.directory.get_data_directory().join("node-3/store/segments").exists());
 
     // As if the volume were mounted over the copy.
