@@ -123,6 +123,21 @@ fn a_clone_of_a_replica_that_was_moved_before_the_drill_is_refused() {
 }
 
 #[test]
+fn a_clone_of_a_replica_that_was_moved_away_and_back_before_the_drill_is_refused() {
+    let mut scenario = Scenario::new(1, 4);
+    let nodes = scenario.get_replica_nodes(0);
+    let clone = recover_clone_of_moved_replica(&mut scenario, 2);
+    update_map(&mut scenario, |map| map.placement[0] = nodes.to_vec());
+    let transfers = scenario.settle_new_transfers(0, 1, 5);
+    let drill_duration = clone.end_time - scenario.get_time();
+    scenario.advance(drill_duration);
+    scenario.replace_with_clone(clone);
+    scenario.advance(Duration::from_secs(10));
+    scenario.assert_replayed(&transfers);
+    scenario.assert_convergence();
+}
+
+#[test]
 fn a_refused_clone_leaves_a_node_that_its_shard_has_left_since_the_drill() {
     let mut scenario = Scenario::new(1, 4);
     let nodes @ [leader, follower, original] = scenario.get_replica_nodes(0);
