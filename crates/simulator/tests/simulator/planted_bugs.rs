@@ -378,6 +378,10 @@ impl Disk for FaultyDisk {
         let identity = self.0.get_file_identity(name)?;
         Ok(if self.1 == DiskBug::HiddenRestore { 0 } else { identity })
     }
+
+    fn get_boot_id(&self) -> Option<u128> {
+        self.0.get_boot_id()
+    }
 }
 
 impl DiskFile for UnsyncedFile {

@@ -32,6 +32,8 @@ pub trait Disk: Send + Sync + Debug {
     /// Identifies the inode: its number in the high 64 bits, and its birth time in the low 64. A
     /// write, rename, `chown` or reboot keeps the value, and a copy of the file has another.
     fn get_file_identity(&self, name: &str) -> io::Result<u128>;
+    /// Changes when the machine restarts, which may have discarded unsynced changes. Absent if unknown.
+    fn get_boot_id(&self) -> Option<u128>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -107,6 +107,11 @@ impl Disk for OsDisk {
         let birth_ns = birth_time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
         Ok(u128::from(metadata.ino()) << 64 | u128::from(birth_ns as u64))
     }
+
+    fn get_boot_id(&self) -> Option<u128> {
+        let uuid = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()
+    }
 }
 
 struct OsFile {

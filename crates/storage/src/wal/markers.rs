@@ -7,7 +7,8 @@
 //! one, or leaves a marker that the WAL does not match. See journal/restores.md.
 //!
 //! An append does not sync its marker, so it costs no disk write. A power loss leaves markers
-//! older, missing or unreadable, and none of these counts as evidence.
+//! older, missing or unreadable, and none of these counts as evidence. A marker therefore shows
+//! where the WAL ends only until the machine restarts, so it is followed by the boot id.
 //!
 //! On a disk with no free block, a marker is an empty file with its contents in its name.
 
@@ -34,9 +35,9 @@ struct Marker {
 }
 
 impl Marker {
-    fn format_name(&self, prefix: &str) -> String {
+    fn format_name(&self, prefix: &str, boot_id: u128) -> String {
         let Extent { start, end, fingerprint } = self.extent;
-        format!("{prefix}-{}-{start}-{end}-{fingerprint}", self.file_identity)
+        format!("{prefix}-{}-{start}-{end}-{fingerprint}-{boot_id}", self.file_identity)
     }
 
     fn parse_name(name: &str) -> Option<Self> {
@@ -66,8 +67,18 @@ impl Extent {
     pub const UNKNOWN_FINGERPRINT: u32 = 0;
 }
 
+/// The positions that the markers say the WAL had reached before the restart.
+pub struct MarkerEnds {
+    pub positions: Vec<u64>,
+    /// They were written since the machine started, so no power loss has discarded later ones.
+    pub is_current: bool,
+}
+
 pub struct Markers {
     disk: Arc<dyn Disk>,
+    boot_id: Option<u128>,
+    /// One of `stored_extents` may be from before the machine started.
+    has_earlier_boot: bool,
     /// Absent until the markers of the previous process are replaced.
     next_index: Option<usize>,
     /// What the markers that the previous process left in their original inodes record.
@@ -83,6 +94,8 @@ impl Markers {
         let mut empty_files = disk.list_files()?;
         empty_files.retain(|name| is_marker_file(name) && Marker::parse_name(name).is_some());
         let mut markers = Self {
+            boot_id: disk.get_boot_id(),
+            has_earlier_boot: false,
             disk,
             next_index: None,
             stored_extents: Vec::new(),
@@ -92,16 +105,20 @@ impl Markers {
         for name in MARKER_FILES.into_iter().chain(markers.empty_files.iter().map(String::as_str)) {
             let Some(marker) = markers.read_marker(name)? else { continue };
             match marker.file_identity == markers.disk.get_file_identity(name)? {
-                true => markers.stored_extents.push(marker.extent),
+                true => {
+                    markers.stored_extents.push(marker.extent);
+                    markers.has_earlier_boot |=
+                        markers.boot_id.is_none() || markers.read_boot_id(name) != markers.boot_id;
+                }
                 false => markers.has_evidence = true,
             }
         }
         Ok(markers)
     }
 
-    /// Returns the position that each marker says the WAL had reached before the restart.
-    pub fn get_stored_ends(&self) -> Vec<u64> {
-        self.stored_extents.iter().map(|extent| extent.end.get()).collect()
+    pub fn get_stored_ends(&self) -> MarkerEnds {
+        let positions = self.stored_extents.iter().map(|extent| extent.end.get()).collect();
+        MarkerEnds { positions, is_current: !self.has_earlier_boot }
     }
 
     /// Returns whether the markers show a restore. `is_in_log` tests the extent of one.
@@ -150,6 +167,17 @@ impl Markers {
         }
     }
 
+    /// Markers of formats before 5 have none.
+    fn read_boot_id(&self, name: &str) -> Option<u128> {
+        if Marker::parse_name(name).is_some() {
+            return name.split('-').nth(6)?.parse().ok();
+        }
+        let mut boot_id = U128::ZERO;
+        let file = self.disk.open_file(name, OpenMode::Cached).ok()?;
+        file.read_at(Checksummed::<Marker>::BYTES as u64, boot_id.as_mut_bytes()).ok()?;
+        Some(boot_id.get())
+    }
+
     /// Does not rename a new file over the old one, since ext4 would then write it out at once.
     fn replace_marker(&mut self, name: &str, extent: Extent) -> Result<(), StorageError> {
         for empty_file in self.empty_files.extract_if(.., |file| file.starts_with(name)) {
@@ -159,10 +187,11 @@ impl Markers {
         let file = self.disk.open_file(name, OpenMode::CreateCached)?;
         let file_identity = self.disk.get_file_identity(name)?.into();
         let marker = Marker { file_identity, extent };
-        let bytes = Checksummed::new(Marker { ..marker });
-        match file.write_at(0, bytes.as_bytes()).map_err(StorageError::from) {
+        let boot_id = U128::new(self.boot_id.unwrap_or(0));
+        let bytes = [Checksummed::new(Marker { ..marker }).as_bytes(), boot_id.as_bytes()].concat();
+        match file.write_at(0, &bytes).map_err(StorageError::from) {
             Err(error) if error.is_disk_full() => {
-                let empty_file = marker.format_name(name);
+                let empty_file = marker.format_name(name, boot_id.get());
                 self.disk.rename_file(name, &empty_file)?;
                 self.empty_files.push(empty_file);
                 Ok(())

@@ -137,7 +137,7 @@ impl Wal {
         });
         // The bounds of a longer, abandoned log match every marker, and their summary would replace
         // the states that this log ends with.
-        log.recovery.is_restored |= bounds.is_copy && !log.is_end_marked(&marker_ends);
+        log.recovery.is_restored |= bounds.is_copy && !log.is_end_marked(&marker_ends.positions);
         let bounds_file = BoundsFile::recover(&*disk, &bounds, log.end, log.recovery.is_restored)?;
         log.recovery.summary = bounds.summary;
 

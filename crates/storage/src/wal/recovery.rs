@@ -6,7 +6,7 @@ use std::num::Wrapping;
 
 use super::append::Append;
 use super::bounds::{BOUNDS_FILE, Bounds};
-use super::markers::{Extent, MARKER_FILES};
+use super::markers::{Extent, MARKER_FILES, MarkerEnds};
 use super::pool::DataFile;
 use super::scan::Scan;
 use super::{LiveFile, WalDamage, WalRecovery, get_extent};
@@ -81,7 +81,7 @@ impl RecoveredLog {
 pub fn recover_log(
     disk: &dyn Disk,
     bounds: &Bounds,
-    marker_ends: &[u64],
+    marker_ends: &MarkerEnds,
 ) -> Result<RecoveredLog, StorageError> {
     let mut scan = Scan::run(disk, bounds.start)?;
     let mut end = find_end(&scan, bounds, marker_ends);
@@ -109,7 +109,7 @@ pub fn recover_log(
     // The extra block is a gap that no summary covers, so later starts reach the same verdict.
     let known_end = [log.end, bounds.summary.position]
         .iter()
-        .chain(marker_ends)
+        .chain(&marker_ends.positions)
         .chain(&bounds.end)
         .copied()
         .fold(0, u64::max);
@@ -121,13 +121,13 @@ pub fn recover_log(
 }
 
 /// Returns `None` if an acknowledged append may follow all that are readable or recorded.
-fn find_end(scan: &Scan, bounds: &Bounds, marker_ends: &[u64]) -> Option<u64> {
+fn find_end(scan: &Scan, bounds: &Bounds, marker_ends: &MarkerEnds) -> Option<u64> {
     let last = scan.get_appends().last().map(|(_, append)| append.range.clone());
-    let marker_end = marker_ends.iter().copied().max();
+    let marker_end = marker_ends.positions.iter().copied().max();
     // A marker follows each append, so a missing one may be one append ahead of the other.
     let is_last_marked = last.as_ref().is_some_and(|last| {
         marker_end == Some(last.start)
-            || marker_end == Some(last.end) && marker_ends.len() == MARKER_FILES.len()
+            || marker_end == Some(last.end) && marker_ends.positions.len() == MARKER_FILES.len()
     });
     let last_end = last.map(|last| last.end);
     match bounds.end {
@@ -137,7 +137,9 @@ fn find_end(scan: &Scan, bounds: &Bounds, marker_ends: &[u64]) -> Option<u64> {
         }
         // The lost slot recorded at most one more append.
         Some(end) if last_end > Some(end) && marker_end <= last_end => last_end,
-        _ => last_end.filter(|_| is_last_marked && last_end >= bounds.end),
+        _ => {
+            last_end.filter(|_| is_last_marked && marker_ends.is_current && last_end >= bounds.end)
+        }
     }
 }
 

@@ -424,6 +424,26 @@ fn a_lost_bounds_file_costs_nothing_unless_the_last_append_is_lost_too() {
     }
 }
 
+/// A power loss can bring back the markers of the last append that is still readable.
+#[test]
+fn markers_from_before_a_power_loss_do_not_hide_a_lost_append() {
+    for seed in 0..200 {
+        let (mut model, mut wal) = create_six_files();
+        model.disk.sync_directory().unwrap();
+        for name in ["marker-0", "marker-1"] {
+            model.disk.open_file(name, OpenMode::Cached).unwrap().sync().unwrap();
+        }
+        model.records.push((wal.get_position(), create_record(1, 100)));
+        wal.append(&[create_record(1, 100)]).unwrap();
+        model.disk.crash(seed);
+        model.disk.lose_file(BOUNDS_FILE);
+        erase_block(&model, "wal-000006", 0);
+        let (_, recovery) = model.open().unwrap();
+        assert_eq!(recovery.records, model.records[..36]);
+        assert!(recovery.is_end_unknown, "seed {seed}");
+    }
+}
+
 #[test]
 fn read_errors_that_hide_the_end_change_nothing() {
     let (model, _) = create_six_files();
