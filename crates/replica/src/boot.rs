@@ -24,12 +24,16 @@ use crate::executor::ExecutorSummary;
 use crate::host::Host;
 use crate::io::Outcome;
 use crate::message::{DiskWatermark, Message};
-use crate::node_file::{NodeFile, REPLACED_INCARNATIONS_MAX};
+use crate::node_file::{FIRST_DISK_INCARNATION, NodeFile, REPLACED_INCARNATIONS_MAX};
 use crate::raft_types::get_recovery_epoch;
 use crate::wal_queue::AppendSequence;
 
 /// How long each phase waits for peers, so that a restart succeeds with any majority.
 const PHASE_TIMEOUT: Duration = Duration::from_millis(1000);
+
+/// Above what `init` and `restore` write, and below any disk that has started from that.
+const FIRST_START_WATERMARK: DiskWatermark =
+    DiskWatermark { disk_incarnation: FIRST_DISK_INCARNATION, boot_epoch: 1, wal_position: 0 };
 
 const WATERMARK_WRITE_INTERVAL: Duration = Duration::from_millis(500);
 const DISK_INCARNATIONS_PER_PEER_MAX: usize = 2 * REPLACED_INCARNATIONS_MAX;
@@ -189,6 +193,14 @@ impl Boot {
         let replaced_incarnations =
             if has_replaced { self.file.replaced_incarnations.clone() } else { Vec::new() };
         let watermark = self.get_watermark(host);
+        // An erased disk names no earlier incarnation, and the witness may have been erased too.
+        if has_replaced
+            && watermark.disk_incarnation != FIRST_DISK_INCARNATION
+            && !replaced_incarnations.contains(&FIRST_DISK_INCARNATION)
+        {
+            let watermark = FIRST_START_WATERMARK;
+            host.send(peer, Message::Watermark { watermark, replaced_incarnations: Vec::new() });
+        }
         host.send(peer, Message::Watermark { watermark, replaced_incarnations });
     }
 

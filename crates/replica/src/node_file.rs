@@ -24,7 +24,7 @@ const NODE_FILE: &str = "node";
 const FORMAT_1_IDENTITY_FILE: &str = "identity";
 
 /// The disk incarnation of what `init` and `restore` write.
-const FIRST_DISK_INCARNATION: u64 = 0;
+pub const FIRST_DISK_INCARNATION: u64 = 0;
 
 pub const REPLACED_INCARNATIONS_MAX: usize = 8;
 

@@ -152,6 +152,30 @@ fn a_redeployed_first_state_does_not_serve() {
     scenario.verify_recovery(TIMEOUT).unwrap();
 }
 
+/// The witness is erased last, so no disk is left that has seen the first states run.
+#[test]
+fn a_redeployed_first_state_does_not_serve_after_every_disk_was_replaced() {
+    let mut scenario = Scenario::without_waiting(create_options(1, 4));
+    let first_states = Vec::from_iter((0..4).map(|node| move_files(&mut scenario, node)));
+    scenario.settle_new_transfers(0, 1, 8);
+    let nodes = scenario.get_replica_nodes(0);
+    let witness = (0..4).find(|node| !nodes.contains(node)).unwrap();
+    for node in nodes.into_iter().chain([witness]) {
+        stop_nodes(&mut scenario, &[node]);
+        scenario.cluster.get_disk(node).wipe();
+        start_nodes(&mut scenario, &[node]);
+        scenario.assert_convergence();
+    }
+    scenario.advance(Duration::from_secs(3));
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    stop_nodes(&mut scenario, &[0, 1, 2, 3]);
+    for node in nodes {
+        scenario.cluster.get_disk(node).copy_image(first_states[node as usize].clone());
+    }
+    start_nodes(&mut scenario, &[0, 1, 2, 3]);
+    assert_no_leader(&mut scenario, 0);
+}
+
 /// The documented start after a restore of images, where no witness is left.
 #[test]
 fn a_start_with_recover_on_three_images_keeps_what_they_hold() {
