@@ -19,7 +19,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | K11 | [`drain-node` was refused during a handover](K11-drain-refused-during-handover.md) | Fixed |
 | K12 | [The test of page repair timed out now and then](K12-repair-test-times-out.md) | Fixed |
 | K13 | [The promise check reported refusals after a restore](K13-promise-check-uses-stale-token.md) | Fixed |
-| K14 | Seeds 48044556383, 700015534, 700037732 and 700043201 fail at `af38788`. They take other courses on later code. | Open: not traced, no test |
+| K14 | [Four seeds failed in 0.2.0](K14-four-seeds-of-0.2.0.md) | Fixed |
 | K14 | [A repaired log did not apply its membership changes](K14-repaired-log-stays-leaderless.md) | Narrowed |
 | R1 | [Restored files forked the ledger](R1-restored-files-fork-ledger.md) | Fixed |
 | R2 | [`recover-shard` destroyed a working majority](R2-recovery-destroys-working-majority.md) | Fixed |
@@ -93,8 +93,8 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | N14 | [A damaged object was not repaired from the followers, and a drain deleted their copies](N14-follower-copy-never-uploaded.md) | Fixed |
 | N15 | [An archive move lost a manifest node](N15-archive-move-loses-manifest-node.md) | Fixed |
 | N16 | [`repair-archive --all` exited with 0 although an object was missing](N16-repair-archive-empty-source.md) | Fixed |
-| N17 | A gateway's abandoned unfreeze undoes a later freeze | Open |
-| N18 | A resent unfreeze undoes a later freeze | Open |
+| N17 | [The gateway's abandoned copy of an unfreeze undid a later freeze](N17-late-unfreeze.md) | Fixed |
+| N18 | [The Python client's first copy of an unfreeze undid a later freeze](N18-late-unfreeze-over-http.md) | Fixed |
 | N19 | [A 401 or exit code 2 for money that had moved](N19-refusal-after-moved-money.md) | Fixed |
 | N20 | [A node that had missed a token's creation refused it as final](N20-stale-node-refuses-token.md) | Fixed |
 | N21 | [Exit code 2 after paying, if the result could not be written](N21-output-error-after-payment.md) | Fixed |
@@ -177,7 +177,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | E7 | [A resent close request overrode a later freeze](E7-resent-close-overrides-freeze.md) | Fixed |
 | E8 | [The statement of a past period changed under a slow clock](E8-past-period-changes.md) | Narrowed |
 | G1 | [A split paid more than `fee_ceiling`](G1-split-fee-exceeds-ceiling.md) | Fixed |
-| G7 | [A replaced machine that returned kept the cluster `degraded`, with no cause in any log](G7-replaced-machine-returns.md) | Narrowed |
+| G7 | [A replaced machine that returned kept the cluster `degraded`, with no cause in any log](G7-replaced-machine-returns.md) | Fixed |
 | O1 | [`resend` refused an export that had a closure](O1-resend-refuses-export.md) | Fixed |
 | O2 | [`resend` got a confirmed refund rejected for good](O2-resend-rejects-refund-of-lost-leg.md) | Fixed |
 | O3 | [A recovery created money for a payer whose hold had expired](O3-shortfall-beside-expired-hold.md) | Narrowed |
@@ -186,22 +186,19 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | O7 | [A closure did not count a restored sweep](O7-closure-omits-restored-sweep.md) | Fixed |
 | O8 | [A stray file made a backup unrestorable](O8-stray-file-hides-backup.md) | Fixed |
 | O9 | [An archive move lost a retained history](O9-archive-move-loses-retained-history.md) | Fixed |
-| P1 | A payroll rerun before or during `resend` pays retried rows twice | Open |
-| P2 | After a recovery, a refused run removes every guard on its restored debits | Open |
-| P3 | Rerunning one resent batch hides another's debits | Open |
-| P4 | Payroll rows resent with a `reference` column escape the guards | Open |
-| P5 | Resent payroll rows have no guard if the payer has any earlier batch | Open |
+| P1 | [`resend` paid payroll rows outside every guard](P1-resend-bypasses-payroll-guards.md) | Narrowed |
+| P2 | [Claiming restored debits left rows unguarded](P2-claim-of-restored-debits.md) | Fixed |
+| P3 | [Rerunning one resent batch hides another's debits](P1-resend-bypasses-payroll-guards.md) | Fixed |
+| P4 | [Payroll rows resent with a `reference` column escape the guards](P1-resend-bypasses-payroll-guards.md) | Fixed |
+| P5 | [Resent payroll rows have no guard if the payer has any earlier batch](P1-resend-bypasses-payroll-guards.md) | Fixed |
 | P6 | [An edited results file ignored its options](P6-results-file-ignores-options.md) | Fixed |
-| P7 | The second file of a batch never claims its payees after a restore or recovery | Open |
-| P8 | A results header overrides `--decimal-separator comma` in an edited file | Open |
+| P7 | [The second file of a batch never claims its payees after a restore or recovery](P2-claim-of-restored-debits.md) | Fixed |
 | P8 | [A results header overrode a decimal comma](P6-results-file-ignores-options.md) | Fixed |
 | P9 | [Three ways around the guard on rewritten external ids](P9-lookalike-guard-bypassed.md) | Fixed |
 | P10 | [Rows that name a payee and lack an amount were skipped](P10-payee-without-amount-skipped.md) | Fixed |
-| P11 | A results file omits the account that protected the id `1.0` | Open |
 | P11 | [An external id that ends in `.0` was unguarded](P9-lookalike-guard-bypassed.md) | Fixed |
-| P12 | Space after a delimiter bypasses the lookalike guard | Open |
 | P12 | [White space bypassed the lookalike guard](P9-lookalike-guard-bypassed.md) | Fixed |
-| S1 | With a wrong clock, a returning node stops a correctly recovered shard | Open |
+| S1 | [With a wrong clock, a returning node stops a recovered shard](S1-clock-skew-stops-recovered-shard.md) | Open |
 |  | [A request head above the limit was accepted](lead-request-head-limit.md) | Fixed |
 |  | [A split with many legs to one congested shard is never saved](wide-split-starves.md) | Open |
 |  | [A truncated object counted as an outage](lead-truncated-object-is-outage.md) | Fixed |
@@ -214,3 +211,22 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [`backup create` exited with 2 while its store was down](lead-backup-exit-code-in-outage.md) | Fixed |
 |  | [`resend` gave up on congested captures, and took a split for a capture](resend-captures.md) | Fixed |
 |  | [`resend` misread a statement and a raw reference](resend-misreads-files.md) | Fixed |
+| F1 | [`resend` exited with 2 after it had moved money](F1-resend-exits-as-bad-input-after-paying.md) | Fixed |
+|  | [A move or check of the archive skipped a segment that the follower had yet to write](ci-archive-check-skips-unwritten-segment.md) | Fixed |
+|  | [The clone of a moved replica stopped the live shard](clone-of-moved-replica.md) | Narrowed |
+|  | [A search by payee showed a paid transfer as cancelled](dashboard-paid-shown-as-cancelled.md) | Fixed |
+|  | [The dashboard called a partial statement whole](dashboard-short-statement-page.md) | Fixed |
+|  | [`restore --export` listed a test copy's transfers, and `resend` paid them](export-has-test-copy-transfers.md) | Fixed |
+|  | [A freeze was confirmed, but not applied, if an unfreeze shared its entry](freeze-in-entry-of-unfreeze.md) | Fixed |
+|  | [`hold show` never gave a final answer for a rejected or cancelled hold](hold-show-never-final.md) | Fixed |
+|  | [An added node with a private copy of the archive kept archived history to itself](lead-added-node-with-private-archive.md) | Narrowed |
+|  | [`remove-node` gave a dead node's replicas to full disks](lead-removal-targets-full-disks.md) | Fixed |
+|  | [`repair-archive --all` exited with 0 although an object was damaged](lead-repair-archive-checks-presence.md) | Fixed |
+|  | [A replica without state deleted the last copy of an archived segment](lead-stateless-replica-deletes-segments.md) | Fixed |
+|  | [Concurrent token writes starve](lead-token-writes-starve.md) | Open |
+|  | [A recovery from a losing candidate omitted a confirmed transfer](losing-candidate-omits-entries.md) | Fixed |
+|  | [The Python feed skipped events after `cursor="latest"`](python-feed-latest.md) | Fixed |
+|  | [The Python feed moved the client to silent nodes](python-feed-rotation.md) | Fixed |
+|  | [`resend` exited with 3 for ever for the capture of a frozen payer](resend-capture-of-frozen-payer.md) | Fixed |
+|  | [`resend` used up the ids of rows that pay a system account](resend-pays-system-accounts.md) | Fixed |
+|  | [Markers from before a power loss hid a lost append](stale-markers-hide-lost-append.md) | Fixed |
