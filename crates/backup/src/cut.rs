@@ -1,6 +1,6 @@
 //! Has one replica of every shard upload its state at one consistent cut.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use bursa_client::{Client, ClientError};
@@ -8,7 +8,7 @@ use bursa_protocol::{
     BackupProgress, BackupRequest, BackupStep, LedgerOperation, NodeId, ObjectCheck, Operation,
     Request, Response, Role, ShardId, UploadTarget,
 };
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use uuid::Uuid;
 
 /// Each takes a new cut, and keeps the history that the earlier ones have written.
@@ -35,6 +35,13 @@ pub(crate) struct UploadedCut {
     pub results: Vec<BackupProgress>,
 }
 
+/// What later attempts avoid. A replica can lack a segment that the node's other shards do not need.
+#[derive(Default)]
+struct Failures {
+    replicas: BTreeSet<(ShardId, NodeId)>,
+    nodes: BTreeSet<NodeId>,
+}
+
 struct Attempt<'a> {
     client: &'a Client,
     backup: Uuid,
@@ -46,24 +53,23 @@ pub(crate) async fn upload_cut(
     target: UploadTarget,
     check: ObjectCheck,
 ) -> anyhow::Result<UploadedCut> {
-    let (upload, mut failed_nodes) = (BackupStep::Upload { target, check }, Vec::new());
-    loop {
-        match run_attempt(client, &upload, &failed_nodes).await {
-            Err(error) if failed_nodes.len() + 1 < ATTEMPT_COUNT_MAX => {
-                failed_nodes.push(error.downcast::<UploadFailure>()?.node);
-            }
-            result => return result,
-        }
+    let (upload, mut failures) = (BackupStep::Upload { target, check }, Failures::default());
+    for _ in 1..ATTEMPT_COUNT_MAX {
+        match run_attempt(client, &upload, &mut failures).await {
+            Ok(cut) => return Ok(cut),
+            Err(error) => failures.nodes.insert(error.downcast::<UploadFailure>()?.node),
+        };
     }
+    run_attempt(client, &upload, &mut failures).await
 }
 
 async fn run_attempt(
     client: &Client,
     upload: &BackupStep,
-    avoided_nodes: &[NodeId],
+    failures: &mut Failures,
 ) -> anyhow::Result<UploadedCut> {
     // This waits for a silent node, and another backup could raise the epoch meanwhile.
-    let nodes = choose_nodes(client, avoided_nodes).await;
+    let nodes = choose_nodes(client, failures).await;
     // No shard reaches the cut before it has told its epoch.
     let (time, shards) = (SystemTime::now(), 0..client.get_shard_count());
     let epochs =
@@ -76,7 +82,13 @@ async fn run_attempt(
     try_join_all(shards.clone().map(|shard| raise_audit_epoch(client, shard, audit_epoch))).await?;
     let uploads = replicas()
         .map(|(shard, node)| wait_for_copy(move || attempt.run_step(shard, node, upload.clone())));
-    Ok(UploadedCut { time, results: try_join_all(uploads).await? })
+    // All uploads end, so that the next attempt can try another replica of every shard that failed.
+    let results = join_all(uploads).await;
+    for ((shard, node), _) in replicas().zip(&results).filter(|(_, result)| result.is_err()) {
+        failures.replicas.insert((shard, node));
+        failures.nodes.insert(node);
+    }
+    Ok(UploadedCut { time, results: results.into_iter().collect::<anyhow::Result<_>>()? })
 }
 
 impl Attempt<'_> {
@@ -131,12 +143,12 @@ async fn raise_audit_epoch(client: &Client, shard: ShardId, epoch: u64) -> anyho
 }
 
 /// Returns a node for each shard. Followers come first, and the work is spread evenly.
-async fn choose_nodes(client: &Client, avoided_nodes: &[NodeId]) -> anyhow::Result<Vec<NodeId>> {
+async fn choose_nodes(client: &Client, failures: &Failures) -> anyhow::Result<Vec<NodeId>> {
     let mut candidates = vec![Vec::new(); client.get_shard_count() as usize];
     for status in client.get_node_statuses().await.into_iter().flat_map(|(_, status)| status) {
         for replica in status.replicas.iter().filter(|replica| replica.leader.is_some()) {
             if let Role::Leader | Role::Follower = replica.role {
-                let is_avoided = avoided_nodes.contains(&status.node) || !status.ready;
+                let is_avoided = failures.nodes.contains(&status.node) || !status.ready;
                 candidates[replica.shard as usize].push((
                     is_avoided,
                     replica.role == Role::Leader,
@@ -148,7 +160,8 @@ async fn choose_nodes(client: &Client, avoided_nodes: &[NodeId]) -> anyhow::Resu
     let mut shard_counts: BTreeMap<NodeId, u32> = BTreeMap::new();
     let choose_node = |(shard, candidates): (ShardId, Vec<(bool, bool, NodeId)>)| {
         let get_rank = |&(is_avoided, is_leader, node): &_| {
-            (is_avoided, is_leader, shard_counts.get(&node).copied())
+            let has_failed = failures.replicas.contains(&(shard, node));
+            (has_failed, is_avoided, is_leader, shard_counts.get(&node).copied())
         };
         let Some((.., node)) = candidates.into_iter().min_by_key(get_rank) else {
             let (node, reason) =

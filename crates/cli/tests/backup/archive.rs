@@ -371,6 +371,37 @@ fn a_moved_replica_without_state_repairs_the_archive_before_it_deletes_a_segment
 }
 
 #[test]
+fn a_lost_archive_is_refilled_if_any_replica_has_each_segment() {
+    const SHARD_COUNT: u64 = 16;
+    let [archive, store] = [(); 2].map(|()| Store::create());
+    let flags = format!(
+        "--shards {SHARD_COUNT} --accounts {ACCOUNT_COUNT} --initial-balance {BALANCE} --archive {}",
+        archive.get_url()
+    );
+    let cluster = TestCluster::launch(TestDirectory::init_cluster(5, &flags));
+    create_backup(&cluster, &store);
+    send_credited_transfers(&cluster, 4 * SEGMENT_TRANSFER_COUNT);
+    wait_until("every replica knows that its segment is archived", || {
+        let get_status = |node| cluster.block_on(cluster.client.get_node_status(node)).unwrap();
+        let counts = (0..5).map(|node| get_status(node).history.archived_segment_count);
+        counts.sum::<u64>() == 3 * SHARD_COUNT
+    });
+
+    // A moved replica fetches no archived segment, so each of the other nodes lacks some.
+    for node in [3, 4] {
+        let command = format!("cluster drain-node {node}");
+        wait_until("the node is drained", || cluster.run_command(&command).code == 0);
+    }
+    cluster.run_command("status --wait 60s").assert_code(0);
+    for directory in ["markers", "segments"] {
+        fs::remove_dir_all(archive.0.path().join(directory)).unwrap();
+    }
+    let command = format!("cluster repair-archive --all --from {}", store.get_url());
+    cluster.run_command(&command).assert_code(0);
+    assert_eq!(archive.list_objects("segments").len(), SHARD_COUNT as usize);
+}
+
+#[test]
 fn a_backup_refills_a_lost_archive_and_an_incomplete_one_only_if_told_to() {
     let [archive, early_store, store] = [(); 3].map(|()| Store::create());
     let (cluster, _) = start_archived_cluster(&archive, 1, 1000, 0);

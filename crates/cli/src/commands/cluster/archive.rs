@@ -1,6 +1,6 @@
 //! `cluster set-archive` and `cluster repair-archive`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, bail, ensure};
@@ -238,9 +238,14 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
                 .map_err(to_refusal)?;
             store
         };
-        let (repaired, mut failures) =
+        let (mut repaired, failures) =
             block_in_place(|| repair_objects(&*source, archive.get_store(), names));
         let result = store.complete_history(config, ObjectCheck::Digest).await?;
+        // The nodes may have supplied an object that `source` lacks.
+        let (late_names, failures) =
+            block_in_place(|| repair_objects(&*source, archive.get_store(), failures.into_keys()));
+        repaired.extend(late_names);
+        let mut failures = Vec::from_iter(failures.into_values());
         failures.extend(result.as_ref().err().map(ToString::to_string));
         if !has_marker && (result.is_ok() || arguments.accept_data_loss) {
             block_in_place(|| archive.write_marker()).map_err(to_refusal)?;
@@ -252,7 +257,9 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
         block_in_place(|| archive.check_marker()).map_err(|error| {
             Refusal(format!("{error}. If the store was lost and replaced, pass --all"))
         })?;
-        block_in_place(|| repair_objects(&*source, archive.get_store(), names))
+        let (repaired, failures) =
+            block_in_place(|| repair_objects(&*source, archive.get_store(), names));
+        (repaired, failures.into_values().collect())
     };
     context.print_result(&json!({"repaired": repaired, "failures": failures}), || {
         format!("Repaired {} objects.\n", repaired.len())
@@ -273,22 +280,26 @@ fn list_history(source: &dyn ObjectStore, url: &str) -> anyhow::Result<Vec<Strin
     Ok(names)
 }
 
-/// Returns the names of the repaired objects, and an error for each one that is still damaged.
+/// Returns the names of the repaired objects, and by name the error of each that is still damaged.
 fn repair_objects(
     source: &dyn ObjectStore,
     archive: &dyn ObjectStore,
-    names: BTreeSet<String>,
-) -> (Vec<String>, Vec<String>) {
-    let (mut repaired, mut failures) = (Vec::new(), Vec::new());
+    names: impl IntoIterator<Item = String>,
+) -> (Vec<String>, BTreeMap<String, String>) {
+    let (mut repaired, mut failures) = (Vec::new(), BTreeMap::new());
     for name in names {
-        match get_object(archive, &name) {
-            Ok(_) => {}
+        let message = match get_object(archive, &name) {
+            Ok(_) => continue,
             Err(StorageError::DamagedObject { .. }) => match copy_object(source, archive, &name) {
-                Ok(_) => repaired.push(name),
-                Err(error) => failures.push(format!("copying from --from failed: {error}")),
+                Ok(_) => {
+                    repaired.push(name);
+                    continue;
+                }
+                Err(error) => format!("copying from --from failed: {error}"),
             },
-            Err(error) => failures.push(format!("{name}: {error}")),
-        }
+            Err(error) => format!("{name}: {error}"),
+        };
+        failures.insert(name, message);
     }
     (repaired, failures)
 }
