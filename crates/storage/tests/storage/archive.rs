@@ -139,13 +139,19 @@ fn a_copy_has_every_archived_segment_however_far_the_writes_lag() {
             let writer = follower.model.history.take_segment_writer().unwrap();
             follower.model.history.complete_segment(Some(writer.write().unwrap()));
         }
-        let copy = MemoryObjectStore::default();
+        // The follower has each segment in a file or in memory, whatever the archive has lost.
+        let (copy, segments) =
+            (MemoryObjectStore::default(), leader.store.list("segments").unwrap());
+        leader.store.edit_objects(|objects| objects.retain(|name, _| !segments.contains(name)));
         follower.get_view().copy_objects(&copy).unwrap();
-        assert_eq!(copy.list("segments").unwrap(), leader.store.list("segments").unwrap());
+        assert_eq!(copy.list("segments").unwrap(), segments);
         assert_eq!(follower.get_view().copy_objects(&copy).unwrap(), CopyReport::default());
 
         let view = follower.get_view().with_archive(Arc::new(Archive::for_backup(Arc::new(copy))));
-        let events = view.download_segments().unwrap().get_events(0, 1000).unwrap();
+        let mut snapshot = Vec::new();
+        view.download_segments().unwrap().encode_snapshot(&mut snapshot);
+        follower.model.restore(&snapshot).unwrap();
+        let events = follower.model.history.get_view().get_events(0, 1000).unwrap();
         assert_eq!(events, leader.model.events, "written_count {written_count}");
     }
 }

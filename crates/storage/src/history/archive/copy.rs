@@ -7,8 +7,8 @@ use bursa_protocol::ObjectCheck;
 use bytes::Bytes;
 
 use super::objects::HistoryObject;
-use crate::history::HistoryView;
 use crate::history::manifest::{Child, SegmentManifest};
+use crate::history::{HistoryView, SegmentInfo};
 use crate::{ObjectStore, StorageError, list_objects, put_object, write_file};
 
 /// What a copy has written.
@@ -47,7 +47,7 @@ impl HistoryView {
             listed_names.get(index).is_some_and(|name| name.starts_with(&path))
         };
         let mut report = CopyReport::default();
-        let mut copy_object = |object: &HistoryObject, payload: Option<Bytes>| {
+        let mut copy_object = |object: &HistoryObject| {
             if is_listed(object.get_path()) {
                 return Ok(None);
             }
@@ -55,7 +55,7 @@ impl HistoryView {
                 Err(StorageError::DamagedObject { .. }) => {}
                 result => return result.map(Some),
             }
-            let contents = payload.map_or_else(|| self.read_source_object(object), Ok)?;
+            let contents = self.read_source_object(object)?;
             report.object_count += 1;
             report.byte_count += contents.len() as u64;
             put_object(destination, &object.get_directory(), contents)?;
@@ -64,24 +64,29 @@ impl HistoryView {
                 StorageError::StoreUnavailable(io::Error::other(message))
             })
         };
-        self.visit_objects(|object| copy_object(object, None))?;
+        self.visit_objects(&mut copy_object)?;
         // The log can show that a segment is archived before this replica has written it.
         for number in self.get_segment_count()..self.segments.get_archived_count() {
-            if let Some(digest) = self.segments.find_unfolded_object(number)
-                && let Some((segment, payload)) = self.encode_unwritten_segment(number)
-            {
-                let object = HistoryObject::Archived(Child::Segment(segment, digest));
-                copy_object(&object, Some(payload))?;
+            if let Some(digest) = self.segments.find_unfolded_object(number) {
+                let (segment, _) = self.encode_unwritten_segment(number).ok_or_else(|| {
+                    io::Error::other(format!(
+                        "the archived segment {number} is neither written nor in memory"
+                    ))
+                })?;
+                copy_object(&HistoryObject::Archived(Child::Segment(segment, digest)))?;
             }
         }
         Ok(report)
     }
 
-    /// Prefers the local file, which spares a download. A segment that is unarchived in this view
+    /// Prefers the local copy, which spares a download. A segment that is unarchived in this view
     /// may have been archived and evicted since the view was taken.
     pub(super) fn read_source_object(&self, object: &HistoryObject) -> Result<Bytes, StorageError> {
-        let local_segment =
-            object.as_segment().and_then(|segment| self.find_local_segment(segment.get_number()));
+        let number = object.as_segment().map(SegmentInfo::get_number);
+        if let Some((_, payload)) = number.and_then(|it| self.encode_unwritten_segment(it)) {
+            return Ok(payload);
+        }
+        let local_segment = number.and_then(|number| self.find_local_segment(number));
         let local_error = match local_segment.map(|segment| segment.read_payload(&*self.disk)) {
             Some(Ok(payload)) => return Ok(payload.into()),
             result => result.and_then(Result::err),
