@@ -112,6 +112,20 @@ fn the_documented_move_keeps_the_history() {
 }
 
 #[test]
+fn the_documented_move_leaves_an_archive_that_also_holds_backups() {
+    let [archive, new_archive, store] = [(); 3].map(|()| Store::create());
+    let cluster = start_cluster(&format!("--archive {}", archive.get_url()));
+    // Version 0.2.0 wrote backups to the archive's store too.
+    create_backup(&cluster, &store);
+    for directory in ["markers", "checkpoints", "backups"] {
+        store.copy_objects(directory, &archive);
+    }
+    run_documented_move(&cluster, &archive, &new_archive);
+    let output = cluster.run_command(&format!("cluster set-archive {}", archive.get_url()));
+    output.assert_code(1).assert_contains("holds the cluster's backups");
+}
+
+#[test]
 fn a_move_keeps_the_archived_segments_of_a_retained_history() {
     let [archive, new_archive] = [(); 2].map(|()| Store::create());
     let flags = format!(
@@ -148,10 +162,9 @@ fn a_move_keeps_the_archived_segments_of_a_retained_history() {
     assert_eq!(report["transfers"].as_array().unwrap().len(), 280_000);
 }
 
-#[test]
-fn a_move_copies_an_archived_segment_that_the_followers_have_yet_to_write() {
-    let [archive, new_archive] = [(); 2].map(|()| Store::create());
-    let (cluster, _) = start_archived_cluster(&archive, 1, 0, 0);
+/// Returns a cluster whose followers have its one archived segment only in memory, and its transfers.
+fn start_cluster_with_unwritten_segment(archive: &Store) -> (TestCluster, Vec<Transfer>) {
+    let (cluster, _) = start_archived_cluster(archive, 1, 0, 0);
     let preferred_leader = cluster.client.get_map().get_replica_nodes(0)[0];
     // A directory with the segment's name fails each write of it.
     for node in (0..3).filter(|&node| node != preferred_leader) {
@@ -160,6 +173,32 @@ fn a_move_copies_an_archived_segment_that_the_followers_have_yet_to_write() {
     }
     let transfers = send_credited_transfers(&cluster, 140_000);
     wait_until("the leader has evicted the segment", || cluster.has_evicted(preferred_leader, 1));
+    (cluster, transfers)
+}
+
+#[test]
+fn a_backup_and_a_full_repair_copy_an_archived_segment_that_the_followers_have_yet_to_write() {
+    let [archive, store, empty_archive, new_archive] = [(); 4].map(|()| Store::create());
+    let (cluster, transfers) = start_cluster_with_unwritten_segment(&archive);
+    create_backup(&cluster, &store);
+    assert_eq!(store.list_objects("segments").len(), 1);
+
+    fs::remove_file(&archive.list_objects("segments")[0]).unwrap();
+    archive.copy_objects("markers", &empty_archive);
+    let repair = format!("cluster repair-archive --all --from {}", empty_archive.get_url());
+    cluster.run_command(&repair).assert_code(0);
+    assert_history(&cluster, &transfers);
+
+    drop((cluster, archive));
+    for flags in [String::new(), format!("--archive {}", new_archive.get_url())] {
+        assert_history(&restore_cluster(&store, 1, &flags).0, &transfers);
+    }
+}
+
+#[test]
+fn a_move_copies_an_archived_segment_that_the_followers_have_yet_to_write() {
+    let [archive, new_archive] = [(); 2].map(|()| Store::create());
+    let (cluster, transfers) = start_cluster_with_unwritten_segment(&archive);
     run_documented_move(&cluster, &archive, &new_archive);
     assert_eq!(new_archive.list_objects("segments").len(), 1);
     drop(archive);

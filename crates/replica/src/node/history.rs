@@ -9,7 +9,7 @@ use bursa_ledger::RequestId;
 use bursa_protocol::{
     ArchiveConfig, ArchiveStep, HistoryStatus, RequestError, Response, ShardId, StoreRole,
 };
-use bursa_storage::{Archive, StorageError};
+use bursa_storage::{Archive, StorageError, list_objects};
 use uuid::Uuid;
 
 use super::Node;
@@ -228,10 +228,15 @@ impl Node {
             if matches!(role, StoreRole::Current | StoreRole::Next) {
                 archive.check_marker()?;
             }
+            // The marker alone may have been copied from an archive to which version 0.2.0 wrote backups.
             if role != StoreRole::Current
                 && Archive::new(open_store.0(&config.url)?, cluster_id).has_marker()?
+                && !list_objects(archive.get_store(), "backups")?.is_empty()
             {
-                let message = "it holds the cluster's backups, which would then be no second copy";
+                let message = format!(
+                    "it holds the cluster's backups, which would then be no second copy. If they \
+                     were only copied with the archive, delete its object markers/{cluster_id:032x}"
+                );
                 return Err(StorageError::StoreUnavailable(io::Error::other(message)));
             }
             if is_first {
