@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use bursa_client::create_transfer_id;
 use bursa_protocol::{
-    AccountId, NodeId, NodeStatus, Role, ShardId, Transfer, TransferResult, Wait,
+    AccountId, NodeId, NodeStatus, Role, ShardId, Transfer, TransferResult, Wait, get_replica_node,
 };
-use bursa_server::Tuning;
+use bursa_server::{Tuning, write_tuning};
 use load::{Load, SHARD_COUNT, start_cluster, start_load};
 use support::{TestCluster, TestDirectory, wait_until};
 
@@ -175,6 +175,36 @@ fn a_recovered_shard_takes_its_wiped_nodes_back() {
     lost_nodes.iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
     recover_and_resume(&cluster, 1, "1");
     wait_for_three_voters(&cluster, 1);
+}
+
+#[test]
+fn a_former_replica_is_no_part_of_an_intact_majority() {
+    let directory =
+        TestDirectory::init_cluster(4, "--shards 1 --accounts 2 --initial-balance 1000");
+    let tuning = Tuning { dead_node_timeout_ms: Some(4000), ..Tuning::default() };
+    write_tuning(&directory.get_data_directory(), &tuning).unwrap();
+    let mut cluster = TestCluster::launch(directory);
+    wait_for_three_voters(&cluster, 0);
+    let map = cluster.block_on(cluster.client.fetch_map()).unwrap();
+    let &[first, second, former] = map.get_replica_nodes(0) else {
+        panic!("a shard has three replicas");
+    };
+    let successor = (0..4).find(|node| !map.get_replica_nodes(0).contains(node)).unwrap();
+    cluster.nodes.kill_node(former).unwrap();
+    wait_until("the successor has replaced the former voter", || {
+        let replicas = get_status(&cluster, successor).replicas;
+        replicas.iter().flat_map(|it| &it.voter_ids).any(|&id| get_replica_node(id) == successor)
+    });
+    [first, second].into_iter().for_each(|node| cluster.nodes.wipe_node(node).unwrap());
+    cluster.nodes.start_node(former).unwrap();
+    wait_until("both replicas report their logs", || {
+        cluster.run_command("cluster recover-shard 0").stderr.matches("log index").count() == 2
+    });
+    wait_until("status reports the loss", || {
+        cluster.run_command("status").stdout.contains("No majority")
+    });
+    cluster.run_json("cluster recover-shard --all --accept-data-loss --timeout 60s", 0);
+    assert_credited(&cluster, 0, 1, 5);
 }
 
 #[test]

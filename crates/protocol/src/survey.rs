@@ -72,15 +72,11 @@ impl<'a> ShardSurvey<'a> {
         let Some((_, best, _)) = self.get_logs().next() else { return ShardCondition::Stateless };
         let voter_count = Some(best.voter_ids.len()).filter(|&count| count > 0);
         let is_majority = |count: usize| count > voter_count.unwrap_or(REPLICA_COUNT) / 2;
-        let can_vote = |&(_, replica, end): &(_, &ReplicaStatus, LogEnd)| {
-            end.condition == LogCondition::Intact
-                && matches!(replica.role, Role::Follower | Role::Candidate)
-        };
         let conditions = Vec::from_iter(self.get_voter_logs(best).map(|end| end.condition));
         let count_voters = |expected| conditions.iter().filter(|&&it| it == expected).count();
         if is_rewound(best) {
             ShardCondition::Stopped
-        } else if is_majority(self.get_logs().filter(can_vote).count()) {
+        } else if self.can_elect_leader() {
             ShardCondition::Electing
         } else if self.unreached_nodes.is_empty()
             && voter_count == Some(conditions.len())
@@ -109,6 +105,23 @@ impl<'a> ShardSurvey<'a> {
             unix_ms: end.observed_unix_ms,
         };
         Some((node, plan))
+    }
+
+    /// Whether a majority of some replica's voters could vote for its log. A former member may be
+    /// intact too, but is no voter of the others, and its log is too short for their votes.
+    fn can_elect_leader(&self) -> bool {
+        let intact_logs = Vec::from_iter(self.get_logs().filter(|(_, replica, end)| {
+            end.condition == LogCondition::Intact
+                && matches!(replica.role, Role::Follower | Role::Candidate)
+        }));
+        intact_logs.iter().any(|(_, ReplicaStatus { voter_ids, .. }, candidate)| {
+            let votes = intact_logs.iter().filter(|(.., end)| {
+                end.last_entry <= candidate.last_entry
+                    && (voter_ids.is_empty() || voter_ids.contains(&end.replica_id))
+            });
+            let voter_count = if voter_ids.is_empty() { REPLICA_COUNT } else { voter_ids.len() };
+            votes.count() > voter_count / 2
+        })
     }
 
     /// A follower counts as much as the leader, which the survey may not have reached.
