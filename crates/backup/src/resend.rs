@@ -265,7 +265,7 @@ impl Resender<'_> {
     fn get_payees(&self, index: usize) -> impl Iterator<Item = AccountId> {
         let DetailedTransfer { transfer, details } = &self.transfers[index];
         let legs = self.missing_legs.get(&index).unwrap_or(&details.legs);
-        legs.iter().map(|leg| leg.to).chain([transfer.to])
+        legs.iter().map(|leg| leg.to).chain(legs.is_empty().then_some(transfer.to))
     }
 
     async fn pay_funded(&mut self) -> Result<(), ClientError> {
