@@ -70,6 +70,27 @@ fn a_node_is_added_and_another_drained_and_removed_with_no_failed_transfer() {
 }
 
 #[test]
+fn a_waiting_drain_fails_once_it_is_cancelled() {
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(4, "--shards 1"));
+    let map = cluster.client.get_map();
+    let empty_node = (0..4).find(|node| !map.placement[0].contains(node)).unwrap();
+    let node = map.placement[0][2];
+    // The only target answers the command but not its peers, so the drain cannot end by itself.
+    cluster.nodes.partition_node(empty_node).unwrap();
+
+    let mut command = cluster.directory.create_command(&format!("cluster drain-node {node}"));
+    let mut drain = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("the node is draining", || {
+        let map = cluster.block_on(cluster.client.fetch_map()).unwrap();
+        map.nodes[node as usize].state == NodeState::Draining
+    });
+    cluster.run_json(&format!("cluster drain-node {node} --cancel"), 0);
+    wait_until("the waiting command returns", || drain.try_wait().unwrap().is_some());
+    let output = CommandOutput::from(drain.wait_with_output().unwrap());
+    output.assert_code(1).assert_contains("was cancelled");
+}
+
+#[test]
 fn concurrent_commands_add_distinct_nodes_and_keep_every_removal() {
     let cluster = TestCluster::launch(TestDirectory::init_cluster(4, "--shards 1"));
     let map = cluster.client.get_map();

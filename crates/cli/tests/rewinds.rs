@@ -276,6 +276,47 @@ fn resend_completes_a_restored_split_after_its_funds_and_before_its_refund() {
 }
 
 #[test]
+fn resend_completes_a_restored_split_whose_paid_payee_has_closed() {
+    let (mut cluster, nodes) = start_cluster(6);
+    let split = create_transfer_id();
+    let rows =
+        format!("id,from,to,amount,leg_index,leg_count\n{split},1,2,1,0,2\n{split},1,3,5,1,2\n");
+    cluster.directory.write_file("sent.csv", rows);
+    lose_work(&mut cluster, nodes, |cluster| {
+        cluster.run_json("resend sent.csv --timeout 60s", 0);
+        cluster.run_json("account close 2 --sweep-to 0 --timeout 60s", 0);
+    });
+    assert_eq!(cluster.run_json(RECOVER, 0)["recovered"][0]["restored_debit_count"], 1);
+    assert_eq!(cluster.get_balance(3), BALANCE);
+
+    assert_eq!(cluster.run_json("resend sent.csv --timeout 60s", 0)["paid_count"], 1);
+    assert_eq!([1, 3].map(|id| cluster.get_balance(id)), [BALANCE - 600, BALANCE + 500]);
+}
+
+#[test]
+fn a_node_is_not_removed_while_it_retains_a_history() {
+    let mut cluster = TestCluster::start("--shards 1 --accounts 4 --initial-balance 100");
+    cluster.nodes.kill_node(2).unwrap();
+    settle_new_transfer(&cluster, 1, 2, 77);
+    cluster.nodes.kill_node(0).unwrap();
+    cluster.nodes.wipe_node(1).unwrap();
+    cluster.nodes.start_node(2).unwrap();
+    let recover = "cluster recover-shard 0 --accept-data-loss --timeout 60s";
+    wait_until("the shard is recovered", || cluster.run_command(recover).code == 0);
+    start_nodes(&mut cluster, &[0, 1]);
+    cluster.add_node();
+    wait_until_healthy(&cluster);
+    let list_histories = || cluster.run_json("cluster retained list", 0)["retained"].clone();
+    wait_until("node 0 retains its history", || list_histories()[0]["node"] == 0);
+    let id = list_histories()[0]["id"].as_str().unwrap().to_owned();
+
+    cluster.run_command("cluster drain-node 0").assert_code(0).assert_contains(&id);
+    cluster.run_command("cluster remove-node 0").assert_code(1).assert_contains(&id);
+    cluster.run_json(&format!("cluster retained delete {id} --accept-data-loss"), 0);
+    cluster.run_json("cluster remove-node 0", 0);
+}
+
+#[test]
 fn a_payroll_that_is_run_again_after_a_recovery_pays_each_row_once() {
     let (mut cluster, nodes) = start_cluster(6);
     cluster

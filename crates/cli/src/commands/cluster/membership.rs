@@ -8,11 +8,15 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::ensure;
 use bursa_protocol::{ClusterMap, NodeId, NodeState};
 use bursa_server::{Host, NodeProvisioner, record_removed_nodes};
 use serde_json::json;
 
-use self::checks::{CheckError, apply_drain, apply_removal, check_member, find_held_shards};
+use self::checks::{
+    CheckError, apply_drain, apply_removal, check_member, check_no_retained_history,
+    find_held_shards,
+};
 use super::{Refusal, fetch_overview};
 use crate::commands::status::describe_zones;
 use crate::context::Context;
@@ -65,8 +69,15 @@ pub async fn drain_node(context: &Context, node: NodeId, should_wait: bool) -> a
     let mut last_count = 0;
     loop {
         let overview = fetch_overview(context).await?;
+        ensure!(
+            overview.map.nodes[node as usize].state != NodeState::Active,
+            Refusal(format!("the drain of node {node} was cancelled"))
+        );
         match find_held_shards(&overview.map, &overview, node).len() {
             0 => {
+                if let Err(error) = check_no_retained_history(&overview, node) {
+                    eprintln!("warning: {error}");
+                }
                 if let Some(zones) =
                     overview.health.critical_zones.filter(|zones| !zones.is_empty())
                 {

@@ -16,6 +16,12 @@ pub enum CheckError {
     Unhealthy(String),
     #[error("node {node} is up and holds {replica_count} replicas; run drain-node first")]
     NotDrained { node: NodeId, replica_count: usize },
+    #[error(
+        "node {node} retains the histories {ids}, which may be the last copy of confirmed transfers. \
+         Before its removal, resend what `bursa cluster retained show ID` lists as missing, and run \
+         `bursa cluster retained delete ID`"
+    )]
+    RetainedHistories { node: NodeId, ids: String },
     #[error(transparent)]
     NoTarget(#[from] NoTargetError),
 }
@@ -83,9 +89,17 @@ pub fn apply_removal(
     if !held_shards.is_empty() && !down_nodes.contains(&node) {
         return Err(CheckError::NotDrained { node, replica_count: held_shards.len() });
     }
+    check_no_retained_history(overview, node)?;
     map.placement = evacuate_node(map, node, &down_nodes, &find_unwritable_nodes(overview))?;
     map.nodes[node as usize].state = NodeState::Removed;
     Ok(())
+}
+
+/// No command lists the histories of a removed node, and a move of the archive omits their objects.
+pub fn check_no_retained_history(overview: &Overview, node: NodeId) -> Result<(), CheckError> {
+    let histories = overview.get_retained_histories().filter(|&(owner, _)| owner == node);
+    let ids = Vec::from_iter(histories.map(|(_, id)| id.to_string())).join(", ");
+    ids.is_empty().then_some(()).ok_or(CheckError::RetainedHistories { node, ids })
 }
 
 pub fn check_member(map: &ClusterMap, node: NodeId) -> Result<(), CheckError> {
