@@ -50,18 +50,24 @@ impl<'a> AdmissionControl<'a> {
 
     /// Decides a new attempt, or makes it wait.
     #[inline(always)]
-    pub fn offer_attempt(&mut self, decisions: &mut Decisions, attempt: &Attempt) {
+    pub fn offer_attempt(
+        &mut self,
+        decisions: &mut Decisions,
+        attempt: &Attempt,
+        refund_wait_blocks: u32,
+    ) {
         let payee = attempt.transfer.to;
         if self.link.is_halted {
             self.refuse(decisions, attempt, RetryReason::DestinationUnavailable);
         } else if self.is_known_payee(payee) {
-            self.offer_verified(decisions, attempt, self.height);
+            self.offer_verified(decisions, attempt, self.height, refund_wait_blocks);
         } else if payee >= ACCOUNT_ID_END {
             decisions.reject(attempt, RejectReason::UnknownAccount);
         } else if self.is_unavailable() {
             self.refuse(decisions, attempt, RetryReason::DestinationUnavailable);
         } else {
-            let waiting = WaitingAttempt::new(attempt, self.height);
+            let waiting =
+                WaitingAttempt { refund_wait_blocks, ..WaitingAttempt::new(attempt, self.height) };
             self.link.queue.push_unverified(self.link.retransmitter.get_next_number(), waiting);
         }
     }
@@ -82,6 +88,7 @@ impl<'a> AdmissionControl<'a> {
         decisions: &mut Decisions,
         attempt: &Attempt,
         arrival_height: u64,
+        refund_wait_blocks: u32,
     ) {
         let funds = match decisions.check_funds(&attempt.transfer) {
             Ok(funds) => funds,
@@ -92,7 +99,9 @@ impl<'a> AdmissionControl<'a> {
         }
         let status = self.link.queue.demand.get_status(&attempt.transfer, funds);
         if status == BidStatus::Funded {
-            self.link.demand.count_offer(self.height);
+            self.link
+                .demand
+                .count_offer(self.height, arrival_height - u64::from(refund_wait_blocks));
         }
         let bid = self.get_bid(attempt, funds);
         if self.rule.mode == AdmissionMode::Windowless {
@@ -117,6 +126,7 @@ impl<'a> AdmissionControl<'a> {
                 self.link.queue.push_waiting(WaitingAttempt {
                     attempt,
                     arrival_height,
+                    refund_wait_blocks,
                     bid,
                     status,
                     counted_amount,
@@ -239,7 +249,8 @@ impl<'a> AdmissionControl<'a> {
         let answered = queue.take_verifiable(|number| retransmitter.is_confirmed(number));
         self.resolve(decisions, &answered, |control, decisions, waiting| {
             if control.is_known_payee(waiting.attempt.transfer.to) {
-                control.offer_verified(decisions, &waiting.attempt, waiting.arrival_height);
+                let WaitingAttempt { attempt, arrival_height, refund_wait_blocks, .. } = *waiting;
+                control.offer_verified(decisions, &attempt, arrival_height, refund_wait_blocks);
             } else {
                 decisions.reject(&waiting.attempt, RejectReason::UnknownAccount);
             }

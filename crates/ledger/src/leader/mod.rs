@@ -611,16 +611,21 @@ fn decide_attempt(
     } else if let Err(reason) = decisions.validate(&attempt.transfer) {
         decisions.reject(attempt, reason);
     } else if decisions.admit_refund(attempt) {
-        route_attempt(decisions, sender, attempt);
+        route_attempt(decisions, sender, attempt, 0);
     }
 }
 
 /// Decides a valid attempt, or makes it wait for its destination.
 #[inline(always)]
-fn route_attempt(decisions: &mut Decisions, sender: &mut Sender, attempt: &Attempt) {
+fn route_attempt(
+    decisions: &mut Decisions,
+    sender: &mut Sender,
+    attempt: &Attempt,
+    refund_wait_blocks: u32,
+) {
     match decisions.get_shard(attempt.transfer.to) {
         destination if destination == decisions.ledger.shard => decisions.decide_local(attempt),
-        destination => sender.offer_attempt(decisions, destination, attempt),
+        destination => sender.offer_attempt(decisions, destination, attempt, refund_wait_blocks),
     }
 }
 
@@ -630,13 +635,15 @@ fn decide_waiting_refunds(
     is_seal: bool,
     is_disk_full: bool,
 ) {
-    let (attempts, verdicts): (Vec<_>, Vec<_>) =
-        decisions.refunds.take_verdicts(decisions.ledger, is_seal).into_iter().unzip();
+    let verdicts = decisions.refunds.take_verdicts(decisions.ledger, is_seal);
+    let attempts = Vec::from_iter(verdicts.iter().map(|(refund, _)| refund.attempt));
     decisions.deduplicate_attempts(&attempts, |decisions, index| {
+        let (refund, verdict) = verdicts[index];
         if is_disk_full {
             decisions.refuse(&attempts[index], RetryReason::DiskFull, 0);
-        } else if decisions.apply_refund_verdict(&attempts[index], verdicts[index]) {
-            route_attempt(decisions, sender, &attempts[index]);
+        } else if decisions.apply_refund_verdict(&attempts[index], verdict) {
+            let wait_blocks = decisions.ledger.get_height() - refund.arrival_height;
+            route_attempt(decisions, sender, &attempts[index], wait_blocks as u32);
         }
     });
 }

@@ -62,10 +62,10 @@ struct OriginalState {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct WaitingRefund {
-    attempt: Attempt,
+pub struct WaitingRefund {
+    pub attempt: Attempt,
     entry_number: u64,
-    arrival_height: u64,
+    pub arrival_height: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -166,7 +166,7 @@ impl Refunds {
         &mut self,
         ledger: &Ledger,
         is_seal: bool,
-    ) -> Vec<(Attempt, RefundVerdict)> {
+    ) -> Vec<(WaitingRefund, RefundVerdict)> {
         let mut originals = Vec::from_iter(std::mem::take(&mut self.changed));
         if is_seal {
             let waiting = self.originals.iter().filter(|(_, state)| !state.waiting.is_empty());
@@ -180,7 +180,7 @@ impl Refunds {
             let first_index = verdicts.len();
             waiting.retain(|refund| {
                 let verdict = state.judge_refund(ledger, &original, refund, is_seal);
-                verdicts.extend(verdict.map(|verdict| (refund.attempt, verdict)));
+                verdicts.extend(verdict.map(|verdict| (*refund, verdict)));
                 verdict.is_none()
             });
             *self.waiting_counts.entry(source).or_default() -= verdicts.len() - first_index;
@@ -195,7 +195,7 @@ impl Refunds {
             }
         }
         self.waiting_count -= verdicts.len();
-        verdicts.sort_by_key(|(attempt, _)| attempt.slot);
+        verdicts.sort_by_key(|(refund, _)| refund.attempt.slot);
         verdicts
     }
 

@@ -189,15 +189,24 @@ impl Sender {
 
     /// Decides a valid cross-shard attempt, or makes it wait.
     #[inline(always)]
-    pub fn offer_attempt(&mut self, decisions: &mut Decisions, peer: ShardId, attempt: &Attempt) {
+    pub fn offer_attempt(
+        &mut self,
+        decisions: &mut Decisions,
+        peer: ShardId,
+        attempt: &Attempt,
+        refund_wait_blocks: u32,
+    ) {
         self.changed.insert(peer);
         let link = &mut self.links[peer as usize];
         if self.rule.mode == AdmissionMode::Windowless || is_planted(PlantedBug::WindowIgnored) {
             link.window.send_limit = UNLIMITED_WINDOW;
         }
         let waiting_count = link.queue.get_length();
-        AdmissionControl::new(link, peer, self.rule, decisions.ledger)
-            .offer_attempt(decisions, attempt);
+        AdmissionControl::new(link, peer, self.rule, decisions.ledger).offer_attempt(
+            decisions,
+            attempt,
+            refund_wait_blocks,
+        );
         if link.queue.get_length() > waiting_count {
             self.waiting_count += 1;
             // A congested destination hears of the demand at the seal.

@@ -238,6 +238,87 @@ fn a_change_of_the_destinations_leader_charges_no_source_within_its_share() {
     }
 }
 
+/// Offers of shard 2 that wait for an answer of shard 0 before they count as demand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum LateOffer {
+    Refund,
+    TransferToNewPayee,
+    SplitToNewPayee,
+}
+
+/// Shard 2 sends `count_per_tick` to shard 0, which has no leader during `outage_ticks`.
+fn run_late_offers(
+    kind: LateOffer,
+    count_per_tick: u64,
+    outage_ticks: Range<u64>,
+) -> Vec<TransferResult> {
+    let config = LedgerConfig { initial_balance: 1 << 40, ..create_config(3, 200) };
+    let mut cluster = Cluster::with_options(config, Default::default());
+    let tick_count = FAULT_TICK + 8 * TICKS_PER_BLOCK;
+    let originals = Vec::from_iter((0..tick_count).map(|id| create_transfer(id, 0, 2, 1 << 20)));
+    cluster.execute_transfers(&originals, Wait::Credited);
+    let (mut inject_fault, mut requests) = (fail_over(0, outage_ticks.clone()), Vec::new());
+    for tick in 0..tick_count {
+        let mut original = originals[tick as usize];
+        if kind != LateOffer::Refund && tick == outage_ticks.start {
+            // Shard 2 must not hear of the new account before the outage.
+            cluster.network.blocked.insert((0, 2));
+            let mut keys = (0..).map(|index| format!("payee-{index}"));
+            let external_ids = Vec::from_iter(keys.find(|key| get_external_id_shard(key, 3) == 0));
+            cluster.execute(0, LedgerOperation::CreateAccounts { external_ids });
+        }
+        cluster.network.blocked.clear();
+        inject_fault(&mut cluster, tick);
+        if kind != LateOffer::Refund && tick >= outage_ticks.start {
+            original.from = config.account_count;
+        }
+        let ids = tick * count_per_tick..(tick + 1) * count_per_tick;
+        let transfers = create_bids(ids, 2, original.from, HIGH_BID);
+        let mut details = TransferDetails::default();
+        match kind {
+            LateOffer::Refund => details.refund_of = Some(original.id),
+            LateOffer::SplitToNewPayee => {
+                details.legs = vec![Leg { to: original.from, amount: 100 }]
+            }
+            LateOffer::TransferToNewPayee => {}
+        }
+        let details = vec![details; transfers.len()];
+        let operation = LedgerOperation::DetailedTransfer { transfers, details, wait: Wait::Saved };
+        requests.push(cluster.submit(2, operation));
+        cluster.run_tick();
+    }
+    requests.into_iter().flat_map(|request| cluster.wait_for_results(request)).collect()
+}
+
+fn assert_failovers_are_free(kind: LateOffer) {
+    for (start, tick_count) in [(0, 15), (3, 23), (7, 30), (0, 36)] {
+        let ticks = FAULT_TICK + start..FAULT_TICK + start + tick_count;
+        assert_fees(&run_late_offers(kind, 16, ticks), 0);
+    }
+}
+
+#[test]
+fn refunds_that_waited_for_a_failover_of_their_destination_are_free() {
+    assert_failovers_are_free(LateOffer::Refund);
+}
+
+#[test]
+fn transfers_to_a_new_payee_that_waited_for_a_failover_are_free() {
+    assert_failovers_are_free(LateOffer::TransferToNewPayee);
+}
+
+#[test]
+fn splits_to_a_new_payee_that_waited_for_a_failover_are_free() {
+    assert_failovers_are_free(LateOffer::SplitToNewPayee);
+}
+
+#[test]
+fn a_flood_of_refunds_pays_fees() {
+    let results = run_late_offers(LateOffer::Refund, 30, 1000..1000);
+    let is_charged = |result: &_| matches!(result, TransferResult::Saved { fee: 1.., .. });
+    assert!(results.iter().any(is_charged));
+}
+
 #[test]
 fn reports_that_a_stalled_link_delivers_together_cause_no_fee() {
     let mut first_index = 0;

@@ -39,6 +39,8 @@ pub struct AdmissionQueue {
 pub struct WaitingAttempt {
     pub attempt: Attempt,
     pub arrival_height: u64,
+    /// How long it had waited for its original by `arrival_height`.
+    pub refund_wait_blocks: u32,
     pub bid: Amount,
     /// As of its arrival, or of the latest auction.
     pub status: BidStatus,
@@ -49,7 +51,14 @@ pub struct WaitingAttempt {
 impl WaitingAttempt {
     pub fn new(attempt: &Attempt, arrival_height: u64) -> Self {
         let (bid, status) = (attempt.transfer.max_fee, BidStatus::Funded);
-        Self { attempt: *attempt, arrival_height, bid, status, counted_amount: None }
+        Self {
+            attempt: *attempt,
+            arrival_height,
+            refund_wait_blocks: 0,
+            bid,
+            status,
+            counted_amount: None,
+        }
     }
 }
 

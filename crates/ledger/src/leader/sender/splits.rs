@@ -181,7 +181,8 @@ impl Sender {
             for leg in legs.iter_mut().filter(is_remote) {
                 *split.leg_counts.entry(leg.destination).or_default() += 1;
                 if is_demand {
-                    self.links[leg.destination as usize].demand.count_offer(height);
+                    let link = &mut self.links[leg.destination as usize];
+                    link.demand.count_offer(height, split.arrival_height);
                 }
             }
         }
