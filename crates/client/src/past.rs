@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bursa_protocol::{
     AccountId, AccountPage, Amount, HistoryQuery, Operation, PastState, RECOVERY_ACCOUNT, Response,
-    ShardId,
+    ShardId, UnknownReason,
 };
 use tokio::time::Instant;
 
@@ -43,10 +43,12 @@ impl Client {
                 }
             })
         };
-        require_final(shard, unix_ms, wait_for_clock(end_unix_ms, read_state).await?)
+        let state = wait_for_clock(end_unix_ms, read_state).await?;
+        check_clock_timeout(shard, end_unix_ms, &state)?;
+        require_final(shard, unix_ms, state)
     }
 
-    /// Waits for the shard of `account` to reach `unix_ms`, unless that would take too long.
+    /// Waits for the shard of `account` to reach `unix_ms`, unless that is too far ahead.
     pub(crate) async fn wait_for_shard_time(
         &self,
         account: AccountId,
@@ -63,7 +65,8 @@ impl Client {
                 _ => PastState::Final(()),
             })
         };
-        wait_for_clock(unix_ms, read_state).await.map(drop)
+        let state = wait_for_clock(unix_ms, read_state).await?;
+        check_clock_timeout(self.get_shard(account), unix_ms, &state)
     }
 
     /// Returns how many events `shard` recorded before `unix_ms`.
@@ -111,19 +114,84 @@ pub fn require_final<T>(
     }
 }
 
-/// Repeats `read_state` until the shard has reached `unix_ms`, unless that would take too long.
+/// Returns how far `unix_ms` is ahead of the shard's clock, if the shard is to be waited for.
+fn get_clock_delay<T>(unix_ms: u64, state: &PastState<T>) -> Option<Duration> {
+    let PastState::NotReached { clock_unix_ms } = *state else { return None };
+    let delay = Duration::from_millis(unix_ms.saturating_sub(clock_unix_ms));
+    (delay <= CLOCK_SKEW_MAX).then_some(delay)
+}
+
+/// Fails if [`wait_for_clock`] has timed out with `state`, since `unix_ms` may be the caller's past.
+fn check_clock_timeout<T>(
+    shard: ShardId,
+    unix_ms: u64,
+    state: &PastState<T>,
+) -> Result<(), ClientError> {
+    match get_clock_delay(unix_ms, state) {
+        Some(_) => Err(ClientError::Timeout { shard, reason: UnknownReason::Timeout }),
+        None => Ok(()),
+    }
+}
+
+/// Repeats `read_state` until the shard has reached `unix_ms`, unless that is too far ahead or the
+/// shard's time does not advance.
 async fn wait_for_clock<T, Read: Future<Output = Result<PastState<T>, ClientError>>>(
     unix_ms: u64,
     read_state: impl Fn() -> Read,
 ) -> Result<PastState<T>, ClientError> {
+    let mut state = read_state().await?;
+    // The shard reads its clock before a commit of any duration. So the timeout runs from the end
+    // of the first read to the start of the last.
     let (deadline, mut backoff) = (Instant::now() + CLOCK_SKEW_MAX, Backoff::new(POLL_DELAY_MAX));
-    loop {
-        let state = read_state().await?;
-        let PastState::NotReached { clock_unix_ms } = state else { return Ok(state) };
-        let delay = Duration::from_millis(unix_ms.saturating_sub(clock_unix_ms));
-        if delay >= deadline.saturating_duration_since(Instant::now()) {
-            return Ok(state);
+    while let Some(delay) = get_clock_delay(unix_ms, &state) {
+        let read_time = deadline.min(Instant::now() + delay.max(backoff.take_delay()));
+        tokio::time::sleep_until(read_time).await;
+        state = read_state().await?;
+        if read_time == deadline {
+            break;
         }
-        tokio::time::sleep(delay.max(backoff.take_delay())).await;
+    }
+    Ok(state)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Waits for `unix_ms` on a shard whose clock starts at 0 and stops at `clock_max_ms`.
+    async fn wait_with_commit_latency(
+        unix_ms: u64,
+        latency_ms: u64,
+        clock_max_ms: u64,
+    ) -> PastState<()> {
+        let start = Instant::now();
+        let read_state = || async move {
+            let clock_unix_ms = clock_max_ms.min(start.elapsed().as_millis() as u64);
+            tokio::time::sleep(Duration::from_millis(latency_ms)).await;
+            Ok(match unix_ms <= clock_unix_ms {
+                true => PastState::Final(()),
+                false => PastState::NotReached { clock_unix_ms },
+            })
+        };
+        wait_for_clock(unix_ms, read_state).await.unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_time_within_the_skew_is_waited_for_at_any_commit_latency() {
+        for latency_ms in [0, 600, 7000] {
+            let state = wait_with_commit_latency(4900, latency_ms, u64::MAX).await;
+            assert_eq!(state, PastState::Final(()), "latency_ms is {latency_ms}");
+            let state = wait_with_commit_latency(5001, latency_ms, u64::MAX).await;
+            assert_eq!(state, PastState::NotReached { clock_unix_ms: 0 });
+            assert_eq!(check_clock_timeout(0, 5001, &state), Ok(()));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_clock_that_stops_within_the_skew_is_a_timeout() {
+        let start = Instant::now();
+        let state = wait_with_commit_latency(4900, 0, 1000).await;
+        assert_eq!(start.elapsed(), CLOCK_SKEW_MAX);
+        assert!(matches!(check_clock_timeout(0, 4900, &state), Err(ClientError::Timeout { .. })));
     }
 }
