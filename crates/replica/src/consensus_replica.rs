@@ -4,6 +4,7 @@
 //! It has no access to the ledger or the history. Its caller passes in the two facts that it needs of
 //! them: whether a snapshot is installed, and the state of the id index, which decides who should lead.
 
+mod append_monitor;
 mod election;
 mod log_repair;
 mod membership;
@@ -20,6 +21,7 @@ use bursa_protocol::{NodeId, RequestError, ShardId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use self::append_monitor::AppendMonitor;
 use self::election::Election;
 pub use self::log_repair::LogRepair;
 use self::membership::Leadership;
@@ -49,6 +51,7 @@ pub struct ConsensusReplica {
     replication: Replication,
     readiness: Readiness,
     progress: Progress,
+    append_monitor: AppendMonitor,
 }
 
 impl ConsensusReplica {
@@ -73,6 +76,7 @@ impl ConsensusReplica {
             replication: Replication::default(),
             readiness: Readiness::default(),
             progress: Progress::default(),
+            append_monitor: AppendMonitor::default(),
         }
     }
 

@@ -56,6 +56,8 @@ pub struct NodeContext {
     /// Absent until it has been measured.
     pub disk_free_bytes: Option<u64>,
     pub is_shutting_down: bool,
+    /// Whether the entries of some shard fail to arrive, and so receipts would too.
+    pub is_missing_appends: bool,
     pub limits: SharedLimits,
 }
 
@@ -134,6 +136,7 @@ impl NodeContext {
     /// Whether the node should keep the leaderships that it has.
     pub fn can_lead(&self) -> bool {
         !self.is_shutting_down
+            && !self.is_missing_appends
             && !self.is_disk_full()
             && !self.wal.is_stalled(self.get_time())
             && !self.limits.stall_backoff.is_active(self.get_time())

@@ -8,7 +8,7 @@ use crate::output::{Action, ReplicaOutput};
 use crate::raft_types::{ReplicaId, get_node};
 
 /// Five seconds, which no single entry takes under overload. Ticks leave out a pause of the process.
-const STALL_TICKS: u32 = 50;
+pub(super) const STALL_TICKS: u32 = 50;
 
 #[derive(Default)]
 pub struct Progress {

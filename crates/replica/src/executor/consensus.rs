@@ -33,6 +33,9 @@ impl ShardExecutor {
         }
         if let RaftMessageKind::Append | RaftMessageKind::Heartbeat = message.kind {
             self.consensus.record_leader_commit(&message);
+            if !message.entries.is_empty() {
+                self.consensus.record_append_arrival();
+            }
             // A heartbeat keeps the check alive, and commits only what this leader has appended.
             let is_confirmed = self.confirm_leader(message.from, message.term, context.get_time());
             if !is_confirmed && message.kind == RaftMessageKind::Append {

@@ -43,6 +43,7 @@ impl Node {
         self.adjust_bulk_rate();
         self.boot.tick(summaries, &mut self.host);
         self.tick_epochs(summaries);
+        self.host.context.is_missing_appends = summaries.iter().any(|it| it.is_missing_appends);
         self.send_health(summaries);
         self.store_map();
         self.boot.record_recovery_terms(&self.host);

@@ -129,6 +129,7 @@ impl Node {
             router: Router::new(node, options.routing, &map),
             disk_free_bytes: None,
             is_shutting_down: false,
+            is_missing_appends: false,
             limits: SharedLimits::default(),
             options,
             map: map.clone(),

@@ -24,6 +24,8 @@ pub struct Network {
     pub drops_pair_messages: bool,
     /// Only the control connections of this node carry its packets, as with too small a path MTU.
     pub control_only_sender: Option<NodeId>,
+    /// The same for the packets to this node.
+    pub control_only_receiver: Option<NodeId>,
     /// The sender, shard and term of every vote request so far.
     pub vote_requests: BTreeSet<(NodeId, ShardId, u64)>,
     /// Directed, as (sender, receiver).
@@ -57,6 +59,7 @@ impl Network {
             pair_message_delay: Duration::ZERO,
             drops_pair_messages: false,
             control_only_sender: None,
+            control_only_receiver: None,
             vote_requests: BTreeSet::new(),
             blocked_links: BTreeSet::new(),
             last_arrivals: BTreeMap::new(),
@@ -79,6 +82,7 @@ impl Network {
 
     pub fn clear_faults(&mut self) {
         self.control_only_sender = None;
+        self.control_only_receiver = None;
         self.blocked_links.clear();
         self.faults = PacketFaults::default();
         self.drops_pair_messages = false;
@@ -121,7 +125,9 @@ impl Network {
         now: Duration,
         rng: &mut StdRng,
     ) -> Delivery {
-        let is_lane_blocked = self.control_only_sender == Some(sender) && lane != Lane::Control;
+        let is_lane_blocked = lane != Lane::Control
+            && (self.control_only_sender == Some(sender)
+                || self.control_only_receiver == Some(receiver));
         if self.is_blocked(sender, receiver) || is_lane_blocked || rng.random_bool(self.faults.loss)
         {
             return Delivery::Lost;

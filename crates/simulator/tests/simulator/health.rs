@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use bursa_protocol::NodeId;
+use bursa_protocol::{NodeId, Wait};
 use bursa_simulator::{ClusterOptions, Harness, Stop};
 
-use crate::scenario::{Scenario, create_options};
+use crate::scenario::{Scenario, create_options, is_credited};
 
 fn is_ready(harness: &Harness, node: NodeId) -> bool {
     harness.cluster.get_node_status(node).is_some_and(|status| status.ready)
@@ -134,4 +134,87 @@ fn a_shard_whose_only_possible_leader_commits_nothing_is_unavailable() {
     let statuses: Vec<_> = (0..3).filter_map(|it| scenario.cluster.get_node_status(it)).collect();
     let health = bursa_protocol::ClusterHealth::new(scenario.cluster.get_map(), &statuses);
     assert_eq!(health.shards, [bursa_protocol::ShardHealth::Refusing]);
+}
+
+/// Three shards on three nodes, each with a log cache that outlasts the faults.
+fn create_shared_nodes() -> Scenario {
+    let mut options = create_options(3, 3);
+    options.node.log_cache_bytes = 1 << 20;
+    let mut scenario = Scenario::with_options(options);
+    scenario.advance(Duration::from_secs(10));
+    scenario.settle_new_transfers(1, 0, 1);
+    scenario
+}
+
+fn get_terms(scenario: &Scenario) -> [u64; 3] {
+    [0, 1, 2].map(|shard| scenario.get_replica(0, shard).term)
+}
+
+#[test]
+fn a_leader_that_receives_only_heartbeats_hands_over_and_its_receipts_are_credited() {
+    let mut scenario = create_shared_nodes();
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.cluster.network.control_only_receiver = Some(leader);
+    let transfer = scenario.create_transfer(1, 0, 5);
+    scenario.submit_transfers(&[transfer]);
+    let delay = scenario.wait_until(|harness| is_credited(harness, &transfer));
+    assert!(delay < Duration::from_secs(8), "the credit took {delay:?}");
+
+    let terms = get_terms(&scenario);
+    scenario.advance(Duration::from_secs(120));
+    scenario.settle_new_transfers(1, 0, 8);
+    assert_eq!(get_terms(&scenario), terms);
+    scenario.cluster.network.clear_faults();
+    scenario.wait_until(|harness| harness.cluster.find_leader(0) == Some(leader));
+    scenario.assert_convergence();
+}
+
+#[test]
+#[should_panic(expected = "the receipt was not credited")]
+fn known_issue_a_leader_that_receives_only_heartbeats_stays_if_its_node_follows_no_shard() {
+    let mut scenario = Scenario::new(2, 6);
+    scenario.settle_new_transfers(1, 0, 1);
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.cluster.network.control_only_receiver = Some(leader);
+    let transfer = scenario.create_transfer(1, 0, 5);
+    scenario.submit_transfers(&[transfer]);
+    scenario.advance(Duration::from_secs(30));
+    assert!(is_credited(&scenario, &transfer), "the receipt was not credited");
+}
+
+#[test]
+fn followers_that_lag_behind_a_flood_on_slow_disks_move_no_leadership() {
+    for slow_nodes in [0..1, 0..3] {
+        let mut scenario = create_shared_nodes();
+        let terms = get_terms(&scenario);
+        for node in slow_nodes {
+            scenario.cluster.set_disk_delay(node, Duration::from_millis(400));
+        }
+        for _ in 0..300 {
+            for payer in [1, 2] {
+                let transfers = scenario.create_transfers(payer, 0, 100);
+                scenario.send_transfers(&transfers, Wait::Saved);
+            }
+            scenario.advance(Duration::from_millis(100));
+        }
+        assert_eq!(get_terms(&scenario), terms);
+    }
+}
+
+#[test]
+fn a_source_without_a_majority_moves_no_leadership_of_its_destination() {
+    let mut scenario = Scenario::new(2, 4);
+    scenario.advance(Duration::from_secs(10));
+    scenario.settle_new_transfers(1, 0, 8);
+    let (destination_nodes, source_nodes) =
+        (scenario.get_replica_nodes(0), scenario.get_replica_nodes(1));
+    let leader = destination_nodes[0];
+    let term = scenario.get_replica(leader, 0).term;
+    let mut stopped_nodes = Vec::from_iter(source_nodes.into_iter().filter(|&it| it != leader));
+    stopped_nodes.sort_by_key(|node| destination_nodes.contains(node));
+    stopped_nodes[..2].iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::PowerLoss));
+    scenario.advance(Duration::from_secs(60));
+    assert_eq!(scenario.cluster.find_leader(1), None);
+    assert_eq!(scenario.cluster.find_leader(0), Some(leader));
+    assert_eq!(scenario.get_replica(leader, 0).term, term);
 }
