@@ -8,9 +8,10 @@ use std::time::{Duration, SystemTime};
 use bursa_client::create_transfer_id;
 use bursa_payroll::{FileOptions, Overrides, PaymentOptions, Payroll, read_rows};
 use bursa_protocol::{
-    AccountId, Amount, RejectReason, Role, Transfer, TransferId, TransferResult, Wait,
+    AccountId, Amount, NodeId, PAYROLL_CHUNK_BYTES_MAX, RejectReason, ReplicaStatus, Role,
+    Transfer, TransferId, TransferResult, Wait,
 };
-use bursa_server::{Tuning, write_tuning};
+use bursa_server::{Tuning, find_free_base_port, get_node_directory, write_tuning};
 use ring::digest::{SHA256, digest};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -301,20 +302,29 @@ fn rewind_shard(cluster: &mut TestCluster, send_requests: impl FnOnce(&TestClust
     cluster.run_command("status --wait 60s").assert_code(0);
     let height = cluster.block_on(cluster.client.get_shard_status(0)).unwrap().summary.height;
     let nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
-    let get_replica = |cluster: &TestCluster| {
-        let status = cluster.block_on(cluster.client.get_node_status(nodes[2])).ok()?;
-        status.replicas.into_iter().find(|replica| replica.shard == 0)
-    };
     // A recovery from the leader leaves out the last entries, whose commit it has not saved.
     wait_until("the survivor has 10 more blocks", || {
-        get_replica(cluster).and_then(|it| it.summary).is_some_and(|it| it.height >= height + 10)
+        get_replica(cluster, nodes[2])
+            .and_then(|it| it.summary)
+            .is_some_and(|it| it.height >= height + 10)
     });
     cluster.nodes.kill_node(nodes[2]).unwrap();
     send_requests(cluster);
+    recover_from_last_replica(cluster);
+}
+
+fn get_replica(cluster: &TestCluster, node: NodeId) -> Option<ReplicaStatus> {
+    let status = cluster.block_on(cluster.client.get_node_status(node)).ok()?;
+    status.replicas.into_iter().find(|replica| replica.shard == 0)
+}
+
+/// Wipes the other replicas of shard 0, and recovers it from its last one, which must be stopped.
+fn recover_from_last_replica(cluster: &mut TestCluster) {
+    let nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
     nodes[..2].iter().for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
     nodes.iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
     wait_until("the survivor campaigns", || {
-        get_replica(cluster).is_some_and(|replica| replica.role == Role::Candidate)
+        get_replica(cluster, nodes[2]).is_some_and(|replica| replica.role == Role::Candidate)
     });
     cluster.run_json("cluster recover-shard 0 --accept-data-loss --timeout 60s", 0);
 }
@@ -417,6 +427,59 @@ fn resend_withholds_a_retried_row_whose_rerun_a_second_recovery_has_restored() {
     rewind_shard(&mut cluster, |it| _ = run_payroll(it, "run", "jan", "a,1,200\n").assert_code(0));
     cluster.run_command("resend jan.csv").assert_code(1).assert_contains("payee_already_paid");
     assert_eq!(get_balances(&cluster), [20_000]);
+}
+
+#[test]
+fn resend_withholds_retried_rows_after_a_recovery_from_a_replica_that_missed_a_restore() {
+    let original = TestCluster::launch(TestDirectory::init_cluster(6, "--shards 2 --accounts 6"));
+    let (store, directory) = (TestDirectory::create(), TestDirectory::create());
+    let url = format!("file://{}", store.get_path().display());
+    original.run_json(&format!("backup create {url}"), 0);
+    let survivor = original.client.get_map().get_replica_nodes(0)[2];
+    drop(original);
+    let port = find_free_base_port(6).unwrap();
+    directory.run_command(&format!("restore {url} --nodes 6 --base-port {port}")).assert_code(0);
+    // A node without its directory is not started.
+    let node_directory = get_node_directory(&directory.get_data_directory(), survivor);
+    let moved_directory = directory.get_path().join("survivor");
+    std::fs::rename(&node_directory, &moved_directory).unwrap();
+    let mut cluster = TestCluster::launch(directory);
+    assert_eq!(cluster.client.get_map().get_replica_nodes(0)[2], survivor);
+    cluster.run_json("mint --to 0 --amount 10000 --timeout 60s", 0);
+    pay_and_list_rows(&cluster, "jan", "a,1,100\nb,2,200\n", "rerun.csv");
+    std::fs::rename(&moved_directory, &node_directory).unwrap();
+    recover_from_last_replica(&mut cluster);
+
+    // The recovery has restored the rerun's debit to account 1, and lost that to account 2.
+    cluster.run_json("mint --to 0 --amount 10000", 0);
+    let [first_id, second_id] = ["a", "b"].map(|reference| derive_row_id("jan", reference, 1));
+    let sent = format!("id,from,to,amount\n{first_id},0,1,100\n{second_id},0,2,200\n");
+    cluster.directory.write_file("jan.csv", sent);
+    let output = cluster.run_command("resend jan.csv rerun.csv");
+    output.assert_code(1).assert_contains("payee_already_paid");
+    run_payroll(&cluster, "run", "jan", "a,1,100\nb,2,200\n").assert_code(0);
+    assert_eq!(get_balances(&cluster), [10_000, 20_000]);
+}
+
+#[test]
+fn resend_withholds_a_retried_row_after_a_recovery_from_a_replica_that_missed_another() {
+    let flags = "--shards 2 --accounts 6 --initial-balance 100000 --block-interval-ms 100";
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
+    cluster.run_command("status --wait 60s").assert_code(0);
+    let nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
+    nodes.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
+    cluster.nodes.wipe_node(nodes[0]).unwrap();
+    nodes[..2].iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
+    wait_until("the first survivor campaigns", || {
+        get_replica(&cluster, nodes[1]).is_some_and(|replica| replica.role == Role::Candidate)
+    });
+    cluster.run_json("cluster recover-shard 0 --accept-data-loss --timeout 60s", 0);
+    run_payroll(&cluster, "run", "jan", "a,1,200\n").assert_code(0);
+    recover_from_last_replica(&mut cluster);
+    let id = derive_row_id("jan", "a", 1);
+    cluster.directory.write_file("jan.csv", format!("id,from,to,amount\n{id},0,1,200\n"));
+    cluster.run_command("resend jan.csv").assert_code(1).assert_contains("payee_already_paid");
+    assert_eq!(get_balances(&cluster), [120_000]);
 }
 
 #[test]
@@ -538,6 +601,73 @@ fn each_file_of_a_batch_claims_its_restored_debits() {
     assert_eq!((&batch["status"], &batch["paid"]["rows"]), (&json!("complete"), &json!(3)));
     run_payroll(&cluster, "run", "jan", "C,5,30\n").assert_code(1);
     run_payroll(&cluster, "run", "bonus", "c,5,1\n").assert_code(0);
+}
+
+#[test]
+#[should_panic(expected = "the payee stays blocked")]
+fn known_issue_a_restored_second_payment_of_a_batch_blocks_its_payee() {
+    let pay_overtime = |cluster: &TestCluster| {
+        run_payroll(cluster, "run --allow-repeated-payee", "jan", "b,1,7\n").assert_code(0);
+    };
+    let cluster = recover_after(10_000, |cluster| {
+        run_payroll(cluster, "run", "jan", "a,1,100\n").assert_code(0);
+        pay_overtime(cluster);
+    });
+    run_payroll(&cluster, "run", "jan", "a,1,100\n").assert_code(0);
+    pay_overtime(&cluster);
+    let exit_code = run_payroll(&cluster, "run", "feb", "a,1,110\n").code;
+    run_payroll(&cluster, "run --allow-repeated-payee", "feb", "a,1,110\n").assert_code(0);
+    assert_eq!(get_balances(&cluster), [21_700]);
+    assert_eq!(exit_code, 0, "the payee stays blocked");
+}
+
+/// Returns a cluster that has lost the rejection of the second of `rows`, and has resent the
+/// transfer that replaced that row.
+fn lose_rejection_of_replaced_row(rows: &str) -> TestCluster {
+    let cluster = recover_after(100, |cluster| {
+        run_payroll(cluster, "run", "jan", rows.split_inclusive('\n').next().unwrap())
+            .assert_code(0);
+        run_payroll(cluster, "run --allow-partial", "jan", rows).assert_code(1);
+    });
+    let id = create_transfer_id();
+    let sent = format!("id,from,to,amount\n{id},issuer,0,1000\n{id},0,2,200\n");
+    cluster.directory.write_file("sent.csv", sent);
+    cluster.run_command("resend sent.csv").assert_code(0);
+    cluster
+}
+
+/// Follows "Lost rejections" in docs/payroll.md.
+#[test]
+fn a_cancel_replaces_the_lost_rejection_of_a_row() {
+    let rows = "a,1,100\nb,2,200\n";
+    let cluster = lose_rejection_of_replaced_row(rows);
+    let status = cluster.run_json("payroll status pay.csv --from 0 --batch jan", 1);
+    assert_eq!(status["results"][1]["status"], "pending");
+    cluster.run_json(&format!("cancel 0 {}", status["results"][1]["id"].as_str().unwrap()), 0);
+    run_payroll(&cluster, "run", "jan", rows).assert_code(1).assert_contains("cancel");
+    assert_eq!(get_balances(&cluster), [10_000, 20_000]);
+}
+
+#[test]
+#[should_panic(expected = "the rejected row is paid")]
+fn known_issue_a_rerun_pays_a_row_whose_rejection_was_lost() {
+    let rows = "a,1,100\nb,2,200\n";
+    let cluster = lose_rejection_of_replaced_row(rows);
+    run_payroll(&cluster, "run", "jan", rows);
+    assert_ne!(get_balances(&cluster), [10_000, 40_000], "the rejected row is paid");
+}
+
+#[test]
+fn a_run_that_exceeds_the_memory_limit_after_its_first_chunk_exits_as_bad_input() {
+    let cluster = TestCluster::start("--shards 1 --accounts 2");
+    // This leaves under 512 KiB of an unfunded payer's 8 MiB. The file's 7 chunks take more.
+    let chunks = vec![vec![0; PAYROLL_CHUNK_BYTES_MAX].into(); 15];
+    let payroll_client = cluster.client.create_payroll_client(0, "other");
+    cluster.block_on(payroll_client.store_chunks([0; 32], &chunks)).unwrap();
+    let rows = String::from_iter((1..=110_000).map(|it| format!("E-{it},{it},9000000.25\n")));
+    let output = run_payroll(&cluster, "run --allow-partial", "jan", &rows);
+    output.assert_code(2).assert_contains("its limit is");
+    assert_eq!(cluster.block_on(cluster.client.list_payroll_batches(0)).unwrap(), []);
 }
 
 #[test]

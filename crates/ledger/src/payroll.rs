@@ -229,8 +229,11 @@ impl PayrollBatches {
         self.restored_counts.get(&payer).copied().unwrap_or(0)
     }
 
-    pub fn add_rewind(&mut self, point: HistoryPoint, reopened_unix_ms: u64) {
-        self.rewinds.push((point, reopened_unix_ms));
+    /// Adds a rewind for each of the `recovery_count` recoveries that has none. One that is
+    /// unfinished in this history may have reopened the shard in a history that was lost.
+    pub fn add_rewinds(&mut self, recovery_count: u32, point: HistoryPoint, reopened_unix_ms: u64) {
+        let length = (recovery_count as usize).max(self.rewinds.len() + 1);
+        self.rewinds.resize(length, (point, reopened_unix_ms));
     }
 
     /// Returns where the rewinds within the claim retention time began.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    AccountId, DetailedTransfer, PayrollBatch, RejectReason, StatementCursor, Transfer,
+    AccountId, DetailedTransfer, PayrollBatch, RejectReason, Stamp, StatementCursor, Transfer,
     TransferResult, Wait, is_payroll_id,
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -96,7 +96,9 @@ async fn read_activity(
     let Some(rewind_point) = page.rewind_points.iter().min_by_key(|it| it.event_count) else {
         return Ok(None);
     };
-    let has_two_rewinds = page.rewind_points.len() > 1;
+    // A rewind has no known start if the surviving replica may have missed an earlier one.
+    let has_two_rewinds =
+        page.rewind_points.len() > 1 || rewind_point.last_entry == Stamp::default();
     // Read before the statement, so that a debit which the statement lacks changes the count.
     let batches = client.list_payroll_batches(payer).await?;
     let paid_row_count = batches.iter().map(|it| it.paid.count).fold(0, u64::wrapping_add);

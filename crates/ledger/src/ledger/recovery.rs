@@ -348,7 +348,8 @@ impl Ledger {
                 ensure!(!self.has_halted_pair(), "shard {} reopens with a halted pair", self.shard);
                 self.recovery.summary.phase = Open;
                 if let (Some(point), stamp) = (self.get_rewind_point(), self.get_stamp()) {
-                    Arc::make_mut(&mut self.payroll).add_rewind(point, stamp.unix_ms);
+                    let count = self.recovery.summary.recovery_count;
+                    Arc::make_mut(&mut self.payroll).add_rewinds(count, point, stamp.unix_ms);
                 }
                 records.push(Record::new(RecordKind::Recovered, 0, 0));
             }

@@ -524,6 +524,17 @@ fn an_earlier_rewind_counts_for_the_claim_retention_time() {
 }
 
 #[test]
+fn a_recovery_that_continues_an_unfinished_one_counts_as_two_rewinds() {
+    let mut cluster = create_slow_cluster(create_config(2, 100));
+    cluster.execute_transfers(&[create_transfer(1, PAYER, 2, 10)], Wait::Credited);
+    let point = HistoryPoint { last_entry: cluster.get_ledger(0).get_stamp(), event_count: 1 };
+    (0..2).for_each(|_| cluster.shards[0].ledger.mark_recovered(Some(point)));
+    cluster.start_leader(0);
+    cluster.run_blocks(8);
+    assert_eq!(cluster.get_page("").rewind_points, [point; 2]);
+}
+
+#[test]
 fn a_delayed_opening_does_not_replace_a_later_file_or_completion() {
     let complete_batch = || create_operation("a", PayrollAction::Complete { digest: [2; 32] });
     for is_same_entry in [false, true] {

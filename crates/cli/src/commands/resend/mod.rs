@@ -25,7 +25,8 @@ const CONCURRENT_LOOKUPS_MAX: usize = 256;
 const PRINTED_ROWS_MAX: usize = 20;
 
 const PAYROLL_ADVICE: &str = "\nA payroll run may have paid the rows with payee_already_paid under \
-    other ids. Run their payroll files again, which pays only what is missing, and remove them from FILE.";
+    other ids. Run their payroll files again, and remove them from FILE. A run pays every pending \
+    row, so first cancel those that were rejected and must stay unpaid.";
 
 #[derive(clap::Args)]
 pub struct Arguments {
