@@ -299,7 +299,10 @@ impl Operation {
     pub fn is_write(&self) -> bool {
         use LedgerOperation::*;
         match self {
-            Self::Ledger(Payroll(request)) => request.is_write(),
+            // No client reads a chunk until its batch is opened with it.
+            Self::Ledger(Payroll(request)) => {
+                request.is_write() && !matches!(request.action, PayrollAction::StoreChunk { .. })
+            }
             Self::Ledger(operation) => matches!(
                 operation,
                 Transfer { .. }
