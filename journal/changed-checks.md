@@ -78,3 +78,4 @@ A sweep of the seeds 0 to 7,999, at `4f9e857` with these changes, failed twice. 
 | Exit code 4 of `trace` and `hold show`, one connection per shard, rows of zero | Follow changed behavior, with exact values |
 | The simulator's `is_healthy` | Accepts the new verdict for a cluster without redundancy, which used to be `healthy` |
 | `insufficient_funds` and `overloaded` in the promise check | Stricter |
+| `an_unfreeze_reports_a_state_that_its_account_has_had` | An unfreeze behind a freeze in one entry is now a [conflict](bugs/freeze-in-entry-of-unfreeze.md). The reported state is checked without that freeze. |

@@ -316,15 +316,24 @@ fn a_delayed_close_request_does_not_sweep_past_a_later_freeze() {
 
 #[test]
 fn an_unfreeze_reports_a_state_that_its_account_has_had() {
-    let mut cluster = create_cluster(1);
-    submit_close(&mut cluster, create_admin_request(0, 1));
-    cluster.submit(0, LedgerOperation::SetFrozen { account: 0, frozen: true, freeze_version: 0 });
-    let response = cluster
-        .execute(0, LedgerOperation::SetFrozen { account: 0, frozen: false, freeze_version: 0 });
-    let Response::Accounts(accounts) = response else { panic!("{response:?}") };
-    let states = [accounts[0].clone(), cluster.get_ledger(0).get_account(0)];
-    let states = states.map(|account| account.map(|it| (it.frozen, it.status)).unwrap());
-    assert_eq!(states, [(false, AccountStatus::Open), (true, AccountStatus::Closing)]);
+    let create_operation =
+        |frozen| LedgerOperation::SetFrozen { account: 0, frozen, freeze_version: 0 };
+    for has_freeze in [false, true] {
+        let mut cluster = create_cluster(1);
+        submit_close(&mut cluster, create_admin_request(0, 1));
+        if has_freeze {
+            cluster.submit(0, create_operation(true));
+        }
+        let get_state = |account: &Account| (account.frozen, account.status);
+        let reported_state = match cluster.execute(0, create_operation(false)) {
+            Response::Accounts(accounts) => accounts[0].as_ref().map(get_state),
+            Response::Failed(RequestError::FreezeVersionConflict(0)) => None,
+            response => panic!("{response:?}"),
+        };
+        assert_eq!(reported_state, (!has_freeze).then_some((false, AccountStatus::Open)));
+        let account = cluster.get_ledger(0).get_account(0).unwrap();
+        assert_eq!(get_state(&account), (has_freeze, AccountStatus::Closing));
+    }
 }
 
 #[test]

@@ -20,6 +20,8 @@ const IDENTITY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct PeerProcesses {
     admitted_id: AtomicU64,
+    /// The process that was admitted before `admitted_id`.
+    displaced_id: AtomicU64,
     /// Keeps each redial from being logged.
     refused_id: AtomicU64,
 }
@@ -27,6 +29,19 @@ pub struct PeerProcesses {
 impl PeerProcesses {
     pub fn is_admitted(&self, process_id: u64) -> bool {
         self.admitted_id.load(Ordering::Relaxed) == process_id
+    }
+
+    /// Only a displaced process that dials again shows that two are running. A new one is admitted
+    /// at once, since a starting node has only 1 s to hear of a rollback from its witnesses.
+    fn is_contested(&self, process_id: u64) -> bool {
+        self.displaced_id.load(Ordering::Relaxed) == process_id
+    }
+
+    fn admit_process(&self, process_id: u64) {
+        let previous_id = self.admitted_id.swap(process_id, Ordering::Relaxed);
+        if previous_id != process_id {
+            self.displaced_id.store(previous_id, Ordering::Relaxed);
+        }
     }
 }
 
@@ -36,7 +51,7 @@ impl Network {
     }
 
     /// Makes `process_id` the only process whose packets count as those of `peer`. Returns false
-    /// instead if it would displace another one, and the host name of `peer` does not reach it.
+    /// instead if another one has displaced it, and the host name of `peer` does not reach it.
     pub(super) async fn admit_process(
         &self,
         peer: NodeId,
@@ -44,14 +59,13 @@ impl Network {
         address: SocketAddr,
     ) -> bool {
         let processes = self.get_processes(peer);
-        let is_contested = !processes.is_admitted(process_id) && !processes.is_admitted(0);
-        if is_contested && self.is_replaced(peer, process_id).await {
+        if processes.is_contested(process_id) && self.is_replaced(peer, process_id).await {
             if processes.refused_id.swap(process_id, Ordering::Relaxed) != process_id {
                 tracing::warn!(peer, %address, "refused a machine that was replaced; stop its node");
             }
             return false;
         }
-        processes.admitted_id.store(process_id, Ordering::Relaxed);
+        processes.admit_process(process_id);
         true
     }
 
@@ -63,5 +77,21 @@ impl Network {
         let check = dialer.dial_peer(peer, &info, Purpose::IdentityCheck);
         let result = timeout(IDENTITY_CHECK_TIMEOUT, check).await;
         result.is_ok_and(|it| it.is_err_and(|error: io::Error| error.kind() == REPLACED_ERROR_KIND))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_displaced_process_waits_for_an_identity_check() {
+        let processes = PeerProcesses::default();
+        let dials = [1, 1, 2, 2, 1, 2, 3].map(|process_id| {
+            let is_contested = processes.is_contested(process_id);
+            processes.admit_process(process_id);
+            is_contested
+        });
+        assert_eq!(dials, [false, false, false, false, true, true, false]);
     }
 }
