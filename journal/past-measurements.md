@@ -401,3 +401,7 @@ scenario ran once, beside the others, and none had a violation. These figures in
 
 An operation is one read or one element of a batch, including those that fill history. The six erases count as one fault,
 as do the six leader kills.
+
+## Before the comparison with `9adf278`
+
+At 0.2.0, payday at 2,700,000/s was sustained in three of three runs, at 456,000 to 504,000 per CPU-second. One run of the normal day gave 33,000.

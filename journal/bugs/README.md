@@ -230,3 +230,18 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [`resend` exited with 3 for ever for the capture of a frozen payer](resend-capture-of-frozen-payer.md) | Fixed |
 |  | [`resend` used up the ids of rows that pay a system account](resend-pays-system-accounts.md) | Fixed |
 |  | [Markers from before a power loss hid a lost append](stale-markers-hide-lost-append.md) | Fixed |
+| OP4 | [A former replica counted toward an intact majority](OP4-former-replica-blocks-recovery.md) | Fixed |
+| OP5 | [A follower with a full disk lost history in a move, and made a backup that did not restore (OP5, OP6)](OP5-copy-by-full-follower.md) | Fixed |
+| OP7 | [`resend` withheld a split's lost leg if its first payee had closed](OP7-split-leg-withheld-for-paid-payee.md) | Fixed |
+| OP8 | [`remove-node` dropped a retained history from view](OP8-removal-hides-retained-history.md) | Fixed |
+| OP9 | [A waiting `drain-node` did not return after `--cancel`](OP9-drain-waits-after-cancel.md) | Fixed |
+| REC1 | [Refunds that waited for a failover of their destination paid congestion fees](REC1-late-offers-cause-fees.md) | Fixed |
+| REC2 | [With slow commits, a time up to 5 s ahead was not waited for](REC2-slow-commits-shorten-clock-wait.md) | Fixed |
+| REC3 | [A leader that could not receive large packets kept its shard](REC3-leader-cannot-receive-large-packets.md) | Narrowed |
+|  | [The check for a replaced machine made witnesses answer too late](identity-check-delays-witnesses.md) | Fixed |
+|  | [The documented move was refused if the archive had held backups](move-refused-for-copied-backup-marker.md) | Fixed |
+|  | [A payroll beyond its memory limit exited with 4](payroll-memory-limit-exits-as-unknown.md) | Fixed |
+|  | [`repair-archive --all` reported lost history that two nodes held](refill-misses-local-segments.md) | Fixed |
+|  | [The steps after a restore paid a rejected payroll row](rerun-pays-a-row-whose-rejection-was-lost.md) | Open |
+|  | [`resend` paid retried rows twice after a recovery from a replica that missed a restore](resend-misses-a-rewind-that-the-survivor-missed.md) | Fixed |
+|  | [Open: a batch's restored second payment to a payee blocks that payee for 7 days](second-payment-of-a-batch-blocks-its-payee.md) | Open |

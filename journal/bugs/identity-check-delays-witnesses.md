@@ -10,6 +10,8 @@
 
 **Options.** Skipping the check when the former process has no open connection fails after a power loss, which closes none. A longer wait slows every start beside a dead peer.
 
+At a round trip of 100 ms, the tester's script served old balances in 2 of 2 rounds before the fix, and in 0 of 3 after it.
+
 **What remains.** A witness at a round trip of about 130 ms or more can still miss the 1 s.
 
 **Test.** `only_a_displaced_process_waits_for_an_identity_check`.

@@ -301,6 +301,11 @@ fn a_format_3_directory_keeps_its_balances_history_ids_and_batches() {
     assert_fixture_with_batch("format-3");
 }
 
+#[test]
+fn a_format_5_directory_keeps_its_balances_history_ids_and_batches() {
+    assert_fixture_with_batch("format-5");
+}
+
 /// Checks one of the three runs of the operations in `create_wallet_fixture.py`.
 fn assert_wallet_operations(cluster: &TestCluster, number: u64) {
     let [order, refund, split, captured, held] =
