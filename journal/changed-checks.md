@@ -20,6 +20,7 @@ each is as strict as before. Renames, new fields and new tests are not listed. A
 | The exemption of a clone | It covered any replica in the clone's epoch, even a live one that adopted it | Only the clone's node. The fixed seeds must reach that fault. |
 | A simulated rollback without outside witnesses | They stayed off for every later start of the run | Off only for the start from the image |
 | A cancel's 409 in the promise check | It counted as `cancelled`, whether or not the account was a payee | The account needs a credit with that id, or after a rewind an attempt that can have made one |
+| A cancel's 409 for a hold | Since `60e4906`, any hold for the account justified it | Not a hold that a void or a read had shown as voided or expired before the cancel started |
 
 The second reading of `2f94a85` found that each check still rejects all that it rejected before:
 

@@ -107,20 +107,30 @@ impl<'a> ShardSurvey<'a> {
         Some((node, plan))
     }
 
-    /// Whether a majority of some replica's voters could vote for its log. A former member may be
+    /// Whether a majority of voters could vote for some replica's log. A former member may be
     /// intact too, but is no voter of the others, and its log is too short for their votes.
     fn can_elect_leader(&self) -> bool {
         let intact_logs = Vec::from_iter(self.get_logs().filter(|(_, replica, end)| {
             end.condition == LogCondition::Intact
-                && matches!(replica.role, Role::Follower | Role::Candidate)
+                && matches!(replica.role, Role::Follower | Role::Candidate | Role::Learner)
         }));
-        intact_logs.iter().any(|(_, ReplicaStatus { voter_ids, .. }, candidate)| {
-            let votes = intact_logs.iter().filter(|(.., end)| {
-                end.last_entry <= candidate.last_entry
-                    && (voter_ids.is_empty() || voter_ids.contains(&end.replica_id))
+        let has_majority = |candidate: &LogEnd, voter_ids: &[u64]| {
+            let votes = intact_logs.iter().filter(|(_, replica, end)| {
+                let is_voter = match voter_ids {
+                    [] => replica.role != Role::Learner,
+                    _ => voter_ids.contains(&end.replica_id),
+                };
+                is_voter && end.last_entry <= candidate.last_entry
             });
             let voter_count = if voter_ids.is_empty() { REPLICA_COUNT } else { voter_ids.len() };
             votes.count() > voter_count / 2
+        };
+        // Vote messages carry the commit index, so a candidate learns of a later membership.
+        intact_logs.iter().any(|(_, candidate, end)| {
+            intact_logs.iter().any(|(_, other, _)| {
+                other.applied_index >= candidate.applied_index
+                    && has_majority(end, &other.voter_ids)
+            })
         })
     }
 
@@ -161,4 +171,61 @@ impl<'a> ShardSurvey<'a> {
 
 fn is_rewound(replica: &ReplicaStatus) -> bool {
     replica.summary.is_some_and(|it| matches!(it.recovery.phase, RecoveryPhase::Rewound { .. }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_replica(
+        replica_id: u64,
+        voter_ids: &[u64],
+        applied_index: u64,
+        last_index: u64,
+    ) -> ReplicaStatus {
+        let log_end = LogEnd {
+            replica_id,
+            last_entry: LogPosition { term: 1, index: last_index },
+            last_commit: LogPosition { term: 1, index: applied_index },
+            state: HistoryPoint { last_entry: Stamp { height: 0, unix_ms: 0 }, event_count: 0 },
+            condition: LogCondition::Intact,
+            observed_unix_ms: 0,
+        };
+        let is_voter = voter_ids.is_empty() || voter_ids.contains(&replica_id);
+        ReplicaStatus {
+            role: if is_voter { Role::Candidate } else { Role::Learner },
+            applied_index,
+            log_end: Some(log_end),
+            voter_ids: voter_ids.to_vec(),
+            ..ReplicaStatus::default()
+        }
+    }
+
+    fn get_condition(replicas: [ReplicaStatus; 2]) -> ShardCondition {
+        let replicas = (0..).zip(&replicas).collect();
+        ShardSurvey { shard: 0, replicas, unreached_nodes: vec![2], highest_term: 1 }
+            .get_condition()
+    }
+
+    /// Replica 4 has replaced replica 3 at index 10.
+    #[test]
+    fn a_majority_is_intact_although_one_voter_has_not_applied_a_promotion() {
+        let (old_voters, new_voters) = (&[1, 2, 3], &[1, 2, 4]);
+        for (lagging_id, current_id) in [(1, 4), (4, 1)] {
+            for lagging_last_index in [11, 13] {
+                let lagging = create_replica(lagging_id, old_voters, 8, lagging_last_index);
+                let current = create_replica(current_id, new_voters, 10, 12);
+                assert_eq!(get_condition([lagging, current]), ShardCondition::Electing);
+            }
+        }
+    }
+
+    #[test]
+    fn a_former_voter_or_a_learner_completes_no_majority() {
+        for other_id in [3, 5] {
+            let voter = create_replica(1, &[1, 2, 4], 10, 12);
+            let other = create_replica(other_id, &[1, 2, 3], 8, 8);
+            assert_eq!(get_condition([voter, other]), ShardCondition::Stopped);
+        }
+    }
 }

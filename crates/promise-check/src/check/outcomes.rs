@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use super::history::{AccountState, History, LocatedEvent, list_run_events};
 use super::{Promise, Report, require};
 use crate::record::{
-    AccountStatus, Call, Event, EventKind, Hold, Leg, Operation, Outcome, Refusal, Rejection,
-    Transfer, TransferKey, UNKNOWN_ACCOUNT, compute_total,
+    AccountStatus, Call, Event, EventKind, Hold, HoldState, Leg, Operation, Outcome, Refusal,
+    Rejection, Transfer, TransferKey, UNKNOWN_ACCOUNT, compute_total,
 };
 
 pub fn check_outcomes(history: &History, report: &mut Report) {
@@ -30,7 +30,11 @@ fn check_cancel_refusals(history: &History, report: &mut Report) {
     let mut refusals = HashMap::new();
     for operation in &history.record.operations {
         if let Call::RefuseCancel { key } = operation.call {
-            refusals.insert(key, operation);
+            // If a hold was open at the start of the latest cancel, it had not ended before the others.
+            let latest = refusals.entry(key).or_insert(operation);
+            if operation.start > latest.start {
+                *latest = operation;
+            }
         }
     }
     for operation in history.record.operations.iter().filter(|_| history.record.rewind.is_some()) {
@@ -41,13 +45,34 @@ fn check_cancel_refusals(history: &History, report: &mut Report) {
             refusals.remove(&TransferKey { account: to, id });
         }
     }
-    let events = history.record.events.iter().flatten();
-    for event in events.filter(|it| matches!(it.kind, EventKind::Credit | EventKind::HoldCreated)) {
-        refusals.remove(&TransferKey { account: event.to, id: event.id });
+    for event in history.record.events.iter().flatten() {
+        let key = TransferKey { account: event.to, id: event.id };
+        let is_justified = refusals.get(&key).is_some_and(|refusal| match event.kind {
+            EventKind::Credit => true,
+            EventKind::HoldCreated => {
+                !is_released_before(history, TransferKey { account: event.from, ..key }, refusal)
+            }
+            _ => false,
+        });
+        if is_justified {
+            refusals.remove(&key);
+        }
     }
     for operation in refusals.values() {
         report.add_violation(Promise::Cancel, format_args!("no credit justifies {operation:?}"));
     }
+}
+
+/// Whether a reply showed the hold of `hold_key` as voided or expired before `cancel` started.
+fn is_released_before(history: &History, hold_key: TransferKey, cancel: &Operation) -> bool {
+    let mut operations = history.record.operations.iter().filter(|it| it.end < cancel.start);
+    operations.any(|operation| match operation.call {
+        Call::EndHold { key, outcome: Outcome::Voided { .. }, .. }
+        | Call::ReadHold { key, state: Some(HoldState::Voided | HoldState::Expired) } => {
+            key == hold_key
+        }
+        _ => false,
+    })
 }
 
 /// Every reply repeats the one decision that the log holds for its key.

@@ -122,7 +122,7 @@ impl Injector<'_, '_> {
             }
             Fault::RecoverIntactShard(shard) => {
                 self.cluster.kill_nodes(&nodes[..1])?;
-                // Without `--node`, the command must also refuse during the election.
+                // Either request may arrive during an election or a leadership transfer.
                 self.request_recovery(shard, &[])?;
                 self.require_progress(nodes[1], Duration::ZERO)?;
                 self.request_recovery(shard, &["--node", &nodes[1].to_string()])?;

@@ -1,6 +1,7 @@
 //! `recover-shard`, `resume-shard` and `resume-pair`.
 
 use std::fmt::Write;
+use std::ops::Range;
 
 use anyhow::{bail, ensure};
 use bursa_client::ClientError;
@@ -70,10 +71,11 @@ pub async fn recover_shards(
 ) -> anyhow::Result<Exit> {
     let session = arguments.selection.key.connect(options).await?;
     let surveys = select_shards(&session.overview, arguments.selection.shard)?;
-    let steps = surveys.into_iter().map(|survey| plan_step(&session, survey, arguments.node));
+    let steps =
+        surveys.into_iter().map(|survey| plan_step(&session.unknown_nodes, survey, arguments.node));
     let steps = steps.collect::<Result<Vec<_>, _>>()?;
     let text = String::from_iter(
-        steps.iter().map(|it| describe_survey(&session, &it.survey, Some(it.node))),
+        steps.iter().map(|it| describe_survey(&session.unknown_nodes, &it.survey, Some(it.node))),
     );
     ensure!(
         arguments.accept_data_loss,
@@ -105,10 +107,10 @@ pub async fn resume_shards(
                  copies, and none is incomplete:\n{}Start the missing nodes, or see what `bursa \
                  cluster recover-shard` would do.",
                 survey.shard,
-                describe_survey(&session, &survey, None)
+                describe_survey(&session.unknown_nodes, &survey, None)
             ))
         );
-        steps.push(plan_step(&session, survey, None)?);
+        steps.push(plan_step(&session.unknown_nodes, survey, None)?);
     }
     ensure!(!steps.is_empty(), Refusal("no shard waits on copied files".into()));
     run_steps(&session, options, steps).await
@@ -130,7 +132,7 @@ fn select_shards(
 }
 
 fn plan_step<'a>(
-    session: &KeySession,
+    unknown_nodes: &Range<NodeId>,
     survey: ShardSurvey<'a>,
     chosen_node: Option<NodeId>,
 ) -> Result<Step<'a>, Refusal> {
@@ -142,9 +144,10 @@ fn plan_step<'a>(
         (ShardCondition::Reconciling { leader }, _) => {
             return Ok(Step { survey, node: leader, plan: None });
         }
-        (ShardCondition::Electing, _) if chosen_node.is_none() => format!(
-            "several replicas of shard {shard} are intact and may yet elect a leader. If they do \
-             not, choose the first with --node"
+        // Also with `chosen_node`: a working shard has no leader during each leadership transfer.
+        (ShardCondition::Electing, _) => format!(
+            "several replicas of shard {shard} are intact and may yet elect a leader. If they \
+             cannot, stop the nodes of all but the first, and repeat the command"
         ),
         (_, Some((node, plan))) => return Ok(Step { survey, node, plan: Some(plan) }),
         (_, None) => {
@@ -153,7 +156,7 @@ fn plan_step<'a>(
             format!("found no state of shard {shard} on {location}")
         }
     };
-    Err(Refusal(format!("{reason}:\n{}", describe_survey(session, &survey, None).trim_end())))
+    Err(Refusal(format!("{reason}:\n{}", describe_survey(unknown_nodes, &survey, None).trim_end())))
 }
 
 /// Each shard's recovery is one atomic write, so the command can be repeated after any failure.
@@ -189,7 +192,7 @@ async fn run_steps(
 }
 
 fn describe_survey(
-    session: &KeySession,
+    unknown_nodes: &Range<NodeId>,
     survey: &ShardSurvey,
     chosen_node: Option<NodeId>,
 ) -> String {
@@ -205,7 +208,7 @@ fn describe_survey(
             "  not reached: node {node}, whose replica of shard {shard} may be newer"
         );
     }
-    for node in session.unknown_nodes.clone() {
+    for node in unknown_nodes.clone() {
         let _ = writeln!(
             text,
             "  not reached: node {node}, which was added later and may hold shard {shard}"
@@ -249,4 +252,69 @@ pub async fn resume_pairs(context: &Context, arguments: ResumeArguments) -> anyh
         Some(peer) => format!("receipts flow between shards {shard} and {peer}"),
         None => format!("receipts flow between shard {shard} and every other shard"),
     })?)
+}
+
+#[cfg(test)]
+mod tests {
+    use bursa_protocol::{
+        ClusterMap, HistoryPoint, LedgerConfig, LogEnd, LogPosition, NodeStatus, Role, Stamp,
+    };
+
+    use super::*;
+
+    fn create_map() -> ClusterMap {
+        ClusterMap {
+            cluster_id: Default::default(),
+            version: 1,
+            ledger: LedgerConfig {
+                shard_count: 1,
+                account_count: 0,
+                initial_balance: 0,
+                block_interval_ms: 100,
+                receipt_quota: 128,
+                round_trip_limit_blocks: 2,
+                fee_ceiling: 0,
+            },
+            currency_decimals: 2,
+            nodes: Vec::new(),
+            placement: vec![vec![0, 1, 2]],
+            tokens: Vec::new(),
+            archive: None,
+            last_backup_unix_ms: None,
+        }
+    }
+
+    fn create_leaderless_status(node: NodeId, role: Role) -> NodeStatus {
+        let last_entry = LogPosition { term: 1, index: 10 };
+        let log_end = LogEnd {
+            replica_id: node.into(),
+            last_entry,
+            last_commit: last_entry,
+            state: HistoryPoint { last_entry: Stamp::default(), event_count: 0 },
+            condition: LogCondition::Intact,
+            observed_unix_ms: 0,
+        };
+        let (log_end, voter_ids) = (Some(log_end), vec![0, 1, 2]);
+        let replica = ReplicaStatus { role, term: 2, log_end, voter_ids, ..Default::default() };
+        NodeStatus { node, replicas: vec![replica], ..Default::default() }
+    }
+
+    #[test]
+    fn a_recovery_from_a_chosen_node_is_refused_during_a_leadership_transfer() {
+        let map = create_map();
+        let statuses = [
+            create_leaderless_status(1, Role::Follower),
+            create_leaderless_status(2, Role::Candidate),
+        ];
+        let get_refusal = |statuses: &[NodeStatus], chosen_node| {
+            plan_step(&(0..0), ShardSurvey::new(&map, 0, statuses), chosen_node).err()
+        };
+        for chosen_node in [None, Some(1), Some(2)] {
+            let refusal = get_refusal(&statuses, chosen_node);
+            let is_refused = refusal.is_some_and(|it| it.0.contains("may yet elect a leader"));
+            assert!(is_refused, "chosen_node is {chosen_node:?}");
+        }
+        // The remedy that the refusal names: node 2 is stopped.
+        assert!(get_refusal(&statuses[..1], Some(1)).is_none());
+    }
 }

@@ -62,6 +62,23 @@ fn detects_a_hold_that_ends_twice_or_returns() {
 }
 
 #[test]
+fn detects_a_cancel_that_is_refused_after_the_release_of_the_hold() {
+    let build_refusal =
+        |hold: Transfer| Call::RefuseCancel { key: TransferKey { account: BOB, id: hold.id } };
+    let mut record = build_hold_record();
+    let void_start = record.operations[5].start;
+    insert_call(&mut record, void_start, void_start + 100, build_refusal(VOIDED));
+    append_call(&mut record, build_refusal(CAPTURED));
+    assert_violation_in(record, Promise::Cancel, "no credit justifies", |record| {
+        append_call(record, build_refusal(VOIDED));
+    });
+    assert_violation_in(build_hold_record(), Promise::Cancel, "no credit justifies", |record| {
+        append_call(record, Call::ReadHold { key: EXPIRED.key(), state: Some(HoldState::Expired) });
+        append_call(record, build_refusal(EXPIRED));
+    });
+}
+
+#[test]
 fn detects_hold_events_that_nobody_requested() {
     assert_hold_violation("no attempt can have", |r| _ = r.operations.remove(2));
     assert_hold_violation("no attempt can have", |r| _ = r.operations.remove(5));
