@@ -51,6 +51,7 @@ A sweep of the seeds 0 to 7,999, at `4f9e857` with these changes, failed twice. 
 | Two model checks with two leader changes and reordering | Start after the first probes | [The search exceeded 17 GB](model-check.md#probes-at-genesis) |
 | Seven planted bugs | Searched in directed runs | They show that the checker detects each bug, but no longer that an undirected run reaches it |
 | Concurrent recoveries in the checker | The one commanded later may replace the other | Documented. It is allowed once, on the commanded node. |
+| A recovery that is later in fact, but earlier by the clocks | An earlier recovery may replace it | [Documented](bugs/K5-recoveries-ordered-by-clock.md). Only an epoch that had taken effect before the command, and that exceeds both the command's clock and every term that it saw. That epoch's history must then survive, and the last-copy check still requires the loser's. |
 | A frozen payer is never debited | A closing account may be swept | The closure rules require an admin's request |
 | Schemathesis | Three more patterns of 400 are accepted | The schema cannot express these rules of new fields |
 
@@ -60,6 +61,7 @@ A sweep of the seeds 0 to 7,999, at `4f9e857` with these changes, failed twice. 
 |---|---|
 | `a_losing_history_is_retained_…` | Forces a lossless plan, which builds the same two histories. The assertions are the same. |
 | `catch_up_slows_to_its_floor_…` | Each measurement starts after a read. The limits and durations are the same. |
+| The end of a recovery's verification | Waits in steps of 1 ms until no job has a leader's ledger, where it used to panic. Other runs take no extra step. |
 | `start_node` | Waits until the node listens or exits. The kills during a first start, and the benchmark's faults, do not use it. |
 | `add_node` | Uses reserved ports. `concurrent_commands_add_distinct_nodes_…` covers the default ones. |
 | `a_client_ignores_the_map_of_a_removed_node_…` | Waits for `healthy`, which alone could hide a stale map, but also checks the map's version 12 times |

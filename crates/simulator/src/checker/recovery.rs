@@ -11,7 +11,7 @@ use bursa_protocol::{
     AccountId, Event, LedgerOperation, NodeId, Operation, RecordKind, RecoveryPhase, RecoveryPlan,
     ReplicaStatus, Response, ShardId, Time, Transfer, TransferDetails, TransferResult, expand_legs,
 };
-use bursa_replica::get_recovery_epoch;
+use bursa_replica::{get_clock_epoch, get_recovery_epoch};
 use bursa_storage::HistoryView;
 
 use super::Checker;
@@ -43,13 +43,22 @@ pub struct RecoveryChecker {
     /// By shard, the recovery epoch of the replicas that continue `durable_events`. Two recoveries
     /// that know nothing of each other can have the same `recovery_count`.
     recovery_epochs: BTreeMap<ShardId, u64>,
-    /// The recovery clock of each command that no later one supersedes, until its node has recovered.
-    commands: BTreeMap<(ShardId, NodeId), u64>,
+    /// Each command that no later one supersedes, until its node has recovered.
+    commands: BTreeMap<(ShardId, NodeId), RecoveryCommand>,
+    /// By shard, the `superseding_epochs` of the command that `durable_events` descends from.
+    superseding_epochs: BTreeMap<ShardId, BTreeSet<u64>>,
     /// What any replica has ever applied.
     debited: BTreeSet<Payment>,
     credited: BTreeSet<Payment>,
     external_ids: BTreeMap<AccountId, String>,
     replicas: BTreeMap<(NodeId, ShardId), ReplicaTrace>,
+}
+
+struct RecoveryCommand {
+    clock_ms: u64,
+    /// The recoveries that took effect before the command and were unknown to it, but are later by
+    /// the nodes' clocks. One of those clocks is wrong, and such a recovery wins if it returns.
+    superseding_epochs: BTreeSet<u64>,
 }
 
 struct ReplicaTrace {
@@ -72,6 +81,7 @@ impl Checker {
         self.maps.clear();
         let recovery = self.recovery.as_mut().expect("it was just created");
         recovery.durable_events.remove(&shard);
+        recovery.superseding_epochs.remove(&shard);
         if loss == Loss::Unnoticed {
             recovery.reports[shard as usize].record_rollback();
         }
@@ -85,12 +95,19 @@ impl Checker {
     }
 
     /// Accepts that the recovery of `plan` on `node` replaces a concurrent one, unless that one is
-    /// commanded later both in fact and by the nodes' clocks.
+    /// commanded later both in fact and by the nodes' clocks. It may itself be replaced by an
+    /// earlier recovery that `plan` does not know of and that is later by the clocks.
     pub fn expect_recovery_on(&mut self, shard: ShardId, node: NodeId, plan: &RecoveryPlan) {
-        let Some(RecoveryChecker { commands, .. }) = self.recovery.as_deref_mut() else { return };
-        let clock_ms = Time { unix_ms: plan.unix_ms, ..Time::default() }.get_recovery_clock_ms();
-        commands.retain(|&(other, _), other_ms| other != shard || *other_ms > clock_ms);
-        commands.insert((shard, node), clock_ms);
+        let Some(RecoveryChecker { commands, reports, .. }) = self.recovery.as_deref_mut() else {
+            return;
+        };
+        let time = Time { unix_ms: plan.unix_ms, ..Time::default() };
+        let clock_ms = time.get_recovery_clock_ms();
+        let plan_epoch = get_clock_epoch(time).max(get_recovery_epoch(plan.highest_term));
+        let epochs = reports[shard as usize].list_epochs();
+        let superseding_epochs = epochs.filter(|&epoch| epoch > plan_epoch).collect();
+        commands.retain(|&(other, _), command| other != shard || command.clock_ms > clock_ms);
+        commands.insert((shard, node), RecoveryCommand { clock_ms, superseding_epochs });
     }
 
     pub fn is_expecting_loss(&self) -> bool {
@@ -258,6 +275,7 @@ impl RecoveryChecker {
                 .collect(),
             recovery_epochs: BTreeMap::new(),
             commands: BTreeMap::new(),
+            superseding_epochs: BTreeMap::new(),
             debited: BTreeSet::new(),
             credited: BTreeSet::new(),
             external_ids: BTreeMap::new(),
@@ -306,10 +324,22 @@ impl RecoveryChecker {
         }
         trace.digest = ledger.get_digest();
         self.check_phase(shard, ledger, trace)?;
+        self.adopt_superseding_history(shard, trace);
         if self.recovery_epochs.get(&shard).is_some_and(|&epoch| epoch != trace.recovery_epoch) {
             return Ok(());
         }
         self.extend_durable_events(shard, &trace.timeline.events, first_index)
+    }
+
+    /// Once a replica of a superseding epoch runs, its history is the one that must survive.
+    fn adopt_superseding_history(&mut self, shard: ShardId, trace: &ReplicaTrace) {
+        let epoch = trace.recovery_epoch;
+        if self.superseding_epochs.get(&shard).is_some_and(|epochs| epochs.contains(&epoch))
+            && self.recovery_epochs.get(&shard) < Some(&epoch)
+        {
+            self.durable_events.insert(shard, trace.timeline.events.clone());
+            self.recovery_epochs.insert(shard, epoch);
+        }
     }
 
     fn check_account_owner(&mut self, shard: ShardId, ledger: &Ledger, id: AccountId) -> Verdict {
@@ -338,14 +368,15 @@ impl RecoveryChecker {
         });
         trace.owed_payments = halves.map(get_payment).collect();
         // Concurrent recoveries complete in any order, and the higher epoch wins.
-        let is_commanded = self.commands.remove(&(shard, node)).is_some();
+        let command = self.commands.remove(&(shard, node));
         if self.durable_events.contains_key(&shard)
             && self.recovery_epochs.get(&shard) > Some(&trace.recovery_epoch)
         {
             return;
         }
-        if is_commanded {
+        if let Some(command) = command {
             self.durable_events.remove(&shard);
+            self.superseding_epochs.insert(shard, command.superseding_epochs);
         }
         self.durable_events.entry(shard).or_insert_with(|| trace.timeline.events.clone());
         self.recovery_epochs.insert(shard, trace.recovery_epoch);

@@ -17,6 +17,9 @@ const OPERATOR_DELAY: Duration = Duration::from_secs(5);
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Far below the block interval, so that the samples do not all fall into the jobs of blocks.
+const JOB_SAMPLE_INTERVAL: Duration = Duration::from_millis(1);
+
 impl Harness {
     /// Call this before a fault that may cost `shards` committed entries, and
     /// [`Self::verify_recovery`] after the last one.
@@ -138,8 +141,26 @@ impl Harness {
         for node in self.cluster.get_node_ids().skip(self.cluster.get_map().nodes.len()) {
             self.cluster.stop_node(node, Stop::Kill);
         }
-        let leaders = shards.map(|shard| self.cluster.find_leader(shard).expect("it is healthy"));
-        self.checker.finish_recovery(&self.cluster, &Vec::from_iter(leaders))
+        let leaders = self.wait_for_leader_ledgers(timeout)?;
+        self.checker.finish_recovery(&self.cluster, &leaders)
+    }
+
+    /// Returns the leaders, indexed by shard, at a moment when no job has any of their ledgers.
+    fn wait_for_leader_ledgers(&mut self, timeout: Duration) -> Verdict<Vec<NodeId>> {
+        let deadline = self.get_time() + timeout;
+        loop {
+            let find_idle_leader = |shard| {
+                let leader = self.cluster.find_leader(shard)?;
+                self.cluster.get_node(leader)?.get_ledger(shard).map(|_| leader)
+            };
+            let shards = 0..self.checker.model.config.shard_count;
+            if let Some(leaders) = shards.map(find_idle_leader).collect() {
+                return Ok(leaders);
+            }
+            let is_late = self.get_time() >= deadline;
+            require!(!is_late, "liveness", "after {timeout:?}, a shard has no idle leader");
+            self.run_for(JOB_SAMPLE_INTERVAL)?;
+        }
     }
 
     /// Describes a replica that is closed, has receipts in flight, or is not one of its shard's.

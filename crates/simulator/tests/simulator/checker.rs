@@ -184,3 +184,18 @@ fn the_recovery_command_with_the_later_clock_replaces_a_concurrent_one() {
         assert_eq!(list_retained_histories(loser_disk).unwrap().len(), 1);
     }
 }
+
+/// Every entry is applied in a job, and each verification starts during one.
+#[test]
+fn the_verification_of_a_recovery_waits_for_a_ledger_that_is_in_a_job() {
+    let mut options = create_options(1, 3);
+    options.node.large_step_bytes = Some(0);
+    let mut scenario = Scenario::with_options(options);
+    for _ in 0..10 {
+        scenario.expect_loss([0], Loss::Noticed).unwrap();
+        scenario.advance(Duration::from_secs(1));
+        let leader = scenario.cluster.find_leader(0).unwrap();
+        scenario.step_until(|harness| harness.cluster.get_node(leader).unwrap().is_running_step(0));
+        scenario.verify_recovery(TIMEOUT).unwrap();
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bursa_protocol::{
     NodeId, Request, Role, Scope, TokenInfo, Transfer, TransferResult, Wait, get_replica_node,
 };
-use bursa_replica::get_recovery_epoch;
+use bursa_replica::{get_recovery_epoch, list_retained_histories};
 use bursa_simulator::{Loss, RecoveredClone, Stop, create_transfer_operation};
 
 use crate::membership::update_map;
@@ -353,6 +353,54 @@ fn a_transfer_from_after_a_recovery_stops_the_shard_although_its_node_was_down_a
         scenario.recover_shard_from(0, leader).unwrap();
         scenario.assert_replayed(&transfers);
     }
+}
+
+/// Recovers shard 0 on a node that then stops, and again on one whose clock is behind, which
+/// confirms a transfer. The first node returns.
+fn recover_twice_with_clock_behind(scenario: &mut Scenario) {
+    let [lost_node, first_node, last_node] = scenario.get_replica_nodes(0);
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    [lost_node, last_node]
+        .into_iter()
+        .for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.advance(Duration::from_secs(3));
+    scenario.recover_shard_from(0, first_node).unwrap();
+    scenario.advance(Duration::from_secs(1));
+    scenario.cluster.stop_node(first_node, Stop::Kill);
+
+    scenario.cluster.jump_clocks(last_node, -60_000, Duration::ZERO);
+    scenario.cluster.start_node(last_node);
+    scenario.advance(Duration::from_secs(3));
+    let (_, plan) = scenario.plan_recovery(0, &[last_node]).unwrap();
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.checker.expect_recovery_on(0, last_node, &plan);
+    scenario
+        .request_node(last_node, Request::RecoverShard { shard: 0, plan: plan.into() })
+        .unwrap();
+    scenario.advance(Duration::from_secs(1));
+    settle_through(scenario, last_node);
+
+    [first_node, lost_node].into_iter().for_each(|node| scenario.cluster.start_node(node));
+    scenario.advance(Duration::from_secs(10));
+}
+
+#[test]
+fn a_later_recovery_that_loses_by_its_clock_is_retained() {
+    let mut scenario = Scenario::new(1, 3);
+    let [.., last_node] = scenario.get_replica_nodes(0);
+    recover_twice_with_clock_behind(&mut scenario);
+    assert_recovery(&mut scenario);
+    assert_eq!(list_retained_histories(scenario.cluster.get_disk(last_node)).unwrap().len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "the earlier recovery replaced a confirmed transfer")]
+fn known_issue_a_later_recovery_whose_clock_is_behind_loses_without_stopping_the_shard() {
+    let mut scenario = Scenario::new(1, 3);
+    recover_twice_with_clock_behind(&mut scenario);
+    let is_safe =
+        scenario.cluster.find_leader(0).is_none() || scenario.get_balance(2) == INITIAL_BALANCE + 1;
+    assert!(is_safe, "the earlier recovery replaced a confirmed transfer");
 }
 
 #[test]
