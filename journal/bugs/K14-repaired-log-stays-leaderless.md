@@ -14,4 +14,5 @@ the unapplied entries would have needed a second implementation of membership ch
 
 **What remains.** If every entry of the last term is lost, the repair may be of a superseded branch and commits nothing. The shard then waits for `recover-shard`.
 
-**Test.** `a_repaired_log_with_membership_changes_gives_up_its_uncommitted_end`, in the simulator.
+**Test.** `a_repaired_log_with_membership_changes_gives_up_its_uncommitted_end`, in the simulator. Expected to fail:
+`known_issue_damaged_logs_that_all_lack_their_last_term_elect_no_leader`.

@@ -5,4 +5,4 @@
 - **Cause:** Transfers for a congested shard shared the client's and the leader's capacity with all others. Segments came from the leader, on the connection of its entries.
 - **Fix:** Bucketed auctions and flow control per shard; paced catch-up from a follower, on its own connections. Near peak load, one run of each case was still 91% on time, which no test shows. See [bulk-transfer.md](../bulk-transfer.md).
 - **Cost:** A simulated catch-up takes 17.6 s instead of 12.3 s, to spare the leader.
-- **Test:** `a_backlog_of_one_shard_delays_another_by_one_turn`, `segments_delay_no_commit_that_needs_the_same_follower`.
+- **Test:** `a_backlog_of_one_shard_delays_another_by_one_turn`, `segments_delay_no_commit_that_needs_the_same_follower`. A shard whose own commits need the follower that fetches its history still waits: `known_issue_a_shard_commits_nothing_while_its_only_follower_fetches_history`.

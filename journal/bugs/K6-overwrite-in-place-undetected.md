@@ -19,4 +19,5 @@ The disk then equals that of a power loss at the moment of the copy, apart from 
 | Sync each marker and the directory before the acknowledgement | Closes it, with two more syncs in every commit. Not built or measured: an image of the same moment would still pass. |
 | Distrust a file whose change time follows its last write | `chown` does that too, so a `chown` after a power loss of all nodes would need an operator |
 
-**Tests.** `a_copy_from_a_full_disk_is_detected`, and for what remains `known_issue_an_overwrite_after_a_power_loss_serves_while_every_witness_is_down`.
+**Tests.** `a_copy_from_a_full_disk_is_detected`, and for what remains `known_issue_an_overwrite_after_a_power_loss_serves_while_every_witness_is_down`
+and `known_issue_a_copy_from_a_disk_with_no_free_inode_is_not_detected`.

@@ -26,3 +26,4 @@ Reading found two more ways to the same loss, both closed:
 
 **Tests.** `no_restarts_hide_a_rollback_from_a_witness_that_was_down`, `no_restarts_make_old_copies_pass_for_moved_ones` and
 `a_vote_counts_only_once_the_voter_has_answered_the_watermark_query`. With the fix undone, 122 of 200 directed seeds lose a commit.
+Expected to fail: `known_issue_a_second_start_with_no_free_byte_hides_a_rollback_from_a_witness_that_was_down`.

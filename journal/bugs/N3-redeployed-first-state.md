@@ -20,3 +20,4 @@ incarnation replaced was rejected: a node that had started on an unmounted volum
 **What remains.** If every node that is up was redeployed too, the disks are byte for byte those of a first deployment.
 
 **Test.** `a_redeployed_first_state_does_not_serve`, and `…_after_every_disk_was_replaced`, in the simulator, whose random runs also draw this fault.
+Expected to fail: `known_issue_a_redeployed_first_state_serves_while_every_witness_is_down`.

@@ -23,4 +23,6 @@ syncs its commit index after any event, not only while it has receipts to delive
 **What remains.** A leader sends an entry while it writes it. If it dies before that write, its follower stops too, the leader and the third
 replica elect again, both are lost, and no reached node has heard of that election, the follower's entry is still executed.
 
-**Test.** `a_recovery_retains_an_uncommitted_transfer_and_does_not_pay_it`, in the simulator.
+**Test.** `a_recovery_retains_an_uncommitted_transfer_and_does_not_pay_it`, in the simulator. Expected to fail:
+`known_issue_a_recovery_from_a_killed_leader_loses_what_it_has_just_confirmed` and
+`known_issue_a_recovery_from_a_follower_that_missed_an_election_pays_an_uncommitted_transfer`.

@@ -29,4 +29,6 @@ which is fixed. In four, the clone's clock was outside 2025 to 2059, so its epoc
 **What remains.** The periods are in memory, and the proof needs the clone's clock. If the original was down during the drill, all replicas have restarted at once since, or that clock
 gave a time at which the original did not run, the clone equals a real recovery. A node whose clock is set back across a restart, and which is then recovered beside a running majority, can be taken for a clone. Its history is retained.
 
-**Tests.** `a_recovered_clone_is_rebuilt_and_changes_neither_the_ledger_nor_the_map` in the simulator, whose random runs also draw a recovered clone.
+**Tests.** `a_recovered_clone_is_rebuilt_and_changes_neither_the_ledger_nor_the_map` in the simulator, whose random runs also draw a recovered clone. Expected to fail:
+`known_issue_a_clone_whose_original_was_down_is_taken_for_a_real_recovery`, `known_issue_a_clone_is_taken_for_a_real_recovery_after_all_replicas_have_restarted` and
+`known_issue_a_recovery_is_taken_for_a_clone_if_its_clock_was_set_back_across_a_restart`.

@@ -15,4 +15,4 @@ id, so the node now compares the two, and verifies its own certificate.
 **What remains.** A directory of 0.2.0 or earlier whose map never changed names no cluster until this version has started on it.
 
 **Test.** `files_of_another_cluster_or_node_are_refused`, on real nodes. The format tests had run each fixture with a new cluster's CA, and now
-issue one for the fixture's cluster.
+issue one for the fixture's cluster. Expected to fail, in the simulator: `known_issue_the_state_of_another_cluster_from_0_2_0_stops_the_shard`.

@@ -8,4 +8,4 @@
 - **Cost:** A link that loses only large packets between two nodes moves the receiver's leaderships, although a detour would do.
 - **Still open:** On real nodes the credits took 6 and 8 s, which exceeds the delay bound of 5.5 s. Nothing moves if no follower on the node misses an entry, or if they all need a snapshot within the 5 s: a download may wait for its budget, so its silence shows no fault.
 - **False alarms:** No node logged the rule's warning in `payday.toml`, in `three-floods.toml` at `--scale 32`, or in 30 s of `payday-overload.toml` on 4 cores at 1 and 3 times their capacity. Nor did one in the simulator with links of 100 and 300 kB/s.
-- **Test:** In `crates/simulator/tests/simulator/health.rs`: `a_leader_that_receives_only_heartbeats_hands_over_and_its_receipts_are_credited`, `followers_that_lag_behind_a_flood_on_slow_disks_move_no_leadership`, `a_source_without_a_majority_moves_no_leadership_of_its_destination`, and `known_issue_a_leader_that_receives_only_heartbeats_stays_if_its_node_follows_no_shard`.
+- **Test:** In `crates/simulator/tests/simulator/health.rs`: `a_leader_that_receives_only_heartbeats_hands_over_and_its_receipts_are_credited`, `followers_that_lag_behind_a_flood_on_slow_disks_move_no_leadership`, `a_source_without_a_majority_moves_no_leadership_of_its_destination`, `known_issue_a_leader_that_receives_only_heartbeats_delays_credits_until_it_hands_over` and `known_issue_a_leader_that_receives_only_heartbeats_stays_if_its_node_follows_no_shard`.

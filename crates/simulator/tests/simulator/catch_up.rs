@@ -120,6 +120,25 @@ fn a_backlog_of_entries_delays_no_commit_that_needs_the_same_follower() {
 }
 
 #[test]
+#[should_panic(expected = "the commit waited for the follower's history")]
+fn known_issue_a_shard_commits_nothing_while_its_only_follower_fetches_history() {
+    let mut scenario = create_scenario(128 << 10);
+    let [leader, returned, third] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(returned, Stop::Kill);
+    run_load(&mut scenario, 400);
+    scenario.cluster.start_node(returned);
+    scenario.step_until(|it| it.cluster.network.get_sent_bytes(leader, returned, Lane::Bulk) > 0);
+    scenario.cluster.stop_node(third, Stop::Kill);
+    let start = scenario.get_time();
+    scenario.settle_new_transfers(0, SHARD_COUNT.into(), 1);
+    let latency = scenario.get_time() - start;
+    assert!(
+        latency < Duration::from_secs(3),
+        "the commit waited for the follower's history, for {latency:?}"
+    );
+}
+
+#[test]
 fn catch_up_slows_to_its_floor_while_the_commits_of_a_peer_are_slow() {
     const FLOOR: u64 = 20_000;
     let mut options = create_busy_options(128 << 10);

@@ -152,23 +152,35 @@ fn uniformly_slow_disks_still_make_progress() {
     }
 }
 
+/// An append takes two syncs, each of up to `delay_max_ms` on every disk.
+fn assert_leaderships_stay(delay_max_ms: u64) {
+    let mut scenario = Scenario::new(8, 3);
+    let get_terms =
+        |scenario: &Scenario| (0..8).map(|shard| scenario.get_replica(0, shard).term).sum::<u64>();
+    for node in scenario.cluster.get_node_ids() {
+        scenario.cluster.set_disk_delay(node, Duration::from_millis(delay_max_ms));
+    }
+    // Each node must first be seen to stall twice.
+    scenario.advance(Duration::from_secs(120));
+    let first_terms = get_terms(&scenario);
+    scenario.advance(Duration::from_secs(120));
+    assert_eq!(
+        get_terms(&scenario),
+        first_terms,
+        "leaderships moved with delays of up to {delay_max_ms} ms"
+    );
+}
+
 #[test]
 fn leaderships_stay_while_every_disk_is_slow() {
-    // An append takes two syncs. One of over 5 s counts as a failed disk, and does move leaderships.
-    for delay_max_ms in [600, 1100, 1500, 2400] {
-        let mut scenario = Scenario::new(8, 3);
-        let get_terms = |scenario: &Scenario| {
-            (0..8).map(|shard| scenario.get_replica(0, shard).term).sum::<u64>()
-        };
-        for node in scenario.cluster.get_node_ids() {
-            scenario.cluster.set_disk_delay(node, Duration::from_millis(delay_max_ms));
-        }
-        // Each node must first be seen to stall twice.
-        scenario.advance(Duration::from_secs(120));
-        let first_terms = get_terms(&scenario);
-        scenario.advance(Duration::from_secs(120));
-        assert_eq!(get_terms(&scenario), first_terms, "with delays of up to {delay_max_ms} ms");
-    }
+    [600, 1100, 1500, 2400].into_iter().for_each(assert_leaderships_stay);
+}
+
+/// An append of over 5 s counts as a failed disk.
+#[test]
+#[should_panic(expected = "leaderships moved with delays")]
+fn known_issue_leaderships_move_while_appends_on_every_disk_take_over_5_seconds() {
+    assert_leaderships_stay(6000);
 }
 
 #[test]

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    NodeId, Request, Role, Scope, TokenInfo, Transfer, TransferResult, Wait, get_replica_node,
+    Amount, NodeId, Request, Role, Scope, TokenInfo, Transfer, TransferResult, Wait,
+    get_replica_node,
 };
 use bursa_replica::{get_recovery_epoch, list_retained_histories};
 use bursa_simulator::{Loss, RecoveredClone, Stop, create_transfer_operation};
@@ -89,6 +90,43 @@ fn known_issue_a_clone_whose_clock_is_years_off_is_taken_for_a_real_recovery() {
     let mut scenario = Scenario::new(1, 3);
     scenario.cluster.jump_clocks(0, -1_000_000_000_000, Duration::ZERO);
     assert!(is_clone_refused(&mut scenario, 0), "the live replicas gave way to the clone");
+}
+
+/// Confirms a transfer that the clone lacks, and replaces the clone's original after `interrupt`,
+/// which must run the drill to its end. Returns the payee's balance.
+fn get_balance_after_clone(interrupt: fn(&mut Scenario, NodeId, Duration)) -> Amount {
+    let mut scenario = Scenario::new(1, 3);
+    let [.., original] = scenario.get_replica_nodes(0);
+    let clone = scenario.cluster.recover_clone(original);
+    scenario.settle_new_transfers(0, 1, 1);
+    let drill_duration = clone.end_time - scenario.get_time();
+    interrupt(&mut scenario, original, drill_duration);
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.replace_with_clone(clone);
+    scenario.advance(Duration::from_secs(10));
+    scenario.get_balance(1)
+}
+
+#[test]
+#[should_panic(expected = "the clone replaced a confirmed transfer")]
+fn known_issue_a_clone_whose_original_was_down_is_taken_for_a_real_recovery() {
+    let balance = get_balance_after_clone(|scenario, original, drill_duration| {
+        scenario.cluster.stop_node(original, Stop::Kill);
+        scenario.advance(drill_duration);
+    });
+    assert_eq!(balance, INITIAL_BALANCE + 1, "the clone replaced a confirmed transfer");
+}
+
+#[test]
+#[should_panic(expected = "the clone replaced a confirmed transfer")]
+fn known_issue_a_clone_is_taken_for_a_real_recovery_after_all_replicas_have_restarted() {
+    let balance = get_balance_after_clone(|scenario, _, drill_duration| {
+        scenario.advance(drill_duration);
+        (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+        (0..3).for_each(|node| scenario.cluster.start_node(node));
+        scenario.assert_convergence();
+    });
+    assert_eq!(balance, INITIAL_BALANCE + 1, "the clone replaced a confirmed transfer");
 }
 
 /// Moves a replica of shard 0 between its copy and the recovery of that copy. Returns the clone.
@@ -299,6 +337,28 @@ fn an_idle_majority_gives_way_to_a_recovery_even_if_its_clock_was_set_back() {
         assert_recovery(&mut scenario);
         scenario.assert_replayed(&transfers);
     }
+}
+
+/// The restart erases the node's own record of when it followed a leader.
+#[test]
+#[should_panic(expected = "the majority refused a real recovery")]
+fn known_issue_a_recovery_is_taken_for_a_clone_if_its_clock_was_set_back_across_a_restart() {
+    let mut scenario = Scenario::new(1, 3);
+    scenario.advance(Duration::from_secs(20));
+    let [.., survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.set_isolated(survivor, true);
+    scenario.cluster.stop_node(survivor, Stop::Kill);
+    scenario.cluster.jump_clocks(survivor, -10_000, Duration::ZERO);
+    scenario.cluster.start_node(survivor);
+    recover_beside_majority(&mut scenario);
+    settle_through(&mut scenario, survivor);
+    scenario.cluster.set_isolated(survivor, false);
+    scenario.advance(Duration::from_secs(10));
+    assert_eq!(
+        scenario.get_balance(2),
+        INITIAL_BALANCE + 1,
+        "the majority refused a real recovery"
+    );
 }
 
 /// Confirms a transfer on two nodes that then stop, and recovers shard 0 from the third. The clocks

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bursa_protocol::{NodeId, Wait};
 use bursa_simulator::{ClusterOptions, Harness, Stop};
 
-use crate::scenario::{Scenario, create_options, is_credited};
+use crate::scenario::{BLOCK_INTERVAL, Scenario, create_options, is_credited};
 
 fn is_ready(harness: &Harness, node: NodeId) -> bool {
     harness.cluster.get_node_status(node).is_some_and(|status| status.ready)
@@ -125,6 +125,25 @@ fn a_leader_whose_appends_are_lost_steps_down_although_its_heartbeats_arrive() {
 }
 
 #[test]
+#[should_panic(expected = "the faulty node stopped the shard again")]
+fn known_issue_a_node_whose_appends_are_lost_stops_the_shard_each_time_it_leads_again() {
+    let mut scenario = Scenario::new(2, 3);
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.cluster.network.control_only_sender = Some(leader);
+    scenario.wait_until(|harness| harness.cluster.find_leader(0).is_some_and(|it| it != leader));
+    for _ in 0..120 {
+        scenario.advance(Duration::from_millis(500));
+        let start = scenario.get_time();
+        scenario.settle_new_transfers(0, 2, 1);
+        let latency = scenario.get_time() - start;
+        assert!(
+            latency < Duration::from_secs(3),
+            "the faulty node stopped the shard again, for {latency:?}"
+        );
+    }
+}
+
+#[test]
 fn a_shard_whose_only_possible_leader_commits_nothing_is_unavailable() {
     let mut scenario = Scenario::new(1, 3);
     let [leader, follower, _] = scenario.get_replica_nodes(0);
@@ -167,6 +186,19 @@ fn a_leader_that_receives_only_heartbeats_hands_over_and_its_receipts_are_credit
     scenario.cluster.network.clear_faults();
     scenario.wait_until(|harness| harness.cluster.find_leader(0) == Some(leader));
     scenario.assert_convergence();
+}
+
+#[test]
+#[should_panic(expected = "the credit exceeded the delay bound")]
+fn known_issue_a_leader_that_receives_only_heartbeats_delays_credits_until_it_hands_over() {
+    let mut scenario = create_shared_nodes();
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.cluster.network.control_only_receiver = Some(leader);
+    let transfer = scenario.create_transfer(1, 0, 5);
+    scenario.submit_transfers(&[transfer]);
+    let delay = scenario.wait_until(|harness| is_credited(harness, &transfer));
+    let bound = BLOCK_INTERVAL * scenario.checker.get_delay_bound_blocks() as u32;
+    assert!(delay <= bound, "the credit exceeded the delay bound of {bound:?}: {delay:?}");
 }
 
 #[test]

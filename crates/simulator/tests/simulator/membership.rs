@@ -118,6 +118,28 @@ fn a_leader_is_replaced_although_the_other_voters_have_full_disks() {
         .wait_until(|harness| harness.cluster.get_node_status(leader).unwrap().replicas.is_empty());
 }
 
+/// Nodes 0 and 1 are below the reserve exactly while they hold their even share of 6 replicas.
+#[test]
+#[should_panic(expected = "replicas keep moving")]
+fn known_issue_nodes_whose_share_just_fills_their_disks_keep_receiving_and_losing_replicas() {
+    let mut scenario = Scenario::new(8, 4);
+    let reserve_bytes = scenario.cluster.get_options().node.disk_reserve_bytes;
+    let mut run_for_a_minute = || {
+        for _ in 0..600 {
+            for node in [0, 1] {
+                let replica_count = scenario.cluster.get_node_status(node).unwrap().replicas.len();
+                let disk = scenario.cluster.get_disk(node);
+                let capacity_bytes = disk.get_used_bytes() + reserve_bytes / 2;
+                disk.set_capacity((replica_count >= 6).then_some(capacity_bytes));
+            }
+            scenario.advance(Duration::from_millis(100));
+        }
+        scenario.cluster.get_map().version
+    };
+    let first_version = run_for_a_minute();
+    assert_eq!(run_for_a_minute(), first_version, "replicas keep moving");
+}
+
 #[test]
 fn a_node_without_replicas_is_ready_only_while_it_reaches_its_peers() {
     let mut scenario = Scenario::new(1, 4);

@@ -226,13 +226,15 @@ fn list_wal_blocks(disk: &MemoryDisk) -> BTreeSet<(String, usize)> {
 }
 
 /// The only snapshot precedes the replacement of both followers. Its replica must apply those
-/// changes before it knows whom to ask about the lost end of its log.
-#[test]
-fn a_repaired_log_with_membership_changes_gives_up_its_uncommitted_end() {
+/// changes before it knows whom to ask about the lost end of its log, which `append_uncommitted`
+/// writes on the leader alone. Returns the restarted cluster and its confirmed transfers.
+fn damage_logs_after_membership_changes(
+    append_uncommitted: fn(&mut Scenario, [NodeId; 3]),
+) -> (Scenario, Vec<Transfer>) {
     let mut options = create_options(1, 3);
     (options.node.wal_bytes_max, options.node.log_cache_bytes) = (64 << 20, 1 << 20);
     let mut scenario = Scenario::with_options(options);
-    let [leader, followers @ ..] = scenario.get_replica_nodes(0);
+    let nodes @ [leader, followers @ ..] = scenario.get_replica_nodes(0);
     let disk = scenario.cluster.get_disk(leader).clone();
     let transfers = scenario.settle_new_transfers(0, 1, 5);
     for node in followers {
@@ -252,10 +254,9 @@ fn a_repaired_log_with_membership_changes_gives_up_its_uncommitted_end() {
     scenario.get_balance(0);
     followers.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
     let earlier_blocks = list_wal_blocks(&disk);
-    let uncommitted = scenario.create_transfers(0, 1, 1);
-    scenario.send_transfers(&uncommitted, Wait::Saved);
+    append_uncommitted(&mut scenario, nodes);
     scenario.advance(Duration::from_millis(50));
-    scenario.cluster.stop_node(leader, Stop::Kill);
+    nodes.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
     lost_blocks.append(&mut (&list_wal_blocks(&disk) - &earlier_blocks));
     for (name, index) in lost_blocks {
         disk.corrupt_file(&name, |bytes| bytes[index * BLOCK_BYTES..][..BLOCK_BYTES].fill(0))
@@ -263,8 +264,36 @@ fn a_repaired_log_with_membership_changes_gives_up_its_uncommitted_end() {
     }
     followers.into_iter().for_each(|node| erase_snapshot(scenario.cluster.get_disk(node)));
     (0..3).for_each(|node| scenario.cluster.start_node(node));
+    (scenario, transfers)
+}
+
+#[test]
+fn a_repaired_log_with_membership_changes_gives_up_its_uncommitted_end() {
+    let (mut scenario, transfers) = damage_logs_after_membership_changes(|scenario, _| {
+        let uncommitted = scenario.create_transfers(0, 1, 1);
+        scenario.send_transfers(&uncommitted, Wait::Saved);
+    });
     scenario.assert_replayed(&transfers);
     scenario.assert_convergence();
+}
+
+/// The leader wins another term, but none of its appends arrives.
+#[test]
+#[should_panic(expected = "the shard has no leader, although no commit is lost")]
+fn known_issue_damaged_logs_that_all_lack_their_last_term_elect_no_leader() {
+    let (mut scenario, _) =
+        damage_logs_after_membership_changes(|scenario, [leader, follower, _]| {
+            let term = scenario.get_replica(leader, 0).term;
+            scenario.cluster.network.control_only_sender = Some(leader);
+            scenario.wait_until(|harness| harness.cluster.find_leader(0).is_none());
+            scenario.cluster.start_node(follower);
+            scenario.step_until(|harness| harness.cluster.find_leader(0) == Some(leader));
+            assert!(scenario.get_replica(leader, 0).term > term);
+        });
+    scenario.cluster.network.clear_faults();
+    scenario.advance(Duration::from_secs(30));
+    let leader = scenario.cluster.find_leader(0);
+    assert!(leader.is_some(), "the shard has no leader, although no commit is lost");
 }
 
 #[test]

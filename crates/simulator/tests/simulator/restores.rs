@@ -6,7 +6,7 @@ use bursa_protocol::{NodeId, NodeState, Operation, Response, Role, ShardHealth, 
 use bursa_simulator::{
     ClusterOptions, Harness, Loss, Stop, create_node_info, create_transfer_operation,
 };
-use bursa_storage::{CopyMode, DiskImage, MemoryDisk};
+use bursa_storage::{CopyMode, DiskImage, MemoryDisk, read_file, write_file};
 
 use crate::membership::update_map;
 use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options};
@@ -443,4 +443,42 @@ fn copies_of_the_first_state_do_not_start_a_shard_that_runs_on_other_nodes() {
         scenario.assert_replayed(&transfers);
         scenario.assert_convergence();
     }
+}
+
+/// Leaves what 0.2.0 wrote if the map never changed: no `cluster-map`, and a node file that ends
+/// before its owner.
+fn erase_cluster_id(disk: &MemoryDisk, cluster_id: &[u8; 16]) {
+    let payload = read_file(disk, "node").unwrap();
+    let index = payload.windows(16).position(|bytes| bytes == cluster_id).unwrap();
+    let copy = MemoryDisk::new();
+    write_file(&copy, "node", &payload[..index]).unwrap();
+    let mode = CopyMode { skips_unchanged: false, ..IN_PLACE };
+    disk.copy_files(&copy.get_image(), mode, |name| name == "node");
+    disk.lose_file("cluster-map");
+}
+
+#[test]
+#[should_panic(expected = "another cluster's state stopped the shard")]
+fn known_issue_the_state_of_another_cluster_from_0_2_0_stops_the_shard() {
+    let mut foreign = Scenario::with_options(ClusterOptions { seed: 2, ..create_options(1, 3) });
+    foreign.settle_new_transfers(0, 1, 40);
+    for _ in 0..3 {
+        (0..3).for_each(|node| foreign.cluster.stop_node(node, Stop::Kill));
+        (0..3).for_each(|node| foreign.cluster.start_node(node));
+        foreign.assert_convergence();
+    }
+    let disk = foreign.cluster.get_disk(0);
+    erase_cluster_id(disk, foreign.cluster.get_map().cluster_id.as_bytes());
+
+    let mut scenario = Scenario::new(1, 3);
+    scenario.settle_new_transfers(0, 2, 8);
+    // The checker would refuse the other cluster's events, so the cluster runs without it.
+    let cluster = &mut scenario.cluster;
+    cluster.stop_node(0, Stop::Kill);
+    cluster.get_disk(0).restore_image(disk.get_image());
+    cluster.start_node(0);
+    let limit = cluster.get_time() + TIMEOUT;
+    while cluster.step(limit).is_some() {}
+    let roles = [1, 2].map(|node| scenario.get_replica(node, 0).role);
+    assert!(roles.contains(&Role::Leader), "another cluster's state stopped the shard: {roles:?}");
 }

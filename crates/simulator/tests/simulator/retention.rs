@@ -203,6 +203,51 @@ fn a_recovery_from_a_killed_leader_keeps_what_it_confirmed_two_ticks_earlier() {
 }
 
 #[test]
+#[should_panic(expected = "the recovery omitted the killed leader's last transfer")]
+fn known_issue_a_recovery_from_a_killed_leader_loses_what_it_has_just_confirmed() {
+    let mut scenario = Scenario::new(1, 3);
+    let nodes @ [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.settle_new_transfers(0, 1, 1);
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    nodes.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.start_node(leader);
+    recover_stopped_shards(&mut scenario);
+    let balance = scenario.get_balance(1);
+    assert_eq!(
+        balance,
+        INITIAL_BALANCE + 1,
+        "the recovery omitted the killed leader's last transfer"
+    );
+}
+
+/// Only the survivor has written the entry, and it misses the election that supersedes it.
+#[test]
+#[should_panic(expected = "the recovery paid a cancelled transfer")]
+fn known_issue_a_recovery_from_a_follower_that_missed_an_election_pays_an_uncommitted_transfer() {
+    let mut scenario = Scenario::new(1, 3);
+    let [leader, survivor, third] = scenario.get_replica_nodes(0);
+    // No entry is in flight just after an answer.
+    scenario.get_balance(0);
+    scenario.cluster.stop_node(third, Stop::Kill);
+    scenario.cluster.set_disk_stalled(leader, true);
+    let cancelled = scenario.create_transfer(0, 1, 1000);
+    scenario.send_transfers(&[cancelled], Wait::Saved);
+    scenario.advance(Duration::from_millis(50));
+    [leader, survivor].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.set_disk_stalled(leader, false);
+
+    [leader, third].into_iter().for_each(|node| scenario.cluster.start_node(node));
+    let cancel = LedgerOperation::Cancel { from: 0, id: cancelled.id };
+    let response = scenario.execute(0, Operation::Ledger(cancel));
+    assert!(matches!(response, Response::Cancelled(TransferResult::Rejected { .. })));
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    [leader, third].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.start_node(survivor);
+    recover_stopped_shards(&mut scenario);
+    assert_eq!(scenario.get_balance(1), INITIAL_BALANCE, "the recovery paid a cancelled transfer");
+}
+
+#[test]
 fn a_lost_replica_keeps_its_commits_while_other_shards_fill_the_wal() {
     let mut scenario = Scenario::new(2, 4);
     let [busy_nodes, nodes] = [1, 0].map(|shard| scenario.get_replica_nodes(shard));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bursa_protocol::{NodeId, ShardId};
+use bursa_replica::NodeOptions;
 use bursa_simulator::{ClusterOptions, Harness, Loss, Stop, create_node_info};
 use bursa_storage::{CopyMode, DiskImage, MemoryDisk};
 
@@ -292,4 +293,52 @@ fn known_issue_an_overwrite_after_a_power_loss_serves_while_every_witness_is_dow
             disk.copy_files(&copy, mode, |_| true)
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "the shard serves its initial balances")]
+fn known_issue_a_redeployed_first_state_serves_while_every_witness_is_down() {
+    let mut scenario = Scenario::without_waiting(create_options(1, 4));
+    let first_states = Vec::from_iter((0..4).map(|node| move_files(&mut scenario, node)));
+    scenario.settle_new_transfers(0, 1, 1);
+    scenario.advance(REPORT_TIME);
+    let nodes = scenario.get_replica_nodes(0);
+    scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+    stop_nodes(&mut scenario, &[0, 1, 2, 3]);
+    for node in nodes {
+        scenario.cluster.get_disk(node).copy_image(first_states[node as usize].clone());
+    }
+    start_nodes(&mut scenario, &nodes);
+    scenario.advance(Duration::from_secs(10));
+    if scenario.cluster.find_leader(0).is_some() {
+        let balance = scenario.get_balance(1);
+        assert_eq!(balance, INITIAL_BALANCE + 1, "the shard serves its initial balances");
+    }
+}
+
+/// The first start cannot be stored, and its appends pass the watermarks that the witness holds.
+#[test]
+#[should_panic(expected = "the witness did not stop the rolled-back shard")]
+fn known_issue_a_second_start_with_no_free_byte_hides_a_rollback_from_a_witness_that_was_down() {
+    let node = NodeOptions::default();
+    let mut scenario = Scenario::with_options(ClusterOptions { node, ..create_options(1, 4) });
+    let nodes = scenario.get_replica_nodes(0);
+    scenario.advance(REPORT_TIME);
+    let images = nodes.map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+    scenario.settle_new_transfers(0, 1, 8);
+    scenario.advance(REPORT_TIME);
+    scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+    stop_nodes(&mut scenario, &[0, 1, 2, 3]);
+    for (node, image) in images {
+        scenario.cluster.get_disk(node).restore_image(image);
+        scenario.cluster.get_disk(node).set_capacity(Some(0));
+    }
+    start_nodes(&mut scenario, &nodes);
+    scenario.advance(Duration::from_secs(30));
+    stop_nodes(&mut scenario, &nodes);
+    nodes.into_iter().for_each(|node| scenario.cluster.get_disk(node).set_capacity(None));
+    start_nodes(&mut scenario, &[0, 1, 2, 3]);
+    scenario.advance(Duration::from_secs(10));
+    let leader = scenario.cluster.find_leader(0);
+    assert_eq!(leader, None, "the witness did not stop the rolled-back shard");
 }

@@ -1,9 +1,12 @@
 //! A WAL tells a restore of its files from a crash and from a change of their metadata.
 
+use std::io;
 use std::process::Command;
 use std::sync::Arc;
 
-use bursa_storage::{CopyMode, Disk, MemoryDisk, OsDisk, Wal, WalOptions, WalRecord};
+use bursa_storage::{
+    CopyMode, Disk, DiskFile, MemoryDisk, OpenMode, OsDisk, Wal, WalOptions, WalRecord,
+};
 
 fn append_record(wal: &mut Wal) {
     wal.append(&[WalRecord { group: 0, header: vec![1], body: "body".into() }]).unwrap();
@@ -99,6 +102,67 @@ fn a_copy_from_a_full_disk_is_detected() {
         assert_eq!(files.iter().filter(|name| name.starts_with("marker-")).count(), 2);
         assert!(!is_restored(disk), "{mode:?}");
     }
+}
+
+/// A disk with no free inode.
+#[derive(Debug)]
+struct InodeExhaustedDisk(Arc<MemoryDisk>);
+
+impl Disk for InodeExhaustedDisk {
+    fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
+        match mode {
+            OpenMode::Create | OpenMode::CreateCached => Err(io::ErrorKind::StorageFull.into()),
+            _ => self.0.open_file(name, mode),
+        }
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        self.0.list_files()
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename_file(from, to)
+    }
+
+    fn link_file(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.link_file(from, to)
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        self.0.remove_file(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.0.sync_directory()
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        self.0.get_free_bytes()
+    }
+
+    fn get_file_identity(&self, name: &str) -> io::Result<u128> {
+        self.0.get_file_identity(name)
+    }
+
+    fn get_boot_id(&self) -> Option<u128> {
+        self.0.get_boot_id()
+    }
+}
+
+/// Another program takes each inode that the WAL frees, so no marker is left.
+#[test]
+#[should_panic(expected = "the restore of a copy without markers is not detected")]
+fn known_issue_a_copy_from_a_disk_with_no_free_inode_is_not_detected() {
+    let disk = Arc::new(MemoryDisk::new());
+    create_wal(disk.clone());
+    let exhausted_disk = Arc::new(InodeExhaustedDisk(disk.clone()));
+    let (mut wal, _) = Wal::open(exhausted_disk, WalOptions::default()).unwrap();
+    append_record(&mut wal);
+    let image = disk.get_image();
+    append_record(&mut wal);
+    let mode = CopyMode { is_in_place: true, skips_unchanged: false, deletes_others: true };
+    disk.copy_files(&image, mode, |_| true);
+    assert!(is_restored(disk), "the restore of a copy without markers is not detected");
 }
 
 #[test]
