@@ -112,3 +112,41 @@ fn without_either_a_surge_lasts() {
     let report = run_surge(SLOW_CPU, FlowPolicy::Unlimited, false);
     assert!(report.streams["after"].on_time_fraction < 0.01);
 }
+
+/// The links carry a payroll of 1,400 and a merchant's 600 transfers per block on time. They are
+/// offered three times that.
+#[test]
+#[should_panic(expected = "the payroll shard starves")]
+fn known_issue_a_lasting_overload_of_the_links_starves_a_payroll_shard() {
+    const PAYROLL_RATE: u64 = 1_400;
+    let mut text = String::from(
+        "seed = 1\nshard_count = 6\naccount_count = 600\ninitial_balance = 1_000_000_000\n\
+         block_interval_ms = 500\n",
+    );
+    for (name, rate, source, destination) in [
+        ("payroll", 3 * PAYROLL_RATE, "{ shards = [0], accounts_per_shard = 1 }", r#""all""#),
+        ("merchant", 3 * 600, r#"{ shards = "all" }"#, "[1]"),
+    ] {
+        text += &format!(
+            r#"
+            [[stream]]
+            name = "{name}"
+            start_block = 0
+            end_block = 20
+            transfers_per_block = {rate}
+            source = {source}
+            destination = {{ shards = {destination} }}
+            amount = {{ min = 1, max = 50 }}
+            max_fee = {{ min = 0, max = 10 }}
+            retry_refused = {{ attempts = 3, backoff_blocks = 1 }}
+            "#
+        );
+    }
+    let costs = CostModel { link_bytes_per_second: NonZeroU64::new(110_000), ..SLOW_LINKS };
+    let options = WorkloadOptions { node_count: 3, costs, ..WorkloadOptions::default() };
+    let report = run_workload(&Workload::parse(&text).unwrap(), &options).unwrap().report;
+    assert_eq!(report.violations, []);
+    let goodput = &report.shards[0].goodput[12..20];
+    let mean_goodput = goodput.iter().sum::<u64>() / goodput.len() as u64;
+    assert!(mean_goodput >= PAYROLL_RATE * 9 / 10, "the payroll shard starves: {goodput:?}");
+}
