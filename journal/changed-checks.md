@@ -38,6 +38,26 @@ A sweep of the seeds 0 to 7,999, at `4f9e857` with these changes, failed twice. 
 | 1555 | A recovery took a replica that voted for itself for the leader. A follower that lost the election therefore omitted its last entries, which may be confirmed. | `a_recovery_from_a_follower_that_lost_the_election_keeps_its_last_entry` |
 | 2890, also without these changes | A replica was moved off its node between the copy and the drill. Nothing then proved that the recovery ran on a clone, and the live shard stopped. | `a_clone_of_a_replica_that_was_moved_before_the_drill_is_refused` |
 
+## Second reading of `d823eba`, `0e9dc16` and `3e6b023`
+
+A model that wrote none of them read these commits, and the other changes to existing test files and checkers since `2f94a85`. It ran each
+mutation below. Two checks had become weaker than they needed to be, and are tightened.
+
+| Check | Mutation | At `3e6b023` | Now |
+|---|---|---|---|
+| A recovery that is earlier by the clocks | Epochs decrease with time, and every clock is correct | **Accepted**, but rejected without the exemption | Rejected |
+| | The plan's time is 60 s behind its node's correct clock | **Accepted**, but rejected without the exemption | Rejected. This is `the_checker_rejects_a_later_recovery_that_loses_although_every_clock_is_correct`. |
+| | The loser is discarded instead of retained | As now | Rejected by the directed test. The last-copy check samples once a second, and rejects it only if a sample has seen the entry. |
+| `an_unfreeze_reports_a_state_…` | An unfreeze that has lost its freeze version reports the status from after the entry | **Accepted**, since no case got such an answer any more | Rejected |
+| | Every unfreeze reports that status, or one behind a freeze is no conflict | Rejected | Rejected |
+| A cancel's 409 for a hold | In the checker: any hold or any event justifies it, the first refusal counts, or a concurrent void does | Each fails the checker's test. One that takes any released hold for this one does not, but it can only add violations. | Unchanged |
+
+- **The exemption** inferred a wrong clock from two epochs that the product had chosen. It now asks the simulated machines. It remains wider than
+  the known issue in one way: any machine's wrong clock enables it, since a recovery inherits a wrong epoch from every term that it sees. It also trusts the plan's highest term.
+- **A cancel's 409** accepts a subset of what it accepted after `60e4906`, which added open holds because the promise names them. It still does not require that the credit or
+  the hold preceded the refusal.
+- **The wait for a leader's ledger** replaces a panic, precedes the same checks, and reports a liveness violation at its timeout. This was read, not mutated.
+
 ## Weaker, for a reason
 
 | Check | Change | Reason |
@@ -51,7 +71,7 @@ A sweep of the seeds 0 to 7,999, at `4f9e857` with these changes, failed twice. 
 | Two model checks with two leader changes and reordering | Start after the first probes | [The search exceeded 17 GB](model-check.md#probes-at-genesis) |
 | Seven planted bugs | Searched in directed runs | They show that the checker detects each bug, but no longer that an undirected run reaches it |
 | Concurrent recoveries in the checker | The one commanded later may replace the other | Documented. It is allowed once, on the commanded node. |
-| A recovery that is later in fact, but earlier by the clocks | An earlier recovery may replace it | [Documented](bugs/K5-recoveries-ordered-by-clock.md). Only an epoch that had taken effect before the command, and that exceeds both the command's clock and every term that it saw. That epoch's history must then survive, and the last-copy check still requires the loser's. |
+| A recovery that is later in fact, but earlier by the clocks | An earlier recovery may replace it | [Documented](bugs/K5-recoveries-ordered-by-clock.md). Only if a machine's clock is wrong, and only an epoch that had taken effect before the command and exceeds both the command's clock and every term that it saw. That epoch's history must then survive, as its first running replica has it, and the last-copy check still requires the loser's. |
 | A frozen payer is never debited | A closing account may be swept | The closure rules require an admin's request |
 | Schemathesis | Three more patterns of 400 are accepted | The schema cannot express these rules of new fields |
 
@@ -81,4 +101,6 @@ A sweep of the seeds 0 to 7,999, at `4f9e857` with these changes, failed twice. 
 | Exit code 4 of `trace` and `hold show`, one connection per shard, rows of zero | Follow changed behavior, with exact values |
 | The simulator's `is_healthy` | Accepts the new verdict for a cluster without redundancy, which used to be `healthy` |
 | `insufficient_funds` and `overloaded` in the promise check | Stricter |
-| `an_unfreeze_reports_a_state_that_its_account_has_had` | An unfreeze behind a freeze in one entry is now a [conflict](bugs/freeze-in-entry-of-unfreeze.md). The reported state is checked without that freeze. |
+| `an_unfreeze_reports_a_state_that_its_account_has_had` | An unfreeze behind a freeze in one entry is now a [conflict](bugs/freeze-in-entry-of-unfreeze.md). The reported state is checked without that freeze, and behind another unfreeze. |
+| `a_results_file_gives_the_same_rows_under_any_options` | Since `a53f488`, an edited file whose amounts have two readings must be refused. That is one combination of its options, and the others must still give the same rows. |
+| The simulator's `is_answered` | A freeze version conflict is a final answer, like a map's |

@@ -318,11 +318,13 @@ fn a_delayed_close_request_does_not_sweep_past_a_later_freeze() {
 fn an_unfreeze_reports_a_state_that_its_account_has_had() {
     let create_operation =
         |frozen| LedgerOperation::SetFrozen { account: 0, frozen, freeze_version: 0 };
-    for has_freeze in [false, true] {
+    // An earlier request of the entry takes the freeze version, even if it changes nothing.
+    for earlier_frozen in [None, Some(false), Some(true)] {
+        let has_freeze = earlier_frozen == Some(true);
         let mut cluster = create_cluster(1);
         submit_close(&mut cluster, create_admin_request(0, 1));
-        if has_freeze {
-            cluster.submit(0, create_operation(true));
+        if let Some(frozen) = earlier_frozen {
+            cluster.submit(0, create_operation(frozen));
         }
         let get_state = |account: &Account| (account.frozen, account.status);
         let reported_state = match cluster.execute(0, create_operation(false)) {

@@ -96,8 +96,14 @@ impl Checker {
 
     /// Accepts that the recovery of `plan` on `node` replaces a concurrent one, unless that one is
     /// commanded later both in fact and by the nodes' clocks. It may itself be replaced by an
-    /// earlier recovery that `plan` does not know of and that is later by the clocks.
-    pub fn expect_recovery_on(&mut self, shard: ShardId, node: NodeId, plan: &RecoveryPlan) {
+    /// earlier recovery that `plan` does not know of and that a wrong clock makes the later one.
+    pub fn expect_recovery_on(
+        &mut self,
+        cluster: &Cluster,
+        shard: ShardId,
+        node: NodeId,
+        plan: &RecoveryPlan,
+    ) {
         let Some(RecoveryChecker { commands, reports, .. }) = self.recovery.as_deref_mut() else {
             return;
         };
@@ -105,7 +111,10 @@ impl Checker {
         let clock_ms = time.get_recovery_clock_ms();
         let plan_epoch = get_clock_epoch(time).max(get_recovery_epoch(plan.highest_term));
         let epochs = reports[shard as usize].list_epochs();
-        let superseding_epochs = epochs.filter(|&epoch| epoch > plan_epoch).collect();
+        // Both epochs come from the product, so their order does not prove that a clock is wrong.
+        let has_wrong_clock = cluster.has_wrong_clock();
+        let superseding_epochs =
+            epochs.filter(|&epoch| has_wrong_clock && epoch > plan_epoch).collect();
         commands.retain(|&(other, _), command| other != shard || command.clock_ms > clock_ms);
         commands.insert((shard, node), RecoveryCommand { clock_ms, superseding_epochs });
     }

@@ -274,7 +274,7 @@ impl SeedRun {
     /// Does not wait for the answer, so the request may arrive late or never.
     fn send_recovery_command(&mut self, shard: ShardId, reached_nodes: &[NodeId]) {
         if let Some((node, plan)) = self.harness.plan_recovery(shard, reached_nodes) {
-            self.harness.checker.expect_recovery_on(shard, node, &plan);
+            self.harness.checker.expect_recovery_on(&self.harness.cluster, shard, node, &plan);
             self.harness
                 .cluster
                 .send_request(node, Request::RecoverShard { shard, plan: plan.into() });

@@ -168,7 +168,8 @@ fn the_recovery_command_with_the_later_clock_replaces_a_concurrent_one() {
             scenario.cluster.set_disk_stalled(node, true);
             let (_, plan) = scenario.plan_recovery(0, &[node]).unwrap();
             scenario.expect_loss([0], Loss::Unnoticed).unwrap();
-            scenario.checker.expect_recovery_on(0, node, &plan);
+            let harness = &mut *scenario;
+            harness.checker.expect_recovery_on(&harness.cluster, 0, node, &plan);
             let request = Request::RecoverShard { shard: 0, plan: plan.into() };
             scenario.cluster.send_request(node, request);
             scenario.advance(Duration::from_millis(500));

@@ -415,9 +415,10 @@ fn a_transfer_from_after_a_recovery_stops_the_shard_although_its_node_was_down_a
     }
 }
 
-/// Recovers shard 0 on a node that then stops, and again on one whose clock is behind, which
-/// confirms a transfer. The first node returns.
-fn recover_twice_with_clock_behind(scenario: &mut Scenario) {
+/// Recovers shard 0 on a node that then stops, and again on another, which confirms a transfer.
+/// The first node returns. `clock_offset_ms` moves the second node's clock, and `plan_offset_ms`
+/// only the time in its plan.
+fn recover_twice(scenario: &mut Scenario, clock_offset_ms: i64, plan_offset_ms: i64) {
     let [lost_node, first_node, last_node] = scenario.get_replica_nodes(0);
     scenario.expect_loss([0], Loss::Noticed).unwrap();
     [lost_node, last_node]
@@ -428,12 +429,14 @@ fn recover_twice_with_clock_behind(scenario: &mut Scenario) {
     scenario.advance(Duration::from_secs(1));
     scenario.cluster.stop_node(first_node, Stop::Kill);
 
-    scenario.cluster.jump_clocks(last_node, -60_000, Duration::ZERO);
+    scenario.cluster.jump_clocks(last_node, clock_offset_ms, Duration::ZERO);
     scenario.cluster.start_node(last_node);
     scenario.advance(Duration::from_secs(3));
-    let (_, plan) = scenario.plan_recovery(0, &[last_node]).unwrap();
+    let (_, mut plan) = scenario.plan_recovery(0, &[last_node]).unwrap();
+    plan.unix_ms = plan.unix_ms.saturating_add_signed(plan_offset_ms);
     scenario.expect_loss([0], Loss::Overridden).unwrap();
-    scenario.checker.expect_recovery_on(0, last_node, &plan);
+    let harness = &mut **scenario;
+    harness.checker.expect_recovery_on(&harness.cluster, 0, last_node, &plan);
     scenario
         .request_node(last_node, Request::RecoverShard { shard: 0, plan: plan.into() })
         .unwrap();
@@ -448,16 +451,24 @@ fn recover_twice_with_clock_behind(scenario: &mut Scenario) {
 fn a_later_recovery_that_loses_by_its_clock_is_retained() {
     let mut scenario = Scenario::new(1, 3);
     let [.., last_node] = scenario.get_replica_nodes(0);
-    recover_twice_with_clock_behind(&mut scenario);
+    recover_twice(&mut scenario, -60_000, 0);
     assert_recovery(&mut scenario);
     assert_eq!(list_retained_histories(scenario.cluster.get_disk(last_node)).unwrap().len(), 1);
+}
+
+#[test]
+fn the_checker_rejects_a_later_recovery_that_loses_although_every_clock_is_correct() {
+    let mut scenario = Scenario::new(1, 3);
+    recover_twice(&mut scenario, 0, -60_000);
+    let violation = scenario.verify_recovery(2 * TIMEOUT).unwrap_err();
+    assert!(violation.to_string().contains("shard 0 has lost"), "{violation}");
 }
 
 #[test]
 #[should_panic(expected = "the earlier recovery replaced a confirmed transfer")]
 fn known_issue_a_later_recovery_whose_clock_is_behind_loses_without_stopping_the_shard() {
     let mut scenario = Scenario::new(1, 3);
-    recover_twice_with_clock_behind(&mut scenario);
+    recover_twice(&mut scenario, -60_000, 0);
     let is_safe =
         scenario.cluster.find_leader(0).is_none() || scenario.get_balance(2) == INITIAL_BALANCE + 1;
     assert!(is_safe, "the earlier recovery replaced a confirmed transfer");
