@@ -104,3 +104,4 @@ mutation below. Two checks had become weaker than they needed to be, and are tig
 | `an_unfreeze_reports_a_state_that_its_account_has_had` | An unfreeze behind a freeze in one entry is now a [conflict](bugs/freeze-in-entry-of-unfreeze.md). The reported state is checked without that freeze, and behind another unfreeze. |
 | `a_results_file_gives_the_same_rows_under_any_options` | Since `a53f488`, an edited file whose amounts have two readings must be refused. That is one combination of its options, and the others must still give the same rows. |
 | The simulator's `is_answered` | A freeze version conflict is a final answer, like a map's |
+| `an_added_node_deletes_nothing_while_its_store_is_a_private_copy` | Gets its archive from `init` instead of `set-archive`, and waits until the drain is accepted. Its assertions are the same, and also run with two added nodes. |

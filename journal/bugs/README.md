@@ -220,6 +220,10 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [A freeze was confirmed, but not applied, if an unfreeze shared its entry](freeze-in-entry-of-unfreeze.md) | Fixed |
 |  | [`hold show` never gave a final answer for a rejected or cancelled hold](hold-show-never-final.md) | Fixed |
 |  | [An added node with a private copy of the archive kept archived history to itself](lead-added-node-with-private-archive.md) | Narrowed |
+|  | [A node that had been the only member never checked its archive store](only-member-exemption-outlives-growth.md) | Fixed |
+|  | [Two added nodes that shared a wrong copy of the archive confirmed each other](nodes-confirm-a-shared-wrong-copy.md) | Narrowed |
+|  | [A full archive blocks the drain of a restarted node](full-archive-blocks-drain-after-restart.md) | Open |
+|  | [A late first start was suspected of being reported as a rollback](late-first-start-reported-as-rollback.md) | Not a bug; documented |
 |  | [`remove-node` gave a dead node's replicas to full disks](lead-removal-targets-full-disks.md) | Fixed |
 |  | [`repair-archive --all` exited with 0 although an object was damaged](lead-repair-archive-checks-presence.md) | Fixed |
 |  | [A replica without state deleted the last copy of an archived segment](lead-stateless-replica-deletes-segments.md) | Fixed |

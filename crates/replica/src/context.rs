@@ -47,9 +47,8 @@ pub struct NodeContext {
     pub store: StateStore,
     /// Absent if the cluster has none, or if this node cannot open it.
     pub archive: Option<Arc<Archive>>,
-    /// Whether a peer has shown that it reaches the same store. Until then the node uploads and
-    /// deletes no segment.
-    pub is_archive_shared: bool,
+    /// Whether a peer has shown that it reaches the same store.
+    pub is_archive_confirmed: bool,
     pub wal: WalStatus,
     pub peers: Peers,
     pub router: Router,
@@ -106,6 +105,12 @@ impl Default for SharedLimits {
 }
 
 impl NodeContext {
+    /// While false, the node uploads and deletes no segment. The exemption of the only member is
+    /// not stored: a cluster can grow, and an erased node starts on the map of `init`.
+    pub fn is_archive_shared(&self) -> bool {
+        self.is_archive_confirmed || self.map.get_members().all(|(node, _)| node == self.node)
+    }
+
     pub fn get_time(&self) -> Duration {
         self.now.monotonic
     }

@@ -51,7 +51,7 @@ pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
             ledger_config: map.ledger,
         },
         archive: None,
-        is_archive_shared: true,
+        is_archive_confirmed: true,
         wal: Default::default(),
         peers: Default::default(),
         router: Router::new(0, options.routing, &map),

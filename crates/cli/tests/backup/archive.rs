@@ -1,9 +1,8 @@
 //! An archive that is moved, or that a restored cluster takes over, is complete.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 
-use bursa_server::{LocalCluster, Tuning, write_tuning};
+use bursa_server::{Tuning, write_tuning};
 
 use crate::*;
 
@@ -12,7 +11,7 @@ const FOLDED_TRANSFER_COUNT: u64 = 17 * 131_072 + 100;
 
 /// Reads one event of each segment, and replays transfers from all of them.
 #[track_caller]
-fn assert_history(cluster: &TestCluster, transfers: &[Transfer]) {
+pub fn assert_history(cluster: &TestCluster, transfers: &[Transfer]) {
     for index in (0..transfers.len() as u64).step_by(131_072) {
         assert_eq!(
             cluster.block_on(cluster.client.get_events(0, index, 1)).unwrap()[0].index,
@@ -203,101 +202,6 @@ fn a_move_copies_an_archived_segment_that_the_followers_have_yet_to_write() {
     assert_eq!(new_archive.list_objects("segments").len(), 1);
     drop(archive);
     assert_history(&cluster, &transfers);
-}
-
-/// Leads each process to the directory `store` below its own working directory.
-const RELATIVE_URL: &str = "file:///proc/self/cwd/store";
-
-/// Restarts each node in the directory that the shell expression `directory` names. `$3` is the
-/// node's data directory.
-fn restart_in_directory(cluster: &mut TestCluster, directory: &str) {
-    let script = cluster.directory.get_path().join("bursa.sh");
-    fs::write(&script, format!("#!/bin/sh\ncd \"{directory}\" && exec '{EXECUTABLE}' \"$@\"\n"))
-        .unwrap();
-    fs::set_permissions(&script, fs::Permissions::from_mode(0o700)).unwrap();
-    (0..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
-    cluster.nodes = LocalCluster::start(&script, &cluster.directory.get_data_directory()).unwrap();
-    cluster.wait_until_ready();
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn a_move_is_refused_if_each_node_has_its_own_copy_of_the_store() {
-    let archive = Store::create();
-    let mut cluster = start_cluster(&format!("--archive {}", archive.get_url()));
-    let source = archive.0.path().display();
-    let script = format!(
-        "for node in bursa-data/node-?; do mkdir $node/store; cp -r {source}/markers $node/store; done"
-    );
-    run_script(cluster.directory.get_path(), &script);
-    restart_in_directory(&mut cluster, "$3");
-    let output = cluster.run_command(&format!("cluster set-archive {RELATIVE_URL}"));
-    output
-        .assert_code(1)
-        .assert_contains("node 1 cannot use")
-        .assert_contains("lacks the new object");
-    assert_eq!(cluster.run_json("status", 0)["archive"]["url"], archive.get_url());
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn an_added_node_deletes_nothing_while_its_store_is_a_private_copy() {
-    let (archive, volume) = (Store::create(), Store::create());
-    let mut cluster = start_archived_cluster(&archive, 1, 0, 0).0;
-    let (source, volume) = (archive.0.path().display(), volume.0.path().display());
-    let script = format!(
-        "cp -r {source}/markers {volume}; for node in bursa-data/node-?; do ln -s {volume} $node/store; done"
-    );
-    run_script(cluster.directory.get_path(), &script);
-    restart_in_directory(&mut cluster, "$3");
-    cluster.run_command(&format!("cluster set-archive {RELATIVE_URL}")).assert_code(0);
-
-    let port = find_free_base_port(1).unwrap();
-    cluster.run_command(&format!("cluster add-node --port {port}")).assert_code(0);
-    let script = format!("cd bursa-data/node-3; mkdir store; cp -r {volume}/markers store");
-    run_script(cluster.directory.get_path(), &script);
-    cluster.nodes.start_node(3).unwrap();
-    cluster.block_on(cluster.client.fetch_map()).unwrap();
-    // A drain is refused while its only target does not answer.
-    wait_until("node 3 is ready", || {
-        cluster.block_on(cluster.client.get_node_status(3)).is_ok_and(|status| status.ready)
-    });
-    cluster.run_command("cluster drain-node 2 --timeout 60s").assert_code(0);
-    let transfers = send_credited_transfers(&cluster, 140_000);
-    let get_status = || cluster.block_on(cluster.client.get_node_status(3)).unwrap();
-    wait_until("node 3 has the segment, and reports its store", || {
-        let status = get_status();
-        assert_eq!(status.counters.segments_evicted, 0);
-        status.history.local_bytes > 0 && status.history.archive_error.is_some()
-    });
-    wait_until("the cluster is degraded", || {
-        let status = cluster.run_command("status").stdout;
-        status.contains("degraded") && status.contains("private copy")
-    });
-    assert!(!cluster.directory.get_data_directory().join("node-3/store/segments").exists());
-
-    // As if the volume were mounted over the copy.
-    let script = format!("cd bursa-data/node-3; mv store copy; ln -s {volume} store");
-    run_script(cluster.directory.get_path(), &script);
-    wait_until("the segment is evicted", || [0, 1, 3].iter().all(|&it| cluster.has_evicted(it, 1)));
-    cluster.run_command("status --wait 60s").assert_code(0);
-    assert_history(&cluster, &transfers);
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn a_backup_fails_if_only_the_nodes_have_its_volume_mounted() {
-    let (mut cluster, volume) = (start_cluster(""), Store::create());
-    restart_in_directory(&mut cluster, volume.0.path().to_str().unwrap());
-    let mount_point = cluster.directory.get_path().join("store");
-    fs::create_dir(volume.0.path().join("store")).unwrap();
-    std::os::unix::fs::symlink(volume.0.path().join("store"), &mount_point).unwrap();
-    let command = format!("backup create {RELATIVE_URL}");
-    cluster.run_command(&command).assert_code(0);
-
-    fs::remove_file(&mount_point).unwrap();
-    cluster.run_command(&command).assert_code(2).assert_contains("no backup was made");
-    assert!(!mount_point.join("backups").exists());
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod resend;
 mod restore;
 mod runbook;
 mod s3;
+mod sharing;
 #[path = "../support/mod.rs"]
 mod support;
 

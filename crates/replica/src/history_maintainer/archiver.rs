@@ -154,7 +154,7 @@ impl Archiver {
             });
         }
         if context.archive.is_some()
-            && context.is_archive_shared
+            && context.is_archive_shared()
             && self.proposal.is_none()
             && machine.history.get_manifest().has_pending_upload(now_unix_ms)
             && replica.leader_phase == LeaderPhase::Serving
@@ -224,7 +224,7 @@ impl Archiver {
         let (disk, shard) = (context.store.disk.clone(), replica.shard);
         let (view, options) =
             (replica.get_history().map(History::get_view), context.options.history);
-        let is_shared = context.is_archive_shared;
+        let is_shared = context.is_archive_shared();
         self.start_job(Task::PrepareDeletion, replica, context, output, move |archive, report| {
             let view = view.map(|view| view.with_archive(archive.clone()));
             // The files can be ahead of a state whose log was lost, or can have no state at all.

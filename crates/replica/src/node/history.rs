@@ -79,7 +79,7 @@ impl Node {
             let [old_url, url] = [&self.history.archive_config, &context.map.archive]
                 .map(|config| config.as_ref().map(|config| &config.url));
             if old_url != url {
-                context.is_archive_shared = false;
+                context.is_archive_confirmed = false;
                 self.history.probe.restart_sharing_check();
             }
             self.history.archive_config = context.map.archive.clone();
@@ -98,7 +98,7 @@ impl Node {
         if self.host.context.archive.is_some() {
             self.history.probe.start_if_due(&mut self.host);
         }
-        if self.host.context.archive.is_some() && self.host.context.is_archive_shared {
+        if self.host.context.archive.is_some() && self.host.context.is_archive_shared() {
             self.start_scrub(ScrubTarget::Archive);
             self.start_eviction(summaries);
         }

@@ -123,7 +123,7 @@ impl Node {
                 ledger_config: map.ledger,
             },
             archive: None,
-            is_archive_shared: false,
+            is_archive_confirmed: false,
             wal: wal.get_status(),
             peers: Peers::default(),
             router: Router::new(node, options.routing, &map),
