@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{RetryReason, TransferResult, Wait};
+use bursa_protocol::{LedgerOperation, Operation, RetryReason, TransferResult, Wait};
 use bursa_replica::NodeOptions;
-use bursa_simulator::Stop;
+use bursa_simulator::{Call, ClusterOptions, Stop};
 use bursa_storage::Disk;
 
-use crate::scenario::{INITIAL_BALANCE, Scenario, create_options, is_credited};
+use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options, is_credited};
 
 fn leave_free_bytes(scenario: &Scenario, node: u32, free_bytes: u64) {
     let disk = scenario.cluster.get_disk(node);
@@ -229,4 +229,32 @@ fn nodes_restart_while_another_program_takes_every_freed_byte() {
         scenario.cluster.start_node(node);
     }
     assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 10);
+}
+
+/// Every block and every read appends to the WAL, and only a snapshot releases a WAL file.
+#[test]
+#[should_panic(expected = "reads timed out with no free byte")]
+fn known_issue_reads_stop_while_another_program_takes_every_freed_byte() {
+    let node = NodeOptions::default();
+    let mut scenario = Scenario::with_options(ClusterOptions { node, ..create_options(1, 3) });
+    scenario.settle_new_transfers(0, 1, 10);
+    for node in scenario.cluster.get_node_ids() {
+        scenario.cluster.stop_node(node, Stop::Kill);
+        scenario.cluster.get_disk(node).set_capacity(Some(0));
+        scenario.cluster.start_node(node);
+    }
+    let failed_read_index = (0..100).position(|_| {
+        scenario.advance(Duration::from_secs(1));
+        let operation = Operation::Ledger(LedgerOperation::GetAccounts { accounts: vec![1] });
+        scenario.execute_all(vec![(0, operation)], TIMEOUT, Call::is_answered).is_err()
+    });
+
+    // Service must resume without a restart, and a failure here has another panic message.
+    for node in scenario.cluster.get_node_ids() {
+        scenario.cluster.get_disk(node).set_capacity(None);
+    }
+    scenario.settle_new_transfers(0, 1, 1);
+    assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 11);
+    scenario.assert_convergence();
+    assert_eq!(failed_read_index, None, "reads timed out with no free byte");
 }
