@@ -22,7 +22,8 @@ Reading found two more ways to the same loss, both closed:
 | Do not raise the epoch until every peer has answered | The WAL position rises anyway |
 | One old watermark per peer, for the whole node | A witness that returns after a recovery would disqualify the recovered replicas |
 
-**Cost.** One more synced write per start. **What remains:** a disk with no free byte cannot store the start.
+**Cost.** One more synced write per start. **What remains:** a disk with no free byte cannot store the start. Only the first start after the rollback
+must be on such a disk: the restart hides the rollback although space has returned.
 
 **Tests.** `no_restarts_hide_a_rollback_from_a_witness_that_was_down`, `no_restarts_make_old_copies_pass_for_moved_ones` and
 `a_vote_counts_only_once_the_voter_has_answered_the_watermark_query`. With the fix undone, 122 of 200 directed seeds lose a commit.

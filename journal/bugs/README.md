@@ -118,6 +118,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | N39 | [A source without a majority never delivered more than 64 MiB](N39-standby-delivery-is-truncated.md) | Fixed |
 | N40 | [With full disks, moves to an added node deadlocked](N40-full-disks-block-replica-moves.md) | Narrowed |
 | N41 | [Nodes that restarted on a full disk never served](N41-restart-on-full-disk.md) | Fixed |
+|  | [Reads stop while another program takes every freed byte](reads-stop-without-snapshot-space.md) | Open |
 | N42 | [Token changes stopped every replica move](N42-token-changes-stall-placement.md) | Fixed |
 | N43 | [A dead node was not replaced while an added node had never started](N43-dead-node-never-replaced.md) | Fixed |
 | N44 | [The first node of a grown cluster did not rejoin](N44-first-node-never-rejoins.md) | Fixed |
