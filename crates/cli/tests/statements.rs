@@ -9,7 +9,7 @@ use bursa_protocol::{
     AccountId, ISSUER_ACCOUNT, Period, Scope, StatementOrder, Transfer, TransferResult, Wait,
 };
 use serde_json::{Value, json};
-use support::{TestCluster, wait_until};
+use support::{TestCluster, TestDirectory, wait_until};
 
 const FLAGS: &str = "--shards 2 --accounts 10 --initial-balance 100000000 --block-interval-ms 100";
 const SEGMENT_LENGTH: usize = 131_072;
@@ -301,4 +301,18 @@ fn a_period_that_ends_just_ahead_of_the_clock_of_its_shard_does_not_change() {
         send_credited_transfers(&cluster, [(1, 3, 1)]);
         assert_eq!(get_json(&cluster, &path)["lines"], expected_lines);
     }
+}
+
+#[test]
+#[should_panic(expected = "a period that has ended for the caller gains a line")]
+fn known_issue_a_past_period_gains_lines_if_the_clocks_of_its_shard_and_gateway_are_behind() {
+    let cluster = TestCluster::launch(TestDirectory::init_cluster(1, FLAGS));
+    send_credited_transfers(&cluster, [(1, 3, 100)]);
+    // The present of a caller whose clock is an hour ahead of the node's.
+    let to = format_time(get_newest_time(&cluster, 1) + 3_600_000);
+    let path = format!("/v1/accounts/1/statement?to={to}");
+    let expected_lines = get_json(&cluster, &path)["lines"].take();
+    send_credited_transfers(&cluster, [(1, 3, 1)]);
+    let lines = get_json(&cluster, &path)["lines"].take();
+    assert_eq!(lines, expected_lines, "a period that has ended for the caller gains a line");
 }

@@ -1,10 +1,10 @@
 //! The state of a shard at a past time.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bursa_protocol::{
-    AccountId, AccountPage, Amount, HistoryQuery, Operation, PastState, RECOVERY_ACCOUNT, Response,
-    ShardId, UnknownReason,
+    AccountId, AccountPage, Amount, HistoryQuery, Operation, PastState, RECOVERY_ACCOUNT,
+    RequestError, Response, ShardId, UnknownReason,
 };
 use tokio::time::Instant;
 
@@ -48,16 +48,20 @@ impl Client {
         require_final(shard, unix_ms, state)
     }
 
-    /// Waits for the shard of `account` to reach `unix_ms`, unless that is too far ahead.
+    /// Waits for the shard of `account` to reach `unix_ms`, unless that is too far ahead. Fails
+    /// if the shard has not reached a `unix_ms` that the local clock had passed.
     pub(crate) async fn wait_for_shard_time(
         &self,
         account: AccountId,
         unix_ms: u64,
     ) -> Result<(), ClientError> {
+        let shard = self.get_shard(account);
+        // Read before the shard's clock, so that a slow response does not count as skew.
+        let has_passed = UNIX_EPOCH.elapsed().is_ok_and(|now| now.as_millis() >= unix_ms.into());
         let read_state = || async move {
             // No shard has reached this time, so it reads no history. Any reader of `account` may ask.
             let query = HistoryQuery::GetBalanceBefore { account, unix_ms: u64::MAX };
-            let response = self.execute(self.get_shard(account), Operation::History(query)).await?;
+            let response = self.execute(shard, Operation::History(query)).await?;
             Ok(match match_response!(response, Response::PastBalance(state) => state)? {
                 Some(PastState::NotReached { clock_unix_ms }) if clock_unix_ms < unix_ms => {
                     PastState::NotReached { clock_unix_ms }
@@ -66,7 +70,18 @@ impl Client {
             })
         };
         let state = wait_for_clock(unix_ms, read_state).await?;
-        check_clock_timeout(self.get_shard(account), unix_ms, &state)
+        check_clock_timeout(shard, unix_ms, &state)?;
+        match state {
+            PastState::NotReached { clock_unix_ms } if has_passed => {
+                Err(ClientError::Request(RequestError::Unavailable(format!(
+                    "the period's end, {}, has passed by the local clock, but the time of shard \
+                     {shard} is {}; retry later, and check both clocks",
+                    format_time(unix_ms),
+                    format_time(clock_unix_ms)
+                ))))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns how many events `shard` recorded before `unix_ms`.

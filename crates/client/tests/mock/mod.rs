@@ -43,6 +43,8 @@ pub struct State {
     pub scripted_writes: Vec<Operation>,
     /// Each read of an account reports this, and then advances it.
     pub freeze_version: u64,
+    /// Answers the history queries.
+    pub history_handler: Option<fn(HistoryQuery) -> Response>,
 }
 
 #[derive(Default)]
@@ -70,6 +72,7 @@ impl MockCluster {
             write_scripts: VecDeque::new(),
             scripted_writes: Vec::new(),
             freeze_version: 0,
+            history_handler: None,
         })));
         (cluster.clone(), Client::with_connector(Arc::new(map), Arc::new(cluster)))
     }
@@ -195,6 +198,9 @@ impl State {
                 };
                 self.freeze_version += 1;
                 vec![Response::Accounts(vec![Some(account)])]
+            }
+            Operation::History(query) if self.history_handler.is_some() => {
+                vec![self.history_handler.unwrap()(query)]
             }
             Operation::GetClusterMap => vec![Response::ClusterMap(Arc::new(self.map.clone()))],
             _ => vec![Response::Blocks(Vec::new())],
