@@ -13,3 +13,4 @@
 **Cost.** None. A TCP proxy that turns a reset into a close still hides the failure.
 
 **Test.** `an_export_over_http_1_0_ends_with_a_reset_unless_it_is_complete` in `crates/cli/tests/outcomes.rs`.
+Expected to fail: `known_issue_only_a_reset_marks_a_truncated_export_over_http_1_0`.

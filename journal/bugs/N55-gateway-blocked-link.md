@@ -15,3 +15,4 @@ connection sooner, but would also close those that a busy leader has stopped rea
 **Cost.** An open connection is still replaced only after 10 s. Each attempt to reach a dead machine costs two handshakes at other nodes.
 
 **Test.** `a_gateway_reaches_a_node_through_another_until_it_is_removed` in `crates/server/src/peer/tunnel.rs`.
+Expected to fail: `known_issue_a_request_times_out_on_a_blocked_connection_to_its_leader`, which runs the gateway's client library against a mock cluster.

@@ -6,3 +6,4 @@
 - **Fix:** Each payer has a limit that grows with its money. Four funded accounts can still fill their shard's 1 GiB, which leaves others 256 KiB each. See [payroll-repeats.md](../payroll-repeats.md).
 - **Cost:** A payer must be funded before a run of over a million rows.
 - **Test:** `a_token_for_an_empty_account_takes_little_memory_and_stops_no_other_payer`.
+  Expected to fail: `known_issue_four_funded_payers_fill_the_payroll_memory_of_their_shard`.

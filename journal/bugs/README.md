@@ -245,6 +245,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | REC3 | [A leader that could not receive large packets kept its shard](REC3-leader-cannot-receive-large-packets.md) | Narrowed |
 |  | [The check for a replaced machine made witnesses answer too late](identity-check-delays-witnesses.md) | Fixed |
 |  | [The documented move was refused if the archive had held backups](move-refused-for-copied-backup-marker.md) | Fixed |
+|  | [A dead payee shard stops a payroll run](dead-payee-shard-stops-payroll.md) | Open |
 |  | [A payroll beyond its memory limit exited with 4](payroll-memory-limit-exits-as-unknown.md) | Fixed |
 |  | [`repair-archive --all` reported lost history that two nodes held](refill-misses-local-segments.md) | Fixed |
 |  | [The steps after a restore paid a rejected payroll row](rerun-pays-a-row-whose-rejection-was-lost.md) | Open |

@@ -15,3 +15,5 @@ the standard width are exempt: programs leave widths unset, and their large amou
 **Cost.** Such a workbook needs a wider column.
 
 **Test.** `a_number_that_is_too_wide_for_its_column_is_refused` in `crates/payroll/tests/files/`.
+Expected to fail: `known_issue_a_number_that_is_barely_too_wide_is_accepted` and
+`known_issue_a_number_that_is_too_wide_for_the_standard_width_is_accepted`, whose widths are computed for the default font.

@@ -4,7 +4,7 @@ mod support;
 
 use std::process::Stdio;
 
-use bursa_protocol::{AccountId, Amount};
+use bursa_protocol::{AccountId, Amount, NodeId};
 use serde_json::{Value, json};
 use support::{TestCluster, TestDirectory, wait_until};
 
@@ -197,8 +197,9 @@ fn the_results_file_holds_no_formula_and_is_the_same_payroll() {
     assert_eq!(cluster.get_balance(0), 8900);
 }
 
-#[test]
-fn a_dead_destination_delays_only_its_own_rows() {
+/// Returns the cluster, the killed nodes, and three accounts: the payer, a payee on another
+/// available shard, and a payee on the dead shard.
+fn start_cluster_with_dead_shard() -> (TestCluster, Vec<NodeId>, [AccountId; 3]) {
     let flags = "--shards 8 --accounts 8 --initial-balance 1000000 --block-interval-ms 100 --receipt-quota 25";
     let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
     // Account `n` is on shard `n`. Two nodes hold a majority of one shard, but not of two others.
@@ -221,7 +222,29 @@ fn a_dead_destination_delays_only_its_own_rows() {
     // Opens the pair, so that the source holds a window when the destination dies.
     cluster.run_json(&format!("transfer --from {payer} --to {dead} --amount 1"), 0);
     killed.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
+    (cluster, killed.to_vec(), [payer, alive, dead])
+}
 
+#[test]
+#[should_panic(expected = "a dead payee shard stops the rows of other shards")]
+fn known_issue_a_dead_payee_shard_stops_the_whole_run() {
+    let (cluster, _, [payer, alive, dead]) = start_cluster_with_dead_shard();
+    for account in [payer, alive] {
+        // Waits for the shard's election, which the run's timeout does not cover.
+        cluster.get_balance(account);
+    }
+    write_rows(&cluster, [(1, alive, 1), (2, dead, 1)]);
+    let run = format!("payroll run pay.csv --from {payer} --batch b");
+    let output = cluster.run_command(&format!("{run} --timeout 3s --stall-timeout 1s"));
+    assert_ne!(output.code, 4, "a dead payee shard stops the rows of other shards: {output:?}");
+    wait_until("the row of the available shard is credited", || {
+        cluster.get_balance(alive) == 1_000_100
+    });
+}
+
+#[test]
+fn a_dead_destination_delays_only_its_own_rows() {
+    let (mut cluster, killed, [payer, alive, dead]) = start_cluster_with_dead_shard();
     write_rows(&cluster, (0..600).map(|index| (index, if index < 100 { alive } else { dead }, 1)));
     let run = format!("payroll run pay.csv --from {payer} --batch b --allow-repeated-payee");
     let report =

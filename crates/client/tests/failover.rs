@@ -255,6 +255,23 @@ async fn a_connection_that_drops_every_packet_is_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "a request times out although a new connection would reach the leader")]
+async fn known_issue_a_request_times_out_on_a_blocked_connection_to_its_leader() {
+    let (cluster, client) = MockCluster::start();
+    assert_eq!(spawn_transfer(&client).await.unwrap(), Ok(create_credited(7)));
+    cluster.lock_state().nodes[0].is_silent = true;
+    let call = spawn_transfer(&client);
+    sleep_ms(10).await;
+    // The open connection stays silent. A new one works, as a gateway's does through a tunnel.
+    cluster.lock_state().nodes[0].is_silent = false;
+    assert_eq!(
+        call.await.unwrap(),
+        Ok(create_credited(7)),
+        "a request times out although a new connection would reach the leader"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_map_update_whose_response_is_lost_commits_once() {
     let (cluster, client) = MockCluster::start();
     cluster.lock_state().loses_map_response = true;

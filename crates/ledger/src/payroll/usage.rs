@@ -112,6 +112,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "four funded payers reduce the quota of a fifth")]
+    fn known_issue_four_funded_payers_fill_the_payroll_memory_of_their_shard() {
+        let mut usage = MemoryUsage::default();
+        (0..4).for_each(|payer| _ = fill_quota(&mut usage, payer, Amount::MAX));
+        let quota_bytes = fill_quota(&mut usage, 4, Amount::MAX);
+        assert!(
+            quota_bytes >= UNFUNDED_BYTES_MAX,
+            "four funded payers reduce the quota of a fifth to {quota_bytes} bytes"
+        );
+    }
+
+    #[test]
     fn a_full_shard_still_takes_a_small_payroll() {
         let mut usage = MemoryUsage::default();
         (0..8).for_each(|payer| _ = fill_quota(&mut usage, payer, Amount::MAX));

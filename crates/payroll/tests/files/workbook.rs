@@ -464,6 +464,28 @@ fn a_number_that_is_too_wide_for_its_column_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "a number wider than its 48-pixel column is accepted")]
+fn known_issue_a_number_that_is_barely_too_wide_is_accepted() {
+    // In the default font a digit takes 7 pixels and a separator 4, so 1,500.00 takes 50.
+    let format = create_format("#,##0.00");
+    let bytes = edit_workbook(|sheet| {
+        sheet.set_column_width_pixels(3, 48)?.write_with_format(4, 3, 1500.0, &format)
+    });
+    let result = read_amounts(bytes, &OPTIONS);
+    assert!(result.is_err(), "a number wider than its 48-pixel column is accepted: {result:?}");
+}
+
+#[test]
+#[should_panic(expected = "a number wider than the standard width is accepted")]
+fn known_issue_a_number_that_is_too_wide_for_the_standard_width_is_accepted() {
+    // The column has 64 pixels, and 1,500,000.00 takes 75.
+    let format = create_format("#,##0.00");
+    let bytes = edit_workbook(|sheet| sheet.write_with_format(4, 3, 1_500_000.0, &format));
+    let result = read_amounts(bytes, &OPTIONS);
+    assert!(result.is_err(), "a number wider than the standard width is accepted: {result:?}");
+}
+
+#[test]
 fn cents_in_a_numeric_column_that_no_other_row_fills_are_refused() {
     let bytes = edit_workbook(|sheet| Ok(sheet.clear_cell(3, 4)));
     assert_refused(bytes, "line 5", "could be its cents");

@@ -31,6 +31,8 @@ struct State {
     intact_objects: BTreeMap<String, Bytes>,
     fault: Option<StoreFault>,
     request_count: u64,
+    /// The requests that ran concurrently with an earlier one of the same call.
+    concurrent_request_count: u64,
 }
 
 impl MemoryObjectStore {
@@ -69,6 +71,12 @@ impl MemoryObjectStore {
     /// Returns the number of requests so far. Each range counts as one.
     pub fn get_request_count(&self) -> u64 {
         self.lock().request_count
+    }
+
+    /// Returns the number of round trips so far. The ranges of one call share one.
+    pub fn get_round_trip_count(&self) -> u64 {
+        let state = self.lock();
+        state.request_count - state.concurrent_request_count
     }
 
     /// Gives direct access to the objects, regardless of any fault.
@@ -130,7 +138,9 @@ impl ObjectStore for MemoryObjectStore {
             let [start, end] = [range.start, range.end].map(|at| contents.len().min(at as usize));
             Ok(contents.slice(start..end))
         };
-        ranges.iter().map(get_range).collect()
+        let results = ranges.iter().map(get_range).collect();
+        self.lock().concurrent_request_count += ranges.len().saturating_sub(1) as u64;
+        results
     }
 
     fn list(&self, directory: &str) -> io::Result<Vec<String>> {

@@ -409,6 +409,29 @@ fn a_manifest_node_is_rebuilt_among_the_segments_of_another_history() {
 }
 
 #[test]
+#[should_panic(expected = "the manifest node of an interleaved history is not rebuilt")]
+fn known_issue_a_manifest_node_is_not_rebuilt_if_two_histories_interleave_in_it() {
+    let mut first = ArchivedModel::new(0, 10);
+    let mut second = ArchivedModel { store: first.store.clone(), ..ArchivedModel::new(1, 10) };
+    let start_ms = first.model.stamp.unix_ms;
+    for (parity, archived) in [(0, &mut first), (1, &mut second)] {
+        // Each history has the later one of every second pair of segments.
+        for number in 0..16 {
+            archived.model.stamp.unix_ms = start_ms + 1000 * (2 * number + (number + parity) % 2);
+            archived.model.append(10);
+        }
+        archived.upload_all();
+    }
+    first.evict_segments(u64::MAX);
+    first.store.edit_objects(|objects| objects.retain(|name, _| !name.starts_with("manifests/")));
+    let result = first.get_view().verify_archived(0);
+    assert!(
+        result.is_ok(),
+        "the manifest node of an interleaved history is not rebuilt: {result:?}"
+    );
+}
+
+#[test]
 fn a_damaged_evicted_segment_blocks_no_upload_and_hides_no_statement_line() {
     let mut archived = ArchivedModel::with_segments(0, 2);
     archived.evict_segments(u64::MAX);
@@ -484,6 +507,27 @@ fn a_page_of_archived_lines_takes_a_bounded_number_of_reads_and_skips_none() {
         lines.sort_by_key(|event| event.index);
         assert_eq!(lines, expected);
     }
+}
+
+#[test]
+#[should_panic(expected = "a page of archived lines exceeds the request timeout")]
+fn known_issue_a_page_of_archived_lines_times_out_at_a_store_latency_of_300_ms() {
+    const STORE_LATENCY_MS: u64 = 300;
+    const REQUEST_TIMEOUT_MS: u64 = 10_000;
+    const EXPORT_PAGE_LENGTH: usize = 16_384;
+    let mut archived = ArchivedModel::with_segments(0, 4096);
+    archived.evict_segments(u64::MAX);
+    let view = archived.get_view();
+    // The second attempt is a resend, which has the manifest's nodes in the cache.
+    let [_, duration_ms] = [(); 2].map(|()| {
+        let round_trip_count = archived.store.get_round_trip_count();
+        view.get_account_page(3, 0..u64::MAX, EXPORT_PAGE_LENGTH).unwrap();
+        STORE_LATENCY_MS * (archived.store.get_round_trip_count() - round_trip_count)
+    });
+    assert!(
+        duration_ms < REQUEST_TIMEOUT_MS,
+        "a page of archived lines exceeds the request timeout: {duration_ms} ms"
+    );
 }
 
 #[test]
