@@ -82,6 +82,9 @@ mutation below. Two checks had become weaker than they needed to be, and are tig
 | `a_losing_history_is_retained_…` | Forces a lossless plan, which builds the same two histories. The assertions are the same. |
 | `catch_up_slows_to_its_floor_…` | Each measurement starts after a read. The limits and durations are the same. |
 | The end of a recovery's verification | Waits in steps of 1 ms until no job has a leader's ledger, where it used to panic. Other runs take no extra step. |
+| Four tests that need the preferred leader after a load | [Force an election first](bugs/tests-assume-a-fixed-preferred-leader.md). The assertions are the same. |
+| `a_reference_is_shown_as_text_…` | [Reads the feed until it is caught up](bugs/test-reads-one-feed-page.md). The assertion is the same. |
+| The tests of the id index | [Their random ids are seeded](bugs/test-ids-collide-with-archived-ones.md). The assertions are the same. |
 | `start_node` | Waits until the node listens or exits. The kills during a first start, and the benchmark's faults, do not use it. |
 | `add_node` | Uses reserved ports. `concurrent_commands_add_distinct_nodes_…` covers the default ones. |
 | `a_client_ignores_the_map_of_a_removed_node_…` | Waits for `healthy`, which alone could hide a stale map, but also checks the map's version 12 times |

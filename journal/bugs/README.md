@@ -251,3 +251,8 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [The steps after a restore paid a rejected payroll row](rerun-pays-a-row-whose-rejection-was-lost.md) | Open |
 |  | [`resend` paid retried rows twice after a recovery from a replica that missed a restore](resend-misses-a-rewind-that-the-survivor-missed.md) | Fixed |
 |  | [Open: a batch's restored second payment to a payee blocks that payee for 7 days](second-payment-of-a-batch-blocks-its-payee.md) | Open |
+|  | [The simulator's checker read a ledger that was in a job](checker-reads-ledger-in-job.md) | Fixed |
+|  | [`recover-shard --node` rewound a working shard during a leadership transfer](recovery-during-leadership-transfer.md) | Fixed |
+|  | [Tests paid with random ids that could collide with archived ones](test-ids-collide-with-archived-ones.md) | Fixed |
+|  | [A test took one page of the feed for the whole feed](test-reads-one-feed-page.md) | Fixed |
+|  | [Tests assumed that a load leaves the preferred leader unchanged](tests-assume-a-fixed-preferred-leader.md) | Fixed |

@@ -2,12 +2,15 @@
 
 mod support;
 
+use std::cell::Cell;
 use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use bursa_archive::open_store;
 use bursa_protocol::{NodeId, NodeStatus, Role, Transfer, TransferId, TransferResult, Wait};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use support::{TestCluster, wait_until};
 use tempfile::TempDir;
 
@@ -20,6 +23,7 @@ struct ArchivedCluster {
     cluster: TestCluster,
     /// Holds the archive in `archive`.
     stores: TempDir,
+    sent_count: Cell<u64>,
 }
 
 impl ArchivedCluster {
@@ -31,7 +35,7 @@ impl ArchivedCluster {
              --archive file://{}/archive",
             stores.path().display()
         ));
-        let archived = Self { cluster, stores };
+        let archived = Self { cluster, stores, sent_count: Cell::new(0) };
         archived.pay_with_random_ids(3 * SEGMENT_LENGTH);
         (0..3).for_each(|node| archived.wait_for_eviction(node, 3));
         archived
@@ -45,10 +49,13 @@ impl ArchivedCluster {
         self.cluster.block_on(self.cluster.client.get_node_status(node)).unwrap()
     }
 
+    /// The ids are seeded, since one whose hash collides with that of an archived id needs the archive.
+    /// None of the first 2 million after the three segments does.
     #[track_caller]
     fn pay_with_random_ids(&self, transfer_count: usize) {
-        let transfers = (0..transfer_count as u64).map(|index| {
-            let id = TransferId::from_u128(rand::random());
+        let start = self.sent_count.replace(self.sent_count.get() + transfer_count as u64);
+        let transfers = (start..self.sent_count.get()).map(|index| {
+            let id = TransferId::from_u128(SmallRng::seed_from_u64(index).random());
             Transfer { id, from: index % 500, to: 500 + index % 500, amount: 1, max_fee: 0 }
         });
         let results = self.cluster.client.transfer(transfers.collect(), Wait::Credited);
@@ -86,7 +93,7 @@ impl ArchivedCluster {
 #[test]
 fn a_replica_without_its_id_index_does_not_lead_while_a_peer_has_one() {
     let mut archived = ArchivedCluster::start();
-    let preferred = archived.cluster.client.get_map().get_replica_nodes(0)[0];
+    let preferred = archived.cluster.replace_controller();
     fs::rename(archived.get_path("archive"), archived.get_path("unmounted")).unwrap();
     archived.rebuild_node(preferred);
     archived.assert_payments_without_leader(preferred);
@@ -113,7 +120,7 @@ fn a_replica_without_its_id_index_does_not_lead_while_a_peer_has_one() {
 #[test]
 fn a_missing_archived_segment_does_not_stop_the_eviction_of_a_rebuilt_node() {
     let mut archived = ArchivedCluster::start();
-    let preferred = archived.cluster.client.get_map().get_replica_nodes(0)[0];
+    let preferred = archived.cluster.replace_controller();
     let store = open_store(&format!("file://{}", archived.get_path("archive").display())).unwrap();
     let object_path = archived.get_path("archive").join(&store.list("segments").unwrap()[1]);
     fs::rename(&object_path, archived.get_path("segment")).unwrap();

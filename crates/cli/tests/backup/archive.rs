@@ -163,14 +163,15 @@ fn a_move_keeps_the_archived_segments_of_a_retained_history() {
 
 /// Returns a cluster whose followers have its one archived segment only in memory, and its transfers.
 fn start_cluster_with_unwritten_segment(archive: &Store) -> (TestCluster, Vec<Transfer>) {
-    let (cluster, _) = start_archived_cluster(archive, 1, 0, 0);
-    let preferred_leader = cluster.client.get_map().get_replica_nodes(0)[0];
+    // The load that completes the segment is too light to move the leadership.
+    let (mut cluster, mut transfers) = start_archived_cluster(archive, 1, 130_500, 0);
+    let preferred_leader = cluster.replace_controller();
     // A directory with the segment's name fails each write of it.
     for node in (0..3).filter(|&node| node != preferred_leader) {
         let path = format!("node-{node}/state/segment-0000-00000000");
         fs::create_dir(cluster.directory.get_data_directory().join(path)).unwrap();
     }
-    let transfers = send_credited_transfers(&cluster, 140_000);
+    transfers.extend(send_credited_transfers(&cluster, 1_000));
     wait_until("the leader has evicted the segment", || cluster.has_evicted(preferred_leader, 1));
     (cluster, transfers)
 }

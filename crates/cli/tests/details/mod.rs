@@ -5,7 +5,7 @@ use bursa_protocol::{DetailedTransfer, Leg, Transfer, TransferResult, Wait};
 use serde_json::{Value, json};
 
 use crate::FUNDED;
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 const HOSTILE_TEXT: &str = "=1+1,\"<b>\u{1b}[2J\né";
 
@@ -24,6 +24,18 @@ fn call_api(cluster: &TestCluster, path: &str, body: Option<Value>) -> String {
 
 fn get_json(cluster: &TestCluster, path: &str) -> Value {
     serde_json::from_str(&call_api(cluster, path, None)).unwrap()
+}
+
+/// Reads until it is caught up, since a page does not wait for every shard.
+fn read_feed(cluster: &TestCluster) -> Vec<Value> {
+    let (mut events, mut cursor) = (Vec::new(), String::new());
+    wait_until("the reader is caught up", || {
+        let page = get_json(cluster, &format!("/v1/events?cursor={cursor}"));
+        events.extend_from_slice(page["events"].as_array().unwrap());
+        cursor = page["next_cursor"].as_str().unwrap().into();
+        page["events"] == json!([]) && page["unavailable_shards"] == json!([])
+    });
+    events
 }
 
 /// Returns each result's reason, or else its status.
@@ -63,9 +75,8 @@ fn a_reference_is_shown_as_text_on_both_statements_and_in_the_feed() {
             assert_eq!(row.iter().next_back().unwrap(), format!("'{HOSTILE_TEXT}"));
         }
     }
-    let feed = get_json(&cluster, "/v1/events");
     let references =
-        Vec::from_iter(feed["events"].as_array().unwrap().iter().map(|it| &it["reference"]));
+        Vec::from_iter(read_feed(&cluster).into_iter().map(|mut it| it["reference"].take()));
     assert_eq!(references, [HOSTILE_TEXT; 2]);
     for command in ["statement 2".into(), "events".into(), format!("trace 1 {id}")] {
         let output = cluster.run_command(&command).assert_code(0).assert_contains("\\u{1b}[2J\\n");

@@ -7,7 +7,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use bursa_client::Client;
-use bursa_protocol::{AccountId, Amount, NodeId, ShardId};
+use bursa_protocol::{AccountId, Amount, NodeId, Role, ShardId};
 use bursa_server::{LocalCluster, find_free_base_port, get_node_directory};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -114,6 +114,23 @@ impl TestCluster {
 
     pub fn get_leader(&self, shard: ShardId) -> NodeId {
         self.block_on(self.client.get_shard_status(shard)).unwrap().leader
+    }
+
+    /// Returns the preferred leader of three nodes' only shard, which stays so until the next heavy load.
+    /// Slow commits under load make the controller prefer another node. A new one has seen no load.
+    pub fn replace_controller(&mut self) -> NodeId {
+        let leader = self.get_leader(0);
+        // A restart would rebuild evicted segments from the log.
+        self.nodes.pause_node(leader).unwrap();
+        wait_until("another node leads", || {
+            (0..3).filter(|&node| node != leader).any(|node| {
+                let status = self.block_on(self.client.get_node_status(node)).unwrap();
+                status.replicas[0].role == Role::Leader
+            })
+        });
+        self.nodes.resume_node(leader).unwrap();
+        self.wait_until_ready();
+        self.block_on(self.client.fetch_map()).unwrap().get_replica_nodes(0)[0]
     }
 
     #[track_caller]
