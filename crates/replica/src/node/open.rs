@@ -28,6 +28,7 @@ use crate::pacer::Pacer;
 use crate::peers::Peers;
 use crate::raft_types::{FIRST_INCARNATION, GENESIS, Membership, create_replica_id};
 use crate::recovery::StateLossEvidence;
+use crate::retained::list_retained_histories;
 use crate::router::Router;
 use crate::snapshot::{SnapshotHeader, parse_snapshot_name, write_snapshot};
 use crate::state_machine::StateStore;
@@ -109,6 +110,8 @@ impl Node {
         let (wal, recovery) = open_wal(&disk, options.wal)?;
         let origin = read_origin(&*disk, file, wal.get_position(), &recovery, recover)?;
         upgrade_reserved_space(&*disk)?;
+        // `remove-node` trusts the first status, which can precede the end of the boot.
+        let retained_ids = list_retained_histories(&*disk)?;
         let cache = Arc::new(HistoryCache::new(options.history_cache_bytes).with_hash_seed(seed));
         let bulk_pacer = BulkPacer::new(options.bulk_bytes_per_second_min);
         let pacer = Pacer::new(options.entry_interval, map.ledger.get_block_interval());
@@ -181,6 +184,7 @@ impl Node {
             is_measuring_disk: false,
             fatal_error: None,
         };
+        node.history.retained.ids = retained_ids;
         for (shard, stored) in replicas {
             node.add_replica(shard, stored);
         }

@@ -7,7 +7,7 @@ use bursa_protocol::{
     Event, LedgerOperation, NodeId, Operation, Request, Response, TransferResult, Wait,
 };
 use bursa_replica::{RetainedHistory, list_retained_histories};
-use bursa_simulator::{Loss, Stop, create_transfer_operation};
+use bursa_simulator::{Cluster, Loss, Stop, create_transfer_operation};
 
 use crate::rewinds::{assert_recovery, recover_from_survivor, recover_stopped_shards};
 use crate::scenario::{INITIAL_BALANCE, Scenario, create_options};
@@ -40,6 +40,22 @@ fn replace_history(scenario: &mut Scenario, delay: Duration) -> ([NodeId; 3], Ve
     // The new history overwrites the lost one's segments.
     scenario.settle_new_transfers(0, 3, 200);
     (nodes, lost_events)
+}
+
+#[test]
+fn the_first_status_after_a_restart_lists_the_retained_history() {
+    let mut scenario = Scenario::new(1, 3);
+    let ([leader, ..], _) = replace_history(&mut scenario, Duration::ZERO);
+    let get_retained_ids =
+        |cluster: &Cluster| cluster.get_node_status(leader).unwrap().history.retained_histories;
+    scenario.cluster.start_node(leader);
+    scenario.advance(Duration::from_secs(5));
+    let expected_ids = get_retained_ids(&scenario.cluster);
+    assert_eq!(expected_ids.len(), 1);
+
+    scenario.cluster.stop_node(leader, Stop::Kill);
+    scenario.cluster.start_node(leader);
+    assert_eq!(get_retained_ids(&scenario.cluster), expected_ids);
 }
 
 /// The recovery replays the lost credit with the same index and height, while timestamps stand still.
