@@ -19,6 +19,14 @@ use crate::{Client, ClientError, WriteLog};
 /// The longest delay before an audit or a map update that lost a race is repeated.
 const CONFLICT_DELAY_MAX: Duration = Duration::from_millis(500);
 
+/// Whether a later update can undo a change of the map.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reversibility {
+    Reversible,
+    /// A map that lacks the change proves that no earlier attempt was committed.
+    Irreversible,
+}
+
 impl Client {
     pub async fn get_shard_status(&self, shard: ShardId) -> Result<ShardStatus, ClientError> {
         let response = self.execute(shard, Operation::GetShardStatus).await?;
@@ -98,28 +106,37 @@ impl Client {
     /// A commit whose reply was lost looks like a conflict, so `change` must be idempotent. Its
     /// error is returned as `RequestError::Invalid`. The map's version advances even if `change`
     /// finds nothing to do, so that no delayed update of an earlier call can follow this one.
+    ///
+    /// `change` is committed at most once. If an attempt may have been committed, and a later
+    /// version of the map lacks its effect, the call fails with `OutcomeUnknown`.
     pub async fn update_map(
         &self,
         change: impl FnMut(&mut ClusterMap) -> Result<(), String>,
     ) -> Result<Arc<ClusterMap>, ClientError> {
-        self.commit_map_change(self.fetch_admin_map().await?, change).await
+        let current = self.fetch_admin_map().await?;
+        self.commit_map_change(current, Reversibility::Reversible, change).await
     }
 
     /// Like [`Self::update_map`], from a map that the caller has just fetched.
     pub(crate) async fn commit_map_change(
         &self,
         mut current: Arc<ClusterMap>,
+        reversibility: Reversibility,
         mut change: impl FnMut(&mut ClusterMap) -> Result<(), String>,
     ) -> Result<Arc<ClusterMap>, ClientError> {
         let (mut conflicts, first_version) = (Conflicts::new(self), current.version);
-        let log = WriteLog::default();
+        let (mut log, mut may_be_reverted) = (WriteLog::default(), false);
         let update = async {
             loop {
                 let mut proposal = ClusterMap::clone(&current);
-                change(&mut proposal).map_err(ClientError::from_invalid_argument)?;
-                if proposal == *current && current.version != first_version {
+                let result = change(&mut proposal);
+                if result.is_ok() && proposal == *current && current.version != first_version {
                     return Ok(current);
                 }
+                if may_be_reverted {
+                    return Err(ClientError::OutcomeUnknown(RequestError::VersionConflict));
+                }
+                result.map_err(ClientError::from_invalid_argument)?;
                 proposal.version = current.version + 1;
                 proposal.validate_change(&current).map_err(ClientError::from_invalid_argument)?;
 
@@ -134,6 +151,13 @@ impl Client {
                 if current == proposal {
                     return Ok(current);
                 }
+                // Another update has taken the proposal's version, so no attempt can be committed.
+                if current.version == proposal.version {
+                    log = WriteLog::default();
+                }
+                may_be_reverted = reversibility == Reversibility::Reversible
+                    && current.version > proposal.version
+                    && log.may_have_effect();
             }
         };
         update.await.map_err(|error| log.qualify_error(error))

@@ -8,6 +8,7 @@ use bursa_protocol::{
 };
 use futures::future::join_all;
 
+use crate::cluster::Reversibility;
 use crate::delegation::Delegation;
 use crate::{Client, ClientError};
 
@@ -102,7 +103,7 @@ impl Client {
             map.add_token(info.clone());
             Ok(())
         };
-        self.commit_map_change(current, add_token).await?;
+        self.commit_map_change(current, Reversibility::Irreversible, add_token).await?;
         if is_superseded {
             return Err(RequestError::VersionConflict.into());
         }
@@ -133,7 +134,7 @@ impl Client {
         };
         // A repetition must not take the name for that of a newer token.
         let mut digests = Vec::new();
-        let map = self.commit_map_change(current, |map| {
+        let map = self.commit_map_change(current, Reversibility::Irreversible, |map| {
             if digests.is_empty() && !name.is_empty() {
                 let named = map.tokens.iter().filter(|token| token.name == name);
                 digests.extend(named.map(|token| token.digest));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bursa_client::protocol::*;
 use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT, Revocation};
-use mock::{MockCluster, create_credited, create_transfer, create_updates};
+use mock::{MapFailover, MockCluster, create_credited, create_transfer, create_updates};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
@@ -284,6 +284,61 @@ async fn a_map_update_whose_response_is_lost_commits_once() {
         [first, second].map(|token| bursa_client::get_token_digest(&token.unwrap()))
     );
     assert_eq!(map.version, 3);
+}
+
+fn move_replica(map: &mut ClusterMap) {
+    map.placement[1].rotate_left(1);
+}
+
+/// Drains node 5 through `failover`, and returns the result and the node's final state.
+async fn drain_node_through_failover(
+    failover: MapFailover,
+) -> (Result<(), ClientError>, NodeState) {
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().map_failover = Some(failover);
+    let result = client.update_map(|map| {
+        if !map.is_member(5) {
+            return Err("node 5 is not a member".into());
+        }
+        map.nodes[5].state = NodeState::Draining;
+        Ok(())
+    });
+    (result.await.map(drop), cluster.lock_state().map.nodes[5].state)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_map_update_whose_response_is_lost_does_not_undo_a_later_one() {
+    let cases: [(fn(&mut ClusterMap), _); 2] = [
+        (|map| map.nodes[5].state = NodeState::Active, NodeState::Active),
+        (|map| map.nodes[5].state = NodeState::Removed, NodeState::Removed),
+    ];
+    for (change, expected_state) in cases {
+        let failover = MapFailover { is_update_committed: true, later_changes: vec![change] };
+        let expected_error = ClientError::OutcomeUnknown(RequestError::VersionConflict);
+        let outcome = drain_node_through_failover(failover).await;
+        assert_eq!(outcome, (Err(expected_error), expected_state));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_map_update_succeeds_after_a_failover_if_the_map_shows_its_outcome() {
+    for (is_update_committed, change_count) in [(true, 0), (true, 5), (false, 0), (false, 1)] {
+        let failover =
+            MapFailover { is_update_committed, later_changes: vec![move_replica; change_count] };
+        assert_eq!(drain_node_through_failover(failover).await, (Ok(()), NodeState::Draining));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn token_writes_succeed_after_a_failover_and_several_later_updates() {
+    let (cluster, client) = MockCluster::start();
+    let create_failover =
+        || Some(MapFailover { is_update_committed: false, later_changes: vec![move_replica; 5] });
+    cluster.lock_state().map_failover = create_failover();
+    client.create_token("shop", Scope::Read).await.unwrap();
+    cluster.lock_state().map_failover = create_failover();
+    assert_ne!(client.revoke_token("shop").await.unwrap(), Revocation::NotFound);
+    assert_eq!(client.list_tokens().await.unwrap().len(), 1);
 }
 
 const UNAUTHORIZED: Response = Response::Failed(RequestError::Unauthorized);

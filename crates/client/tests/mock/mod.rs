@@ -38,6 +38,8 @@ pub struct State {
     pub loses_map_response: bool,
     /// The number of map updates that lose against another client's.
     pub map_conflict_count: usize,
+    /// The next map update gets `NotLeader`. These changes by other clients then take one version each.
+    pub map_failover: Option<MapFailover>,
     /// The responses to the next cancels, creations of accounts and freezes.
     pub write_scripts: VecDeque<Vec<Response>>,
     pub scripted_writes: Vec<Operation>,
@@ -45,6 +47,11 @@ pub struct State {
     pub freeze_version: u64,
     /// Answers the history queries.
     pub history_handler: Option<fn(HistoryQuery) -> Response>,
+}
+
+pub struct MapFailover {
+    pub is_update_committed: bool,
+    pub later_changes: Vec<fn(&mut ClusterMap)>,
 }
 
 #[derive(Default)]
@@ -69,6 +76,7 @@ impl MockCluster {
             connect_count: 0,
             loses_map_response: false,
             map_conflict_count: 0,
+            map_failover: None,
             write_scripts: VecDeque::new(),
             scripted_writes: Vec::new(),
             freeze_version: 0,
@@ -165,6 +173,17 @@ impl State {
                 let results = transfers.iter().map(|transfer| create_credited(transfer.amount));
                 let credit_all = || vec![create_updates((0..).zip(results), &[], true)];
                 self.scripts.pop_front().unwrap_or_else(credit_all)
+            }
+            Operation::UpdateClusterMap(map) if self.map_failover.is_some() => {
+                let failover = self.map_failover.take().unwrap();
+                if failover.is_update_committed {
+                    self.map = ClusterMap::clone(&map);
+                }
+                for change in failover.later_changes {
+                    change(&mut self.map);
+                    self.map.version += 1;
+                }
+                vec![Response::Failed(RequestError::NotLeader { leader: None })]
             }
             Operation::UpdateClusterMap(_) if self.map_conflict_count > 0 => {
                 self.map_conflict_count -= 1;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use bursa_client::ClientError;
 use bursa_protocol::{ClusterMap, NodeId, NodeState};
 use bursa_server::{Host, NodeProvisioner, record_removed_nodes};
 use serde_json::json;
@@ -128,8 +129,11 @@ async fn update_checked_map(
         let result = context.client.update_map(|map| {
             change(map, &overview).map_err(|error| failure.insert(error).to_string())
         });
-        let result = result.await;
-        failure.map_or(result.map_err(Into::into), |error| Err(error.into()))
+        match (result.await, failure) {
+            // An unknown outcome is no refusal, and a retry could commit `change` a second time.
+            (Err(ClientError::Request(_)), Some(error)) => Err(error.into()),
+            (result, _) => Ok(result?),
+        }
     })
     .await
 }
