@@ -240,6 +240,10 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | OP7 | [`resend` withheld a split's lost leg if its first payee had closed](OP7-split-leg-withheld-for-paid-payee.md) | Fixed |
 | OP8 | [`remove-node` dropped a retained history from view](OP8-removal-hides-retained-history.md) | Fixed |
 | OP9 | [A waiting `drain-node` did not return after `--cancel`](OP9-drain-waits-after-cancel.md) | Fixed |
+|  | [`remove-node` missed the retained history of a node that had just restarted](removal-after-restart-misses-retained-history.md) | Fixed |
+|  | [A drain whose reply was lost was applied again after a confirmed `--cancel`](map-change-reapplied-after-lost-reply.md) | Fixed |
+|  | [`restore` reported a recovery between backups of 0.2.0 and 0.3.0](restore-refused-after-upgrade.md) | Fixed |
+|  | [`restore` accepted the backup's store as the archive](restore-accepts-backup-store-as-archive.md) | Fixed |
 | REC1 | [Refunds that waited for a failover of their destination paid congestion fees](REC1-late-offers-cause-fees.md) | Fixed |
 | REC2 | [With slow commits, a time up to 5 s ahead was not waited for](REC2-slow-commits-shorten-clock-wait.md) | Fixed |
 | REC3 | [A leader that could not receive large packets kept its shard](REC3-leader-cannot-receive-large-packets.md) | Narrowed |

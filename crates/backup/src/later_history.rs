@@ -43,7 +43,13 @@ impl LaterHistory {
     ) -> anyhow::Result<Self> {
         let archive = bursa_archive::open_store(archive_url)?;
         // An unmounted directory must not pass for an archive that has nothing later.
-        ensure!(!archive.list("markers")?.is_empty(), "it has no marker, so it is not an archive");
+        let markers = archive.list("markers")?;
+        ensure!(!markers.is_empty(), "it has no marker, so it is not an archive");
+        let backup_marker = format!("markers/{}", manifest.cluster_id.simple());
+        ensure!(
+            markers != [backup_marker],
+            "it has only the marker of the cluster's backups, so it is not an archive"
+        );
         let find_shard = |shard| -> anyhow::Result<LaterShard> {
             let history = store.inspect_checkpoint(manifest, shard)?.history;
             let continuation = history.find_continuation(&*archive)?;

@@ -75,6 +75,10 @@ impl Manifest {
         self.format == 1
     }
 
+    pub(crate) fn has_recovery_count(&self) -> bool {
+        self.format > 1
+    }
+
     pub fn get_event_count(&self) -> u64 {
         self.shards.iter().map(|shard| shard.event_count).sum()
     }

@@ -78,8 +78,9 @@ impl BackupStore {
             );
         }
         let newest = manifests.pop().expect("the store has a backup");
+        let separated = self.find_backup_across_recovery(&newest, &manifests);
         if let Some(Manifest { id, .. }) =
-            manifests.iter().rfind(|other| other.recovery_count != newest.recovery_count)
+            separated.context("the newest backup is unknown, so pass --backup ID")?
         {
             bail!(
                 "backup {} has the latest time, but a recovery separates it from {id}, so pass \
@@ -96,6 +97,40 @@ impl BackupStore {
             );
         }
         Ok(newest)
+    }
+
+    /// Returns the last of `others` whose count of recoveries differs from that of `newest`.
+    fn find_backup_across_recovery<'a>(
+        &self,
+        newest: &Manifest,
+        others: &'a [Manifest],
+    ) -> anyhow::Result<Option<&'a Manifest>> {
+        // Checkpoints are large, so they are read only if the manifests differ.
+        for other in others.iter().rev().filter(|it| it.recovery_count != newest.recovery_count) {
+            if self.read_recovery_count(other)? != self.read_recovery_count(newest)? {
+                return Ok(Some(other));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads the checkpoints if the format of `manifest` lacks the count.
+    fn read_recovery_count(&self, manifest: &Manifest) -> anyhow::Result<u64> {
+        if manifest.has_recovery_count() {
+            return Ok(manifest.recovery_count);
+        }
+        let counts = (0..manifest.ledger.shard_count).into_par_iter().map(|shard| {
+            let ledger = self.inspect_checkpoint(manifest, shard)?.ledger;
+            Ok(u64::from(ledger.get_summary().recovery.recovery_count))
+        });
+        let count = crate::create_reader_pool()?.install(|| counts.sum::<anyhow::Result<u64>>());
+        count.with_context(|| format!("cannot read backup {}", manifest.id))
+    }
+
+    /// Whether `backup create` wrote the backup of `manifest` to this store, under any URL.
+    pub fn is_origin_of(&self, manifest: &Manifest) -> anyhow::Result<bool> {
+        Ok(self.has_marker(manifest.cluster_id)?
+            && !self.list_objects(&format!("{DIRECTORY}/{}", manifest.id))?.is_empty())
     }
 
     pub(crate) fn write_manifest(&self, manifest: &Manifest) -> anyhow::Result<()> {

@@ -4,6 +4,7 @@ use std::process::Command;
 
 use bursa_protocol::TransferId;
 
+use crate::restore::assert_restore_refused;
 use crate::*;
 
 /// Never regenerate it: a failure here means that existing backups no longer restore.
@@ -53,4 +54,31 @@ fn a_format_1_backup_verifies_and_restores_with_and_without_its_archive() {
     assert_eq!(cluster.get_balance(0), BALANCE - ARCHIVED_TRANSFER_COUNT);
     create_backup(&cluster, &store);
     cluster.run_command(&verify).assert_code(0);
+}
+
+#[test]
+fn restore_does_not_use_the_store_of_the_backup_as_an_archive() {
+    let store = unpack_store("backup");
+    let url = store.get_url();
+    for archive_url in [url.clone(), format!("{url}/")] {
+        assert_restore_refused(&store, &format!("--archive {archive_url}"), &["no second copy"]);
+    }
+    assert_eq!(store.list_objects("markers").len(), 1);
+    let flags = format!("--old-archive {url} --export later.csv");
+    assert_restore_refused(&store, &flags, &["it is not an archive"]);
+}
+
+#[test]
+fn a_store_that_is_both_archive_and_backup_store_is_accepted_as_the_old_archive() {
+    let [store, archive] = ["backup", "archive"].map(unpack_store);
+    for directory in ["markers", "segments"] {
+        archive.copy_objects(directory, &store);
+    }
+    let (url, new_archive) = (store.get_url(), Store::create());
+    assert_restore_refused(&store, &format!("--archive {url}"), &["--old-archive"]);
+    let flags = format!("--old-archive {url} --archive {}", new_archive.get_url());
+    let (cluster, report) = restore_cluster(&store, 1, &flags);
+    let later_count = ARCHIVED_TRANSFER_COUNT - BACKUP_TRANSFER_COUNT;
+    assert_eq!(report["old_archive"]["later_event_count"], later_count);
+    create_backup(&cluster, &store);
 }

@@ -8,7 +8,7 @@ use bursa_protocol::RequestError;
 use crate::*;
 
 #[track_caller]
-fn assert_restore_refused(store: &Store, flags: &str, expected_texts: &[&str]) {
+pub fn assert_restore_refused(store: &Store, flags: &str, expected_texts: &[&str]) {
     let directory = TestDirectory::create();
     let output = directory.run_command(&format!("restore {} {flags}", store.get_url()));
     expected_texts.iter().fold(output.assert_code(2), |output, text| output.assert_contains(text));
@@ -31,6 +31,30 @@ fn restore_does_not_choose_among_clusters() {
     assert_ledger(&restore_cluster(&store, 1, &format!("--backup {production_id}")).0, &transfers);
 }
 
+/// Rewrites the manifest of backup `id` as version 0.2.0 would have written it.
+fn convert_manifest_to_format_1(store: &Store, id: &str) {
+    let directory = format!("backups/{id}");
+    let path = store.list_objects(&directory).remove(0);
+    let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest["format"] = 1.into();
+    let fields = manifest.as_object_mut().unwrap();
+    fields.retain(|name, _| !["archive_url", "recovery_count"].contains(&name.as_str()));
+    fs::remove_file(path).unwrap();
+    let objects = bursa_archive::open_store(&store.get_url()).unwrap();
+    bursa_storage::put_object(&*objects, &directory, manifest.to_string().into()).unwrap();
+}
+
+#[test]
+fn restore_takes_the_newest_backup_of_a_cluster_that_was_restored_before_its_upgrade() {
+    let [first_store, store] = [(); 2].map(|()| Store::create());
+    create_backup(&start_cluster(""), &first_store);
+    let (cluster, _) = restore_cluster(&first_store, 1, "");
+    let [old_id, newest_id] = [(); 2].map(|()| create_backup(&cluster, &store));
+    convert_manifest_to_format_1(&store, &old_id);
+    let command = format!("restore {} --dry-run", store.get_url());
+    TestDirectory::create().run_command(&command).assert_code(0).assert_contains(&newest_id);
+}
+
 #[test]
 fn restore_does_not_choose_between_a_cluster_and_a_copy_of_its_files() {
     let (mut cluster, store) = (start_cluster(""), Store::create());
@@ -45,6 +69,8 @@ fn restore_does_not_choose_between_a_cluster_and_a_copy_of_its_files() {
     cluster.run_command("status --wait 60s").assert_code(0);
     send_credited_transfers(&cluster, 100);
     let copy_ids = [(); 2].map(|()| create_backup(&cluster, &store));
+    assert_restore_refused(&store, "", &["a copy of its files", &production_id, &copy_ids[1]]);
+    convert_manifest_to_format_1(&store, &production_id);
     assert_restore_refused(&store, "", &["a copy of its files", &production_id, &copy_ids[1]]);
 }
 

@@ -63,6 +63,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         archive: nodes.get_archive(),
     };
 
+    if let Some(archive) = options.archive.as_ref().filter(|_| !arguments.dry_run) {
+        ensure!(
+            !BackupStore::open(&archive.url)?.is_origin_of(&manifest)?,
+            "--archive {} holds backup {}, which would then be no second copy. Choose another \
+             store. If version 0.2.0 also archived to this one, pass it as --old-archive. If the \
+             backup was only copied to it, delete its object markers/{}",
+            archive.url,
+            manifest.id,
+            manifest.cluster_id.simple()
+        );
+    }
+
     // This comes first, since the new cluster may write to the same archive.
     let archive_url =
         (arguments.old_archive.as_ref().or(manifest.archive_url.as_ref())).or(options
