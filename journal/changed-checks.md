@@ -108,3 +108,5 @@ mutation below. Two checks had become weaker than they needed to be, and are tig
 | `a_results_file_gives_the_same_rows_under_any_options` | Since `a53f488`, an edited file whose amounts have two readings must be refused. That is one combination of its options, and the others must still give the same rows. |
 | The simulator's `is_answered` | A freeze version conflict is a final answer, like a map's |
 | `an_added_node_deletes_nothing_while_its_store_is_a_private_copy` | Gets its archive from `init` instead of `set-archive`, and waits until the drain is accepted. Its assertions are the same, and also run with two added nodes. |
+| `known_issue_resend_pays_two_listed_ids_of_one_lost_row` | [Fixed](bugs/CL9-resend-pays-twice-after-hidden-rewind.md), and now a regression test with exact balances |
+| `resend_pays_ordinary_transfers_and_mints_with_version_8_ids`, `resent_rows_are_guarded_until_their_own_batch_claims_them` | Since CL9, `resend` withholds two lost rows to one payee. The first gives one transfer another payee. The second requires that refusal, and sends its second batch through the client. Both still check exact balances. |

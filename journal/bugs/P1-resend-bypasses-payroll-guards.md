@@ -31,9 +31,7 @@ A run that spans a recovery or a `resend` of its payer has to be repeated. A wit
 paid by its file. A resent ordinary transfer with a version 8 id blocks its payee for payrolls for 7 days, also with a reference
 ([N83](N83-version-8-id-counts-as-payroll.md)).
 
-**Left open.** A shard may not know of its earlier rewind, as when one backup is restored twice. If each rewind loses a payment of one row, under
-different ids, and the list has both, `resend` pays both. An id is a hash, so nothing tells them from two rows with one payee:
-`known_issue_resend_pays_two_listed_ids_of_one_lost_row`. The same holds for two rewinds over 7 days apart, or a row whose amount was changed between them.
+**Later.** A shard may not know of its earlier rewind, so [CL9](CL9-resend-pays-twice-after-hidden-rewind.md) compares lost rows after any rewind.
 
 **Test.** In `crates/cli/tests/payroll_batches.rs`: `resend_withholds_a_retried_row_*`, `resent_rows_are_guarded_until_their_own_batch_claims_them`,
 `a_run_that_allows_repeated_payees_does_not_pay_a_row_that_was_resent_meanwhile` and `a_row_that_was_resent_with_a_reference_is_guarded_after_a_second_recovery`.

@@ -260,3 +260,4 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [Tests paid with random ids that could collide with archived ones](test-ids-collide-with-archived-ones.md) | Fixed |
 |  | [A test took one page of the feed for the whole feed](test-reads-one-feed-page.md) | Fixed |
 |  | [Tests assumed that a load leaves the preferred leader unchanged](tests-assume-a-fixed-preferred-leader.md) | Fixed |
+| CL9 | [`resend` paid both ids of a retried row after a recovery and one restore](CL9-resend-pays-twice-after-hidden-rewind.md) | Fixed |

@@ -501,13 +501,47 @@ fn resend_withholds_a_retried_row_that_each_of_two_rewinds_has_lost() {
     assert_eq!(get_balances(&cluster), [0, 20_000]);
 }
 
-/// A backup that is restored twice can lose both payments, and shows only one rewind.
+/// Writes `path` for `resend`, with the ids of row `a` of batch `jan` by generation and amount.
+fn list_row_ids(cluster: &TestCluster, path: &str, payments: &[(u32, u32)]) {
+    let lines = payments.iter().map(|&(generation, amount)| {
+        format!("{},0,2,{amount}\n", derive_row_id("jan", "a", generation))
+    });
+    cluster.directory.write_file(path, format!("id,from,to,amount\n{}", String::from_iter(lines)));
+}
+
+/// A restore of a backup from before another rewind can lose both payments, and shows one rewind.
+#[test]
+fn resend_withholds_two_listed_ids_of_one_row_after_one_known_rewind() {
+    let cluster = recover_after(10_000, |_| {});
+    for rerun_amount in [200, 250] {
+        list_row_ids(&cluster, "sent.csv", &[(1, 200), (0, rerun_amount)]);
+        cluster.run_command("resend sent.csv").assert_code(1).assert_contains("payee_already_paid");
+    }
+    run_payroll(&cluster, "run", "jan", "a,2,250\n").assert_code(0);
+    assert_eq!(get_balances(&cluster), [0, 25_000]);
+}
+
+#[test]
+fn resend_withholds_a_row_whose_other_id_an_earlier_resend_has_paid() {
+    let cluster = recover_after(10_000, |_| {});
+    list_row_ids(&cluster, "jan.csv", &[(1, 200)]);
+    list_row_ids(&cluster, "rerun.csv", &[(0, 200)]);
+    cluster.run_command("resend jan.csv").assert_code(0);
+    cluster.run_command("resend rerun.csv").assert_code(1).assert_contains("payee_already_paid");
+    run_payroll(&cluster, "run", "jan", "a,2,200\n").assert_code(0);
+    assert_eq!(get_balances(&cluster), [0, 20_000]);
+}
+
+/// The listed id stands for one that a rewind lost over 7 days before the latest.
 #[test]
 #[should_panic(expected = "the row is paid twice")]
-fn known_issue_resend_pays_two_listed_ids_of_one_lost_row() {
-    let cluster = recover_after(10_000, |_| {});
-    let lines = [0, 1].map(|it| format!("{},0,2,200\n", derive_row_id("jan", "a", it))).concat();
-    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{lines}"));
+fn known_issue_resend_pays_a_row_whose_rerun_precedes_the_recent_rewinds() {
+    let flags = "--shards 2 --accounts 6 --block-interval-ms 100";
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
+    cluster.run_json("mint --to 0 --amount 10000", 0);
+    run_payroll(&cluster, "run", "jan", "a,2,200\n").assert_code(0);
+    rewind_shard(&mut cluster, |_| {});
+    list_row_ids(&cluster, "sent.csv", &[(1, 200)]);
     cluster.run_command("resend sent.csv");
     assert_ne!(get_balances(&cluster), [0, 40_000], "the row is paid twice");
 }
@@ -547,7 +581,7 @@ fn a_row_that_was_resent_with_a_reference_is_guarded_after_a_second_recovery() {
 #[test]
 fn resend_pays_ordinary_transfers_and_mints_with_version_8_ids() {
     let cluster = recover_after(1, |_| {});
-    let rows = ["issuer,0,50", "0,2,30", "0,2,10", "2,4,25", "2,1,5", "4,3,20"];
+    let rows = ["issuer,0,50", "0,2,30", "0,4,10", "2,4,25", "2,1,5", "4,3,20"];
     let create_line = |(index, row)| {
         format!("{},{row}\n", uuid::Builder::from_custom_bytes([index; 16]).into_uuid())
     };
@@ -556,7 +590,7 @@ fn resend_pays_ordinary_transfers_and_mints_with_version_8_ids() {
     for summary in ["Paid 6 transfers", "6 were paid already"] {
         cluster.run_command("resend sent.csv").assert_code(0).assert_contains(summary);
     }
-    assert_eq!(get_balances(&cluster), [500, 1000, 2000, 500]);
+    assert_eq!(get_balances(&cluster), [500, 0, 2000, 1500]);
 }
 
 #[test]
@@ -567,7 +601,15 @@ fn resent_rows_are_guarded_until_their_own_batch_claims_them() {
         pay_and_list_rows(cluster, "bonus", bonuses, "bonus.csv");
     });
     run_payroll(&cluster, "run", "expenses", "a,5,1\n").assert_code(0);
-    cluster.run_command("resend jan.csv bonus.csv").assert_code(0);
+    cluster.run_command("resend jan.csv bonus.csv").assert_code(1);
+    cluster.run_command("resend jan.csv").assert_code(0);
+    // The command withholds a second row to a payee, but two concurrent ones can pay it.
+    let rows = [("a", 2, 100), ("b", 4, 200)].map(|(reference, to, amount)| {
+        let id = derive_row_id("bonus", reference, 0);
+        Transfer { id, from: 0, to, amount, max_fee: 0 }.into()
+    });
+    cluster.block_on(cluster.client.resend_payroll_rows(0, &rows, 1)).unwrap();
+    assert_eq!(get_balances(&cluster), [0, 10_100, 0, 20_200]);
     run_payroll(&cluster, "run", "salaries", salaries).assert_code(1);
     run_payroll(&cluster, "run", "bonus", bonuses).assert_code(0);
     run_payroll(&cluster, "run", "jan", "a,2,100\nB,4,200\n").assert_code(1);

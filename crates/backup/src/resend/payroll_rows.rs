@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    AccountId, DetailedTransfer, PayrollBatch, RejectReason, Stamp, StatementCursor, Transfer,
+    AccountId, DetailedTransfer, PayrollBatch, RejectReason, StatementCursor, Transfer,
     TransferResult, Wait, is_payroll_id,
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,8 +16,6 @@ use super::{Attempt, CONCURRENT_LOOKUPS_MAX, ResendOutcome, Resender};
 struct BatchActivity {
     paid_row_count: u64,
     payees: BTreeSet<AccountId>,
-    /// Each rewind may then have lost a payment of the same row.
-    has_two_rewinds: bool,
 }
 
 /// A row has no reference, but a list that is made from a results file may give it one.
@@ -37,17 +35,18 @@ impl Resender<'_> {
         });
         let activities: BTreeMap<_, _> =
             stream::iter(lookups).buffer_unordered(CONCURRENT_LOOKUPS_MAX).try_collect().await?;
-        let get_payment = |index: usize| {
-            let Transfer { from, to, amount, .. } = transfers[index].transfer;
-            (from, to, amount)
+        // A rewind can lose the record of an earlier one, and each may have lost a payment of the
+        // same row. Its amount may have been corrected in between.
+        let get_parties = |index: usize| {
+            let Transfer { from, to, .. } = transfers[index].transfer;
+            (from, to)
         };
         let mut counts = BTreeMap::<_, usize>::new();
-        indexes.iter().for_each(|&index| *counts.entry(get_payment(index)).or_default() += 1);
+        indexes.iter().for_each(|&index| *counts.entry(get_parties(index)).or_default() += 1);
         indexes.retain(|&index| {
-            let payment @ (from, to, _) = get_payment(index);
-            (activities[&from].as_ref()).is_some_and(|it| {
-                it.payees.contains(&to) || it.has_two_rewinds && counts[&payment] > 1
-            })
+            let parties @ (from, to) = get_parties(index);
+            (activities[&from].as_ref())
+                .is_some_and(|it| it.payees.contains(&to) || counts[&parties] > 1)
         });
         for &index in &indexes {
             self.outcomes[index] = ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid);
@@ -96,17 +95,14 @@ async fn read_activity(
     let Some(rewind_point) = page.rewind_points.iter().min_by_key(|it| it.event_count) else {
         return Ok(None);
     };
-    // A rewind has no known start if the surviving replica may have missed an earlier one.
-    let has_two_rewinds =
-        page.rewind_points.len() > 1 || rewind_point.last_entry == Stamp::default();
     // Read before the statement, so that a debit which the statement lacks changes the count.
     let batches = client.list_payroll_batches(payer).await?;
     let paid_row_count = batches.iter().map(|it| it.paid.count).fold(0, u64::wrapping_add);
     let has_paid =
         |batch: &PayrollBatch| batch.paid.last_unix_ms >= rewind_point.last_entry.unix_ms;
     let mut payees = BTreeSet::new();
-    // A second rewind may have lost a rerun's batch, and restored its debits.
-    if batches.iter().any(has_paid) || has_two_rewinds && page.has_restored_debits {
+    // A restored or resent debit may be a rerun's, whose batch another rewind has lost.
+    if batches.iter().any(has_paid) || page.has_restored_debits {
         let cursor = StatementCursor { event_index: rewind_point.event_count, balance: 0 };
         let mut pages = Box::pin(client.stream_statement(payer, Some(cursor)).await?);
         while let Some(page) = pages.try_next().await? {
@@ -116,5 +112,5 @@ async fn read_activity(
             payees.extend(debits.map(|record| record.to));
         }
     }
-    Ok(Some(BatchActivity { paid_row_count, payees, has_two_rewinds }))
+    Ok(Some(BatchActivity { paid_row_count, payees }))
 }
