@@ -261,3 +261,4 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [A test took one page of the feed for the whole feed](test-reads-one-feed-page.md) | Fixed |
 |  | [Tests assumed that a load leaves the preferred leader unchanged](tests-assume-a-fixed-preferred-leader.md) | Fixed |
 | CL9 | [`resend` paid both ids of a retried row after a recovery and one restore](CL9-resend-pays-twice-after-hidden-rewind.md) | Fixed |
+| CL1 | [Padded and escaped external ids paid the wrong account](CL1-padded-and-escaped-external-ids.md) | Fixed |

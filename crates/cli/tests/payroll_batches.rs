@@ -960,6 +960,85 @@ fn an_external_id_with_white_space_pays_its_own_account_or_nobody() {
     output.assert_code(2).assert_contains("the existing \" bob\"");
 }
 
+fn create_accounts(cluster: &TestCluster, external_ids: &[&str]) -> Vec<AccountId> {
+    let external_ids = external_ids.iter().map(|&id| id.into()).collect();
+    let accounts = cluster.block_on(cluster.client.create_accounts(external_ids)).unwrap();
+    accounts.iter().map(|account| account.id).collect()
+}
+
+fn write_external_id_row(cluster: &TestCluster, cell: &str, account: Option<AccountId>) {
+    let account = account.map(|account| account.to_string()).unwrap_or_default();
+    let text = format!("reference,external_id,amount,account\na,\"{cell}\",1.00,{account}\n");
+    cluster.directory.write_file("pay.csv", text);
+}
+
+/// Runs `action` under a batch name that depends on `index`.
+fn run_batch_file(cluster: &TestCluster, action: &str, index: usize) -> CommandOutput {
+    cluster.run_command(&format!("payroll {action} --from 0 --batch b{index}"))
+}
+
+#[test]
+fn a_cell_that_names_two_accounts_is_refused_also_through_its_results_file() {
+    let cluster = start_cluster("");
+    let cases = [
+        (" +a", ["+a", " +a"]),
+        ("' +b", ["+b", " +b"]),
+        ("'+c", ["+c", "'+c"]),
+        (" '+d", ["+d", "'+d"]),
+        ("e  ", ["e", "e "]),
+        ("  f ", ["f", " f"]),
+        ("g  ", ["g ", "g  "]),
+        ("\th", ["h", "\th"]),
+    ];
+    for (index, (cell, external_ids)) in cases.into_iter().enumerate() {
+        let accounts = create_accounts(&cluster, &external_ids);
+        write_external_id_row(&cluster, cell, None);
+        for action in ["check", "status"] {
+            run_batch_file(&cluster, &format!("{action} pay.csv --results out.csv"), index)
+                .assert_code(1);
+            for file in ["pay.csv", "out.csv"] {
+                let output = run_batch_file(&cluster, &format!("run {file}"), index);
+                output.assert_code(1).assert_contains("is ambiguous");
+            }
+        }
+        write_external_id_row(&cluster, cell, Some(accounts[1]));
+        run_batch_file(&cluster, "run pay.csv --results out.csv", index).assert_code(0);
+        run_batch_file(&cluster, "run out.csv", index).assert_code(0).assert_contains("0 paid now");
+        assert_eq!([0, 1].map(|it| cluster.get_balance(accounts[it])), [0, 100], "{cell:?}");
+    }
+}
+
+#[test]
+fn a_results_file_names_the_same_account_as_an_escaped_or_padded_cell() {
+    let cluster = start_cluster("");
+    let cases = [
+        ("\ta", "\ta"),
+        ("\rb", "\rb"),
+        ("'+c", "+c"),
+        ("'+d", "'+d"),
+        ("''+e", "'+e"),
+        ("' +f", " +f"),
+        (" +g ", "+g"),
+    ];
+    for (index, (cell, external_id)) in cases.into_iter().enumerate() {
+        write_external_id_row(&cluster, cell, None);
+        run_batch_file(&cluster, "status pay.csv --results unknown.csv", index).assert_code(1);
+        let account = create_accounts(&cluster, &[external_id])[0];
+        run_batch_file(&cluster, "run unknown.csv --results paid.csv", index).assert_code(0);
+        for action in ["run pay.csv", "run paid.csv"] {
+            run_batch_file(&cluster, action, index).assert_code(0).assert_contains("0 paid now");
+        }
+        assert_eq!(cluster.get_balance(account), 100, "{cell:?}");
+    }
+
+    // The apostrophe that a results file adds is no part of the external id.
+    create_accounts(&cluster, &["'+z"]);
+    write_external_id_row(&cluster, "+z", None);
+    run_batch_file(&cluster, "status pay.csv --results out.csv", cases.len()).assert_code(1);
+    let output = run_batch_file(&cluster, "run out.csv", cases.len());
+    output.assert_code(1).assert_contains("no account has external_id \"+z\"");
+}
+
 #[test]
 fn the_results_file_does_not_settle_an_ambiguous_external_id() {
     let cluster = start_cluster("");

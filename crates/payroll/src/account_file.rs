@@ -10,7 +10,7 @@ use crate::Problem;
 use crate::normalize::{is_invisible, normalize_appearance};
 use crate::sheet::{Column, ColumnKind, Sheet};
 use crate::spreadsheet::{
-    compile_pattern, is_date, is_formatted_number, is_total_label, parse_external_id, unescape_cell,
+    compile_pattern, is_date, is_formatted_number, is_total_label, parse_external_id,
 };
 
 const EXTERNAL_ID: &str = "external_id";
@@ -19,8 +19,8 @@ const EXTERNAL_ID: &str = "external_id";
 pub struct AccountRow {
     pub line: u64,
     pub external_id: String,
-    /// The exact cell, if it has white space around the id.
-    pub padded_id: Option<Box<str>>,
+    /// The cell, if it is padded or escaped.
+    pub exact_cell: Option<Box<str>>,
 }
 
 /// Returns the rows of the `external_id` column, or every problem in the file.
@@ -35,20 +35,21 @@ pub fn read_account_rows(
     let is_single_column = sheet.get_column_names().len() == 1;
     let mut rows = Vec::new();
     let mut problems = sheet.visit_rows(|row, problems| {
-        let cell = match row.find_defect(|_| true).map_or_else(|| row.get_identifier(column), Err) {
-            Ok(cell) => cell,
-            Err(problem) => return problems.push(problem),
-        };
+        let cell =
+            match row.find_defect(|_| true).map_or_else(|| row.get_exact_identifier(column), Err) {
+                Ok(cell) => cell,
+                Err(problem) => return problems.push(problem),
+            };
         let parsed = parse_external_id(cell).and_then(|external_id| {
             match find_damage(&external_id, is_single_column) {
-                None => Ok(external_id.into()),
+                None => Ok(String::from(external_id)),
                 Some(cause) => Err(format!("{cause}; if it is meant, pass it as an argument")),
             }
         });
         match parsed {
             Ok(external_id) => {
-                let padded_id = row.get_padded_cell(column).map(|id| unescape_cell(id).into());
-                rows.push(AccountRow { line: row.line, external_id, padded_id });
+                let exact_cell = (external_id != cell).then(|| cell.into());
+                rows.push(AccountRow { line: row.line, external_id, exact_cell });
             }
             Err(cause) => problems.push(Problem::for_cell(row.line, EXTERNAL_ID, cell, cause)),
         }

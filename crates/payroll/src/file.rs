@@ -20,8 +20,8 @@ use crate::{ColumnHeader, DecimalSeparator, Problem, SkippedRow};
 pub struct PayrollFile {
     pub rows: Vec<Row>,
     pub skipped_rows: Vec<SkippedRow>,
-    /// The line and the exact cell of each external id that has white space around it.
-    pub padded_ids: Vec<(u64, CompactString)>,
+    /// The line and the cell of each external id that is padded or escaped, in ascending order.
+    pub exact_cells: Vec<(u64, CompactString)>,
 }
 
 /// A payment. Short identifiers are stored inline, since a file may have ten million rows.

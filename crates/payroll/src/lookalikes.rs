@@ -5,7 +5,7 @@ use bursa_protocol::{AccountId, EXTERNAL_ID_BYTES_MAX, IdPadding};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::payroll::LOOKUP_ROW_COUNT;
-use crate::spreadsheet::trim_cell;
+use crate::spreadsheet::{is_padding, normalize_external_id, trim_cell, unescape_cell};
 use crate::{AccountRow, Problem};
 
 /// Returns the index of each of `external_ids` that could be a rewritten form of another
@@ -39,27 +39,54 @@ pub async fn find_lookalikes(
     Ok(found)
 }
 
-/// Returns the index of each of `cells` that names an account with its white space, or with that of
-/// one end. Each comes with that external id and its account.
+/// Returns the accounts that `cells` name with their apostrophe or any part of their white space.
+/// Each comes with its cell's index and its external id, in the order of `cells`.
 pub async fn find_padded_accounts<'a>(
     client: &Client,
     cells: impl Iterator<Item = (usize, &'a str)>,
 ) -> Result<Vec<(usize, &'a str, AccountId)>, ClientError> {
-    let mut candidates = Vec::new();
-    for (index, cell) in cells {
-        let ids = [cell, cell.trim_start(), cell.trim_end()].into_iter();
-        let ids = ids.filter(|id| *id != trim_cell(cell) && id.len() <= EXTERNAL_ID_BYTES_MAX);
-        candidates.extend(ids.map(|id| (index, id)));
-    }
-    candidates.dedup();
+    let mut remaining =
+        cells.flat_map(|(index, cell)| list_readings(cell).into_iter().map(move |id| (index, id)));
     let mut found = Vec::new();
-    for candidates in candidates.chunks(LOOKUP_ROW_COUNT) {
+    loop {
+        let candidates = Vec::from_iter(remaining.by_ref().take(LOOKUP_ROW_COUNT));
+        if candidates.is_empty() {
+            return Ok(found);
+        }
         let ids = candidates.iter().map(|&(_, id)| id.into()).collect();
         let accounts = candidates.iter().zip(client.resolve_external_ids(ids).await?);
         found.extend(accounts.filter_map(|(&(index, id), account)| Some((index, id, account?))));
     }
-    found.dedup_by_key(|(index, ..)| *index);
-    Ok(found)
+}
+
+/// Whether `cell` has `id` with all of its white space or none, and with its apostrophe or without.
+pub fn is_exact_reading(cell: &str, id: &str) -> bool {
+    [cell, trim_cell(cell)].into_iter().any(|text| id == text || id == unescape_cell(text))
+}
+
+/// Returns the external ids that `cell` could name, other than its normalized one.
+fn list_readings(cell: &str) -> Vec<&str> {
+    let unescaped = unescape_cell(&cell[count_leading_padding_bytes(cell)..]);
+    let mut ids = Vec::from_iter([cell, unescaped].into_iter().flat_map(list_partial_trims));
+    let normalized_id = normalize_external_id(cell);
+    ids.retain(|id| *id != normalized_id);
+    ids.sort_unstable();
+    ids.dedup();
+    ids
+}
+
+/// Returns `text` with each part of its white space that fits into an external id.
+fn list_partial_trims(text: &str) -> impl Iterator<Item = &str> {
+    let trimmed_start = count_leading_padding_bytes(text);
+    let trimmed_end = trimmed_start + trim_cell(text).len();
+    (trimmed_end.saturating_sub(EXTERNAL_ID_BYTES_MAX)..=trimmed_start).flat_map(move |start| {
+        let ends = trimmed_end..=text.len().min(start + EXTERNAL_ID_BYTES_MAX);
+        ends.filter_map(move |end| text.get(start..end))
+    })
+}
+
+fn count_leading_padding_bytes(text: &str) -> usize {
+    text.len() - text.trim_start_matches(is_padding).len()
 }
 
 /// Whether another account's id could have been rewritten to `id`.
@@ -76,10 +103,11 @@ pub async fn check_new_accounts(
     let mut problems = Vec::new();
     let mut lookalikes = find_lookalikes(client, &external_ids).await?;
     let cells = rows.iter().enumerate();
-    let cells = cells.filter_map(|(index, row)| Some((index, row.padded_id.as_deref()?)));
+    let cells = cells.filter_map(|(index, row)| Some((index, row.exact_cell.as_deref()?)));
     let padded_accounts = find_padded_accounts(client, cells).await?;
     lookalikes.extend(padded_accounts.into_iter().map(|(index, id, _)| (index, id.into())));
     lookalikes.sort_unstable();
+    lookalikes.dedup_by_key(|(index, _)| *index);
     for lookalikes in lookalikes.chunks(LOOKUP_ROW_COUNT) {
         let own_ids = lookalikes.iter().map(|&(index, _)| external_ids[index].into()).collect();
         let accounts = client.resolve_external_ids(own_ids).await?;

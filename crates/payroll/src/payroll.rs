@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use ring::digest::{Context, SHA256};
 
-use crate::lookalikes::find_padded_accounts;
+use crate::lookalikes::{find_padded_accounts, is_exact_reading};
 use crate::reference::derive_transfer_id;
 use crate::rows::{Payment, encode_chunks};
 use crate::{Payee, PayrollFile, Problem, Row, SkippedRow};
@@ -63,7 +63,9 @@ pub struct Payroll {
     pub(crate) unix_ms: u64,
     /// Whether this process has opened the batch.
     pub(crate) is_open: bool,
-    /// By line, the external id of another account that the cell names with its white space.
+    /// See [`PayrollFile::exact_cells`].
+    pub(crate) exact_cells: Vec<(u64, CompactString)>,
+    /// By line, the external id of another account that the padded or escaped cell names.
     pub(crate) padded_lookalikes: BTreeMap<u64, String>,
     /// The sorted lines whose external id this run has looked up and found to name one account.
     pub(crate) unambiguous_lines: Vec<u64>,
@@ -100,7 +102,7 @@ impl Payroll {
         client: Client,
         payer: Account,
         batch_name: &str,
-        PayrollFile { mut rows, skipped_rows, padded_ids }: PayrollFile,
+        PayrollFile { mut rows, skipped_rows, exact_cells }: PayrollFile,
         now: SystemTime,
     ) -> Result<Self, ClientError> {
         let batch_client = client.create_payroll_client(payer.id, batch_name);
@@ -124,7 +126,7 @@ impl Payroll {
         for entries in entries.chunks_mut(LOOKUP_ROW_COUNT) {
             resolve_external_ids(&client, entries).await?;
         }
-        let padded_lookalikes = resolve_padded_ids(&client, &mut entries, &padded_ids).await?;
+        let padded_lookalikes = resolve_padded_ids(&client, &mut entries, &exact_cells).await?;
         let get_payment = |entry: &Entry| (entry.account.unwrap_or(UNRESOLVED), entry.row.amount);
         let local_time = now.duration_since(UNIX_EPOCH).unwrap_or_default();
         let (content, chunks) = compute_content(entries.par_iter().map(get_payment).collect());
@@ -142,6 +144,7 @@ impl Payroll {
             recent_since_unix_ms: page.recent_since_unix_ms,
             unix_ms: page.unix_ms.max(local_time.as_millis() as u64),
             is_open: false,
+            exact_cells,
             padded_lookalikes,
             unambiguous_lines: Vec::new(),
             client,
@@ -397,23 +400,26 @@ async fn resolve_external_ids(client: &Client, entries: &mut [Entry]) -> Result<
     Ok(())
 }
 
-/// Gives a row the account that has its external id with the white space, unless another account
-/// has it without. Returns the ids of the rows that name both.
+/// Gives a row without an account the one that its padded or escaped cell names. Returns a second
+/// external id for each row that names several accounts.
 async fn resolve_padded_ids(
     client: &Client,
     entries: &mut [Entry],
-    padded_ids: &[(u64, CompactString)],
+    exact_cells: &[(u64, CompactString)],
 ) -> Result<BTreeMap<u64, String>, ClientError> {
-    let cells = padded_ids.iter().map(|(_, cell)| &cell[..]).enumerate();
+    let cells = exact_cells.iter().map(|(_, cell)| &cell[..]).enumerate();
+    let mut found = find_padded_accounts(client, cells).await?;
+    // An exact reading must come first, since only it gives a row its account.
+    found.sort_by_key(|&(index, id, _)| !is_exact_reading(&exact_cells[index].1, id));
     let mut lookalikes = BTreeMap::new();
-    for (index, id, account) in find_padded_accounts(client, cells).await? {
-        let (line, ref cell) = padded_ids[index];
+    for (index, id, account) in found {
+        let (line, ref cell) = exact_cells[index];
         let entry = &mut entries[entries.partition_point(|entry| entry.row.line < line)];
         match &mut entry.row.payee {
             Payee::ExternalId(_) if entry.account.is_some() => {
-                lookalikes.insert(line, id.into());
+                lookalikes.entry(line).or_insert_with(|| id.into());
             }
-            Payee::ExternalId(own_id) if cell == id => {
+            Payee::ExternalId(own_id) if is_exact_reading(cell, id) => {
                 (*own_id, entry.account) = (id.into(), Some(account));
             }
             Payee::Both(given, own_id) if *given == account => {

@@ -112,8 +112,10 @@ impl Payroll {
             // An account would settle an ambiguous external id, and so bypass its guard.
             let is_ambiguous = result.fee.is_none() && self.may_be_ambiguous(row);
             let account = entry.account.filter(|_| !is_ambiguous).or(row.payee.get_account());
-            let padded_id = self.padded_lookalikes.get(&row.line).filter(|_| is_ambiguous);
-            let external_id = padded_id.map(|id| &id[..]).or(row.payee.get_external_id());
+            // Only the cell has all the readings of an external id that is not settled.
+            let is_unsettled = is_ambiguous || entry.account.is_none();
+            let cell = self.find_exact_cell(row.line).filter(|_| is_unsettled);
+            let external_id = cell.or(row.payee.get_external_id());
             writer.write_record([
                 &row.line.to_string(),
                 &*escape_cell(&row.reference),
@@ -127,6 +129,11 @@ impl Payroll {
             ])?;
         }
         Ok(writer.flush()?)
+    }
+
+    fn find_exact_cell(&self, line: u64) -> Option<&str> {
+        let index = self.exact_cells.binary_search_by_key(&line, |&(line, _)| line).ok()?;
+        Some(&self.exact_cells[index].1)
     }
 }
 

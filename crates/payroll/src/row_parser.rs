@@ -151,23 +151,32 @@ impl<'a> RowParser<'a> {
         amount: Result<Amount, Problem>,
         problems: &mut Vec<Problem>,
     ) {
-        let get_cell = |column: Option<usize>| column.map_or(Ok(""), |it| row.get_identifier(it));
         let line = row.line;
-        let payee = get_cell(self.account_column)
-            .and_then(|account| parse_payee(line, account, get_cell(self.external_id_column)?));
+        let account = self.account_column.map_or(Ok(""), |column| row.get_identifier(column));
+        let payee = account.and_then(|account| {
+            let cell = self.get_external_id_cell(row)?;
+            Ok((parse_payee(line, account, cell)?, cell))
+        });
         match (self.parse_reference(row), payee, amount) {
-            (Ok(reference), Ok(payee), Ok(amount)) => {
+            (Ok(reference), Ok((payee, cell)), Ok(amount)) => {
                 problems.extend(self.currency_check.check_row(row));
                 self.detect_damage(row);
                 self.control_totals.add_payment(amount);
-                let padded_id = self.external_id_column.and_then(|it| row.get_padded_cell(it));
-                self.file.padded_ids.extend(padded_id.map(|id| (line, unescape_cell(id).into())));
+                if payee.get_external_id().is_some_and(|id| id != cell) {
+                    self.file.exact_cells.push((line, cell.into()));
+                }
                 self.file.rows.push(Row { line, reference: reference.into(), payee, amount });
             }
             (reference, payee, amount) => {
                 problems.extend([reference.err(), payee.err(), amount.err()].into_iter().flatten());
             }
         }
+    }
+
+    /// A results file has escaped the cell of its source, which may have an apostrophe of its own.
+    fn get_external_id_cell<'r>(&self, row: &'r SheetRow) -> Result<&'r str, Problem> {
+        let cell = self.external_id_column.map_or(Ok(""), |it| row.get_exact_identifier(it))?;
+        Ok(if self.is_results_file { unescape_cell(cell) } else { cell })
     }
 
     fn detect_damage(&mut self, row: &SheetRow) {

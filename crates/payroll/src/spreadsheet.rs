@@ -31,9 +31,11 @@ const TOTAL_LABELS: [&str; 14] = [
 const TOTAL_WORDS: [&str; 5] = ["total", "totals", "subtotal", "summe", "gesamt"];
 
 pub(crate) fn trim_cell(cell: &str) -> &str {
-    cell.trim_matches(|character: char| {
-        character.is_whitespace() || matches!(character, '\u{200B}' | '\u{FEFF}' | '\u{1A}')
-    })
+    cell.trim_matches(is_padding)
+}
+
+pub(crate) const fn is_padding(character: char) -> bool {
+    character.is_whitespace() || matches!(character, '\u{200B}' | '\u{FEFF}' | '\u{1A}')
 }
 
 pub(crate) const SCIENTIFIC_NOTATION_CAUSE: &str = "is in scientific notation, so a spreadsheet \
@@ -82,8 +84,13 @@ pub(crate) fn check_identifier(cell: &str) -> Result<(), &'static str> {
     }
 }
 
+/// Removes the white space, also that which an escaping apostrophe precedes.
+pub(crate) fn normalize_external_id(cell: &str) -> &str {
+    trim_cell(unescape_cell(trim_cell(cell)))
+}
+
 pub(crate) fn parse_external_id(cell: &str) -> Result<CompactString, String> {
-    let external_id = unescape_cell(cell);
+    let external_id = normalize_external_id(cell);
     check_identifier(external_id)?;
     if external_id.len() > EXTERNAL_ID_BYTES_MAX {
         return Err(format!("is longer than {EXTERNAL_ID_BYTES_MAX} bytes"));

@@ -202,12 +202,6 @@ impl SheetRow<'_> {
         trim_cell(self.cells.get(column).unwrap_or_default())
     }
 
-    /// Returns the stored value, if [`Self::get_cell`] has removed white space from it.
-    pub fn get_padded_cell(&self, column: usize) -> Option<&str> {
-        let cell = self.cells.get(column)?;
-        (1..cell.len()).contains(&trim_cell(cell).len()).then_some(cell)
-    }
-
     /// As [`Self::get_cell`], but with the number format of a used cell applied.
     pub fn get_shown_cell(&self, column: usize) -> &str {
         let cell = self.find_resolved_cell(column);
@@ -227,6 +221,13 @@ impl SheetRow<'_> {
             return Err(self.create_format_problem(column, "enter the id as text"));
         }
         Ok(shown)
+    }
+
+    /// As [`Self::get_identifier`], but with the white space of a cell that is shown as stored.
+    pub fn get_exact_identifier(&self, column: usize) -> Result<&str, Problem> {
+        let shown = self.get_identifier(column)?;
+        let stored = self.cells.get(column).unwrap_or_default();
+        Ok(if !shown.is_empty() && trim_cell(stored) == shown { stored } else { shown })
     }
 
     /// Returns the cells that are not blank, with their columns.
