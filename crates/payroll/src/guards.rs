@@ -202,8 +202,11 @@ impl Payroll {
         })
     }
 
+    /// The shard's clock alone proves nothing, since it stays ahead after one leader's was wrong.
+    /// This machine's clock covers the time in which the shard was stopped and sealed no block.
     fn is_over_a_day_ago(&self, unix_ms: u64) -> bool {
-        self.unix_ms.saturating_sub(unix_ms) > PAYROLL_REPEAT_INTERVAL_MS
+        unix_ms < self.recent_since_unix_ms
+            || self.local_unix_ms.saturating_sub(unix_ms) > PAYROLL_REPEAT_INTERVAL_MS
     }
 
     fn create_opening(&self, overrides: Overrides) -> PayrollOpening {

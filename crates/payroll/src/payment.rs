@@ -77,6 +77,15 @@ impl Payroll {
     }
 }
 
+/// Whether the attempt has saved nothing and never will. That says nothing about earlier attempts.
+const fn is_refusal(result: TransferResult) -> bool {
+    matches!(
+        result,
+        TransferResult::RetryLater { .. }
+            | TransferResult::Unknown { reason: UnknownReason::Overloaded }
+    )
+}
+
 impl<F: Fn(usize)> Sender<'_, F> {
     /// Offers twice what the destination last took, so that refusals stay proportional to progress.
     async fn drain_queue(&self, mut queue: Queue<'_>) -> Result<(), ClientError> {
@@ -126,10 +135,8 @@ impl<F: Fn(usize)> Sender<'_, F> {
             rows.into_iter().zip(results).zip(previous_states).rev()
         {
             // An attempt with an unknown outcome may still land after a later one was refused.
-            let stays_unknown = matches!(
-                (previous_state, result),
-                (RowState::Sent(TransferResult::Unknown { .. }), TransferResult::RetryLater { .. })
-            );
+            let stays_unknown = is_refusal(result)
+                && matches!(previous_state, RowState::Sent(previous) if !is_refusal(previous));
             entry.state = if stays_unknown { previous_state } else { RowState::Sent(result) };
             match result {
                 TransferResult::RetryLater { retry_after_ms, .. } => {

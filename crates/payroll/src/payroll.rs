@@ -61,6 +61,8 @@ pub struct Payroll {
     pub(crate) recent_since_unix_ms: u64,
     /// The later of this machine's clock and the ledger's, when the file was loaded.
     pub(crate) unix_ms: u64,
+    /// This machine's clock, when the file was loaded.
+    pub(crate) local_unix_ms: u64,
     /// Whether this process has opened the batch.
     pub(crate) is_open: bool,
     /// See [`PayrollFile::exact_cells`].
@@ -128,7 +130,7 @@ impl Payroll {
         }
         let padded_lookalikes = resolve_padded_ids(&client, &mut entries, &exact_cells).await?;
         let get_payment = |entry: &Entry| (entry.account.unwrap_or(UNRESOLVED), entry.row.amount);
-        let local_time = now.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let local_unix_ms = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         let (content, chunks) = compute_content(entries.par_iter().map(get_payment).collect());
         let mut payroll = Self {
             content,
@@ -142,7 +144,8 @@ impl Payroll {
             restored_count: page.restored_count,
             batch_version: page.batch_version,
             recent_since_unix_ms: page.recent_since_unix_ms,
-            unix_ms: page.unix_ms.max(local_time.as_millis() as u64),
+            unix_ms: page.unix_ms.max(local_unix_ms),
+            local_unix_ms,
             is_open: false,
             exact_cells,
             padded_lookalikes,
