@@ -264,3 +264,4 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | CL1 | [Padded and escaped external ids paid the wrong account](CL1-padded-and-escaped-external-ids.md) | Fixed |
 | CL3 | [Payroll reported rows as `overloaded` that an earlier attempt paid](CL3-payroll-reports-paid-rows-as-overloaded.md) | Fixed |
 | CL8 | [A leader's clock jump made a fresh batch count as a day old](CL8-clock-jump-ages-payroll-batch.md) | Fixed |
+| CL4 | [A run that the memory limit refused left chunks that blocked the next batch](CL4-refused-payroll-blocks-later-batches.md) | Fixed |

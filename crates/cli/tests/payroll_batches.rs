@@ -713,6 +713,22 @@ fn a_run_that_exceeds_the_memory_limit_after_its_first_chunk_exits_as_bad_input(
 }
 
 #[test]
+fn a_file_beyond_the_memory_limit_stores_no_chunk() {
+    let cluster = TestCluster::start("--shards 1 --accounts 2");
+    let store_chunks = |name, count| {
+        let chunks = vec![vec![0; PAYROLL_CHUNK_BYTES_MAX].into(); count];
+        let payroll_client = cluster.client.create_payroll_client(0, name);
+        cluster.block_on(payroll_client.store_chunks([0; 32], &chunks))
+    };
+    // An unfunded payer's 8 MiB hold 15 chunks.
+    assert!(store_chunks("large", 16).unwrap_err().to_string().contains("its limit is"));
+    // A repeated upload needs no memory for the chunks that are stored.
+    for chunk_count in [10, 15, 15] {
+        store_chunks("jan", chunk_count).unwrap();
+    }
+}
+
+#[test]
 #[should_panic(expected = "an ordinary transfer blocks the payroll")]
 fn known_issue_an_ordinary_transfer_with_a_version_8_id_counts_as_a_payroll_debit() {
     let cluster = start_cluster("");

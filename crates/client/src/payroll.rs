@@ -104,6 +104,12 @@ impl PayrollClient {
         digest: ContentDigest,
         chunks: &[EncodedRows],
     ) -> Result<(), ClientError> {
+        // The chunks of a file that exceeds the limit would take the payer's memory for a day.
+        if chunks.len() > 1 {
+            let chunk_count = chunks.len() as u32;
+            let row_bytes = chunks.iter().map(|rows| rows.len() as u64).sum();
+            self.execute(PayrollAction::CheckMemory { digest, chunk_count, row_bytes }).await?;
+        }
         let store_chunk = async |(index, rows)| {
             self.execute(PayrollAction::StoreChunk { digest, index, rows }).await.map(drop)
         };

@@ -104,6 +104,9 @@ pub enum PayrollAction {
         /// has changed, a transfer is refused with `BatchNotOpen`.
         expected_paid_count: u64,
     },
+    /// Fails unless the payer's memory limit has room for the file with `digest`, whose chunks have
+    /// `row_bytes` in total, and for the batch's record. Changes nothing. Answered with `Done`.
+    CheckMemory { digest: ContentDigest, chunk_count: u32, row_bytes: u64 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -224,7 +227,10 @@ pub const fn is_payroll_id(id: TransferId) -> bool {
 impl PayrollRequest {
     pub const fn is_write(&self) -> bool {
         use PayrollAction::*;
-        !matches!(self.action, List { .. } | Check(_) | FindClaims { .. } | ReadChunks { .. })
+        !matches!(
+            self.action,
+            List { .. } | Check(_) | FindClaims { .. } | ReadChunks { .. } | CheckMemory { .. }
+        )
     }
 
     /// Returns the number of transfers, payees or batches that the request or its answer holds.
@@ -234,7 +240,12 @@ impl PayrollRequest {
             List { limit } => *limit as usize,
             FindClaims { payees, .. } | RestoreClaims { payees, .. } => payees.len(),
             Pay { transfers, .. } | Resend { transfers, .. } => transfers.len(),
-            Check(_) | Open { .. } | Complete { .. } | StoreChunk { .. } | ReadChunks { .. } => 1,
+            Check(_)
+            | Open { .. }
+            | Complete { .. }
+            | StoreChunk { .. }
+            | ReadChunks { .. }
+            | CheckMemory { .. } => 1,
         }
     }
 }

@@ -37,6 +37,10 @@ pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
             check_range("the byte length of rows", rows.len(), 1..=PAYROLL_CHUNK_BYTES_MAX)
                 .map(|length| 256 + length / 32)
         }
+        PayrollAction::CheckMemory { chunk_count, row_bytes, .. } => {
+            let bytes_max = *chunk_count as usize * PAYROLL_CHUNK_BYTES_MAX;
+            check_range("row_bytes", *row_bytes as usize, 0..=bytes_max).map(|_| 256)
+        }
         PayrollAction::ReadChunks { first_key, .. } => {
             check_name("the byte length of first_key", &first_key.batch_name, 0).map(|_| 256)
         }
@@ -67,7 +71,7 @@ pub fn plan_request(
     let (batches, key) = (&ledger.payroll, (request.payer, request.batch_name));
     let is_open = batches.get_claims(&key).is_some();
     let cutoff_unix_ms = get_cutoffs(ledger, header).rows_unix_ms;
-    let mut reserve_bytes = |bytes| {
+    let reserve_bytes = |reserved: &mut MemoryUsage, bytes| {
         let balance = ledger.get_account(key.0).map(|account| account.balance);
         let balance =
             balance.ok_or_else(|| format!("the payer, account {}, does not exist", key.0))?;
@@ -114,8 +118,20 @@ pub fn plan_request(
             let review = review_opening(ledger, header, &key, &opening);
             return Ok(PayrollResponse::Review(review.into()));
         }
+        PayrollAction::CheckMemory { digest, chunk_count, row_bytes } => {
+            let bytes = batches.get_rows().get_missing_bytes(&key, digest, chunk_count, row_bytes);
+            if bytes > 0 {
+                // Opening adds a normalized name and a digest to the record.
+                let record_bytes = BatchRecord::new(&key.1, header.unix_ms).get_bytes()
+                    + (PAYROLL_NAME_BYTES_MAX + size_of::<ContentDigest>()) as u64;
+                reserve_bytes(&mut reserved.clone(), bytes + record_bytes)?;
+            }
+            Vec::new()
+        }
         PayrollAction::StoreChunk { digest, index, rows } => {
-            reserve_bytes(get_chunk_bytes(&key, &rows))?;
+            if !batches.get_rows().has_chunk(&key, digest, index) {
+                reserve_bytes(reserved, get_chunk_bytes(&key, &rows))?;
+            }
             vec![BatchUpdate::StoreChunk { digest, index, rows }]
         }
         PayrollAction::Open { opening, chunk_count, compared_revision, batch_version } => {
@@ -136,7 +152,7 @@ pub fn plan_request(
             if !(is_open && review.has_rows) {
                 let mut record = BatchRecord::new(&key.1, header.unix_ms);
                 record.open(&opening, header.unix_ms);
-                reserve_bytes(record.get_bytes())?;
+                reserve_bytes(reserved, record.get_bytes())?;
             }
             let acceptance = (chunk_count > 0).then_some(BatchUpdate::AcceptRows { digest });
             [BatchUpdate::Open(opening)].into_iter().chain(acceptance).collect()
@@ -157,7 +173,7 @@ pub fn plan_request(
                     "the payees of batch {name:?} would take over {BATCH_CLAIM_BYTES_MAX} bytes"
                 ));
             }
-            reserve_bytes(bytes)?;
+            reserve_bytes(reserved, bytes)?;
             vec![BatchUpdate::RestoreClaims { payees, payment_count }]
         }
         PayrollAction::Complete { digest } => vec![BatchUpdate::Complete { digest }],

@@ -52,6 +52,24 @@ impl StoredRows {
         self.files.get(&(key.clone(), digest)).map_or(0, |file| file.chunks.len())
     }
 
+    pub fn has_chunk(&self, key: &BatchKey, digest: ContentDigest, index: u32) -> bool {
+        self.files.get(&(key.clone(), digest)).is_some_and(|file| file.chunks.contains_key(&index))
+    }
+
+    /// Returns the memory that the chunks of a file take, other than those that are stored.
+    pub fn get_missing_bytes(
+        &self,
+        key: &BatchKey,
+        digest: ContentDigest,
+        chunk_count: u32,
+        row_bytes: u64,
+    ) -> u64 {
+        let chunks = self.files.get(&(key.clone(), digest)).map(|file| file.chunks.values());
+        let stored_bytes = chunks.into_iter().flatten().map(|it| get_chunk_bytes(key, it)).sum();
+        let overhead_bytes = u64::from(chunk_count) * get_chunk_bytes(key, &[]);
+        (overhead_bytes + row_bytes).saturating_sub(stored_bytes)
+    }
+
     /// Returns chunks of the selected batches from `first_key` on, and the key of the next one.
     pub fn read_chunks(
         &self,
