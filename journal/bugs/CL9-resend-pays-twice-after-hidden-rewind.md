@@ -8,7 +8,7 @@ recovery was then restored. `resend` paid both listed ids with exit code 0. Two 
 **Cause.** `resend` compared lost rows with each other, and with restored debits, only if the shard knew of two rewinds. A rewind can lose the record of another.
 
 **Fix.** Both comparisons apply after any rewind, and ignore the amount, which may have been corrected before the rerun. That also closes the known issue
-about two listed ids of [P1](P1-resend-bypasses-payroll-guards.md). The second comparison covers two ids that are resent by separate commands.
+about two listed ids of [P1](P1-resend-bypasses-payroll-guards.md). The second comparison covers two ids that are resent by consecutive commands.
 
 **Options.** Requiring equal amounts would withhold less, and pay a corrected row twice. An id is a hash, so nothing tells two ids of one row from two rows.
 

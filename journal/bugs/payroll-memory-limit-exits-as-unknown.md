@@ -11,4 +11,4 @@ write scope. A run that has recorded the batch before it reaches the limit has c
 
 **Cost.** None.
 
-**Test.** `a_run_that_exceeds_the_memory_limit_after_its_first_chunk_exits_as_bad_input` in `crates/cli/tests/payroll_batches.rs`.
+**Test.** `a_run_that_exceeds_the_memory_limit_exits_as_bad_input` in `crates/cli/tests/payroll_batches.rs`.

@@ -8,8 +8,8 @@ use std::time::{Duration, SystemTime};
 use bursa_client::create_transfer_id;
 use bursa_payroll::{FileOptions, Overrides, PaymentOptions, Payroll, read_rows};
 use bursa_protocol::{
-    AccountId, Amount, NodeId, PAYROLL_CHUNK_BYTES_MAX, RejectReason, ReplicaStatus, Role,
-    Transfer, TransferId, TransferResult, Wait,
+    AccountId, Amount, LedgerOperation, NodeId, Operation, PAYROLL_CHUNK_BYTES_MAX, PayrollAction,
+    PayrollRequest, RejectReason, ReplicaStatus, Role, Transfer, TransferId, TransferResult, Wait,
 };
 use bursa_server::{Tuning, find_free_base_port, get_node_directory, write_tuning};
 use ring::digest::{SHA256, digest};
@@ -700,7 +700,7 @@ fn known_issue_a_rerun_pays_a_row_whose_rejection_was_lost() {
 }
 
 #[test]
-fn a_run_that_exceeds_the_memory_limit_after_its_first_chunk_exits_as_bad_input() {
+fn a_run_that_exceeds_the_memory_limit_exits_as_bad_input() {
     let cluster = TestCluster::start("--shards 1 --accounts 2");
     // This leaves under 512 KiB of an unfunded payer's 8 MiB. The file's 7 chunks take more.
     let chunks = vec![vec![0; PAYROLL_CHUNK_BYTES_MAX].into(); 15];
@@ -710,6 +710,11 @@ fn a_run_that_exceeds_the_memory_limit_after_its_first_chunk_exits_as_bad_input(
     let output = run_payroll(&cluster, "run --allow-partial", "jan", &rows);
     output.assert_code(2).assert_contains("its limit is");
     assert_eq!(cluster.block_on(cluster.client.list_payroll_batches(0)).unwrap(), []);
+
+    // A concurrent run can take the memory between two chunks, which must give the same exit code.
+    let action = PayrollAction::StoreChunk { digest: [0; 32], index: 0, rows: vec![0].into() };
+    let request = PayrollRequest { payer: 0, batch_name: "jan".into(), action };
+    assert!(!Operation::Ledger(LedgerOperation::Payroll(request.into())).is_write());
 }
 
 #[test]
