@@ -140,8 +140,12 @@ impl NodeContext {
 
     /// Whether the node should keep the leaderships that it has.
     pub fn can_lead(&self) -> bool {
+        self.is_locally_fit() && !self.is_missing_appends
+    }
+
+    /// Like [`Self::can_lead`], but ignores missing appends, which their sender may have caused.
+    pub fn is_locally_fit(&self) -> bool {
         !self.is_shutting_down
-            && !self.is_missing_appends
             && !self.is_disk_full()
             && !self.wal.is_stalled(self.get_time())
             && !self.limits.stall_backoff.is_active(self.get_time())

@@ -37,6 +37,7 @@ pub struct Peer {
     /// When a part of a snapshot or a segment last arrived from it.
     pub last_part_received: Duration,
     can_lead_since: Option<Duration>,
+    locally_fit_since: Option<Duration>,
     /// The last two times that it became unfit to lead, the earlier one first.
     unfit_times: [Option<Duration>; 2],
 }
@@ -59,10 +60,13 @@ impl Peers {
         peer.is_down = false;
         peer.disk_full = health.disk_full;
         peer.is_congested = health.is_congested;
-        if peer.can_lead_since.is_some() && !health.can_lead {
+        let can_lead = health.is_locally_fit && !health.is_missing_appends;
+        if peer.can_lead_since.is_some() && !can_lead {
             peer.unfit_times = [peer.unfit_times[1], Some(now)];
         }
-        peer.can_lead_since = health.can_lead.then(|| peer.can_lead_since.unwrap_or(now));
+        peer.can_lead_since = can_lead.then(|| peer.can_lead_since.unwrap_or(now));
+        peer.locally_fit_since =
+            health.is_locally_fit.then(|| peer.locally_fit_since.unwrap_or(now));
         match health.id_indexes.is_empty() {
             true => self.id_indexes.remove(&node),
             false => self.id_indexes.insert(node, health.id_indexes),
@@ -82,7 +86,7 @@ impl Peer {
 
     pub fn record_packet(&mut self, now: Duration) {
         if !self.is_reachable(now) {
-            self.can_lead_since = None;
+            (self.can_lead_since, self.locally_fit_since) = (None, None);
         }
         self.is_down &= now < self.down_at + DRAIN_TIME;
         self.last_received = Some(now);
@@ -99,5 +103,10 @@ impl Peer {
     /// Whether the peer has been fit to lead for at least `duration`.
     pub fn can_lead_for(&self, duration: Duration, now: Duration) -> bool {
         self.is_reachable(now) && self.can_lead_since.is_some_and(|time| now >= time + duration)
+    }
+
+    /// Like [`Self::can_lead_for`], but ignores missing appends.
+    pub fn is_locally_fit_for(&self, duration: Duration, now: Duration) -> bool {
+        self.is_reachable(now) && self.locally_fit_since.is_some_and(|time| now >= time + duration)
     }
 }

@@ -35,7 +35,7 @@ impl ConsensusReplica {
         let has_advanced = commit_index > monitor.leader_commit_index;
         monitor.leader_commit_index = commit_index;
         monitor.idle_ticks = if has_advanced { 0 } else { STALL_TICKS.min(monitor.idle_ticks + 1) };
-        // If the leader commits nothing, the fault may be its own. It needs fit followers to step down.
+        // If the leader commits nothing, the fault may be its own, and then it steps down.
         if !is_lagging || monitor.idle_ticks == STALL_TICKS {
             (monitor.missing_ticks, monitor.is_missing_appends) = (0, false);
         } else if is_receiving_snapshot {

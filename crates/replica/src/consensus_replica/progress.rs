@@ -40,11 +40,12 @@ impl ConsensusReplica {
         }
 
         // A follower that was unfit meanwhile may be the cause, and another leader would not help.
+        // Missing appends do not count, since this node may be their sender, in any shard.
         let is_fit = |&&voter: &&ReplicaId| {
             let peer = context.peers.get(get_node(voter));
             voter != self.raft.get_id()
                 && self.is_live(voter)
-                && peer.can_lead_for(TICK_INTERVAL * STALL_TICKS, context.get_time())
+                && peer.is_locally_fit_for(TICK_INTERVAL * STALL_TICKS, context.get_time())
         };
         let voters = &self.raft.get_membership().voters;
         if voters.iter().filter(is_fit).count() <= voters.len() / 2 {

@@ -107,8 +107,9 @@ impl Node {
                 host.context.map.get_revision()
             },
             disk_full: host.context.is_disk_full(),
-            can_lead: self.boot.is_running()
-                && host.context.can_lead()
+            is_missing_appends: host.context.is_missing_appends,
+            is_locally_fit: self.boot.is_running()
+                && host.context.is_locally_fit()
                 && !summaries.iter().any(|summary| summary.is_catching_up),
             is_congested: host.congestion.is_congested(),
             id_indexes: id_indexes.collect(),

@@ -26,6 +26,8 @@ pub struct Network {
     pub control_only_sender: Option<NodeId>,
     /// The same for the packets to this node.
     pub control_only_receiver: Option<NodeId>,
+    /// The same for single links, as (sender, receiver).
+    pub control_only_links: BTreeSet<(NodeId, NodeId)>,
     /// The sender, shard and term of every vote request so far.
     pub vote_requests: BTreeSet<(NodeId, ShardId, u64)>,
     /// Directed, as (sender, receiver).
@@ -60,6 +62,7 @@ impl Network {
             drops_pair_messages: false,
             control_only_sender: None,
             control_only_receiver: None,
+            control_only_links: BTreeSet::new(),
             vote_requests: BTreeSet::new(),
             blocked_links: BTreeSet::new(),
             last_arrivals: BTreeMap::new(),
@@ -83,6 +86,7 @@ impl Network {
     pub fn clear_faults(&mut self) {
         self.control_only_sender = None;
         self.control_only_receiver = None;
+        self.control_only_links.clear();
         self.blocked_links.clear();
         self.faults = PacketFaults::default();
         self.drops_pair_messages = false;
@@ -127,7 +131,8 @@ impl Network {
     ) -> Delivery {
         let is_lane_blocked = lane != Lane::Control
             && (self.control_only_sender == Some(sender)
-                || self.control_only_receiver == Some(receiver));
+                || self.control_only_receiver == Some(receiver)
+                || self.control_only_links.contains(&(sender, receiver)));
         if self.is_blocked(sender, receiver) || is_lane_blocked || rng.random_bool(self.faults.loss)
         {
             return Delivery::Lost;

@@ -201,6 +201,27 @@ fn known_issue_a_leader_that_receives_only_heartbeats_delays_credits_until_it_ha
     assert!(delay <= bound, "the credit exceeded the delay bound of {bound:?}: {delay:?}");
 }
 
+/// Shard 9 keeps committing with node 3, so node 4 misses its appends and is unfit to lead.
+#[test]
+fn a_stalled_leader_steps_down_although_a_follower_misses_the_appends_of_another_shard() {
+    let mut options = create_options(10, 5);
+    options.node.log_cache_bytes = 1 << 20;
+    let mut scenario = Scenario::with_options(options);
+    scenario.advance(Duration::from_secs(10));
+    assert_eq!([4, 9].map(|shard| scenario.get_replica_nodes(shard)), [[0, 1, 4], [0, 4, 3]]);
+    scenario.cluster.network.control_only_links.insert((0, 4));
+    scenario.advance(Duration::from_secs(7));
+    assert_eq!([4, 9].map(|shard| scenario.cluster.find_leader(shard)), [Some(0); 2]);
+
+    scenario.cluster.network.control_only_links.insert((0, 1));
+    let delay =
+        scenario.wait_until(|harness| harness.cluster.find_leader(4).is_some_and(|it| it != 0));
+    assert!(delay < Duration::from_secs(8), "the leader change took {delay:?}");
+    scenario.settle_new_transfers(4, 14, 8);
+    scenario.cluster.network.clear_faults();
+    scenario.assert_convergence();
+}
+
 #[test]
 #[should_panic(expected = "the receipt was not credited")]
 fn known_issue_a_leader_that_receives_only_heartbeats_stays_if_its_node_follows_no_shard() {
