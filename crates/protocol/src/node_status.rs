@@ -143,6 +143,8 @@ pub struct ReplicaStatus {
     pub log_end: Option<LogEnd>,
     /// The replica ids of the voters. Empty while they are changing.
     pub voter_ids: Vec<u64>,
+    /// The incoming and the outgoing voters, while they are changing.
+    pub joint_voter_ids: Option<[Vec<u64>; 2]>,
     /// On the leader only.
     pub members: Vec<MemberStatus>,
     /// On the leader only: unacknowledged receipts per destination, where not zero.

@@ -53,7 +53,7 @@ impl<'a> ShardSurvey<'a> {
         replicas.sort_by_key(|(_, replica)| {
             Reverse(replica.log_end.map(|end| (replica.role == Role::Leader, end.last_entry)))
         });
-        let voters = replicas.iter().flat_map(|(_, replica)| &replica.voter_ids);
+        let voters = replicas.iter().flat_map(|(_, replica)| get_voter_sets(replica)).flatten();
         let placed_nodes = map.get_replica_nodes(shard).iter().copied();
         let nodes: BTreeSet<_> =
             voters.map(|&id| get_replica_node(id)).chain(placed_nodes).collect();
@@ -115,21 +115,16 @@ impl<'a> ShardSurvey<'a> {
                 && matches!(replica.role, Role::Follower | Role::Candidate | Role::Learner)
         }));
         let has_majority = |candidate: &LogEnd, voter_ids: &[u64]| {
-            let votes = intact_logs.iter().filter(|(_, replica, end)| {
-                let is_voter = match voter_ids {
-                    [] => replica.role != Role::Learner,
-                    _ => voter_ids.contains(&end.replica_id),
-                };
-                is_voter && end.last_entry <= candidate.last_entry
+            let votes = intact_logs.iter().filter(|(.., end)| {
+                voter_ids.contains(&end.replica_id) && end.last_entry <= candidate.last_entry
             });
-            let voter_count = if voter_ids.is_empty() { REPLICA_COUNT } else { voter_ids.len() };
-            votes.count() > voter_count / 2
+            votes.count() > voter_ids.len() / 2
         };
         // Vote messages carry the commit index, so a candidate learns of a later membership.
         intact_logs.iter().any(|(_, candidate, end)| {
             intact_logs.iter().any(|(_, other, _)| {
                 other.applied_index >= candidate.applied_index
-                    && has_majority(end, &other.voter_ids)
+                    && get_voter_sets(other).iter().all(|voter_ids| has_majority(end, voter_ids))
             })
         })
     }
@@ -166,6 +161,14 @@ impl<'a> ShardSurvey<'a> {
             (other.voter_ids == replica.voter_ids && other.voter_ids.contains(&end.replica_id))
                 .then_some(end)
         })
+    }
+}
+
+/// Returns the sets of voters of which an election needs a majority each.
+fn get_voter_sets(replica: &ReplicaStatus) -> &[Vec<u64>] {
+    match &replica.joint_voter_ids {
+        Some(voter_sets) => voter_sets,
+        None => std::slice::from_ref(&replica.voter_ids),
     }
 }
 
@@ -217,6 +220,18 @@ mod tests {
                 let current = create_replica(current_id, new_voters, 10, 12);
                 assert_eq!(get_condition([lagging, current]), ShardCondition::Electing);
             }
+        }
+    }
+
+    #[test]
+    fn a_joint_configuration_needs_a_majority_of_both_voter_sets() {
+        let create_joint_replica = |replica_id| ReplicaStatus {
+            joint_voter_ids: Some([vec![1, 2, 4], vec![1, 2, 3]]),
+            ..create_replica(replica_id, &[], 10, 10)
+        };
+        assert_eq!(get_condition([1, 2].map(create_joint_replica)), ShardCondition::Electing);
+        for ids in [[1, 3], [1, 4], [3, 4]] {
+            assert_eq!(get_condition(ids.map(create_joint_replica)), ShardCondition::Stopped);
         }
     }
 

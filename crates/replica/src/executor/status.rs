@@ -31,6 +31,9 @@ impl ShardExecutor {
             summary: machine.map(|machine| machine.ledger.get_summary()),
             log_end: self.get_log_end(context),
             voter_ids: if membership.is_joint() { Vec::new() } else { membership.voters.clone() },
+            joint_voter_ids: membership
+                .is_joint()
+                .then(|| [membership.voters.clone(), membership.outgoing_voters.clone()]),
             members: self.consensus.get_member_statuses(),
             in_flight: in_flight.filter(|&(_, count)| count > 0).collect(),
             damaged_file_count: self.maintainer.get_damaged_segment_count() as u64

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, NodeState, Operation, Response};
-use bursa_simulator::{Harness, Stop, create_node_info};
+use bursa_simulator::{Harness, Loss, Stop, create_node_info};
 use bursa_storage::Disk;
 
 use crate::scenario::{Scenario, TIMEOUT, create_options};
@@ -187,4 +187,41 @@ fn a_map_that_only_the_snapshot_holds_survives_a_restart() {
     scenario.cluster.start_node(0);
     let response = scenario.execute(CLUSTER_MAP_SHARD, Operation::GetClusterMap);
     assert!(matches!(&response, Response::ClusterMap(map) if map.version == 2), "{response:?}");
+}
+
+#[test]
+fn a_shard_that_loses_two_voters_in_a_joint_configuration_can_be_recovered() {
+    let mut options = create_options(1, 4);
+    options.node.dead_node_timeout = Duration::from_secs(5);
+    let mut scenario = Scenario::with_options(options);
+    let transfers = scenario.settle_new_transfers(0, 1, 8);
+    let voters @ [leader, follower, outgoing] = scenario.get_replica_nodes(0);
+    let incoming = scenario.cluster.get_node_ids().find(|node| !voters.contains(node)).unwrap();
+    let is_joint = |harness: &Harness| {
+        harness
+            .get_replicas(0)
+            .iter()
+            .any(|(node, replica)| *node == incoming && replica.joint_voter_ids.is_some())
+    };
+    scenario.cluster.stop_node(outgoing, Stop::Kill);
+    scenario.advance(Duration::from_secs(4));
+    // The joint configuration then lasts for one slow sync.
+    scenario.cluster.set_disk_delay(follower, Duration::from_millis(200));
+    scenario.step_until(is_joint);
+    scenario.cluster.set_disk_delay(follower, Duration::ZERO);
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    for node in [leader, follower] {
+        scenario.cluster.stop_node(node, Stop::PowerLoss);
+        scenario.cluster.get_disk(node).wipe();
+    }
+    scenario.cluster.start_node(outgoing);
+    scenario.advance(Duration::from_secs(20));
+    assert!(is_joint(&scenario), "{:?}", scenario.get_replicas(0));
+    assert_eq!(scenario.cluster.find_leader(0), None);
+
+    let plan = scenario.plan_recovery(0, &[outgoing, incoming]);
+    assert_eq!(plan.map(|(node, _)| node), Some(incoming));
+    [leader, follower].into_iter().for_each(|node| scenario.cluster.start_node(node));
+    scenario.verify_recovery(TIMEOUT).unwrap();
+    scenario.assert_replayed(&transfers);
 }
