@@ -147,7 +147,9 @@ fn plan_step<'a>(
         // Also with `chosen_node`: a working shard has no leader during each leadership transfer.
         (ShardCondition::Electing, _) => format!(
             "several replicas of shard {shard} are intact and may yet elect a leader. If they \
-             cannot, stop the nodes of all but the first, and repeat the command"
+             cannot, stop the nodes of all but the first, run `bursa cluster recover-shard \
+             {shard}`, and start them again. Do not use --all while they are stopped: it would \
+             also rewind the shards that need them for a majority"
         ),
         (_, Some((node, plan))) => return Ok(Step { survey, node, plan: Some(plan) }),
         (_, None) => {
@@ -316,5 +318,16 @@ mod tests {
         }
         // The remedy that the refusal names: node 2 is stopped.
         assert!(get_refusal(&statuses[..1], Some(1)).is_none());
+    }
+
+    #[test]
+    fn the_refusal_during_an_election_limits_the_next_recovery_to_its_shard() {
+        let statuses = [1, 2].map(|node| create_leaderless_status(node, Role::Candidate));
+        let survey = ShardSurvey::new(&create_map(), 0, &statuses);
+        let Err(Refusal(text)) = plan_step(&(0..0), survey, None) else {
+            panic!("plan_step accepted an electing shard");
+        };
+        assert!(text.contains("`bursa cluster recover-shard 0`"), "{text}");
+        assert!(text.contains("Do not use --all"), "{text}");
     }
 }
