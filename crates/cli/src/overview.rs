@@ -38,7 +38,15 @@ pub struct ShardLeader {
 
 impl Overview {
     pub async fn fetch(client: &Client) -> Result<Self, ClientError> {
-        let client = client.with_timeout(client.get_timeout().min(NODE_TIMEOUT));
+        Self::fetch_with_timeout(client, client.get_timeout().min(NODE_TIMEOUT)).await
+    }
+
+    /// Reports a silent node as down after `node_timeout`.
+    pub async fn fetch_with_timeout(
+        client: &Client,
+        node_timeout: Duration,
+    ) -> Result<Self, ClientError> {
+        let client = client.with_timeout(node_timeout);
         let mut statuses = client.get_node_statuses().await;
         // A newer map may have other members.
         let versions = statuses

@@ -94,6 +94,19 @@ fn a_recovery_is_refused_while_a_follower_has_a_leader_that_the_command_cannot_r
 }
 
 #[test]
+fn a_recovery_waits_for_a_slow_node_until_its_timeout() {
+    let (mut cluster, [slow_node, ..]) = start_cluster(3);
+    cluster.nodes.pause_node(slow_node).unwrap();
+    let mut command = cluster.directory.create_command("cluster recover-shard 1 --timeout 120s");
+    let thread = std::thread::spawn(move || command.output().unwrap());
+    // Longer than the discovery of the map and the timeout of `bursa status` together.
+    std::thread::sleep(Duration::from_secs(6));
+    cluster.nodes.resume_node(slow_node).unwrap();
+    let refusal = support::CommandOutput::from(thread.join().unwrap()).assert_code(1);
+    refusal.assert_contains(&format!("shard 1 on node {slow_node}: "));
+}
+
+#[test]
 fn a_recovery_needs_a_key_and_rewinds_no_revocation_and_deletes_no_commit() {
     let (mut cluster, _) = start_cluster(3);
     let token = cluster.run_json("token create leaked --scope admin", 0)["token"].clone();

@@ -37,7 +37,7 @@ impl KeyOptions {
         )?;
         // A short timeout must not hide a replica, or leave the outcome of a request unknown.
         let client = key.connect().await?.with_timeout(options.timeout.max(DEFAULT_TIMEOUT));
-        let overview = Overview::fetch(&client).await?;
+        let overview = Overview::fetch_with_timeout(&client, client.get_timeout()).await?;
         let unknown_nodes = overview.map.nodes.len() as NodeId..key.get_node_count() as NodeId;
         let context = Context { currency: client.get_currency(), client, is_json: options.json };
         Ok(KeySession { context, overview, unknown_nodes })
