@@ -251,6 +251,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | CO2 | [A shard that stopped in a joint configuration counted as electing indefinitely](CO2-joint-configuration-refuses-recovery.md) | Fixed |
 | CO3 | [Following a refusal of `recover-shard --all` rewound working shards](CO3-refusal-remedy-rewinds-working-shards.md) | Fixed |
 |  | [The recovery survey waited only 2 s for a node](lead-survey-ignores-timeout.md) | Fixed |
+|  | [The recovery survey ignored the votes of compared copies and of logs with a gap](lead-survey-ignores-restricted-voters.md) | Fixed |
 |  | [The check for a replaced machine made witnesses answer too late](identity-check-delays-witnesses.md) | Fixed |
 |  | [The documented move was refused if the archive had held backups](move-refused-for-copied-backup-marker.md) | Fixed |
 |  | [A dead payee shard stops a payroll run](dead-payee-shard-stops-payroll.md) | Open |

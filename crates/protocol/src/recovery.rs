@@ -108,6 +108,9 @@ pub struct LogEnd {
     /// After `last_entry`. Its height is that of the last applied entry.
     pub state: HistoryPoint,
     pub condition: LogCondition,
+    /// The lowest last entry of a candidate that the replica would vote for. Absent if it does not
+    /// vote. Above `last_entry` for a compared copy, or a log with a gap.
+    pub vote_floor: Option<LogPosition>,
     /// The node's wall clock when it reported this.
     pub observed_unix_ms: u64,
 }

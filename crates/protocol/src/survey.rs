@@ -22,7 +22,7 @@ pub enum ShardCondition {
     Open { leader: NodeId },
     /// It was recovered, and opens by itself.
     Reconciling { leader: NodeId },
-    /// A majority is intact, and may yet elect a leader.
+    /// A majority would vote for an intact replica, and may yet elect it.
     Electing,
     /// Every voter was reached, a majority runs on copied files, and none is known to lack anything.
     Moved,
@@ -107,7 +107,7 @@ impl<'a> ShardSurvey<'a> {
         Some((node, plan))
     }
 
-    /// Whether a majority of voters could vote for some replica's log. A former member may be
+    /// Whether a majority of voters could vote for an intact log. A former member may be
     /// intact too, but is no voter of the others, and its log is too short for their votes.
     fn can_elect_leader(&self) -> bool {
         let intact_logs = Vec::from_iter(self.get_logs().filter(|(_, replica, end)| {
@@ -115,8 +115,9 @@ impl<'a> ShardSurvey<'a> {
                 && matches!(replica.role, Role::Follower | Role::Candidate | Role::Learner)
         }));
         let has_majority = |candidate: &LogEnd, voter_ids: &[u64]| {
-            let votes = intact_logs.iter().filter(|(.., end)| {
-                voter_ids.contains(&end.replica_id) && end.last_entry <= candidate.last_entry
+            let votes = self.get_logs().filter(|(.., end)| {
+                voter_ids.contains(&end.replica_id)
+                    && end.vote_floor.is_some_and(|floor| floor <= candidate.last_entry)
             });
             votes.count() > voter_ids.len() / 2
         };
@@ -192,6 +193,7 @@ mod tests {
             last_commit: LogPosition { term: 1, index: applied_index },
             state: HistoryPoint { last_entry: Stamp { height: 0, unix_ms: 0 }, event_count: 0 },
             condition: LogCondition::Intact,
+            vote_floor: Some(LogPosition { term: 1, index: last_index }),
             observed_unix_ms: 0,
         };
         let is_voter = voter_ids.is_empty() || voter_ids.contains(&replica_id);
@@ -232,6 +234,19 @@ mod tests {
         assert_eq!(get_condition([1, 2].map(create_joint_replica)), ShardCondition::Electing);
         for ids in [[1, 3], [1, 4], [3, 4]] {
             assert_eq!(get_condition(ids.map(create_joint_replica)), ShardCondition::Stopped);
+        }
+    }
+
+    #[test]
+    fn a_copy_completes_a_majority_only_for_a_log_that_reaches_its_vote_floor() {
+        use ShardCondition::{Electing, Stopped};
+        for (floor_index, expected) in [(Some(12), Electing), (Some(13), Stopped), (None, Stopped)]
+        {
+            let mut copy = create_replica(2, &[1, 2, 3], 8, 8);
+            let end = copy.log_end.as_mut().unwrap();
+            end.condition = LogCondition::Copied;
+            end.vote_floor = floor_index.map(|index| LogPosition { term: 1, index });
+            assert_eq!(get_condition([create_replica(1, &[1, 2, 3], 10, 12), copy]), expected);
         }
     }
 

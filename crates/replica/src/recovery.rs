@@ -240,6 +240,14 @@ impl RecoveryStateMachine {
         !self.is_removed() && !self.is_stopped()
     }
 
+    /// Returns the lowest log that a replica with `own_log` would vote for, or `None` if it is inactive.
+    pub fn get_vote_floor(&self, own_log: LogPosition) -> Option<LogPosition> {
+        match self.phase {
+            Phase::Compared { floor } => Some(floor.max(own_log)),
+            _ => self.is_active().then_some(own_log),
+        }
+    }
+
     pub fn can_vote_for(&self, candidate_log: LogPosition) -> bool {
         !matches!(self.phase, Phase::Compared { floor } if candidate_log < floor)
     }

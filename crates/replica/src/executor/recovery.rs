@@ -200,6 +200,8 @@ impl ShardExecutor {
                 ReplicaValidity::Suspect => LogCondition::Copied,
                 ReplicaValidity::Lost | ReplicaValidity::Diverged => LogCondition::Incomplete,
             },
+            vote_floor: (self.consensus.state)
+                .get_vote_floor(self.consensus.raft.get_promised_position()),
             observed_unix_ms: context.now.unix_ms,
         })
     }

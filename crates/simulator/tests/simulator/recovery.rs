@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bursa_protocol::{
-    HistoryQuery, NodeId, Operation, Response, Role, Transfer, TransferResult, Wait,
+    HistoryQuery, LogCondition, NodeId, Operation, Response, Role, Transfer, TransferResult, Wait,
 };
 use bursa_simulator::Stop;
 use bursa_storage::{
@@ -82,6 +82,7 @@ impl MinorityCommit {
             self.scenario.advance(Duration::from_millis(100));
             assert_eq!(self.scenario.cluster.find_leader(0), None);
         }
+        assert!(self.scenario.plan_recovery(0, &[0, 1, 2]).is_some(), "recovery is refused");
         self.scenario.cluster.start_node(self.a);
         self.assert_intact();
         self.scenario.assert_convergence();
@@ -210,6 +211,55 @@ fn a_replica_with_an_earlier_gap_is_repaired_by_one_that_lags() {
     commit.assert_intact();
     commit.scenario.cluster.start_node(commit.a);
     commit.scenario.assert_convergence();
+}
+
+/// Stops `leader`, and delays the election by isolating `voter`, whose log must be in `condition`.
+#[track_caller]
+fn assert_recovery_refused_during_election(
+    scenario: &mut Scenario,
+    [leader, voter]: [NodeId; 2],
+    condition: LogCondition,
+) {
+    scenario.cluster.stop_node(leader, Stop::PowerLoss);
+    scenario.cluster.set_isolated(voter, true);
+    scenario.advance(Duration::from_secs(10));
+    assert_eq!(scenario.get_replica(voter, 0).log_end.map(|end| end.condition), Some(condition));
+    assert_eq!(scenario.plan_recovery(0, &[0, 1, 2]), None);
+    scenario.cluster.network.clear_faults();
+    scenario.settle_new_transfers(0, 1, 1);
+}
+
+#[test]
+fn a_compared_copy_completes_a_majority_that_needs_no_recovery() {
+    let mut scenario = Scenario::new(1, 3);
+    let [leader, voter, _] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(voter, Stop::Kill);
+    scenario.settle_new_transfers(0, 1, 8);
+    let disk = scenario.cluster.get_disk(voter);
+    disk.copy_image(disk.get_image());
+    scenario.cluster.network.control_only_receiver = Some(voter);
+    scenario.cluster.start_node(voter);
+    scenario.wait_until(|harness| {
+        harness.get_replicas(0).iter().any(|(node, it)| (*node, it.role) == (voter, Role::Follower))
+    });
+    scenario.advance(Duration::from_millis(500));
+    assert_recovery_refused_during_election(&mut scenario, [leader, voter], LogCondition::Copied);
+}
+
+#[test]
+fn a_replica_with_a_log_gap_completes_a_majority_that_needs_no_recovery() {
+    let mut options = create_options(1, 3);
+    options.node.wal_bytes_max = u64::MAX / 2;
+    let mut scenario = Scenario::with_options(options);
+    let [leader, voter, _] = scenario.get_replica_nodes(0);
+    scenario.settle_new_transfers(0, 1, 40);
+    scenario.advance(Duration::from_secs(1));
+    scenario.cluster.stop_node(voter, Stop::Kill);
+    scenario.settle_new_transfers(0, 1, 1);
+    scenario.cluster.get_disk(voter).lose_file("wal-000000");
+    scenario.cluster.start_node(voter);
+    let nodes = [leader, voter];
+    assert_recovery_refused_during_election(&mut scenario, nodes, LogCondition::Incomplete);
 }
 
 /// Returns each block of the WAL's data files that is not empty, as its file and its index.

@@ -146,7 +146,7 @@ fn plan_step<'a>(
         }
         // Also with `chosen_node`: a working shard has no leader during each leadership transfer.
         (ShardCondition::Electing, _) => format!(
-            "several replicas of shard {shard} are intact and may yet elect a leader. If they \
+            "several replicas of shard {shard} can vote and may yet elect a leader. If they \
              cannot, stop the nodes of all but the first, run `bursa cluster recover-shard \
              {shard}`, and start them again. Do not use --all while they are stopped: it would \
              also rewind the shards that need them for a majority"
@@ -294,6 +294,7 @@ mod tests {
             last_commit: last_entry,
             state: HistoryPoint { last_entry: Stamp::default(), event_count: 0 },
             condition: LogCondition::Intact,
+            vote_floor: Some(last_entry),
             observed_unix_ms: 0,
         };
         let (log_end, voter_ids) = (Some(log_end), vec![0, 1, 2]);
