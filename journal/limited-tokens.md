@@ -31,7 +31,7 @@ variants, and the node for its OpenAPI document, and fails for any that has no r
 
 Ids are scoped to the payer, so a cancel that names the payee succeeds. Only the command line looked for an incoming transfer; that
 search is now in the client, which the HTTP gateway uses. It first waits for the shard's backlog, which is where a saved transfer
-spends its time under congestion. A time-ordered id ends the search a day before its own time, so an old history is not read.
+spends its time under congestion. A time-ordered id limits the search, so an old history is not read: see [CL6](bugs/CL6-cancel-search.md).
 
-Every shard is also asked for its outbox and its open holds, for at most a second: see
+Every shard is also asked for its outbox and its open holds: see
 [N74](bugs/N74-cancel-by-payee.md). An account that is neither payer nor payee still gets `cancelled`.

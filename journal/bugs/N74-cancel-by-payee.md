@@ -9,7 +9,8 @@ It did the same for a hold, which stayed open.
 
 **Fix.** The client asks every shard for a receipt in its outbox or an open hold with that id and payee (`FindPendingPayment`), which replaces the
 lookup of mints. It then waits until the payee's shard has credited its backlog, and reads the statement. A payment moves in that order, so it
-cannot pass between the searches. A shard that does not answer within a second is skipped.
+cannot pass between the searches. A shard that does not answer within a second was skipped, which
+[CL7](CL6-cancel-search.md) has changed.
 
 **No fix exists for the rest.** Take two runs in which shard S is down and account A, of another shard, cancels an id. In the first, A is the payer and its
 request was lost. In the second, an account of S saved a transfer to A with that id, and S died before it sent the receipt. Every running node has the same

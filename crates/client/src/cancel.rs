@@ -1,31 +1,37 @@
 //! Cancelling a transfer. Ids are scoped to the payer, so a shard also accepts a cancel that names
 //! the payee. The client therefore looks for an incoming transfer before it reports `cancelled`.
+//!
+//! Every check fails with [`ClientError::NotPayer`] if it finds one. All share the call's deadline.
 
 use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, LedgerOperation, PAGE_LENGTH_MAX, PairStatus, Record, RejectReason, RequestError,
-    Response, StatementCursor, TransferId, TransferResult,
+    AccountId, HistoryQuery, LedgerOperation, Operation, PAGE_LENGTH_MAX, PairStatus, Period,
+    RejectReason, RequestError, Response, StatementCursor, TransferId, TransferResult,
 };
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::FutureExt;
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::match_response;
 use crate::{Client, ClientError};
 
-/// The search ends after about this many of the account's latest statement lines.
+/// A search of a statement ends after about this many lines.
 const SEARCHED_LINE_COUNT_MAX: usize = 1 << 20;
 
-/// The shard's latest events that are searched first. Each further range is twice as long.
-const FIRST_RANGE_LENGTH: u64 = 1024;
+const FIRST_PAGE_LENGTH: u32 = 1024;
+const PAGE_GROWTH_FACTOR: u32 = 8;
 
-/// The search ends at events that are this much older than a time-ordered id, whose creator's clock
-/// may be ahead. Past the usual skew, an unreadable history ends it too.
-const CLOCK_SKEW_MS_MAX: u64 = 24 * 3600 * 1000;
+/// The lines from this long before a time-ordered id must be searched.
 const USUAL_CLOCK_SKEW_MS: u64 = 10_000;
 
-/// A cancel must need no shard but the payer's.
-const SOURCE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+/// The clock of an id's creator may be further ahead, so the search of the earlier lines goes on
+/// until they span this long.
+const EARLIER_SPAN_MS: u64 = 24 * 3600 * 1000;
+
+/// A shard that has neither a leader nor a majority for this long, and for as long as the payee's
+/// shard has taken, is not searched.
+const OUTAGE_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -38,106 +44,171 @@ impl Client {
         from: AccountId,
         id: TransferId,
     ) -> Result<TransferResult, ClientError> {
-        let operation = LedgerOperation::Cancel { from, id };
-        let response = self.execute_ledger(self.get_shard(from), operation).await?;
+        let search = PaymentSearch { client: self, payee: from, id, deadline: self.get_deadline() };
+        // Each read waits for a commit, so these share that of the cancel.
+        let pending_check = search.check_pending_payments().shared();
+        let cancel =
+            self.execute_ledger(self.get_shard(from), LedgerOperation::Cancel { from, id });
+        let response = tokio::select! {
+            biased;
+            response = cancel => response?,
+            response = pending_check.clone().then(|_| std::future::pending()) => response,
+        };
         let result = match_response!(response, Response::Cancelled(result) => result)?;
         if !matches!(result, TransferResult::Rejected { reason: RejectReason::Cancelled, .. }) {
             return Ok(result);
         }
-        // In the order in which a payment moves, so that it cannot pass between the two searches.
-        if let Some(record) = self.find_pending_payment(from, id).await {
-            return Err(ClientError::NotPayer(record));
+        // A payment is pending until it is credited, so it cannot pass between the two checks.
+        match async {
+            pending_check.await?;
+            search.check_statement().await
         }
-        match self.find_credit(from, id).await {
-            Ok(Some(record)) => Err(ClientError::NotPayer(record)),
+        .await
+        {
             // A `mint` token cannot read the issuer's statement.
-            Ok(None) | Err(ClientError::Request(RequestError::Forbidden { .. })) => Ok(result),
+            Ok(()) | Err(ClientError::Request(RequestError::Forbidden { .. })) => Ok(result),
             Err(error) => Err(error.into_unknown_outcome()),
         }
     }
+}
 
-    /// Searches the outboxes and the open holds of every shard that answers in time.
-    async fn find_pending_payment(&self, payee: AccountId, id: TransferId) -> Option<Record> {
-        let client = &self.with_timeout(SOURCE_LOOKUP_TIMEOUT.min(self.get_timeout()));
-        let search_shard =
-            |shard| client.execute_ledger(shard, LedgerOperation::FindPendingPayment { payee, id });
-        let mut responses =
-            FuturesUnordered::from_iter((0..self.get_shard_count()).map(search_shard));
-        while let Some(response) = responses.next().await {
-            if let Ok(Response::PendingPayment(Some(record))) = response {
-                return Some(record);
-            }
-        }
-        None
-    }
+struct PaymentSearch<'a> {
+    client: &'a Client,
+    payee: AccountId,
+    id: TransferId,
+    deadline: Instant,
+}
 
-    /// A statement reads forward only, so the search steps back in ranges.
-    async fn find_credit(
-        &self,
-        payee: AccountId,
-        id: TransferId,
-    ) -> Result<Option<Record>, ClientError> {
-        let id_unix_ms = match id.get_version_num() {
-            7 => id.as_u64_pair().0 >> 16,
-            _ => 0,
+impl PaymentSearch<'_> {
+    /// Searches every shard's outbox and open holds, and waits for the payee's backlog, which has
+    /// the receipts of the shards that do not answer.
+    async fn check_pending_payments(&self) -> Result<(), ClientError> {
+        let Self { client, payee, id, .. } = *self;
+        let backlog = &self.wait_for_backlog().shared();
+        let check_shard = |shard| {
+            let check = async move {
+                let operation = LedgerOperation::FindPendingPayment { payee, id };
+                match client.execute_ledger(shard, operation).await? {
+                    Response::PendingPayment(Some(record)) => Err(ClientError::NotPayer(record)),
+                    _ => Ok(()),
+                }
+            };
+            // All disks may be slow, so every shard first gets as long as the payee's has taken.
+            let cutoff = async move {
+                let started_at = Instant::now();
+                let _ = backlog.clone().await;
+                let outage = client
+                    .router
+                    .wait_for_outage(shard, OUTAGE_TIMEOUT_MIN.max(started_at.elapsed()));
+                timeout(self.get_optional_timeout(), outage).await
+            };
+            run_optional_check(check, cutoff)
         };
-        let mut end_index = self.wait_for_backlog(payee).await?;
-        let (mut range_length, mut line_count, mut skew_ms) = (FIRST_RANGE_LENGTH, 0, 0);
-        while end_index > 0 && line_count < SEARCHED_LINE_COUNT_MAX && skew_ms < CLOCK_SKEW_MS_MAX {
-            let start_index = end_index.saturating_sub(range_length);
-            let search = self.search_statement(payee, id, start_index..end_index, &mut line_count);
-            match tokio::try_join!(search, self.get_event_stamp(payee, start_index)) {
-                Ok((Some(record), _)) => return Ok(Some(record)),
-                Ok((None, stamp)) => {
-                    skew_ms = stamp.map_or(0, |stamp| id_unix_ms.saturating_sub(stamp.unix_ms));
-                }
-                Err(ClientError::Request(RequestError::HistoryUnavailable(_)))
-                    if skew_ms >= USUAL_CLOCK_SKEW_MS =>
-                {
-                    break;
-                }
-                Err(error) => return Err(error),
-            }
-            (end_index, range_length) = (start_index, range_length * 2);
-        }
-        Ok(None)
+        let checks = (0..client.get_shard_count()).map(check_shard);
+        tokio::try_join!(try_join_all(checks), backlog.clone()).map(drop)
     }
 
-    /// Waits until the account's shard has credited the receipts that have arrived so far, and
-    /// returns its event count.
-    async fn wait_for_backlog(&self, account: AccountId) -> Result<u64, ClientError> {
-        let shard = self.get_shard(account);
-        let mut status = self.get_shard_status(shard).await?;
-        let ends =
-            Vec::from_iter(status.pairs.iter().map(|pair| pair.next_expected + pair.backlog));
+    fn get_optional_timeout(&self) -> Duration {
+        self.client.get_timeout() / 2
+    }
+
+    /// Waits until the payee's shard has credited the receipts that have arrived so far.
+    async fn wait_for_backlog(&self) -> Result<(), ClientError> {
+        let get_pairs = || async {
+            let client = self.client.with_deadline(self.deadline);
+            client.get_shard_status(client.get_shard(self.payee)).await.map(|status| status.pairs)
+        };
+        let mut pairs = get_pairs().await?;
+        let ends = Vec::from_iter(pairs.iter().map(|pair| pair.next_expected + pair.backlog));
         let is_waiting =
             |(pair, &end): (&PairStatus, _)| pair.backlog > 0 && pair.next_expected < end;
-        while status.pairs.iter().zip(&ends).any(is_waiting) {
-            tokio::time::sleep(BACKLOG_POLL_INTERVAL).await;
-            status = self.get_shard_status(shard).await?;
+        while pairs.iter().zip(&ends).any(is_waiting) {
+            sleep(BACKLOG_POLL_INTERVAL).await;
+            pairs = get_pairs().await?;
         }
-        Ok(status.event_count)
+        Ok(())
     }
 
-    async fn search_statement(
+    async fn check_statement(&self) -> Result<(), ClientError> {
+        if self.id.get_version_num() != 7 {
+            return self.check_period(Period::ALL, u64::MAX, FIRST_PAGE_LENGTH).await;
+        }
+        let boundary = Some((self.id.as_u64_pair().0 >> 16).saturating_sub(USUAL_CLOCK_SKEW_MS));
+        let recent = Period { from_unix_ms: boundary, ..Period::ALL };
+        let earlier = Period { to_unix_ms: boundary, ..Period::ALL };
+        let check_earlier = |limit, duration| {
+            run_optional_check(self.check_period(earlier, EARLIER_SPAN_MS, limit), sleep(duration))
+        };
+        let duration = self.get_optional_timeout();
+        // A hung archive blocks a whole page, so short pages read the newest lines meanwhile.
+        let short_pages = async {
+            sleep(duration / 2).await;
+            check_earlier(1, duration / 2).await
+        };
+        let earlier_check = async {
+            tokio::select! {
+                result = check_earlier(FIRST_PAGE_LENGTH, duration) => result,
+                Err(error) = short_pages => Err(error),
+            }
+        };
+        tokio::try_join!(self.check_period(recent, u64::MAX, FIRST_PAGE_LENGTH), earlier_check)
+            .map(drop)
+    }
+
+    /// Reads the lines of `period` from the newest backward, until they span `span_ms`. `limit` is
+    /// that of the first page.
+    async fn check_period(
         &self,
-        payee: AccountId,
-        id: TransferId,
-        indexes: std::ops::Range<u64>,
-        line_count: &mut usize,
-    ) -> Result<Option<Record>, ClientError> {
-        let mut cursor = StatementCursor { event_index: indexes.start, balance: 0 };
-        while cursor.event_index < indexes.end {
-            let limit = (indexes.end - cursor.event_index).min(PAGE_LENGTH_MAX.into()) as u32;
-            let page = self.get_statement(payee, Some(cursor), limit).await?;
+        period: Period,
+        span_ms: u64,
+        mut limit: u32,
+    ) -> Result<(), ClientError> {
+        let Self { client, payee: account, id, deadline } = *self;
+        let (mut cursor, mut line_count) = (None, 0);
+        let mut newest_unix_ms = None;
+        while line_count < SEARCHED_LINE_COUNT_MAX {
+            let query = HistoryQuery::GetStatementBefore { account, period, cursor, limit };
+            let (client, shard) = (client.with_deadline(deadline), client.get_shard(account));
+            let response = match client.execute(shard, Operation::History(query)).await {
+                // The page may have begun with readable lines.
+                Err(ClientError::Request(RequestError::HistoryUnavailable(_))) if limit > 1 => {
+                    limit = 1;
+                    continue;
+                }
+                result => result?,
+            };
+            let page = match_response!(response, Response::Statement(page) => page)?;
             let Some(page) = page.filter(|page| !page.events.is_empty()) else { break };
             let mut records = page.events.iter().map(|event| event.record);
-            if let Some(record) = records.find(|record| (record.id, record.to) == (id, payee)) {
-                return Ok(Some(record));
+            if let Some(record) = records.find(|record| (record.id, record.to) == (id, account)) {
+                return Err(ClientError::NotPayer(record));
             }
-            *line_count += page.events.partition_point(|event| event.index < indexes.end);
-            cursor = page.next_cursor;
+            let (oldest, newest) = (page.events[0], page.events[page.events.len() - 1]);
+            let newest_unix_ms = *newest_unix_ms.get_or_insert(newest.stamp.unix_ms);
+            if newest_unix_ms.saturating_sub(oldest.stamp.unix_ms) >= span_ms {
+                break;
+            }
+            cursor =
+                Some(StatementCursor { event_index: oldest.index, balance: page.opening_balance });
+            line_count += page.events.len();
+            limit = PAGE_LENGTH_MAX.min(limit * PAGE_GROWTH_FACTOR);
         }
-        Ok(None)
+        Ok(())
+    }
+}
+
+/// Runs a check that needs another shard or may need the archive. A payer's cancel must need
+/// neither, so the check ends at `cutoff`, and fails only if it finds the payment.
+async fn run_optional_check(
+    check: impl Future<Output = Result<(), ClientError>>,
+    cutoff: impl Future,
+) -> Result<(), ClientError> {
+    tokio::select! {
+        biased;
+        result = check => match result {
+            Err(ClientError::NotPayer(_)) => result,
+            _ => Ok(()),
+        },
+        _ = cutoff => Ok(()),
     }
 }

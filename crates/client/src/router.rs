@@ -4,6 +4,7 @@
 //! while the shard's requests wait. A request is abandoned only once another node has answered as
 //! leader, so a slow leader causes no resends, and an election causes one resend per request.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::pool::Pool;
 use crate::{ClientError, Connector};
@@ -153,6 +154,36 @@ impl Router {
             }
             let delay = (started_at.elapsed() / 10).clamp(PROBE_DELAY_MIN, PROBE_DELAY_MAX);
             probes.push(self.probe_node(shard, node, delay));
+        }
+    }
+
+    /// Returns once the shard has had neither a named leader nor a majority to elect one for
+    /// `timeout`, or its leader refuses requests. A replica that does not lead answers without a
+    /// commit, so this tells a dead shard from a slow one.
+    pub async fn wait_for_outage(&self, shard: ShardId, timeout: Duration) {
+        let probe_node = |node| self.probe_node(shard, node, STALL_INTERVAL);
+        let map = self.pool.get_map();
+        let nodes = map.get_replica_nodes(shard);
+        let mut probes = FuturesUnordered::from_iter(nodes.iter().copied().map(probe_node));
+        let (mut named_leader, mut live_nodes) = (None, BTreeSet::new());
+        let mut deadline = Instant::now() + timeout;
+        while let Ok(Some((node, result))) = timeout_at(deadline, probes.next()).await {
+            match result {
+                Some(Err(ClientError::Request(RequestError::NotLeader { leader }))) => {
+                    live_nodes.insert(node);
+                    if leader.is_some() || 2 * live_nodes.len() > nodes.len() {
+                        (named_leader, deadline) = (leader, Instant::now() + timeout);
+                        live_nodes.clear();
+                    }
+                }
+                Some(Err(ClientError::Request(RequestError::Unavailable(_))))
+                    if named_leader == Some(node) =>
+                {
+                    return;
+                }
+                _ => {}
+            }
+            probes.push(probe_node(node));
         }
     }
 

@@ -19,6 +19,9 @@ const MEMBER_COUNT: usize = 6;
 /// The time that a leader takes for each response.
 const RESPONSE_DELAY: Duration = Duration::from_millis(2);
 
+/// Returns a node's response to an operation, with its latency.
+pub type ShardHandler = Box<dyn FnMut(NodeId, ShardId, &Operation) -> (Duration, Response) + Send>;
+
 #[derive(Clone)]
 pub struct MockCluster(Arc<Mutex<State>>);
 
@@ -47,6 +50,8 @@ pub struct State {
     pub freeze_version: u64,
     /// Answers the history queries.
     pub history_handler: Option<fn(HistoryQuery) -> Response>,
+    /// Replaces the handling of every request to a shard.
+    pub shard_handler: Option<ShardHandler>,
 }
 
 pub struct MapFailover {
@@ -81,6 +86,7 @@ impl MockCluster {
             scripted_writes: Vec::new(),
             freeze_version: 0,
             history_handler: None,
+            shard_handler: None,
         })));
         (cluster.clone(), Client::with_connector(Arc::new(map), Arc::new(cluster)))
     }
@@ -112,11 +118,17 @@ impl MockCluster {
             let mut state = self.lock_state();
             // Like TCP, a connection delivers nothing after the first request that it loses.
             is_silent |= state.nodes[node as usize].is_silent;
-            let responses = state.handle_request(node, request, is_silent);
+            let (delay, responses) = match (&request, &mut state.shard_handler) {
+                (Request::Shard { shard, operation }, Some(handle_operation)) => {
+                    let (delay, response) = handle_operation(node, *shard, operation);
+                    (delay, vec![response])
+                }
+                _ => (RESPONSE_DELAY, state.handle_request(node, request, is_silent)),
+            };
             let sender = sender.clone();
             tasks.spawn(async move {
                 for response in responses {
-                    tokio::time::sleep(RESPONSE_DELAY).await;
+                    tokio::time::sleep(delay).await;
                     let _ = sender.send(ResponseFrame { tag, response }).await;
                 }
             });

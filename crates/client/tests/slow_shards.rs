@@ -1,0 +1,288 @@
+//! Cancels and the feed against mock shards that are slow or down. Time is virtual.
+
+#[allow(dead_code)]
+mod mock;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_client::protocol::*;
+use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT};
+use mock::{MockCluster, SHARD_COUNT};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+const NOW_UNIX_MS: u64 = 1_800_000_000_000;
+const HOUR_MS: u64 = 3_600_000;
+const NO_RESPONSE_MS: u64 = 1000 * HOUR_MS;
+
+/// Both are on the shard of the same number.
+const ACCOUNT: AccountId = 1;
+const PAYER: AccountId = 2;
+
+const CANCELLED: TransferResult =
+    TransferResult::Rejected { reason: RejectReason::Cancelled, replayed: false };
+
+#[derive(Default)]
+struct Shards {
+    /// Of each leader's responses. Node 0 leads.
+    latencies_ms: [u64; SHARD_COUNT as usize],
+    /// Node 1 names no leader of these shards, and node 2 does not answer.
+    shards_without_followers: Vec<ShardId>,
+    /// No node names a leader.
+    is_electing: bool,
+    pending_payment: Option<Record>,
+    /// The statement of `ACCOUNT`, and the feed of every shard.
+    events: Vec<Event>,
+    /// A read of an event before this index fails after `archive_latency_ms`.
+    first_local_index: u64,
+    archive_latency_ms: u64,
+    has_backlog: bool,
+    closed_shard: Option<ShardId>,
+}
+
+impl Shards {
+    fn with_latency(latency_ms: u64) -> Self {
+        Self { latencies_ms: [latency_ms; _], ..Self::default() }
+    }
+
+    fn start_cluster(self) -> (Arc<Mutex<Self>>, Client) {
+        let (shards, (cluster, client)) = (Arc::new(Mutex::new(self)), MockCluster::start());
+        let state = Arc::clone(&shards);
+        cluster.lock_state().shard_handler = Some(Box::new(move |node, shard, operation| {
+            let (latency_ms, response) = state.lock().handle_operation(node, shard, operation);
+            (Duration::from_millis(latency_ms), response)
+        }));
+        (shards, client)
+    }
+
+    /// Returns the result of a cancel by `ACCOUNT`, and its duration in milliseconds.
+    async fn run_cancel(self, id: TransferId) -> (Result<TransferResult, ClientError>, u128) {
+        let (start, (_, client)) = (Instant::now(), self.start_cluster());
+        (client.cancel(ACCOUNT, id).await, start.elapsed().as_millis())
+    }
+
+    fn handle_operation(
+        &self,
+        node: NodeId,
+        shard: ShardId,
+        operation: &Operation,
+    ) -> (u64, Response) {
+        if node != 0 {
+            let has_followers = !self.shards_without_followers.contains(&shard);
+            let leader = (has_followers && !self.is_electing).then_some(0);
+            let latency_ms = if has_followers || node == 1 { 1 } else { NO_RESPONSE_MS };
+            return (latency_ms, Response::Failed(RequestError::NotLeader { leader }));
+        }
+        let latency_ms = self.latencies_ms[shard as usize];
+        let response = match *operation {
+            _ if self.closed_shard == Some(shard) => {
+                Response::Failed(RequestError::Unavailable("the shard is closed".into()))
+            }
+            Operation::Ledger(LedgerOperation::Cancel { .. }) => Response::Cancelled(CANCELLED),
+            Operation::Ledger(LedgerOperation::FindPendingPayment { .. }) => {
+                Response::PendingPayment(self.pending_payment.filter(|it| it.from == shard.into()))
+            }
+            Operation::GetShardStatus => Response::ShardStatus(Box::new(ShardStatus {
+                shard,
+                leader: 0,
+                term: 1,
+                event_count: self.events.len() as u64,
+                summary: ShardSummary::default(),
+                members: Vec::new(),
+                pairs: vec![PairStatus { backlog: self.has_backlog.into(), ..Default::default() }],
+            })),
+            Operation::History(ref query) => return self.handle_query(query, latency_ms),
+            _ => Response::Blocks(Vec::new()),
+        };
+        (latency_ms, response)
+    }
+
+    fn handle_query(&self, query: &HistoryQuery, latency_ms: u64) -> (u64, Response) {
+        let get_events = |first_index: u64, limit: u32| {
+            let events = self.events.iter().skip(first_index as usize);
+            Vec::from_iter(events.take(limit as usize).copied())
+        };
+        let create_page = |events: Vec<Event>| {
+            if events.first().is_some_and(|event| event.index < self.first_local_index) {
+                let error = RequestError::HistoryUnavailable("the archive is down".into());
+                return (self.archive_latency_ms, Response::Failed(error));
+            }
+            let event_index = events.last().map_or(0, |event| event.index + 1);
+            let next_cursor = StatementCursor { event_index, balance: 0 };
+            let page = StatementPage { opening_balance: 0, events, next_cursor };
+            (latency_ms, Response::Statement(Some(page)))
+        };
+        match *query {
+            HistoryQuery::GetStatement { cursor, limit, .. } => {
+                create_page(get_events(cursor.map_or(0, |cursor| cursor.event_index), limit))
+            }
+            HistoryQuery::GetStatementBefore { period, cursor, limit, .. } => {
+                let times = period.from_unix_ms.unwrap_or(0)..period.to_unix_ms.unwrap_or(u64::MAX);
+                let mut events = get_events(0, cursor.map_or(u32::MAX, |it| it.event_index as u32));
+                events.retain(|event| times.contains(&event.stamp.unix_ms));
+                create_page(events.split_off(events.len().saturating_sub(limit as usize)))
+            }
+            HistoryQuery::GetEventStamp { index, .. } => {
+                (latency_ms, Response::EventStamp(get_events(index, 1).first().map(|it| it.stamp)))
+            }
+            HistoryQuery::GetEvents { first_index, limit } => {
+                (latency_ms, Response::Events(get_events(first_index, limit)))
+            }
+            HistoryQuery::GetFeedHead { known_event_count, wait_ms } => {
+                let head = self.events.last().map(FeedHead::after_event).unwrap_or_default();
+                let hold_ms = if head.event_count == known_event_count { wait_ms } else { 0 };
+                (latency_ms + u64::from(hold_ms), Response::FeedHead(head))
+            }
+            _ => panic!("unexpected query {query:?}"),
+        }
+    }
+}
+
+fn create_id(unix_ms: u64) -> TransferId {
+    TransferId::from_u64_pair(unix_ms << 16 | 0x7000, 1 << 63)
+}
+
+fn create_payment(id: TransferId) -> Record {
+    Record {
+        kind: RecordKind::Credit,
+        id,
+        from: PAYER,
+        to: ACCOUNT,
+        amount: 1,
+        fee: 0,
+        sequence: 0,
+    }
+}
+
+/// Returns `count` credits of other ids, the last of them `interval_ms` ago.
+fn create_events(count: u64, interval_ms: u64) -> Vec<Event> {
+    let create_event = |index| Event {
+        index,
+        stamp: Stamp { height: index, unix_ms: NOW_UNIX_MS - (count - index) * interval_ms },
+        record: create_payment(TransferId::from_u128(index.into())),
+        details: Details::default(),
+    };
+    (0..count).map(create_event).collect()
+}
+
+/// Cancels `id` as the payee of a payment that is pending at a shard with `latency_ms`.
+async fn assert_pending_payment_is_found(mut shards: Shards, latency_ms: u64) {
+    let payment = create_payment(create_id(NOW_UNIX_MS));
+    (shards.pending_payment, shards.latencies_ms[PAYER as usize]) = (Some(payment), latency_ms);
+    let (result, _) = shards.run_cancel(payment.id).await;
+    assert_eq!(result, Err(ClientError::NotPayer(payment)), "the pending payment is missed");
+}
+
+/// Cancels `id` as the payee of the credit at `index`.
+async fn assert_credit_is_found(mut shards: Shards, index: usize, id: TransferId) {
+    shards.events[index].record = create_payment(id);
+    let (result, _) = shards.run_cancel(id).await;
+    assert_eq!(result, Err(ClientError::NotPayer(create_payment(id))), "the credit is missed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_finds_a_pending_payment_at_a_slow_shard() {
+    assert_pending_payment_is_found(Shards::with_latency(2), 4500).await;
+    let shards = Shards { is_electing: true, ..Shards::with_latency(2) };
+    assert_pending_payment_is_found(shards, 4500).await;
+    let shards_without_followers = Vec::from_iter(0..SHARD_COUNT);
+    let shards = Shards { shards_without_followers, ..Shards::with_latency(3000) };
+    assert_pending_payment_is_found(shards, 5500).await;
+    assert_pending_payment_is_found(Shards::with_latency(4000), 5500).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the pending payment is missed")]
+async fn known_issue_cancel_skips_a_shard_that_takes_over_half_of_the_timeout() {
+    assert_pending_payment_is_found(Shards::with_latency(2), 5500).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_succeeds_while_another_shard_is_dead_closed_or_stalled() {
+    let latencies_ms = [2, 2, NO_RESPONSE_MS, 2];
+    for (shards, duration_ms_max) in [
+        (Shards { latencies_ms, shards_without_followers: vec![2], ..Shards::default() }, 1020),
+        (Shards { closed_shard: Some(2), ..Shards::with_latency(2) }, 1020),
+        (Shards { latencies_ms, ..Shards::default() }, 5020),
+    ] {
+        let (result, duration_ms) = shards.run_cancel(create_id(NOW_UNIX_MS)).await;
+        assert_eq!(result, Ok(CANCELLED));
+        assert!(duration_ms <= duration_ms_max, "duration_ms is {duration_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_finds_a_credit_whose_id_is_ahead() {
+    for skew_hours in [1, 25, 100_000] {
+        let shards = Shards { events: create_events(20_000, 1000), ..Shards::with_latency(2) };
+        assert_credit_is_found(shards, 0, create_id(NOW_UNIX_MS + skew_hours * HOUR_MS)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the credit is missed")]
+async fn known_issue_cancel_misses_an_old_credit_whose_id_is_over_a_day_ahead() {
+    let shards = Shards { events: create_events(3000, HOUR_MS), ..Shards::with_latency(2) };
+    assert_credit_is_found(shards, 0, create_id(NOW_UNIX_MS)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_takes_two_round_trips_for_an_account_without_lines() {
+    let (result, duration_ms) = Shards::with_latency(3000).run_cancel(create_id(NOW_UNIX_MS)).await;
+    assert_eq!(result, Ok(CANCELLED));
+    assert!(duration_ms <= 6020, "duration_ms is {duration_ms}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the payer's cancel times out")]
+async fn known_issue_cancel_times_out_if_a_read_takes_over_half_of_the_timeout() {
+    let (result, _) = Shards::with_latency(6000).run_cancel(create_id(NOW_UNIX_MS)).await;
+    assert_eq!(result, Ok(CANCELLED), "the payer's cancel times out");
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_ends_at_its_timeout() {
+    let create_shards =
+        || Shards { events: create_events(80_000, 100), ..Shards::with_latency(3000) };
+    let (result, duration_ms) = create_shards().run_cancel(create_id(NOW_UNIX_MS)).await;
+    assert_eq!(result, Ok(CANCELLED));
+    assert!(duration_ms <= DEFAULT_TIMEOUT.as_millis(), "duration_ms is {duration_ms}");
+
+    // These searches are incomplete in the lines that can have a credit with a correct id.
+    for shards in [create_shards(), Shards { has_backlog: true, ..Shards::with_latency(2) }] {
+        let (result, duration_ms) = shards.run_cancel(TransferId::max()).await;
+        assert!(matches!(result, Err(ClientError::Timeout { shard: 1, .. })), "{result:?}");
+        assert!(duration_ms <= DEFAULT_TIMEOUT.as_millis() + 20, "duration_ms is {duration_ms}");
+    }
+}
+
+fn create_archived_shards(archive_latency_ms: u64) -> Shards {
+    let events = create_events(200, 60_000);
+    Shards { events, first_local_index: 100, archive_latency_ms, ..Shards::with_latency(2) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_of_a_recent_id_needs_no_archive() {
+    for archive_latency_ms in [2, 4000, NO_RESPONSE_MS] {
+        let shards = create_archived_shards(archive_latency_ms);
+        let (result, duration_ms) = shards.run_cancel(create_id(NOW_UNIX_MS)).await;
+        assert_eq!(result, Ok(CANCELLED), "archive_latency_ms is {archive_latency_ms}");
+        assert!(duration_ms <= 5020, "duration_ms is {duration_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_searches_the_newest_lines_while_the_archive_hangs() {
+    let shards = create_archived_shards(NO_RESPONSE_MS);
+    assert_credit_is_found(shards, 150, create_id(NOW_UNIX_MS + 25 * HOUR_MS)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_searches_every_local_line_while_the_archive_is_down() {
+    for id in [create_id(NOW_UNIX_MS), TransferId::max()] {
+        assert_credit_is_found(create_archived_shards(2), 100, id).await;
+    }
+    let (result, _) = create_archived_shards(2).run_cancel(TransferId::max()).await;
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown(_))), "{result:?}");
+}
