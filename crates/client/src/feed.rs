@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use self::cursor::FeedCursor;
 pub(crate) use self::heads::FeedHeads;
-use self::heads::{SHARD_TIMEOUT, is_denial};
+use self::heads::is_denial;
 use self::survey::Surveyor;
 use crate::{Client, ClientError};
 
@@ -101,8 +101,10 @@ impl Client {
     /// Fails if no shard is available, since another node may be better connected.
     pub async fn read_feed_page(&self, plan: FeedPlan) -> Result<FeedPage, ClientError> {
         let FeedPlan { mut cursor, shares, mut unavailable_shards } = plan;
-        let client = self.with_timeout(SHARD_TIMEOUT);
-        let reads = shares.iter().map(|&(shard, length)| client.read_share(&cursor, shard, length));
+        let timeouts = self.feed_heads.lock_table().get_timeouts();
+        let reads = (shares.iter()).map(|&(shard, length)| {
+            self.read_share(&cursor, shard, length, timeouts[shard as usize])
+        });
         let pages = try_join_all(reads).await?;
 
         let mut events = Vec::with_capacity(pages.iter().map(Vec::len).sum());
@@ -128,11 +130,14 @@ impl Client {
         cursor: &FeedCursor,
         shard: ShardId,
         length: u32,
+        timeout: Duration,
     ) -> Result<Vec<Event>, ClientError> {
         // One read covers the anchor and the share, so no rewind can come between them.
         let position = cursor.get_event_count(shard);
         let overlap = u32::from(position > 0);
-        let result = self.get_events(shard, position - u64::from(overlap), length + overlap).await;
+        let client = self.with_timeout(timeout);
+        let result =
+            client.get_events(shard, position - u64::from(overlap), length + overlap).await;
         let mut events = match result {
             Ok(events) => events,
             Err(error) if is_denial(&error) => return Err(error),

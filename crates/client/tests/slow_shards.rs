@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_client::protocol::*;
-use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT};
+use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT, LATEST_FEED_CURSOR};
 use mock::{MockCluster, SHARD_COUNT};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -285,4 +285,50 @@ async fn cancel_searches_every_local_line_while_the_archive_is_down() {
     }
     let (result, _) = create_archived_shards(2).run_cancel(TransferId::max()).await;
     assert!(matches!(result, Err(ClientError::OutcomeUnknown(_))), "{result:?}");
+}
+
+/// Reads the feed from `cursor` until it has `event_count` events, in at most 20 pages.
+async fn read_events(client: &Client, mut cursor: String, event_count: usize, wait: Duration) {
+    let mut events = Vec::new();
+    for _ in 0..20 {
+        if let Ok(page) = client.get_feed_page(&cursor, 100, wait).await {
+            events.extend(page.events);
+            cursor = page.next_cursor;
+        }
+        if events.len() == event_count {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    panic!("the feed delivered {} of {event_count} events with wait {wait:?}", events.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_delivers_the_events_of_shards_that_become_slow() {
+    for latencies_ms in [[4000; _], [2, 2, 6000, 2]] {
+        for wait in [Duration::ZERO, Duration::from_secs(5)] {
+            let (shards, client) = Shards::with_latency(2).start_cluster();
+            let cursor = client.get_feed_page("", 100, Duration::ZERO).await.unwrap().next_cursor;
+            *shards.lock() =
+                Shards { latencies_ms, events: create_events(3, 1), ..Shards::default() };
+            read_events(&client, cursor, 3 * SHARD_COUNT as usize, wait).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_of_a_new_client_catches_up_with_slow_shards() {
+    let latencies_ms = [4000, 4500, 5000, 5500];
+    let shards = Shards { latencies_ms, events: create_events(3, 1), ..Shards::default() };
+    let (_, client) = shards.start_cluster();
+    let page = client.get_feed_page(LATEST_FEED_CURSOR, 100, Duration::ZERO).await.unwrap();
+    assert!(page.is_caught_up(), "{page:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_lists_a_dead_shard_after_three_seconds() {
+    let shards = Shards { latencies_ms: [2, 2, NO_RESPONSE_MS, 2], ..Shards::default() };
+    let (start, (_, client)) = (Instant::now(), shards.start_cluster());
+    let page = client.get_feed_page("", 100, Duration::ZERO).await.unwrap();
+    assert_eq!((page.unavailable_shards, start.elapsed().as_secs()), (vec![2], 3));
 }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use bursa_api::{FeedEvent, FeedView};
-use bursa_client::{FEED_WAIT_MAX, format_time};
+use bursa_client::{ClientError, FEED_WAIT_MAX, LATEST_FEED_CURSOR, format_time};
 use bursa_protocol::PAGE_LENGTH_MAX;
 
 use crate::account_argument::format_account;
@@ -34,9 +34,21 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let context = arguments.client.connect().await?;
     let mut cursor = arguments.cursor.unwrap_or_default();
-    let wait = if arguments.follow { FEED_WAIT_MAX } else { arguments.wait.unwrap_or_default() };
     loop {
-        let page = context.client.get_feed_page(&cursor, arguments.limit, wait).await?;
+        // A retry with `latest` would skip events, so its position is fetched without a wait.
+        let is_following = arguments.follow && cursor != LATEST_FEED_CURSOR;
+        let wait = if is_following { FEED_WAIT_MAX } else { arguments.wait.unwrap_or_default() };
+        let page = match context.client.get_feed_page(&cursor, arguments.limit, wait).await {
+            Err(ClientError::Timeout { .. }) if is_following => {
+                eprintln!("warning: no shard is available; retrying");
+                continue;
+            }
+            result => result?,
+        };
+        if arguments.follow && !is_following && page.is_caught_up() {
+            cursor = page.next_cursor;
+            continue;
+        }
         let is_stalled = page.events.is_empty() && !page.is_caught_up();
         let page = FeedView::from(page);
         context.print_result(&page, || format_page(&context, &page))?;

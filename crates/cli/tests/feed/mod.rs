@@ -199,3 +199,38 @@ fn the_feed_is_fair_waits_for_events_and_refuses_bad_input() {
     }
     cluster.run_command("events --wait 61").assert_code(2);
 }
+
+#[test]
+fn a_follower_continues_after_an_outage_of_every_shard() {
+    const EVENT_COUNT: usize = 5000;
+    let mut cluster = TestCluster::start("--shards 1 --accounts 4 --initial-balance 100000");
+    send_credited_transfers(&cluster, std::iter::repeat_n((0, 2, 1), EVENT_COUNT));
+    let mut command = cluster.directory.create_command("events --follow --json");
+    let mut follower = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let mut warnings = BufReader::new(follower.stderr.take().unwrap()).lines();
+    // The follower blocks on its full pipe, so it has unread events when the nodes die.
+    let first_line = lines.next();
+    (0..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+
+    let last_index = EVENT_COUNT as u64 - 1;
+    let reader = std::thread::spawn(move || {
+        let mut indexes = Vec::new();
+        for line in first_line.into_iter().chain(lines) {
+            let page: Value = serde_json::from_str(&line.unwrap()).unwrap();
+            let events = page["events"].as_array().unwrap();
+            indexes.extend(events.iter().map(|event| event["index"].as_u64().unwrap()));
+            if indexes.last() >= Some(&last_index) {
+                break;
+            }
+        }
+        indexes
+    });
+    let warning = warnings.next();
+    (0..3).for_each(|node| cluster.nodes.start_node(node).unwrap());
+    let indexes = reader.join();
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+    // Each local transfer has a debit and a credit.
+    let expected = (0..=last_index).flat_map(|index| [index; 2]);
+    assert!(indexes.unwrap().into_iter().eq(expected), "the follower wrote {warning:?}");
+}

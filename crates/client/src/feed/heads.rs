@@ -14,10 +14,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::error::match_response;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, DEFAULT_TIMEOUT};
 
 /// A shard that gives no answer for this long is reported as unavailable. An election is shorter.
-pub const SHARD_TIMEOUT: Duration = Duration::from_secs(3);
+const SHARD_TIMEOUT_MIN: Duration = Duration::from_secs(3);
+
+/// Each read waits for a commit, so a shard with slow disks gets up to this long.
+const SHARD_TIMEOUT_MAX: Duration = DEFAULT_TIMEOUT;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -47,6 +50,8 @@ pub struct ShardHead {
     /// When the open confirmation began.
     pub confirming_since: Option<Instant>,
     is_watched: bool,
+    /// Of the last answered request that the leader did not hold.
+    latency: Option<Duration>,
     /// The position and time of the last read that failed.
     pub failed_read: Option<(u64, Instant)>,
 }
@@ -71,6 +76,19 @@ impl FeedHeads {
 
     pub fn lock_table(&self) -> MutexGuard<'_, HeadTable> {
         self.state.lock()
+    }
+}
+
+impl HeadTable {
+    /// Returns each shard's timeout, which is twice its latency within the limits. A shard that
+    /// has never answered is taken to be as fast as the fastest.
+    pub fn get_timeouts(&self) -> Vec<Duration> {
+        let latency_min = self.shards.iter().filter_map(|entry| entry.latency).min();
+        let get_timeout = |entry: &ShardHead| {
+            let latency = entry.latency.or(latency_min).unwrap_or(SHARD_TIMEOUT_MAX);
+            (2 * latency).clamp(SHARD_TIMEOUT_MIN, SHARD_TIMEOUT_MAX)
+        };
+        self.shards.iter().map(get_timeout).collect()
     }
 }
 
@@ -156,7 +174,9 @@ async fn observe_head(
         known_head.map_or((0, 0), |head| (head.event_count, FEED_HEAD_WAIT_MS_MAX));
     let operation = Operation::History(HistoryQuery::GetFeedHead { known_event_count, wait_ms });
     let hold_time = Duration::from_millis(wait_ms.into());
-    let client = client.with_timeout(hold_time + SHARD_TIMEOUT);
+    // A failed watch is followed by a confirmation, which must outlast a slow shard's latency.
+    let timeout = known_head.map_or(SHARD_TIMEOUT_MAX, |_| hold_time + SHARD_TIMEOUT_MIN);
+    let client = client.with_timeout(timeout);
     let result = client.execute_with_hold(shard, operation, hold_time).await;
     let result =
         result.and_then(|response| match_response!(response, Response::FeedHead(head) => head));
@@ -165,7 +185,11 @@ async fn observe_head(
     let has_changed = match &result {
         &Ok(head) => {
             let observation = Observation { head, sent_at, received_at: Instant::now() };
-            table.shards[shard as usize].merge_observation(observation)
+            let entry = &mut table.shards[shard as usize];
+            if known_head.is_none() {
+                entry.latency = Some(sent_at.elapsed());
+            }
+            entry.merge_observation(observation)
         }
         Err(error) if is_denial(error) => {
             table.denial = Some((Instant::now(), error.clone()));

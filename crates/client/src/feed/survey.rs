@@ -7,7 +7,6 @@ use tokio::time::{Instant, timeout_at};
 
 use super::create_mismatch_error;
 use super::cursor::FeedCursor;
-use super::heads::SHARD_TIMEOUT;
 use crate::{Client, ClientError};
 
 /// How long a page that has events waits for the heads of further shards, and the least that an
@@ -27,6 +26,8 @@ pub struct Survey {
     unconfirmed_shards: Vec<ShardId>,
     /// When the newest of their confirmations began.
     confirming_since: Option<Instant>,
+    /// When all of their confirmations are overdue.
+    overdue_at: Option<Instant>,
     /// When a shard whose read has failed may be read again.
     retry_time: Option<Instant>,
     /// A head that is not confirmed yet contradicts the cursor.
@@ -98,11 +99,12 @@ impl Surveyor<'_> {
         let earliest_end = Instant::now() + STRAGGLER_TIMEOUT;
         loop {
             let mut survey = self.survey_shards(Action::Confirm)?;
-            let Some(confirming_since) = survey.confirming_since else { return Ok(survey) };
+            let times = survey.confirming_since.zip(survey.overdue_at);
+            let Some((confirming_since, overdue_at)) = times else { return Ok(survey) };
             let is_useful = is_useful(&survey);
             let deadline = match is_useful {
                 true => earliest_end.min(confirming_since + STRAGGLER_TIMEOUT),
-                false => earliest_end.max(confirming_since + SHARD_TIMEOUT),
+                false => earliest_end.max(overdue_at),
             };
             if Instant::now() >= deadline {
                 if !is_useful {
@@ -122,6 +124,7 @@ impl Surveyor<'_> {
         if let Some((_, error)) = table.denial.as_ref().filter(|(time, _)| *time >= called_at) {
             return Err(error.clone());
         }
+        let timeouts = table.get_timeouts();
         for shard in cursor.get_turn_order() {
             let (entry, position) =
                 (&mut table.shards[shard as usize], cursor.get_event_count(shard));
@@ -138,7 +141,9 @@ impl Surveyor<'_> {
             } else if action == Action::Watch && backlog == 0 {
                 entry.start_watch(client, shard);
             }
+            let overdue_at = entry.confirming_since.map(|time| time + timeouts[shard as usize]);
             if !is_confirmed {
+                survey.overdue_at = survey.overdue_at.max(overdue_at);
                 survey.unconfirmed_shards.push(shard);
                 survey.confirming_since = survey.confirming_since.max(entry.confirming_since);
             }
@@ -147,7 +152,7 @@ impl Surveyor<'_> {
                 .filter(|&(failed_position, _)| backlog > 0 && position <= failed_position)
                 .map(|(_, time)| time + FAILED_READ_DELAY)
                 .filter(|&time| time > now);
-            let is_overdue = entry.confirming_since.is_some_and(|time| now - time >= SHARD_TIMEOUT);
+            let is_overdue = overdue_at.is_some_and(|time| now >= time);
             if retry_time.is_some() || is_overdue && !is_confirmed {
                 survey.unavailable_shards.push(shard);
                 survey.retry_time = survey.retry_time.max(retry_time);
