@@ -272,3 +272,4 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | CL3 | [Payroll reported rows as `overloaded` that an earlier attempt paid](CL3-payroll-reports-paid-rows-as-overloaded.md) | Fixed |
 | CL8 | [A leader's clock jump made a fresh batch count as a day old](CL8-clock-jump-ages-payroll-batch.md) | Fixed |
 | CL4 | [A run that the memory limit refused left chunks that blocked the next batch](CL4-refused-payroll-blocks-later-batches.md) | Fixed |
+|  | [A recovery of shard 0 reverted the archive and the removal of a node](recovery-reverts-map-changes.md) | Narrowed |

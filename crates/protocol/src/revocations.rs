@@ -1,29 +1,54 @@
-//! Keeps a recovery of the cluster map's shard from making a revoked token valid again.
+//! Keeps a recovery of the cluster map's shard from reverting a permanent change: the revocation of a
+//! token, the removal of a node, or the first archive.
 //!
-//! The map lists the digest of a revoked token for good, and a node carries the revocations that it
-//! knows of into every map that it adopts. Maps of one version can therefore differ, in these alone.
+//! The map lists the digest of a revoked token for good, and a node carries the permanent changes that
+//! it knows of into every map that it adopts. Maps of one version can therefore differ, in these alone.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, Scope, TOKEN_COUNT_MAX, TokenInfo};
+use crate::{ClusterMap, NodeId, NodeState, Scope, TOKEN_COUNT_MAX, TokenInfo};
 
 /// Of two maps, the one with the higher revision is passed on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MapRevision {
     pub version: u64,
-    pub revocation_count: usize,
+    pub permanent_change_count: usize,
 }
 
 impl ClusterMap {
     pub fn get_revision(&self) -> MapRevision {
         let revocation_count = self.tokens.iter().filter(|token| token.is_revoked).count();
-        MapRevision { version: self.version, revocation_count }
+        let removal_count = self.nodes.len() - self.get_members().count();
+        let permanent_change_count =
+            revocation_count + removal_count + usize::from(self.archive.is_some());
+        MapRevision { version: self.version, permanent_change_count }
+    }
+
+    /// Returns this map with the permanent changes of `other`, if it lacks any.
+    pub fn merge_permanent_changes(&self, other: &Self) -> Option<Self> {
+        let mut merged = self.merge_revocations(other);
+        // Of two URLs, neither map shows which is the later one.
+        if self.archive.is_none() && other.archive.is_some() {
+            merged.get_or_insert_with(|| self.clone()).archive.clone_from(&other.archive);
+        }
+        for (index, (info, other_info)) in self.nodes.iter().zip(&other.nodes).enumerate() {
+            // A recovery can free an id for another address. An assigned node may hold the only
+            // replica of a recovered shard, and a valid placement lists only members.
+            if other_info.state == NodeState::Removed
+                && info.state != NodeState::Removed
+                && (&info.host, info.peer_port) == (&other_info.host, other_info.peer_port)
+                && self.get_assigned_shards(index as NodeId).next().is_none()
+            {
+                merged.get_or_insert_with(|| self.clone()).nodes[index].state = NodeState::Removed;
+            }
+        }
+        merged
     }
 
     /// Returns this map with the revocations of `other`, if it lists one of those tokens as valid.
-    pub fn merge_revocations(&self, other: &Self) -> Option<Self> {
+    fn merge_revocations(&self, other: &Self) -> Option<Self> {
         let revoked_digests = other.get_revoked_digests();
         self.get_valid_tokens().find(|token| revoked_digests.contains(&token.digest))?;
         let mut map = self.clone();
@@ -64,7 +89,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::LedgerConfig;
+    use crate::{ArchiveConfig, LedgerConfig, NodeInfo};
 
     /// Each admin token is a digest's byte, and whether it is revoked.
     fn create_map(version: u64, tokens: &[(u8, bool)]) -> ClusterMap {
@@ -93,6 +118,36 @@ mod tests {
         assert_eq!(merged, create_map(900, &[(1, false), (2, true)]));
         assert!(merged.get_revision() > recovered.get_revision());
         assert_eq!(merged.merge_revocations(&lost), None);
+    }
+
+    #[test]
+    fn a_removal_is_merged_only_for_an_unassigned_node_with_the_same_address() {
+        use NodeState::{Active, Removed};
+        let create_node = |(peer_port, state)| NodeInfo {
+            host: "host".into(),
+            client_port: 0,
+            peer_port,
+            zone: None,
+            state,
+        };
+        let (mut recovered, mut lost) = (create_map(900, &[]), create_map(7, &[]));
+        recovered.nodes = [(1, Active), (2, Active), (9, Active)].map(create_node).into();
+        recovered.placement = vec![vec![0]];
+        lost.nodes = [1, 2, 3, 4].map(|port| create_node((port, Removed))).into();
+        let merged = recovered.merge_permanent_changes(&lost).unwrap();
+        assert_eq!(merged.nodes, [(1, Active), (2, Removed), (9, Active)].map(create_node));
+        assert!(merged.get_revision() > recovered.get_revision());
+        assert_eq!(merged.merge_permanent_changes(&lost), None);
+    }
+
+    #[test]
+    fn an_older_map_does_not_replace_the_archive() {
+        let [older, newer] = [7, 8].map(|version| {
+            let (url, id) = (format!("file:///{version}"), uuid::Uuid::nil());
+            let archive = Some(ArchiveConfig { url, id, local_history_mib: 0 });
+            ClusterMap { archive, ..create_map(version, &[]) }
+        });
+        assert_eq!(newer.merge_permanent_changes(&older), None);
     }
 
     #[test]

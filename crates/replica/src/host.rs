@@ -106,8 +106,8 @@ impl Host {
         }
     }
 
-    /// Continues with the newer of `map` and the current one, and with the revocations of both. Only
-    /// committed maps circulate, so the highest version wins.
+    /// Continues with the newer of `map` and the current one, and with the permanent changes of both.
+    /// Only committed maps circulate, so the highest version wins.
     pub fn adopt_map(&mut self, map: &Arc<ClusterMap>) {
         let is_refused = |epoch| self.clone_detector.is_refused(CLUSTER_MAP_SHARD, epoch);
         if get_map_epoch(map.version).is_some_and(is_refused) {
@@ -116,7 +116,7 @@ impl Host {
         let current = &self.context.map;
         let (newer, older) =
             if map.version > current.version { (map, current) } else { (current, map) };
-        let merged = newer.merge_revocations(older).map_or_else(|| newer.clone(), Arc::new);
+        let merged = newer.merge_permanent_changes(older).map_or_else(|| newer.clone(), Arc::new);
         if merged.get_revision() > current.get_revision() && map.cluster_id == current.cluster_id {
             self.context.router.update_map(&merged);
             self.context.map = merged.clone();

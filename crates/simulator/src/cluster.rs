@@ -385,7 +385,7 @@ impl Cluster {
             }
             Effect::MapChanged(map) => {
                 self.add_missing_machines(&map);
-                if map.version > self.map.version {
+                if map.get_revision() > self.map.get_revision() {
                     self.map = map;
                 }
             }

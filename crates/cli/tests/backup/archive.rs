@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use bursa_protocol::ClusterHealth;
 use bursa_server::{Tuning, write_tuning};
 
 use crate::*;
@@ -77,6 +78,68 @@ fn an_archive_that_moves_under_load_loses_no_segment() {
     drop(archive);
     assert_history(&cluster, &transfers);
     create_backup(&cluster, &Store::create());
+}
+
+#[test]
+fn a_map_that_lost_its_archive_accepts_only_a_complete_store() {
+    let [archive, empty_store] = [(); 2].map(|()| Store::create());
+    let flags = format!("--shards 2 --accounts {ACCOUNT_COUNT} --initial-balance {BALANCE}");
+    let directory = TestDirectory::init_cluster(6, &flags);
+    let data_directory = directory.get_data_directory();
+    // With a longer WAL, a restart would rewrite the first evicted segment from it.
+    write_tuning(&data_directory, &Tuning { wal_max_mib: Some(1), ..Tuning::default() }).unwrap();
+    let mut cluster = TestCluster::launch(directory);
+    let placement = cluster.client.get_map().placement.clone();
+    let (survivor, lost_nodes, intact_nodes) = (placement[0][0], &placement[0][1..], &placement[1]);
+    let survivor_directory = data_directory.join(format!("node-{survivor}"));
+    // Shard 1 logs the map of the revocation, and no later one with the same tokens.
+    cluster.run_command("token create unused --scope admin").assert_code(0);
+    wait_until("the token is revoked", || cluster.run_command("token revoke unused").code == 0);
+    cluster.nodes.kill_node(survivor).unwrap();
+    run_script(&survivor_directory, "cp -a state copy");
+    cluster.nodes.start_node(survivor).unwrap();
+    cluster.run_command("status --wait 60s").assert_code(0);
+    cluster.wait_until_ready();
+
+    let set_archive = format!("cluster set-archive {} --local-history-mib 0", archive.get_url());
+    cluster.run_command(&set_archive).assert_code(0);
+    let create_transfer =
+        |_| Transfer { id: create_transfer_id(), from: 1, to: 3, amount: 1, max_fee: 0 };
+    let transfers = (0..3 * 131_072 + 100).map(create_transfer).collect();
+    cluster.block_on(cluster.client.transfer(transfers, Wait::Credited)).unwrap();
+    wait_until("shard 1 has evicted 3 segments", || {
+        intact_nodes.iter().all(|&node| cluster.has_evicted(node, 3))
+    });
+
+    (0..6).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+    run_script(&survivor_directory, "rm -r state && mv copy state");
+    lost_nodes.iter().for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
+    for node in intact_nodes {
+        fs::remove_file(data_directory.join(format!("node-{node}/state/cluster-map"))).unwrap();
+    }
+    (0..6).for_each(|node| cluster.nodes.start_node(node).unwrap());
+    wait_until("shard 0 needs a recovery", || {
+        cluster.run_command("status").stdout.contains("replicas of shard 0 is up and intact")
+    });
+    // No status field shows the end of the survivor's boot, and it refuses a recovery until then.
+    wait_until("the survivor has booted and recovered shard 0", || {
+        let output = cluster.run_command("cluster recover-shard 0 --accept-data-loss");
+        !output.stderr.contains("the node is starting") && output.assert_code(0).code == 0
+    });
+    wait_until("shard 0 is complete, and shard 1 reports the missing archive", || {
+        let statuses = cluster.block_on(cluster.client.get_node_statuses());
+        let statuses = Vec::from_iter(statuses.into_iter().flat_map(|(_, status)| status));
+        let health = ClusterHealth::new(&cluster.client.get_map(), &statuses);
+        let error_count = statuses.iter().filter(|it| it.history.archive_error.is_some()).count();
+        health.shards[0].is_complete() && error_count == intact_nodes.len()
+    });
+    cluster.wait_until_ready();
+
+    let output = cluster.run_command(&format!("cluster set-archive {}", empty_store.get_url()));
+    output.assert_code(1).assert_contains("is incomplete, so nothing was changed");
+    cluster.run_command(&set_archive).assert_code(0);
+    cluster.run_command("status --wait 60s").assert_code(0);
+    assert_eq!(cluster.block_on(cluster.client.get_events(1, 0, 1)).unwrap()[0].index, 0);
 }
 
 #[test]

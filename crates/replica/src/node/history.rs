@@ -30,6 +30,10 @@ const GROWTH_WINDOW: Duration = Duration::from_secs(3600);
 /// Below this many times the disk's reserve, archived files go even within the local limit.
 const EVICTION_RESERVE_FACTOR: u64 = 4;
 
+/// A recovery of the map's shard can lose the archive's setting.
+const MISSING_ARCHIVE_ERROR: &str = "it has archived segments, but the cluster map has no archive. \
+    Run `bursa cluster set-archive` with the former URL";
+
 #[derive(Default)]
 pub struct HistoryState {
     pub retained: RetainedIds,
@@ -185,6 +189,9 @@ impl Node {
             status.archived_segment_count += history.archived_segment_count;
             status.unarchived_segment_count +=
                 history.segment_count - history.archived_segment_count;
+        }
+        if context.map.archive.is_none() && status.archived_segment_count > 0 {
+            status.archive_error = Some(MISSING_ARCHIVE_ERROR.into());
         }
         status
     }

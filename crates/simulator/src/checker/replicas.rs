@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bursa_ledger::{Ledger, Limits};
-use bursa_protocol::{Event, NodeId, ReplicaStatus, Role, ShardId, ShardSummary};
+use bursa_protocol::{
+    ClusterMap, Event, NodeId, NodeState, ReplicaStatus, Role, ShardId, ShardSummary,
+};
 use bursa_replica::get_recovery_epoch;
 use bursa_storage::{Disk, HistoryView, StorageError};
 
@@ -40,6 +42,21 @@ impl ShardTrace {
     }
 }
 
+/// Whether two maps of a recovery epoch differ only in an archive or in removals that one of them lacks.
+fn is_equal_after_merge(left: &ClusterMap, right: &ClusterMap) -> bool {
+    let merge_map = |map: &ClusterMap, other: &ClusterMap| {
+        let mut map = map.clone();
+        map.archive = map.archive.or(other.archive.clone());
+        for (info, other_info) in map.nodes.iter_mut().zip(&other.nodes) {
+            if other_info.state == NodeState::Removed {
+                info.state = NodeState::Removed;
+            }
+        }
+        map
+    };
+    get_recovery_epoch(left.version) > 0 && merge_map(left, right) == merge_map(right, left)
+}
+
 impl Checker {
     /// Checks the replicas of `node` whose ledgers changed since the last call.
     pub fn observe_node(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
@@ -54,7 +71,8 @@ impl Checker {
         self.disks.extend(new_nodes.map(|node| cluster.get_disk(node).clone()));
         let map = process.get_map();
         let expected = self.maps.entry(map.version).or_insert_with(|| map.clone());
-        require!(map == expected, "replica equality", "node {node} has {map:?}, not {expected:?}");
+        let is_equal = map == expected || is_equal_after_merge(map, expected);
+        require!(is_equal, "replica equality", "node {node} has {map:?}, not {expected:?}");
         if self.is_expecting_loss() {
             return self.observe_timelines(cluster, node);
         }

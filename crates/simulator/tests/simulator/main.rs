@@ -14,6 +14,7 @@ mod membership;
 mod overload;
 mod past;
 mod planted_bugs;
+mod recovered_map;
 mod recovery;
 mod restores;
 mod retention;

@@ -69,7 +69,7 @@ pub async fn set_archive(context: &Context, arguments: SetArguments) -> anyhow::
     let store = ProbedStore::probe_from_members(context, &map, &config, role).await?;
     let copied_bytes = match &map.archive {
         Some(current) => move_archive(&store, current).await?,
-        None => commit_archive_config(context, None, &config).await.map(|_| 0)?,
+        None => set_first_archive(&store).await?,
     };
     let ArchiveConfig { url, .. } = config;
     let json =
@@ -102,19 +102,30 @@ async fn commit_archive_config(
     Ok(context.client.update_map(set_config).await?.version)
 }
 
+/// After a recovery of the map's shard, segments can be archived although the map has no archive.
+/// `store` must then hold them. Returns the number of bytes copied.
+async fn set_first_archive(store: &ProbedStore<'_>) -> anyhow::Result<u64> {
+    let mut has_archived_segments = false;
+    for (node, status) in store.context.client.get_node_statuses().await {
+        let status = status
+            .with_context(|| format!("node {node} must report its status; nothing was changed"))?;
+        has_archived_segments |= status.history.archived_segment_count > 0;
+    }
+    let copied_bytes = match has_archived_segments {
+        true => store.require_complete_history(store.config).await?,
+        false => 0,
+    };
+    commit_archive_config(store.context, None, store.config).await?;
+    Ok(copied_bytes)
+}
+
 /// Switches to `store` only once it holds the whole history, and then adds what went to `old` in the
 /// meantime. With an unchanged URL it does the latter too, since it may repeat an interrupted move.
 /// Returns the number of bytes copied.
 async fn move_archive(store: &ProbedStore<'_>, old: &ArchiveConfig) -> anyhow::Result<u64> {
     let (context, url) = (store.context, &store.config.url);
     let is_move = old.url != *url;
-    let mut copied_bytes = 0;
-    if is_move {
-        let result = store.complete_history(old, ObjectCheck::Digest).await?;
-        copied_bytes = result.map_err(|error| {
-            Refusal(format!("{url} is incomplete, so nothing was changed: {error}"))
-        })?;
-    }
+    let copied_bytes = if is_move { store.require_complete_history(old).await? } else { 0 };
     let finish_move = async {
         let version = commit_archive_config(context, Some(old), store.config).await?;
         wait_for_map_version(context, version).await?;
@@ -193,6 +204,15 @@ impl<'a> ProbedStore<'a> {
             }
             response => bail!("node {node} answered with {response:?}"),
         }
+    }
+
+    /// Returns the number of bytes copied. Refuses if an object is intact neither here, nor in
+    /// `source`, nor on a node.
+    async fn require_complete_history(&self, source: &ArchiveConfig) -> anyhow::Result<u64> {
+        let url = &self.config.url;
+        self.complete_history(source, ObjectCheck::Digest).await?.map_err(|error| {
+            Refusal(format!("{url} is incomplete, so nothing was changed: {error}")).into()
+        })
     }
 
     /// Returns the number of bytes copied, or why a node could not complete the store.

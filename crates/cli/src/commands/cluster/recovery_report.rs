@@ -228,6 +228,11 @@ fn format_outcome(context: &Context, outcome: &Outcome) -> Result<String, std::f
             "  - New nodes and tokens, and revocations that no running node knows of. If one of these \
              tokens was revoked {since}, revoke it again: {names}."
         )?;
+        writeln!(
+            text,
+            "  - Changes to the archive, and removals of nodes. If `bursa status` shows a former \
+             archive or a removed node, repeat `set-archive` or `remove-node`. Until then, delete no store."
+        )?;
     }
     if let Some(cursor) = &outcome.intact_cursor {
         writeln!(

@@ -1,0 +1,140 @@
+//! Changes to the cluster map that the survivor of the map's shard has missed.
+
+use std::time::Duration;
+
+use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, HealthVerdict, NodeId, NodeState, Transfer};
+use bursa_simulator::{Harness, Loss, Stop, create_archive_config};
+use bursa_storage::Disk;
+
+use crate::membership::update_map;
+use crate::rewinds::assert_recovery;
+use crate::scenario::{Scenario, create_options};
+
+/// Stops the replica that will survive, and commits `change` without it.
+fn update_map_without_survivor(scenario: &mut Scenario, change: impl FnOnce(&mut ClusterMap)) {
+    scenario.advance(Duration::from_secs(1));
+    let [.., survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    scenario.cluster.stop_node(survivor, Stop::Kill);
+    update_map(scenario, change);
+    scenario.advance(Duration::from_secs(1));
+}
+
+/// Recovers the map's shard while only `survivor` runs. Its `lost` replicas restart empty.
+fn recover_map_shard(scenario: &mut Scenario, survivor: NodeId, lost: [NodeId; 2]) {
+    scenario.expect_loss([CLUSTER_MAP_SHARD], Loss::Noticed).unwrap();
+    scenario.cluster.get_node_ids().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    lost.iter().for_each(|&node| scenario.cluster.get_disk(node).wipe());
+    scenario.cluster.start_node(survivor);
+    scenario.advance(Duration::from_secs(10));
+    scenario.recover_shard_from(CLUSTER_MAP_SHARD, survivor).unwrap();
+    lost.iter().for_each(|&node| scenario.cluster.start_node(node));
+    scenario.advance(Duration::from_secs(5));
+}
+
+fn start_nodes(scenario: &mut Scenario, nodes: impl IntoIterator<Item = NodeId>) {
+    nodes.into_iter().for_each(|node| scenario.cluster.start_node(node));
+    scenario.advance(Duration::from_secs(10));
+}
+
+fn list_maps(harness: &Harness) -> Vec<&ClusterMap> {
+    let nodes = harness.cluster.get_node_ids().filter_map(|node| harness.cluster.get_node(node));
+    nodes.map(|node| &**node.get_map()).collect()
+}
+
+/// Returns a cluster whose recovered map has no archive, and the transfers that shard 1 has evicted.
+/// The nodes of shard 1 are down.
+fn revert_first_archive() -> (Scenario, Vec<Transfer>) {
+    let mut scenario = Scenario::new(2, 6);
+    // Shard 1 logs this map, and no later one with the same tokens.
+    update_map(&mut scenario, |_| {});
+    let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    update_map_without_survivor(&mut scenario, |map| map.archive = Some(create_archive_config(0)));
+    let transfers = scenario.settle_new_transfers(1, 3, 330);
+    let nodes = scenario.get_replica_nodes(1);
+    scenario.wait_until(|harness| {
+        let get_history = |node| harness.cluster.get_node_status(node).unwrap().history;
+        nodes.map(get_history).iter().all(|it| it.archived_segment_count > 0 && it.local_bytes == 0)
+    });
+    recover_map_shard(&mut scenario, survivor, [leader, follower]);
+    assert!(list_maps(&scenario).iter().all(|map| map.archive.is_none()));
+    (scenario, transfers)
+}
+
+#[test]
+fn a_returning_node_restores_the_archive_of_a_recovered_map() {
+    let (mut scenario, transfers) = revert_first_archive();
+    start_nodes(&mut scenario, 0..6);
+    assert!(list_maps(&scenario).iter().all(|map| map.archive == Some(create_archive_config(0))));
+    scenario.assert_replayed(&transfers);
+    assert_recovery(&mut scenario);
+}
+
+#[test]
+fn archived_segments_without_an_archive_make_the_cluster_degraded() {
+    let (mut scenario, transfers) = revert_first_archive();
+    for &node in scenario.cluster.get_map().clone().get_replica_nodes(1) {
+        scenario.cluster.get_disk(node).remove_file("cluster-map").unwrap();
+    }
+    start_nodes(&mut scenario, 0..6);
+    for node in scenario.get_replica_nodes(1) {
+        let error = scenario.cluster.get_node_status(node).unwrap().history.archive_error;
+        assert!(error.is_some_and(|error| error.contains("the cluster map has no archive")));
+    }
+    assert_eq!(scenario.cluster.get_map().archive, None);
+    assert_eq!(scenario.get_health().verdict, HealthVerdict::Degraded);
+
+    update_map(&mut scenario, |map| map.archive = Some(create_archive_config(0)));
+    scenario.wait_until(Harness::is_healthy);
+    scenario.assert_replayed(&transfers);
+}
+
+#[test]
+#[should_panic(expected = "the recovery reverted the archive's URL")]
+fn known_issue_a_recovery_reverts_a_move_of_the_archive() {
+    let mut options = create_options(2, 6);
+    options.local_history_mib = Some(0);
+    let mut scenario = Scenario::with_options(options);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    let url = "memory:moved";
+    update_map_without_survivor(&mut scenario, |map| {
+        map.archive.as_mut().unwrap().url = url.into()
+    });
+    recover_map_shard(&mut scenario, survivor, [leader, follower]);
+    start_nodes(&mut scenario, 0..6);
+    let archive = scenario.cluster.get_map().archive.as_ref().unwrap();
+    assert_eq!(archive.url, url, "the recovery reverted the archive's URL");
+}
+
+#[test]
+fn a_returning_node_restores_a_removal_in_a_recovered_map() {
+    let mut scenario = Scenario::new(1, 5);
+    let replicas @ [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    let other_nodes = Vec::from_iter((0..5).filter(|node| !replicas.contains(node)));
+    let [removed_node, witness] = other_nodes.try_into().unwrap();
+    scenario.cluster.stop_node(removed_node, Stop::Kill);
+    update_map_without_survivor(&mut scenario, |map| {
+        map.nodes[removed_node as usize].state = NodeState::Removed
+    });
+    recover_map_shard(&mut scenario, survivor, [leader, follower]);
+    assert!(list_maps(&scenario).iter().all(|map| map.is_member(removed_node)));
+    start_nodes(&mut scenario, [witness]);
+    assert!(list_maps(&scenario).iter().all(|map| !map.is_member(removed_node)));
+    assert_recovery(&mut scenario);
+}
+
+#[test]
+#[should_panic(expected = "the recovery reverted the removal")]
+fn known_issue_a_recovery_reverts_the_removal_of_a_node_that_it_assigns_a_shard() {
+    let mut scenario = Scenario::new(2, 6);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    let [witness, other_witness, removed_node] = scenario.get_replica_nodes(1);
+    scenario.cluster.stop_node(removed_node, Stop::Kill);
+    update_map_without_survivor(&mut scenario, |map| {
+        map.placement[1][2] = leader;
+        map.nodes[removed_node as usize].state = NodeState::Removed;
+    });
+    recover_map_shard(&mut scenario, survivor, [leader, follower]);
+    start_nodes(&mut scenario, [witness, other_witness]);
+    let is_member = scenario.cluster.get_map().is_member(removed_node);
+    assert!(!is_member, "the recovery reverted the removal of node {removed_node}");
+}
