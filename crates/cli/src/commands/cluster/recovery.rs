@@ -178,9 +178,7 @@ async fn run_steps(
                 Ok(RecoveredShard { shard, node, end: Some(end), is_lossless })
             }
             Ok(_) => bail!("node {node} sent no recovery report for shard {shard}"),
-            Err(ClientError::Request(RequestError::Invalid(reason))) => bail!(Refusal(reason)),
-            Err(error) => Err(anyhow::Error::new(error)
-                .context(format!("shard {shard} may or may not be recovered; repeat the command"))),
+            Err(error) => Err(convert_recovery_error(shard, error)),
         }
     };
     let results: Vec<anyhow::Result<_>> = join_all(steps.into_iter().map(run_step)).await;
@@ -191,6 +189,18 @@ async fn run_steps(
     }
     let shards = results.into_iter().collect::<Result<_, _>>()?;
     report_recoveries(&session.context, shards, options.timeout).await
+}
+
+fn convert_recovery_error(shard: ShardId, error: ClientError) -> anyhow::Error {
+    match error {
+        ClientError::Request(RequestError::Invalid(reason)) => Refusal(reason).into(),
+        // Its usual exit code, 3, would say here that the shard is recovered.
+        ClientError::Request(RequestError::Unavailable(reason)) => {
+            Refusal(format!("shard {shard} is unchanged: {reason}; repeat the command")).into()
+        }
+        error => anyhow::Error::new(error)
+            .context(format!("shard {shard} may or may not be recovered; repeat the command")),
+    }
 }
 
 fn describe_survey(
@@ -300,6 +310,12 @@ mod tests {
         let (log_end, voter_ids) = (Some(log_end), vec![0, 1, 2]);
         let replica = ReplicaStatus { role, term: 2, log_end, voter_ids, ..Default::default() };
         NodeStatus { node, replicas: vec![replica], ..Default::default() }
+    }
+
+    #[test]
+    fn a_recovery_on_a_node_that_is_starting_is_a_refusal() {
+        let error = RequestError::Unavailable("the node is starting".into());
+        assert!(convert_recovery_error(0, error.into()).is::<Refusal>());
     }
 
     #[test]
