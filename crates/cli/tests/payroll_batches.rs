@@ -602,6 +602,7 @@ fn resent_rows_are_guarded_until_their_own_batch_claims_them() {
     });
     run_payroll(&cluster, "run", "expenses", "a,5,1\n").assert_code(0);
     cluster.run_command("resend jan.csv bonus.csv").assert_code(1);
+    assert_eq!(get_balances(&cluster), [0; 4]);
     cluster.run_command("resend jan.csv").assert_code(0);
     // The command withholds a second row to a payee, but two concurrent ones can pay it.
     let rows = [("a", 2, 100), ("b", 4, 200)].map(|(reference, to, amount)| {

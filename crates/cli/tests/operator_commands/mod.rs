@@ -99,8 +99,8 @@ fn a_recovery_waits_for_a_slow_node_until_its_timeout() {
     cluster.nodes.pause_node(slow_node).unwrap();
     let mut command = cluster.directory.create_command("cluster recover-shard 1 --timeout 120s");
     let thread = std::thread::spawn(move || command.output().unwrap());
-    // Longer than the discovery of the map and the timeout of `bursa status` together.
-    std::thread::sleep(Duration::from_secs(6));
+    // Longer than the discovery of the map and two connection attempts together.
+    std::thread::sleep(Duration::from_secs(14));
     cluster.nodes.resume_node(slow_node).unwrap();
     let refusal = support::CommandOutput::from(thread.join().unwrap()).assert_code(1);
     refusal.assert_contains(&format!("shard 1 on node {slow_node}: "));
