@@ -111,4 +111,4 @@ mutation below. Two checks had become weaker than they needed to be, and are tig
 | `an_added_node_deletes_nothing_while_its_store_is_a_private_copy` | Gets its archive from `init` instead of `set-archive`, and waits until the drain is accepted. Its assertions are the same, and also run with two added nodes. |
 | `known_issue_resend_pays_two_listed_ids_of_one_lost_row` | [Fixed](bugs/CL9-resend-pays-twice-after-hidden-rewind.md), and now a regression test with exact balances |
 | `resend_pays_ordinary_transfers_and_mints_with_version_8_ids`, `resent_rows_are_guarded_until_their_own_batch_claims_them` | Since CL9, `resend` withholds two lost rows to one payee. The first gives one transfer another payee. The second requires that refusal, and sends its second batch through the client. Both still check exact balances. |
-| `a_run_that_exceeds_the_memory_limit_after_its_first_chunk_exits_as_bad_input` | Since CL4 the run stops before its first chunk, so the name omits that. It also asserts that a chunk is no write. |
+| `a_run_that_exceeds_the_memory_limit_after_its_first_chunk_exits_as_bad_input` | Since CL4 the run stops before its first chunk, so the name omits that. It also asserts that a chunk is no write. A second reader found that slightly weaker: it no longer shows exit code 2 end to end after a stored chunk, which now takes a concurrent run. |

@@ -405,3 +405,12 @@ as do the six leader kills.
 ## Before the comparison with `9adf278`
 
 At 0.2.0, payday at 2,700,000/s was sustained in three of three runs, at 456,000 to 504,000 per CPU-second. One run of the normal day gave 33,000.
+
+An earlier alternation on one machine, by the [same method](../docs/performance.md#one-machine), favoured 0.3.0 where the current one favours 0.2.0:
+
+| Workload | Version | Runs | Result |
+|---|---|---|---|
+| Payday at 2,700,000/s | `9adf278`, of 0.3.0 | 3 | Sustained in all, at 470,000 to 520,000 per CPU-second, with 74 to 126 elections. In the worst, the client shed 0.04% and one stream was 99.83% on time |
+| The same, in alternation | 0.2.0 | 3 | **Sustained in two**; the other was 96.3% on time. 444,000 to 516,000 per CPU-second, with 22 elections |
+| Normal day | `9adf278`, of 0.3.0 | 3 | 30,100 to 32,200 per CPU-second, with a p99 of 31.7 to 34.3 ms |
+| The same, in alternation | 0.2.0 | 3 | 24,400 to 35,500 per CPU-second, with a p99 of 27.9 to 36.6 ms |

@@ -158,3 +158,17 @@ once a waiting split carries its paid legs.
 
 At ad7f10e, 8,000 unbiased seeds and 3,500 with the strongest bias failed once each, on the last two faults above. At 7072095, 8,000 with that
 bias had failed three times. No sweep has followed those two fixes.
+
+## Sweeps of 0.3.0
+
+At commit `933137e`, `bursa simulate --seeds 8800000..8900000` injects 1,889,979 faults, and 18 of the 100,000 seeds fail:
+
+| Seeds | Example | Cause | Since then |
+|---|---|---|---|
+| 8 | 8806904 | A recovery from a follower that had resumed on copied or damaged files omits its last entry | [Fixed](bugs/losing-candidate-omits-entries.md) |
+| 6 | 8834708 | A redeployed first state serves, once its nodes and their witness have all been erased | [Fixed](bugs/N3-redeployed-first-state.md) |
+| 2 | 8860873 | The clone of a replica that was replaced before the drill takes over its shard | [Narrowed](bugs/clone-of-moved-replica.md) |
+| 1 | 8808310 | Markers from before a power loss hide a lost append, and a committed entry is replaced | [Fixed](bugs/stale-markers-hide-lost-append.md) |
+| 1 | 8897313 | The checker panics, since it cannot read a leader's ledger at the end of a recovery | [Fixed](bugs/checker-reads-ledger-in-job.md) |
+
+With those fixes, seed 9303833 [failed for a documented limit](bugs/K5-recoveries-ordered-by-clock.md). The seeds 9500000..9600000 then passed at `3e6b023`, with 1,899,711 faults.

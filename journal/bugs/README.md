@@ -274,3 +274,4 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | CL4 | [A run that the memory limit refused left chunks that blocked the next batch](CL4-refused-payroll-blocks-later-batches.md) | Fixed |
 |  | [A recovery of shard 0 reverted the archive and the removal of a node](recovery-reverts-map-changes.md) | Narrowed |
 |  | [`recover-shard` exited with 3 when the chosen node was still starting](recovery-on-starting-node-exits-3.md) | Fixed |
+|  | [External ids with padding on both sides slow payroll down (open)](centered-ids-slow-payroll.md) | Open |
