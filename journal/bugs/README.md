@@ -223,6 +223,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [An added node with a private copy of the archive kept archived history to itself](lead-added-node-with-private-archive.md) | Narrowed |
 |  | [A node that had been the only member never checked its archive store](only-member-exemption-outlives-growth.md) | Fixed |
 |  | [Two added nodes that shared a wrong copy of the archive confirmed each other](nodes-confirm-a-shared-wrong-copy.md) | Narrowed |
+|  | [The loss of one zone and a restart stopped uploads](trust-anchors-in-one-zone.md) | Fixed |
 |  | [A full archive blocks the drain of a restarted node](full-archive-blocks-drain-after-restart.md) | Open |
 |  | [A late first start was suspected of being reported as a rollback](late-first-start-reported-as-rollback.md) | Not a bug; documented |
 |  | [`remove-node` gave a dead node's replicas to full disks](lead-removal-targets-full-disks.md) | Fixed |

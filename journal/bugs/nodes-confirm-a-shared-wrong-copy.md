@@ -3,9 +3,9 @@
 - **Found by:** a model tester of the peers, as the remainder of [the private copy](lead-added-node-with-private-archive.md).
 - **Showed as:** Both nodes passed the sharing check. A leader among them uploaded to the copy, and they evicted segments that the archive lacked.
 - **Cause:** Any peer's confirmation counted, even if that peer was unconfirmed.
-- **Fix:** A node answers a query only if it is confirmed, or is a trust anchor: one of the two active nodes with the lowest ids. Nodes that are added to a cluster of two or more therefore need a chain of confirmations from an older node. No message or stored layout changes.
+- **Fix:** A node answers a query only if it is confirmed, or is a trust anchor: the active node with the lowest id, or the next one, [in another zone if possible](trust-anchors-in-one-zone.md). Other added nodes therefore need a chain of confirmations from an older node. No message or stored layout changes.
 - **Cost:** If both anchors are down and every other node has restarted, nothing is uploaded or evicted until one returns or is removed. After a restart of all nodes, confirmations spread from the anchors by one hop a second.
-- **What remains:** An anchor that has the wrong copy confirms the others that have it. That takes the growth of a cluster of one node, the replacement of an anchor's machine, or the drain of all older nodes but one despite the `private copy` error.
+- **What remains:** An anchor that has the wrong copy confirms the others that have it. That takes the growth of a cluster of one node or one zone, the replacement of an anchor's machine, or the drain of all older nodes but one despite the `private copy` error.
 - **Test:** `two_added_nodes_that_share_a_wrong_copy_do_not_confirm_each_other`, `restarted_nodes_evict_while_the_first_node_is_down`, and `known_issue_two_nodes_that_replace_older_ones_evict_history_to_their_wrong_copy` for the remainder.
 
 These options were rejected by analysis, and not built:

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, NodeState};
+use bursa_protocol::{NodeId, NodeInfo, NodeState};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -17,9 +17,6 @@ const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One may have a private copy itself, and another an outage.
 const QUERIED_PEER_COUNT: usize = 3;
-
-/// Confirmations start from this many nodes. With one, its loss would stop eviction after a restart.
-const TRUST_ANCHOR_COUNT: usize = 2;
 
 /// Of one URL. Its result is `NodeContext::is_archive_confirmed`.
 #[derive(Default)]
@@ -77,11 +74,21 @@ impl SharingCheck {
     }
 }
 
-/// Whether this node is among the oldest active ones. A drained node may have no connections.
+/// Returns the nodes that confirmations start from: the oldest active node, and the next one outside
+/// its zone, or else the second oldest. The loss of one node or zone then leaves a trust anchor.
+fn select_trust_anchors<'a>(
+    members: impl Iterator<Item = (NodeId, &'a NodeInfo)>,
+) -> Option<[NodeId; 2]> {
+    // A drained node may have no connections.
+    let mut active_nodes = members.filter(|(_, info)| info.state == NodeState::Active).peekable();
+    let (oldest_node, NodeInfo { zone, .. }) = active_nodes.next()?;
+    let fallback_node = active_nodes.peek().map_or(oldest_node, |&(node, _)| node);
+    let outside_node = active_nodes.find(|(_, info)| zone.is_none() || info.zone != *zone);
+    Some([oldest_node, outside_node.map_or(fallback_node, |(node, _)| node)])
+}
+
 fn is_trust_anchor(context: &NodeContext) -> bool {
-    let active_nodes =
-        context.map.get_members().filter(|(_, info)| info.state == NodeState::Active);
-    active_nodes.take(TRUST_ANCHOR_COUNT).any(|(node, _)| node == context.node)
+    select_trust_anchors(context.map.get_members()).is_some_and(|it| it.contains(&context.node))
 }
 
 /// Stays silent if this node has another URL, or cannot read its store. Only a trust anchor answers
@@ -98,5 +105,35 @@ pub fn answer_archive_query(peer: NodeId, url: &str, nonce: u128, host: &mut Hos
             let result = archive.check_marker().and_then(|()| archive.has_shared_probe(nonce));
             Outcome::ArchiveQueried { peer, nonce, is_found: result.ok() }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trust_anchors_are_in_different_zones_if_possible() {
+        let select_anchors = |zones: &[Option<&str>], draining_nodes: &[NodeId]| {
+            let create_info = |(node, zone): (NodeId, &Option<&str>)| NodeInfo {
+                host: String::new(),
+                client_port: 0,
+                peer_port: 0,
+                zone: zone.map(String::from),
+                state: match draining_nodes.contains(&node) {
+                    true => NodeState::Draining,
+                    false => NodeState::Active,
+                },
+            };
+            let nodes: Vec<_> = (0..).zip(zones).map(create_info).collect();
+            select_trust_anchors((0..).zip(&nodes))
+        };
+        let zones = ["a", "a", "b", "b", "c"].map(Some);
+        assert_eq!(select_anchors(&zones, &[]), Some([0, 2]));
+        assert_eq!(select_anchors(&zones, &[0, 2]), Some([1, 3]));
+        assert_eq!(select_anchors(&zones, &[2, 3, 4]), Some([0, 1]));
+        assert_eq!(select_anchors(&zones[..1], &[]), Some([0, 0]));
+        // Nodes without a zone share no failure domain.
+        assert_eq!(select_anchors(&[None, None, Some("a")], &[]), Some([0, 1]));
     }
 }
