@@ -45,10 +45,14 @@ impl LaterHistory {
         // An unmounted directory must not pass for an archive that has nothing later.
         let markers = archive.list("markers")?;
         ensure!(!markers.is_empty(), "it has no marker, so it is not an archive");
-        let backup_marker = format!("markers/{}", manifest.cluster_id.simple());
+        let mut cluster_ids = BackupStore::open(archive_url)?.list_cluster_ids()?;
+        cluster_ids.push(manifest.cluster_id);
+        let is_backup_marker = |name: &String| {
+            cluster_ids.iter().any(|id| *name == format!("markers/{}", id.simple()))
+        };
         ensure!(
-            markers != [backup_marker],
-            "it has only the marker of the cluster's backups, so it is not an archive"
+            !markers.iter().all(is_backup_marker),
+            "it has only the markers of backups, so it is not an archive"
         );
         let find_shard = |shard| -> anyhow::Result<LaterShard> {
             let history = store.inspect_checkpoint(manifest, shard)?.history;

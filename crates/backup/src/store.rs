@@ -34,11 +34,23 @@ impl BackupStore {
     /// Returns the ids of the backups, oldest first. A mistyped URL is an empty store, which must not
     /// look like a success, so that is an error.
     pub fn list_ids(&self) -> anyhow::Result<Vec<String>> {
+        let ids = self.list_ids_or_empty()?;
+        ensure!(!ids.is_empty(), "{} holds no backup", self.url);
+        Ok(ids)
+    }
+
+    fn list_ids_or_empty(&self) -> anyhow::Result<Vec<String>> {
         let get_id = |name: &String| Some(name.split_once('/')?.1.split_once('/')?.0.to_owned());
         let mut ids: Vec<_> = self.list_objects(DIRECTORY)?.iter().filter_map(get_id).collect();
         ids.dedup();
-        ensure!(!ids.is_empty(), "{} holds no backup", self.url);
         Ok(ids)
+    }
+
+    /// Returns the cluster id of each backup, and fails if a manifest is unreadable.
+    pub(crate) fn list_cluster_ids(&self) -> anyhow::Result<Vec<Uuid>> {
+        let ids = self.list_ids_or_empty()?;
+        let cluster_ids = ids.par_iter().map(|id| Ok(self.read_manifest(id)?.cluster_id));
+        crate::create_reader_pool()?.install(|| cluster_ids.collect())
     }
 
     /// Fails unless the store has the backup `id`.

@@ -24,6 +24,9 @@ fn restore_does_not_choose_among_clusters() {
     send_credited_transfers(&test_copy, 1000);
     let test_copy_id = create_backup(&test_copy, &store);
     assert_restore_refused(&store, "", &["2 clusters", &production_id, &test_copy_id]);
+    let flags =
+        format!("--backup {production_id} --old-archive {} --export later.csv", store.get_url());
+    assert_restore_refused(&store, &flags, &["it is not an archive"]);
 
     // Nothing says whose backup a damaged manifest was.
     flip_bit(&store.list_objects("backups")[1]);
