@@ -1,5 +1,5 @@
 //! Keeps a recovery of the cluster map's shard from reverting a permanent change: the revocation of a
-//! token, the removal of a node, or the first archive.
+//! token, or the first archive.
 //!
 //! The map lists the digest of a revoked token for good, and a node carries the permanent changes that
 //! it knows of into every map that it adopts. Maps of one version can therefore differ, in these alone.
@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, NodeId, NodeState, Scope, TOKEN_COUNT_MAX, TokenInfo};
+use crate::{ClusterMap, Scope, TOKEN_COUNT_MAX, TokenInfo};
 
 /// Of two maps, the one with the higher revision is passed on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,29 +20,19 @@ pub struct MapRevision {
 impl ClusterMap {
     pub fn get_revision(&self) -> MapRevision {
         let revocation_count = self.tokens.iter().filter(|token| token.is_revoked).count();
-        let removal_count = self.nodes.len() - self.get_members().count();
-        let permanent_change_count =
-            revocation_count + removal_count + usize::from(self.archive.is_some());
+        let permanent_change_count = revocation_count + usize::from(self.archive.is_some());
         MapRevision { version: self.version, permanent_change_count }
     }
 
     /// Returns this map with the permanent changes of `other`, if it lacks any.
+    ///
+    /// The removal of a node is not merged: even a node without assigned shards can hold the only
+    /// replica of a recovered shard.
     pub fn merge_permanent_changes(&self, other: &Self) -> Option<Self> {
         let mut merged = self.merge_revocations(other);
         // Of two URLs, neither map shows which is the later one.
         if self.archive.is_none() && other.archive.is_some() {
             merged.get_or_insert_with(|| self.clone()).archive.clone_from(&other.archive);
-        }
-        for (index, (info, other_info)) in self.nodes.iter().zip(&other.nodes).enumerate() {
-            // A recovery can free an id for another address. An assigned node may hold the only
-            // replica of a recovered shard, and a valid placement lists only members.
-            if other_info.state == NodeState::Removed
-                && info.state != NodeState::Removed
-                && (&info.host, info.peer_port) == (&other_info.host, other_info.peer_port)
-                && self.get_assigned_shards(index as NodeId).next().is_none()
-            {
-                merged.get_or_insert_with(|| self.clone()).nodes[index].state = NodeState::Removed;
-            }
         }
         merged
     }
@@ -89,7 +79,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ArchiveConfig, LedgerConfig, NodeInfo};
+    use crate::{ArchiveConfig, LedgerConfig};
 
     /// Each admin token is a digest's byte, and whether it is revoked.
     fn create_map(version: u64, tokens: &[(u8, bool)]) -> ClusterMap {
@@ -118,26 +108,6 @@ mod tests {
         assert_eq!(merged, create_map(900, &[(1, false), (2, true)]));
         assert!(merged.get_revision() > recovered.get_revision());
         assert_eq!(merged.merge_revocations(&lost), None);
-    }
-
-    #[test]
-    fn a_removal_is_merged_only_for_an_unassigned_node_with_the_same_address() {
-        use NodeState::{Active, Removed};
-        let create_node = |(peer_port, state)| NodeInfo {
-            host: "host".into(),
-            client_port: 0,
-            peer_port,
-            zone: None,
-            state,
-        };
-        let (mut recovered, mut lost) = (create_map(900, &[]), create_map(7, &[]));
-        recovered.nodes = [(1, Active), (2, Active), (9, Active)].map(create_node).into();
-        recovered.placement = vec![vec![0]];
-        lost.nodes = [1, 2, 3, 4].map(|port| create_node((port, Removed))).into();
-        let merged = recovered.merge_permanent_changes(&lost).unwrap();
-        assert_eq!(merged.nodes, [(1, Active), (2, Removed), (9, Active)].map(create_node));
-        assert!(merged.get_revision() > recovered.get_revision());
-        assert_eq!(merged.merge_permanent_changes(&lost), None);
     }
 
     #[test]

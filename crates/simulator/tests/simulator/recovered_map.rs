@@ -19,14 +19,19 @@ fn update_map_without_survivor(scenario: &mut Scenario, change: impl FnOnce(&mut
     scenario.advance(Duration::from_secs(1));
 }
 
-/// Recovers the map's shard while only `survivor` runs. Its `lost` replicas restart empty.
-fn recover_map_shard(scenario: &mut Scenario, survivor: NodeId, lost: [NodeId; 2]) {
+/// Recovers the map's shard while only `survivor` runs. Its `lost` replicas are wiped and stay down.
+fn recover_map_shard_alone(scenario: &mut Scenario, survivor: NodeId, lost: [NodeId; 2]) {
     scenario.expect_loss([CLUSTER_MAP_SHARD], Loss::Noticed).unwrap();
     scenario.cluster.get_node_ids().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
     lost.iter().for_each(|&node| scenario.cluster.get_disk(node).wipe());
     scenario.cluster.start_node(survivor);
     scenario.advance(Duration::from_secs(10));
     scenario.recover_shard_from(CLUSTER_MAP_SHARD, survivor).unwrap();
+}
+
+/// Like `recover_map_shard_alone`, but then starts the `lost` replicas.
+fn recover_map_shard(scenario: &mut Scenario, survivor: NodeId, lost: [NodeId; 2]) {
+    recover_map_shard_alone(scenario, survivor, lost);
     lost.iter().for_each(|&node| scenario.cluster.start_node(node));
     scenario.advance(Duration::from_secs(5));
 }
@@ -106,7 +111,40 @@ fn known_issue_a_recovery_reverts_a_move_of_the_archive() {
 }
 
 #[test]
-fn a_returning_node_restores_a_removal_in_a_recovered_map() {
+fn a_removed_node_stays_a_member_if_the_map_shard_is_recovered_from_it() {
+    for state in [NodeState::Active, NodeState::Draining] {
+        let mut scenario = Scenario::new(1, 5);
+        scenario.advance(Duration::from_secs(1));
+        let replicas @ [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+        let other_nodes = Vec::from_iter((0..5).filter(|node| !replicas.contains(node)));
+        let [replacement, witness] = other_nodes.try_into().unwrap();
+        // `survivor` is unassigned, but stays a voter while `replacement` is down.
+        scenario.cluster.stop_node(replacement, Stop::Kill);
+        update_map(&mut scenario, |map| {
+            map.placement[0] = vec![leader, follower, replacement];
+            map.nodes[survivor as usize].state = state;
+        });
+        scenario.advance(Duration::from_secs(1));
+        let survivor_map = scenario.cluster.get_map().clone();
+        scenario.cluster.stop_node(survivor, Stop::Kill);
+        update_map(&mut scenario, |map| map.nodes[survivor as usize].state = NodeState::Removed);
+        scenario.wait_until(|harness| list_maps(harness).iter().all(|it| !it.is_member(survivor)));
+        scenario.advance(Duration::from_secs(1));
+
+        // The command reads the map from `survivor`, the only running node.
+        scenario.cluster.rewind_map(survivor_map);
+        recover_map_shard_alone(&mut scenario, survivor, [leader, follower]);
+        start_nodes(&mut scenario, [witness]);
+        let is_member = scenario.cluster.get_node(survivor).unwrap().get_map().is_member(survivor);
+        assert!(is_member, "the only replica's node was removed in state {state:?}");
+        start_nodes(&mut scenario, [leader, follower, replacement]);
+        assert_recovery(&mut scenario);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the recovery reverted the removal")]
+fn known_issue_a_recovery_reverts_the_removal_of_an_unassigned_node() {
     let mut scenario = Scenario::new(1, 5);
     let replicas @ [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
     let other_nodes = Vec::from_iter((0..5).filter(|node| !replicas.contains(node)));
@@ -118,8 +156,9 @@ fn a_returning_node_restores_a_removal_in_a_recovered_map() {
     recover_map_shard(&mut scenario, survivor, [leader, follower]);
     assert!(list_maps(&scenario).iter().all(|map| map.is_member(removed_node)));
     start_nodes(&mut scenario, [witness]);
-    assert!(list_maps(&scenario).iter().all(|map| !map.is_member(removed_node)));
     assert_recovery(&mut scenario);
+    let is_removed = list_maps(&scenario).iter().all(|map| !map.is_member(removed_node));
+    assert!(is_removed, "the recovery reverted the removal of node {removed_node}");
 }
 
 #[test]
