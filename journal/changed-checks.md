@@ -72,7 +72,7 @@ mutation below. Two checks had become weaker than they needed to be, and are tig
 | Seven planted bugs | Searched in directed runs | They show that the checker detects each bug, but no longer that an undirected run reaches it |
 | Concurrent recoveries in the checker | The one commanded later may replace the other | Documented. It is allowed once, on the commanded node. |
 | A recovery that is later in fact, but earlier by the clocks | An earlier recovery may replace it | [Documented](bugs/K5-recoveries-ordered-by-clock.md). Only if a machine's clock is wrong, and only an epoch that had taken effect before the command and exceeds both the command's clock and every term that it saw. That epoch's history must then survive, as its first running replica has it, and the last-copy check still requires the loser's. |
-| Maps of one version are equal, in the simulator | After a recovery of shard 0, one may lack the other's archive or removals | Nodes [merge those](bugs/recovery-reverts-map-changes.md) from a superseded map. Two archives, and all other fields, must still be equal. No second model has read this change. |
+| Maps of one version are equal, in the simulator | After a recovery of shard 0, one may lack the other's archive, if a map of a lower version had that archive | Nodes [merge it](bugs/recovery-reverts-map-changes.md) from a superseded map. All archives of one version, and all other fields, must be equal. A model tester gave the first version a second reading: it accepted two different archives, the removal of an assigned node, and an archive or removal that no earlier map had. A unit test now requires a violation for two archives, an unknown archive and a removal. No second model has read the tightened check. |
 | A frozen payer is never debited | A closing account may be swept | The closure rules require an admin's request |
 | Schemathesis | Three more patterns of 400 are accepted | The schema cannot express these rules of new fields |
 

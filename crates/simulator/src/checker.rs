@@ -22,12 +22,11 @@ mod timeline;
 mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use bursa_ledger::RequestId;
 use bursa_protocol::{
-    AccountId, AuditCapture, ClusterMap, LedgerConfig, LedgerOperation, NodeId, Operation,
-    RequestError, Response, ShardId, TransferResult,
+    AccountId, AuditCapture, LedgerConfig, LedgerOperation, NodeId, Operation, RequestError,
+    Response, ShardId, TransferResult,
 };
 use bursa_storage::MemoryDisk;
 
@@ -41,7 +40,7 @@ use self::holds::HoldChecker;
 pub use self::model::{Model, TransferKey};
 pub use self::recovery::Loss;
 use self::recovery::RecoveryChecker;
-use self::replicas::{ReplicaCursor, ShardTrace};
+use self::replicas::{MapTrace, ReplicaCursor, ShardTrace};
 use self::retained::RetainedTrace;
 use self::transfers::KeyHistory;
 use crate::counters::Counters;
@@ -66,8 +65,7 @@ pub struct Checker {
     cursors: Vec<Vec<ReplicaCursor>>,
     backlogs: BTreeMap<(NodeId, ShardId), BacklogTrace>,
     traces: Vec<ShardTrace>,
-    /// By version.
-    maps: BTreeMap<u64, Arc<ClusterMap>>,
+    map_trace: MapTrace,
     /// Segment files that were damaged on purpose, with their nodes.
     pub damaged_files: BTreeMap<String, BTreeSet<NodeId>>,
     /// The node, shard and recovery epoch of each replica of a clone. It is not a part of any history.
@@ -112,7 +110,7 @@ impl Checker {
             cursors: Vec::new(),
             backlogs: BTreeMap::new(),
             traces: (0..config.shard_count).map(|_| ShardTrace::default()).collect(),
-            maps: BTreeMap::new(),
+            map_trace: MapTrace::default(),
             damaged_files: BTreeMap::new(),
             clone_epochs: BTreeSet::new(),
             observed_leaders: BTreeMap::new(),

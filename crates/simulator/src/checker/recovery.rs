@@ -78,7 +78,7 @@ impl Checker {
             cluster.get_node_ids().try_for_each(|node| self.observe_node(cluster, node))?;
         }
         // The version of a map that no disk keeps can be used again. The others are observed anew.
-        self.maps.clear();
+        self.map_trace.forget_maps();
         let recovery = self.recovery.as_mut().expect("it was just created");
         recovery.durable_events.remove(&shard);
         recovery.superseding_epochs.remove(&shard);

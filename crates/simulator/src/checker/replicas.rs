@@ -1,10 +1,11 @@
 //! Follows what each replica applies, and compares the replicas with each other and the model.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bursa_ledger::{Ledger, Limits};
 use bursa_protocol::{
-    ClusterMap, Event, NodeId, NodeState, ReplicaStatus, Role, ShardId, ShardSummary,
+    ArchiveConfig, ClusterMap, Event, NodeId, ReplicaStatus, Role, ShardId, ShardSummary,
 };
 use bursa_replica::get_recovery_epoch;
 use bursa_storage::{Disk, HistoryView, StorageError};
@@ -42,19 +43,47 @@ impl ShardTrace {
     }
 }
 
-/// Whether two maps of a recovery epoch differ only in an archive or in removals that one of them lacks.
-fn is_equal_after_merge(left: &ClusterMap, right: &ClusterMap) -> bool {
-    let merge_map = |map: &ClusterMap, other: &ClusterMap| {
-        let mut map = map.clone();
-        map.archive = map.archive.or(other.archive.clone());
-        for (info, other_info) in map.nodes.iter_mut().zip(&other.nodes) {
-            if other_info.state == NodeState::Removed {
-                info.state = NodeState::Removed;
+/// The cluster maps that nodes have held so far.
+#[derive(Default)]
+pub struct MapTrace {
+    /// By version. A map with an archive replaces one without.
+    maps: BTreeMap<u64, Arc<ClusterMap>>,
+    /// Each archive, with the lowest version of a map that had it.
+    archives: Vec<(ArchiveConfig, u64)>,
+}
+
+impl MapTrace {
+    /// Keeps the archives, since a node can merge one from a forgotten map.
+    pub fn forget_maps(&mut self) {
+        self.maps.clear();
+    }
+
+    /// Requires that maps of one version are equal, except for a merged archive.
+    fn observe_map(&mut self, node: NodeId, map: &Arc<ClusterMap>) -> Verdict {
+        let expected = self.maps.entry(map.version).or_insert_with(|| map.clone()).clone();
+        let is_equal = *map == expected
+            || self.is_archive_merge(map, &expected)
+            || self.is_archive_merge(&expected, map);
+        require!(is_equal, "replica equality", "node {node} has {map:?}, not {expected:?}");
+        if let Some(archive) = &map.archive {
+            self.maps.insert(map.version, map.clone());
+            match self.archives.iter_mut().find(|(known, _)| known == archive) {
+                Some((_, version)) => *version = map.version.min(*version),
+                None => self.archives.push((archive.clone(), map.version)),
             }
         }
-        map
-    };
-    get_recovery_epoch(left.version) > 0 && merge_map(left, right) == merge_map(right, left)
+        Ok(())
+    }
+
+    /// Whether `merged` is `original`, a map of a recovery epoch, plus the archive of an earlier map.
+    fn is_archive_merge(&self, original: &ClusterMap, merged: &ClusterMap) -> bool {
+        let is_earlier_archive = self.archives.iter().any(|(archive, version)| {
+            merged.archive.as_ref() == Some(archive) && *version < merged.version
+        });
+        get_recovery_epoch(merged.version) > 0
+            && is_earlier_archive
+            && *original == ClusterMap { archive: None, ..merged.clone() }
+    }
 }
 
 impl Checker {
@@ -69,10 +98,7 @@ impl Checker {
         }
         let new_nodes = cluster.get_node_ids().skip(self.disks.len());
         self.disks.extend(new_nodes.map(|node| cluster.get_disk(node).clone()));
-        let map = process.get_map();
-        let expected = self.maps.entry(map.version).or_insert_with(|| map.clone());
-        let is_equal = map == expected || is_equal_after_merge(map, expected);
-        require!(is_equal, "replica equality", "node {node} has {map:?}, not {expected:?}");
+        self.map_trace.observe_map(node, process.get_map())?;
         if self.is_expecting_loss() {
             return self.observe_timelines(cluster, node);
         }
@@ -247,5 +273,45 @@ impl Checker {
             );
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bursa_protocol::{LedgerConfig, NodeState};
+
+    use super::*;
+    use crate::{ClusterOptions, create_archive_config};
+
+    const RECOVERED_VERSION: u64 = 1 << 62;
+
+    fn create_map(version: u64, local_history_mib: Option<u64>) -> ClusterMap {
+        let cluster = Cluster::new(ClusterOptions::new(LedgerConfig::new(1, 100), 4, 1));
+        let archive = local_history_mib.map(create_archive_config);
+        ClusterMap { version, archive, ..ClusterMap::clone(cluster.get_map()) }
+    }
+
+    /// Observes the archives 1 and 2 in earlier maps, and returns the index of the first violation.
+    fn find_violation<const COUNT: usize>(maps: [ClusterMap; COUNT]) -> Option<usize> {
+        let mut trace = MapTrace::default();
+        for version in [1, 2] {
+            trace.observe_map(0, &Arc::new(create_map(version, Some(version)))).unwrap();
+        }
+        trace.forget_maps();
+        maps.into_iter().position(|map| trace.observe_map(0, &Arc::new(map)).is_err())
+    }
+
+    #[test]
+    fn maps_of_one_version_may_differ_only_in_one_earlier_archive_after_a_recovery() {
+        let create_recovered_map = |archive| create_map(RECOVERED_VERSION, archive);
+        assert_eq!(find_violation([None, Some(1), None].map(create_recovered_map)), None);
+        assert_eq!(find_violation([None, Some(1), Some(2)].map(create_recovered_map)), Some(2));
+        assert_eq!(find_violation([None, Some(3)].map(create_recovered_map)), Some(1));
+        assert_eq!(find_violation([Some(3), None].map(create_recovered_map)), Some(1));
+        assert_eq!(find_violation([create_map(3, None), create_map(3, Some(1))]), Some(1));
+
+        let mut map_with_removal = create_recovered_map(None);
+        map_with_removal.nodes[3].state = NodeState::Removed;
+        assert_eq!(find_violation([create_recovered_map(None), map_with_removal]), Some(1));
     }
 }
