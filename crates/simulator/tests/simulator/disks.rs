@@ -184,6 +184,29 @@ fn known_issue_leaderships_move_while_appends_on_every_disk_take_over_5_seconds(
 }
 
 #[test]
+#[should_panic(expected = "the handover to the preferred leader failed repeatedly")]
+fn known_issue_a_handover_fails_repeatedly_while_every_disk_is_slow() {
+    let mut options = create_options(3, 3);
+    options.node.log_cache_bytes = 1 << 20;
+    options.wal_latency = Duration::from_millis(500)..=Duration::from_millis(500);
+    let mut scenario = Scenario::without_waiting(options);
+    scenario.advance(Duration::from_secs(30));
+    let preferred_leader = scenario.cluster.get_map().get_replica_nodes(0)[0];
+    scenario.cluster.stop_node(preferred_leader, Stop::Kill);
+    scenario.advance(Duration::from_secs(10));
+    scenario.cluster.start_node(preferred_leader);
+    let mut leaderless_seconds = 0;
+    for _ in 0..60 {
+        scenario.advance(Duration::from_secs(1));
+        leaderless_seconds += u32::from(scenario.cluster.find_leader(0).is_none());
+    }
+    assert!(
+        leaderless_seconds <= 10,
+        "the handover to the preferred leader failed repeatedly: no leader for {leaderless_seconds} s of 60 s"
+    );
+}
+
+#[test]
 fn nodes_that_restart_with_no_free_byte_serve_reads_until_space_returns() {
     let mut options = create_options(4, 3);
     options.node.wal_bytes_max = NodeOptions::default().wal_bytes_max;

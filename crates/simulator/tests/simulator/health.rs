@@ -223,6 +223,30 @@ fn a_stalled_leader_steps_down_although_a_follower_misses_the_appends_of_another
 }
 
 #[test]
+#[should_panic(expected = "the stalled leader did not step down")]
+fn known_issue_a_stalled_leader_stays_while_a_follower_cannot_download_another_shards_snapshot() {
+    let mut scenario = Scenario::new(10, 5);
+    scenario.advance(Duration::from_secs(10));
+    assert_eq!([4, 9].map(|shard| scenario.get_replica_nodes(shard)), [[0, 1, 4], [0, 4, 3]]);
+    scenario.cluster.stop_node(4, Stop::Kill);
+    // Shard 9 truncates its log, so node 4 needs a snapshot.
+    scenario.settle_new_transfers(9, 19, 4000);
+    scenario.cluster.network.control_only_links.insert((0, 4));
+    scenario.cluster.start_node(4);
+    scenario.advance(Duration::from_secs(10));
+    assert_eq!([4, 9].map(|shard| scenario.cluster.find_leader(shard)), [Some(0); 2]);
+
+    scenario.cluster.network.control_only_links.insert((0, 1));
+    for _ in 0..30 {
+        scenario.advance(Duration::from_secs(1));
+        if scenario.cluster.find_leader(4) != Some(0) {
+            return;
+        }
+    }
+    panic!("the stalled leader did not step down within 30 s");
+}
+
+#[test]
 #[should_panic(expected = "the receipt was not credited")]
 fn known_issue_a_leader_that_receives_only_heartbeats_stays_if_its_node_follows_no_shard() {
     let mut scenario = Scenario::new(2, 6);
