@@ -238,6 +238,8 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [Markers from before a power loss hid a lost append](stale-markers-hide-lost-append.md) | Fixed |
 | CL5 | [The feed delivered nothing from slow shards, and `events --follow` exited in an outage](CL5-feed-starves-on-slow-shards.md) | Fixed |
 | CL6 | [A cancel ignored its timeout, and missed a payment at a slow shard or with an id that was ahead (CL6, CL7, CL10)](CL6-cancel-search.md) | Narrowed |
+| CL11 | [A payer with a long statement could not cancel](CL11-cancel-times-out-on-long-statement.md) | Fixed for version 7 ids |
+| CL12 | [The feed took an outage for a shard's latency](CL12-feed-records-outage-as-latency.md) | Fixed |
 | OP4 | [A former replica counted toward an intact majority](OP4-former-replica-blocks-recovery.md) | Fixed |
 | OP5 | [A follower with a full disk lost history in a move, and made a backup that did not restore (OP5, OP6)](OP5-copy-by-full-follower.md) | Fixed |
 | OP7 | [`resend` withheld a split's lost leg if its first payee had closed](OP7-split-leg-withheld-for-paid-payee.md) | Fixed |

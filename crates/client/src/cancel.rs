@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use bursa_protocol::{
     AccountId, HistoryQuery, LedgerOperation, Operation, PAGE_LENGTH_MAX, PairStatus, Period,
-    RejectReason, RequestError, Response, StatementCursor, TransferId, TransferResult,
+    RejectReason, RequestError, Response, StatementCursor, StatementPage, TransferId,
+    TransferResult,
 };
 use futures::FutureExt;
 use futures::future::try_join_all;
@@ -22,7 +23,11 @@ const SEARCHED_LINE_COUNT_MAX: usize = 1 << 20;
 const FIRST_PAGE_LENGTH: u32 = 1024;
 const PAGE_GROWTH_FACTOR: u32 = 8;
 
-/// The lines from this long before a time-ordered id must be searched.
+/// This many lines from the time of a time-ordered id must be searched. Its credit is nearly
+/// always among them.
+const FORWARD_PAGE_LENGTH: u32 = 8192;
+
+/// The lines from this long before a time-ordered id count as recent.
 const USUAL_CLOCK_SKEW_MS: u64 = 10_000;
 
 /// The clock of an id's creator may be further ahead, so the search of the earlier lines goes on
@@ -133,7 +138,8 @@ impl PaymentSearch<'_> {
         if self.id.get_version_num() != 7 {
             return self.check_period(Period::ALL, u64::MAX, FIRST_PAGE_LENGTH).await;
         }
-        let boundary = Some((self.id.as_u64_pair().0 >> 16).saturating_sub(USUAL_CLOCK_SKEW_MS));
+        let id_unix_ms = self.id.as_u64_pair().0 >> 16;
+        let boundary = Some(id_unix_ms.saturating_sub(USUAL_CLOCK_SKEW_MS));
         let recent = Period { from_unix_ms: boundary, ..Period::ALL };
         let earlier = Period { to_unix_ms: boundary, ..Period::ALL };
         let check_earlier = |limit, duration| {
@@ -151,8 +157,36 @@ impl PaymentSearch<'_> {
                 Err(error) = short_pages => Err(error),
             }
         };
-        tokio::try_join!(self.check_period(recent, u64::MAX, FIRST_PAGE_LENGTH), earlier_check)
-            .map(drop)
+        let recent_check = self.check_period(recent, u64::MAX, FIRST_PAGE_LENGTH);
+        let recent_check = run_optional_check(recent_check, sleep(duration));
+        // Only two pages are required, so that no statement is too long for a payer's cancel.
+        let newest_check = self.check_period(recent, 0, FIRST_PAGE_LENGTH);
+        let (newest_result, forward_result, (), ()) = tokio::try_join!(
+            defer_read_error(newest_check),
+            defer_read_error(self.check_page_from(id_unix_ms)),
+            recent_check,
+            earlier_check
+        )?;
+        newest_result.and(forward_result)
+    }
+
+    /// Reads the first page of the lines from `unix_ms` on.
+    async fn check_page_from(&self, unix_ms: u64) -> Result<(), ClientError> {
+        let (account, limit) = (self.payee, FORWARD_PAGE_LENGTH);
+        let period = Period { from_unix_ms: Some(unix_ms), ..Period::ALL };
+        let query = HistoryQuery::GetStatement { account, period, cursor: None, limit };
+        self.check_page(query).await.map(drop)
+    }
+
+    /// Returns the page of `query`, unless it has the payment.
+    async fn check_page(&self, query: HistoryQuery) -> Result<Option<StatementPage>, ClientError> {
+        let Self { client, payee, id, deadline } = *self;
+        let (client, shard) = (client.with_deadline(deadline), client.get_shard(payee));
+        let response = client.execute(shard, Operation::History(query)).await?;
+        let page = match_response!(response, Response::Statement(page) => page)?;
+        let mut records = page.iter().flat_map(|page| &page.events).map(|event| event.record);
+        let payment = records.find(|record| (record.id, record.to) == (id, payee));
+        payment.map_or(Ok(page), |record| Err(ClientError::NotPayer(record)))
     }
 
     /// Reads the lines of `period` from the newest backward, until they span `span_ms`. `limit` is
@@ -163,13 +197,12 @@ impl PaymentSearch<'_> {
         span_ms: u64,
         mut limit: u32,
     ) -> Result<(), ClientError> {
-        let Self { client, payee: account, id, deadline } = *self;
+        let account = self.payee;
         let (mut cursor, mut line_count) = (None, 0);
         let mut newest_unix_ms = None;
         while line_count < SEARCHED_LINE_COUNT_MAX {
             let query = HistoryQuery::GetStatementBefore { account, period, cursor, limit };
-            let (client, shard) = (client.with_deadline(deadline), client.get_shard(account));
-            let response = match client.execute(shard, Operation::History(query)).await {
+            let page = match self.check_page(query).await {
                 // The page may have begun with readable lines.
                 Err(ClientError::Request(RequestError::HistoryUnavailable(_))) if limit > 1 => {
                     limit = 1;
@@ -177,12 +210,7 @@ impl PaymentSearch<'_> {
                 }
                 result => result?,
             };
-            let page = match_response!(response, Response::Statement(page) => page)?;
             let Some(page) = page.filter(|page| !page.events.is_empty()) else { break };
-            let mut records = page.events.iter().map(|event| event.record);
-            if let Some(record) = records.find(|record| (record.id, record.to) == (id, account)) {
-                return Err(ClientError::NotPayer(record));
-            }
             let (oldest, newest) = (page.events[0], page.events[page.events.len() - 1]);
             let newest_unix_ms = *newest_unix_ms.get_or_insert(newest.stamp.unix_ms);
             if newest_unix_ms.saturating_sub(oldest.stamp.unix_ms) >= span_ms {
@@ -197,18 +225,26 @@ impl PaymentSearch<'_> {
     }
 }
 
-/// Runs a check that needs another shard or may need the archive. A payer's cancel must need
-/// neither, so the check ends at `cutoff`, and fails only if it finds the payment.
+/// Fails only if `check` finds the payment. Any other error becomes the inner result, so that
+/// concurrent checks can still find it.
+async fn defer_read_error(
+    check: impl Future<Output = Result<(), ClientError>>,
+) -> Result<Result<(), ClientError>, ClientError> {
+    match check.await {
+        Err(error @ ClientError::NotPayer(_)) => Err(error),
+        result => Ok(result),
+    }
+}
+
+/// Runs a check that may need another shard, the archive or many reads. A payer's cancel must need
+/// none of them, so the check ends at `cutoff`, and fails only if it finds the payment.
 async fn run_optional_check(
     check: impl Future<Output = Result<(), ClientError>>,
     cutoff: impl Future,
 ) -> Result<(), ClientError> {
     tokio::select! {
         biased;
-        result = check => match result {
-            Err(ClientError::NotPayer(_)) => result,
-            _ => Ok(()),
-        },
+        result = defer_read_error(check) => result.map(drop),
         _ = cutoff => Ok(()),
     }
 }

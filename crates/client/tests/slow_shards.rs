@@ -114,8 +114,10 @@ impl Shards {
             (latency_ms, Response::Statement(Some(page)))
         };
         match *query {
-            HistoryQuery::GetStatement { cursor, limit, .. } => {
-                create_page(get_events(cursor.map_or(0, |cursor| cursor.event_index), limit))
+            HistoryQuery::GetStatement { period, cursor, limit, .. } => {
+                let from_unix_ms = period.from_unix_ms.unwrap_or(0);
+                let start = self.events.partition_point(|it| it.stamp.unix_ms < from_unix_ms);
+                create_page(get_events(cursor.map_or(start as u64, |it| it.event_index), limit))
             }
             HistoryQuery::GetStatementBefore { period, cursor, limit, .. } => {
                 let times = period.from_unix_ms.unwrap_or(0)..period.to_unix_ms.unwrap_or(u64::MAX);
@@ -257,6 +259,47 @@ async fn cancel_ends_at_its_timeout() {
     }
 }
 
+/// Returns shards whose statement takes longer than the timeout to read, and an id as old as
+/// the line at index 20,000.
+fn create_busy_shards() -> (Shards, TransferId) {
+    let events = create_events(200_000, 1);
+    let id = create_id(events[20_000].stamp.unix_ms);
+    (Shards { events, ..Shards::with_latency(2000) }, id)
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_succeeds_for_a_payer_whose_statement_outlasts_the_timeout() {
+    let (shards, id) = create_busy_shards();
+    let (result, duration_ms) = shards.run_cancel(id).await;
+    assert_eq!(result, Ok(CANCELLED));
+    assert!(duration_ms <= 7020, "duration_ms is {duration_ms}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_finds_a_credit_near_its_id_or_among_the_newest_lines_of_a_long_statement() {
+    for index in [20_000, 28_191, 195_000, 199_999] {
+        let (shards, id) = create_busy_shards();
+        assert_credit_is_found(shards, index, id).await;
+    }
+    let (shards, id) = create_busy_shards();
+    assert_credit_is_found(Shards { latencies_ms: [2; _], ..shards }, 100_000, id).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the credit is missed")]
+async fn known_issue_cancel_misses_a_credit_in_the_middle_of_a_slow_statement() {
+    let (shards, id) = create_busy_shards();
+    assert_credit_is_found(shards, 28_192, id).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_of_an_archived_id_searches_the_local_lines_before_it_fails() {
+    let id = create_id(NOW_UNIX_MS - 3 * HOUR_MS);
+    assert_credit_is_found(create_archived_shards(2), 100, id).await;
+    let (result, _) = create_archived_shards(2).run_cancel(id).await;
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown(_))), "{result:?}");
+}
+
 fn create_archived_shards(archive_latency_ms: u64) -> Shards {
     let events = create_events(200, 60_000);
     Shards { events, first_local_index: 100, archive_latency_ms, ..Shards::with_latency(2) }
@@ -331,4 +374,20 @@ async fn feed_lists_a_dead_shard_after_three_seconds() {
     let (start, (_, client)) = (Instant::now(), shards.start_cluster());
     let page = client.get_feed_page("", 100, Duration::ZERO).await.unwrap();
     assert_eq!((page.unavailable_shards, start.elapsed().as_secs()), (vec![2], 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_lists_a_dead_shard_after_three_seconds_in_each_outage() {
+    let (shards, client) = Shards::with_latency(2).start_cluster();
+    let cursor = client.get_feed_page("", 100, Duration::ZERO).await.unwrap().next_cursor;
+    for outage_index in 0..3 {
+        shards.lock().closed_shard = Some(2);
+        let start = Instant::now();
+        let page = client.get_feed_page(&cursor, 100, Duration::ZERO).await.unwrap();
+        let actual = (page.unavailable_shards, start.elapsed().as_secs());
+        assert_eq!(actual, (vec![2], 3), "outage_index is {outage_index}");
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        shards.lock().closed_shard = None;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+    }
 }

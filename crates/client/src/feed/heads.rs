@@ -1,8 +1,8 @@
 //! Tracks where each shard's history ends, for all feed readers of one client.
 //!
-//! A shard has at most two requests open, however many readers there are. A watch is held by the
+//! A shard has up to two requests open, however many readers there are. A watch is held by the
 //! leader until the head moves. A confirmation is answered at once, and proves that a reader has
-//! missed nothing from before its call.
+//! missed nothing from before its call. One that raises the shard's timeout adds a third request.
 
 use std::time::Duration;
 
@@ -149,10 +149,17 @@ async fn run_watch(client: Client, shard: ShardId) {
 
 async fn run_confirmation(client: Client, shard: ShardId) {
     let heads = &*client.feed_heads;
+    let get_timeout = || heads.lock_table().get_timeouts()[shard as usize];
+    let previous_timeout = get_timeout();
     while observe_head(&client, shard, None).await.is_err_and(|error| !is_denial(&error))
         && heads.lock_table().used_at.elapsed() < CONFIRMATION_LINGER
     {
         sleep(RETRY_DELAY).await;
+    }
+    // A request that spanned an outage looks like a slow one, so the latency is measured again.
+    if get_timeout() > previous_timeout {
+        let client = client.clone();
+        tokio::spawn(async move { observe_head(&client, shard, None).await });
     }
     let entry = &mut heads.lock_table().shards[shard as usize];
     entry.confirming_since = None;
