@@ -116,9 +116,10 @@ pub struct Health {
     /// Zero while the node doubts its map, which makes the peer send its own.
     pub map_revision: MapRevision,
     pub disk_full: bool,
-    /// The node is fit to take over leaderships, unless `is_missing_appends` is set.
+    /// The node is fit to take over leaderships, unless `is_awaiting_replication` is set.
     pub is_locally_fit: bool,
-    pub is_missing_appends: bool,
+    /// One of its replicas misses appends or downloads a snapshot. The sender may be the cause.
+    pub is_awaiting_replication: bool,
     /// Its leaders commit more slowly than usual, so its peers slow their bulk work down.
     pub is_congested: bool,
     /// The node's replicas whose id index is not complete.

@@ -60,7 +60,7 @@ impl Peers {
         peer.is_down = false;
         peer.disk_full = health.disk_full;
         peer.is_congested = health.is_congested;
-        let can_lead = health.is_locally_fit && !health.is_missing_appends;
+        let can_lead = health.is_locally_fit && !health.is_awaiting_replication;
         if peer.can_lead_since.is_some() && !can_lead {
             peer.unfit_times = [peer.unfit_times[1], Some(now)];
         }
@@ -105,7 +105,7 @@ impl Peer {
         self.is_reachable(now) && self.can_lead_since.is_some_and(|time| now >= time + duration)
     }
 
-    /// Like [`Self::can_lead_for`], but ignores missing appends.
+    /// Like [`Self::can_lead_for`], but ignores missing appends and snapshot downloads.
     pub fn is_locally_fit_for(&self, duration: Duration, now: Duration) -> bool {
         self.is_reachable(now) && self.locally_fit_since.is_some_and(|time| now >= time + duration)
     }

@@ -229,8 +229,11 @@ impl RaftGroup {
         self.node.raft.raft_log.maybe_commit(position.index, position.term);
     }
 
-    pub fn tick_leader(&mut self) {
+    /// Returns the successor of a handover that has timed out at this tick.
+    pub fn tick_leader(&mut self) -> Option<ReplicaId> {
+        let successor = self.node.raft.lead_transferee;
         self.node.tick();
+        successor.filter(|_| self.is_leader() && !self.is_handing_over())
     }
 
     /// Campaigns after `timeout_ticks` without a leader. Replaces the library's unseeded draw.

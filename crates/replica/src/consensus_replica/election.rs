@@ -85,7 +85,9 @@ impl ConsensusReplica {
     pub fn tick_raft(&mut self, id_index: IdIndexState, context: &NodeContext) -> bool {
         if self.raft.is_leader() {
             self.last_leader_contact = context.get_time();
-            self.raft.tick_leader();
+            if let Some(successor) = self.raft.tick_leader() {
+                self.extend_handover(successor, context);
+            }
         } else if self.is_election_in_grace(context) {
             return false;
         } else if self.can_campaign() {

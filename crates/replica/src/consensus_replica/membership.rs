@@ -35,6 +35,10 @@ const LONG_STALL_DURATION: Duration = Duration::from_secs(4);
 /// A handover that fails blocks proposals for an election timeout, so attempts are spaced.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A successor gets this long to catch up and to persist its vote. Its vote request follows at most
+/// two appends, each shorter than the stall timeout.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(2700);
+
 /// What a leader knows of the members during one term.
 pub struct Leadership {
     term: u64,
@@ -43,6 +47,7 @@ pub struct Leadership {
     /// When each replica last asked to be admitted.
     join_requests: BTreeMap<ReplicaId, Duration>,
     next_handover: Duration,
+    handover_deadline: Duration,
 }
 
 impl ConsensusReplica {
@@ -60,6 +65,7 @@ impl ConsensusReplica {
             last_heard: BTreeMap::new(),
             join_requests: BTreeMap::new(),
             next_handover: Duration::ZERO,
+            handover_deadline: Duration::ZERO,
         });
 
         let hint = LeaderHint { node: context.node, term };
@@ -235,7 +241,22 @@ impl ConsensusReplica {
                 "handing leadership over"
             );
             leadership.next_handover = now + HANDOVER_INTERVAL;
+            leadership.handover_deadline = now + HANDOVER_TIMEOUT;
             output.count(|counters| counters.leader_handovers += 1);
+            self.raft.hand_over(successor);
+        }
+    }
+
+    /// Resumes a handover that the library has aborted, if `successor` was told to campaign already.
+    /// Its new term deposes this leader anyway, and any further entry would make it lose the election.
+    pub(super) fn extend_handover(&mut self, successor: ReplicaId, context: &NodeContext) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let (now, last_index) = (context.get_time(), self.raft.get_last_position().index);
+        if now < leadership.handover_deadline
+            && self.raft.get_progress(successor).is_some_and(|it| it.matched_index == last_index)
+            && context.peers.get(get_node(successor)).is_reachable(now)
+        {
+            leadership.next_handover = now + HANDOVER_INTERVAL;
             self.raft.hand_over(successor);
         }
     }

@@ -40,7 +40,7 @@ impl ConsensusReplica {
         }
 
         // A follower that was unfit meanwhile may be the cause, and another leader would not help.
-        // Missing appends do not count, since this node may be their sender, in any shard.
+        // Missing appends and snapshots do not count, since this node may be their sender, in any shard.
         let is_fit = |&&voter: &&ReplicaId| {
             let peer = context.peers.get(get_node(voter));
             voter != self.raft.get_id()

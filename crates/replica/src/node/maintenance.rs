@@ -107,10 +107,11 @@ impl Node {
                 host.context.map.get_revision()
             },
             disk_full: host.context.is_disk_full(),
-            is_missing_appends: host.context.is_missing_appends,
+            is_awaiting_replication: host.context.is_missing_appends
+                || summaries.iter().any(|summary| summary.is_receiving_snapshot),
             is_locally_fit: self.boot.is_running()
                 && host.context.is_locally_fit()
-                && !summaries.iter().any(|summary| summary.is_catching_up),
+                && !summaries.iter().any(|it| it.is_catching_up && !it.is_receiving_snapshot),
             is_congested: host.congestion.is_congested(),
             id_indexes: id_indexes.collect(),
         };

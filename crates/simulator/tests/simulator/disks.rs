@@ -184,8 +184,7 @@ fn known_issue_leaderships_move_while_appends_on_every_disk_take_over_5_seconds(
 }
 
 #[test]
-#[should_panic(expected = "the handover to the preferred leader failed repeatedly")]
-fn known_issue_a_handover_fails_repeatedly_while_every_disk_is_slow() {
+fn a_handover_succeeds_while_every_disk_is_slow() {
     let mut options = create_options(3, 3);
     options.node.log_cache_bytes = 1 << 20;
     options.wal_latency = Duration::from_millis(500)..=Duration::from_millis(500);

@@ -223,8 +223,7 @@ fn a_stalled_leader_steps_down_although_a_follower_misses_the_appends_of_another
 }
 
 #[test]
-#[should_panic(expected = "the stalled leader did not step down")]
-fn known_issue_a_stalled_leader_stays_while_a_follower_cannot_download_another_shards_snapshot() {
+fn a_stalled_leader_steps_down_although_a_follower_cannot_download_another_shards_snapshot() {
     let mut scenario = Scenario::new(10, 5);
     scenario.advance(Duration::from_secs(10));
     assert_eq!([4, 9].map(|shard| scenario.get_replica_nodes(shard)), [[0, 1, 4], [0, 4, 3]]);
