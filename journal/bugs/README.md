@@ -233,6 +233,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [A recovery from a losing candidate omitted a confirmed transfer](losing-candidate-omits-entries.md) | Fixed |
 |  | [The Python feed skipped events after `cursor="latest"`](python-feed-latest.md) | Fixed |
 |  | [The Python feed moved the client to silent nodes](python-feed-rotation.md) | Fixed |
+|  | [Forked Python workers returned each other's results](python-client-after-fork.md) | Fixed |
 |  | [`resend` exited with 3 for ever for the capture of a frozen payer](resend-capture-of-frozen-payer.md) | Fixed |
 |  | [`resend` used up the ids of rows that pay a system account](resend-pays-system-accounts.md) | Fixed |
 |  | [Markers from before a power loss hid a lost append](stale-markers-hide-lost-append.md) | Fixed |

@@ -96,7 +96,7 @@ class _Secret(Struct):
 
 
 class Client:
-    """A connection to a cluster. Threads may share it.
+    """A connection to a cluster. Threads may share it, and forked processes may inherit it.
 
     A request that fails on one node is resent to the next, for up to `timeout` seconds. After
     that, methods that move money return the status `unknown`, and others raise

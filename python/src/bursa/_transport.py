@@ -1,11 +1,13 @@
 """HTTP requests with failover between nodes."""
 
+import os
 import random
 import ssl
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import TypeVar
 
 import httpx
@@ -90,15 +92,26 @@ class Transport:
         self._probe_offset = 0
         self._next_probe_time = time.monotonic()
         self._timeout = timeout
-        self._http = httpx.Client(
+        self._create_http_client = partial(
+            httpx.Client,
             headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
             verify=tls_context,
             # A proxy from the environment would see the token of a plain HTTP request.
             trust_env=False,
         )
+        self._http = self._create_http_client()
+        self._process_id = os.getpid()
 
     def close(self) -> None:
-        self._http.close()
+        self._get_http_client().close()
+
+    def _get_http_client(self) -> httpx.Client:
+        """Return this process's pool. On an inherited socket, it could read another's response."""
+        if self._process_id != os.getpid() and not self._http.is_closed:
+            # The inherited pool is not closed, since a thread of the parent may have held its lock.
+            self._http = self._create_http_client()
+            self._process_id = os.getpid()
+        return self._http
 
     def schedule_attempts(self) -> AttemptSchedule:
         return AttemptSchedule(self._timeout)
@@ -176,7 +189,7 @@ class Transport:
     def _exchange(self, endpoint: str, request: Request, seconds_left: float) -> httpx.Response:
         timeout = min(seconds_left, ATTEMPT_TIMEOUT_SECONDS)
         try:
-            response = self._http.request(
+            response = self._get_http_client().request(
                 request.method,
                 endpoint + request.path,
                 params=request.query or None,

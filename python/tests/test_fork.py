@@ -1,0 +1,63 @@
+"""A client that a forked process inherits."""
+
+import multiprocessing
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import msgspec
+import pytest
+
+from bursa import Client
+
+FORK_CONTEXT = multiprocessing.get_context("fork")
+
+
+class PortEchoHandler(BaseHTTPRequestHandler):
+    """Returns a feed page whose cursor is the connection's source port."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self) -> None:
+        port = str(self.client_address[1])
+        body = msgspec.json.encode({"events": [], "next_cursor": port, "unavailable_shards": []})
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+@pytest.fixture
+def client() -> Iterator[Client]:
+    with ThreadingHTTPServer(("127.0.0.1", 0), PortEchoHandler) as server:
+        process = FORK_CONTEXT.Process(target=server.serve_forever, daemon=True)
+        process.start()
+        with Client([f"http://127.0.0.1:{server.server_port}"], "token") as client:
+            yield client
+        process.kill()
+        process.join()
+
+
+def test_a_forked_process_opens_its_own_connection(client: Client) -> None:
+    parent_port = client.get_feed().next_cursor
+
+    def assert_new_connection() -> None:
+        with client:
+            assert client.get_feed().next_cursor != parent_port
+
+    child = FORK_CONTEXT.Process(target=assert_new_connection)
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    assert not client.get_feed().events
+
+
+def test_a_closed_client_stays_closed_after_a_fork(client: Client) -> None:
+    def assert_closed() -> None:
+        with pytest.raises(RuntimeError, match="closed"):
+            client.get_feed()
+
+    client.close()
+    child = FORK_CONTEXT.Process(target=assert_closed)
+    child.start()
+    child.join()
+    assert child.exitcode == 0
