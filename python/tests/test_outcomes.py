@@ -1,5 +1,6 @@
 """What the client reports and sends after failed attempts, against scripted nodes."""
 
+import math
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from itertools import count
@@ -190,3 +191,65 @@ def test_the_feed_stays_on_its_node_while_the_other_is_silent(create_client: Cre
 
     pages = create_client(handle_request).follow_feed()
     assert [len(next(pages).events) for _ in range(3)] == [1, 1, 1]
+
+
+class SlowFeed:
+    """Responds after each of `latencies` in virtual seconds, and then repeats the last."""
+
+    def __init__(self, monkeypatch: pytest.MonkeyPatch, *latencies: float) -> None:
+        self.latencies = list(latencies)
+        self.elapsed_seconds = 0.0
+        monkeypatch.setattr("bursa._transport.time", self)
+        monkeypatch.setattr("bursa._client.time", self)
+
+    def monotonic(self) -> float:
+        return self.elapsed_seconds
+
+    def sleep(self, seconds: float) -> None:
+        self.elapsed_seconds += seconds
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        latency = self.latencies.pop(0) if len(self.latencies) > 1 else self.latencies[0]
+        timeout = request.extensions["timeout"]["read"]
+        self.sleep(min(latency, timeout))
+        if latency > timeout:
+            raise httpx.ReadTimeout("silent")
+        return create_feed_page(0, 1)
+
+
+@pytest.mark.parametrize("latency", [13, 21, 29])
+def test_follow_feed_waits_for_slow_shards(
+    create_client: CreateClient, monkeypatch: pytest.MonkeyPatch, latency: float
+) -> None:
+    feed = SlowFeed(monkeypatch, latency)
+    assert next(create_client(feed.handle_request).follow_feed()).events
+
+
+def test_a_long_timeout_applies_to_a_feed_request_without_a_wait(
+    create_client: CreateClient, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client = create_client(SlowFeed(monkeypatch, 30).handle_request)
+    client._transport._timeout = 60
+    assert client.get_feed().events
+
+
+@pytest.mark.parametrize("silent_count", [1, 2])
+def test_the_feed_leaves_a_silent_node_after_twelve_seconds(
+    create_client: CreateClient, monkeypatch: pytest.MonkeyPatch, silent_count: int
+) -> None:
+    feed = SlowFeed(monkeypatch, *[math.inf] * silent_count, 5)
+    assert next(create_client(feed.handle_request).follow_feed()).events
+    assert round(feed.elapsed_seconds) == 12 * silent_count + 5
+
+
+@pytest.mark.parametrize(("wait_seconds", "expected_seconds"), [(0, 30), (5, 35), (math.inf, 54)])
+def test_the_feed_times_out_if_every_node_is_silent(
+    create_client: CreateClient,
+    monkeypatch: pytest.MonkeyPatch,
+    wait_seconds: float,
+    expected_seconds: int,
+) -> None:
+    feed = SlowFeed(monkeypatch, math.inf)
+    with pytest.raises(UnavailableError):
+        create_client(feed.handle_request).get_feed(wait_seconds=wait_seconds)
+    assert round(feed.elapsed_seconds) == expected_seconds

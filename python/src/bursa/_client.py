@@ -44,7 +44,7 @@ from bursa._models import (
 )
 from bursa._resend import settle_transfers
 from bursa._tls import create_tls_context
-from bursa._transport import LOOKUP_PATH, Request, Transport, create_unknown_outcome
+from bursa._transport import FEED_PATH, LOOKUP_PATH, Request, Transport, create_unknown_outcome
 
 T = TypeVar("T")
 
@@ -358,7 +358,8 @@ class Client:
                 # A resend resolves it again, which would skip the events of a failed long poll.
                 wait_ms = 0
             query: dict[str, str | int] = {"cursor": cursor, "limit": limit, "wait_ms": wait_ms}
-            page = self._transport.send(Request("GET", "/v1/events", query=query), FeedPage)
+            request = Request("GET", FEED_PATH, query=query)
+            page = self._transport.send(request, FeedPage, wait_seconds=wait_seconds)
             if page.unavailable_shards:
                 self._probe_feed(page)
             cursor, wait_seconds = page.next_cursor, deadline - time.monotonic()
@@ -368,7 +369,7 @@ class Client:
     def _probe_feed(self, page: FeedPage) -> None:
         """Look for a node that reaches more shards than the one that sent `page`."""
         self._transport.probe_other_node(
-            Request("GET", "/v1/events", query={"cursor": page.next_cursor, "limit": 1}),
+            Request("GET", FEED_PATH, query={"cursor": page.next_cursor, "limit": 1}),
             FeedPage,
             lambda other: len(other.unavailable_shards) < len(page.unavailable_shards),
         )

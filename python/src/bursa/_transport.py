@@ -6,7 +6,7 @@ import ssl
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import TypeVar
 
@@ -20,11 +20,14 @@ T = TypeVar("T")
 CONNECT_TIMEOUT_SECONDS = 2.0
 # A node retries internally for 10 s, so one that is silent for longer has failed.
 ATTEMPT_TIMEOUT_SECONDS = 12.0
+# A feed page can take two confirmations of a shard's head and a read, each of up to 10 s.
+FEED_ATTEMPT_TIMEOUT_SECONDS = 32.0
 PROBE_TIMEOUT_SECONDS = 0.5
 PROBE_INTERVAL_SECONDS = 5.0
 FIRST_DELAY_SECONDS = 0.01
 DELAY_SECONDS_MAX = 0.5
 LOOKUP_PATH = "/v1/accounts/lookup"
+FEED_PATH = "/v1/events"
 
 
 @dataclass(frozen=True)
@@ -33,6 +36,7 @@ class Request:
     path: str
     body: object = None
     query: Mapping[str, str | int] = field(default_factory=dict)
+    attempt_timeout: float = ATTEMPT_TIMEOUT_SECONDS
 
     @property
     def is_write(self) -> bool:
@@ -116,14 +120,24 @@ class Transport:
     def schedule_attempts(self) -> AttemptSchedule:
         return AttemptSchedule(self._timeout)
 
-    def send(self, request: Request, response_type: type[T], *, is_idempotent: bool = True) -> T:
+    def send(
+        self,
+        request: Request,
+        response_type: type[T],
+        *,
+        is_idempotent: bool = True,
+        wait_seconds: float = 0.0,
+    ) -> T:
         """Send `request` until a node answers. Unless idempotent, it reaches at most one node.
 
         A refusal covers only its own attempt, so after a write that may have arrived it is raised
-        as `UnavailableError`.
+        as `UnavailableError`. A feed request's last attempt may end up to `wait_seconds` late.
         """
         errors: list[AttemptError] = []
         for seconds_left in self.schedule_attempts():
+            if request.path == FEED_PATH and self._is_failover_exhausted(seconds_left):
+                request = replace(request, attempt_timeout=FEED_ATTEMPT_TIMEOUT_SECONDS)
+                seconds_left = min(seconds_left + wait_seconds, self._timeout)
             try:
                 return self.send_once(request, response_type, seconds_left)
             except ApiError as error:
@@ -139,6 +153,15 @@ class Transport:
         # The deadline may have cut the last attempt short, so its timeout alone hides the cause.
         details = "; then ".join(dict.fromkeys(map(str, errors[-2:])))
         raise UnavailableError(f"{request.method} {request.path}: {details}") from errors[-1]
+
+    def _is_failover_exhausted(self, seconds_left: float) -> bool:
+        """Whether no resend could follow a timeout, or two silent nodes have been skipped by now.
+
+        Until then attempts are short, since slow shards are indistinguishable from a silent node.
+        """
+        elapsed_seconds = self._timeout - seconds_left
+        is_last_attempt = seconds_left <= ATTEMPT_TIMEOUT_SECONDS + DELAY_SECONDS_MAX
+        return is_last_attempt or elapsed_seconds >= 2 * ATTEMPT_TIMEOUT_SECONDS
 
     def send_once(
         self,
@@ -187,7 +210,7 @@ class Transport:
         return msgspec.json.decode(response.content or b"null", type=response_type, strict=False)
 
     def _exchange(self, endpoint: str, request: Request, seconds_left: float) -> httpx.Response:
-        timeout = min(seconds_left, ATTEMPT_TIMEOUT_SECONDS)
+        timeout = min(seconds_left, request.attempt_timeout)
         try:
             response = self._get_http_client().request(
                 request.method,
