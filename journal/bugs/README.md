@@ -235,6 +235,8 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [The Python feed moved the client to silent nodes](python-feed-rotation.md) | Fixed |
 |  | [Forked Python workers returned each other's results](python-client-after-fork.md) | Fixed |
 |  | [Python's `follow_feed` raised on slow shards](python-feed-on-slow-shards.md) | Fixed |
+|  | [`events --follow --cursor latest` exited if it started in an outage](follow-latest-exits.md) | Fixed |
+|  | [The feed still took an outage for latency, after a failed read or at its first request](feed-outage-as-latency.md) | Fixed |
 |  | [`resend` exited with 3 for ever for the capture of a frozen payer](resend-capture-of-frozen-payer.md) | Fixed |
 |  | [`resend` used up the ids of rows that pay a system account](resend-pays-system-accounts.md) | Fixed |
 |  | [Markers from before a power loss hid a lost append](stale-markers-hide-lost-append.md) | Fixed |

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use self::cursor::FeedCursor;
 pub(crate) use self::heads::FeedHeads;
-use self::heads::is_denial;
+use self::heads::{RETRY_DELAY, is_denial, observe_head};
 use self::survey::Surveyor;
 use crate::{Client, ClientError};
 
@@ -157,6 +157,26 @@ impl Client {
         }
         events.drain(..overlap as usize);
         Ok(events)
+    }
+
+    /// Resolves [`LATEST_FEED_CURSOR`] without a deadline, and calls `report_timeout` before each
+    /// retry. A shard's position is that of its first answer, so the outage of one shard skips no
+    /// event of another.
+    pub async fn wait_for_latest_feed_cursor(
+        &self,
+        report_timeout: impl Fn(ShardId),
+    ) -> Result<String, ClientError> {
+        let wait_for_head = async |shard| loop {
+            match observe_head(self, shard, None).await {
+                Err(error) if !is_denial(&error) => report_timeout(shard),
+                result => return result,
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        };
+        let heads = try_join_all((0..self.get_shard_count()).map(&wait_for_head)).await?;
+        let mut cursor = FeedCursor::at_start(self.get_shard_count());
+        (0..).zip(heads).for_each(|(shard, head)| cursor.move_to(shard, head));
+        Ok(cursor.encode())
     }
 
     async fn get_latest_cursor(&self) -> Result<FeedCursor, ClientError> {

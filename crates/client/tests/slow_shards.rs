@@ -391,3 +391,53 @@ async fn feed_lists_a_dead_shard_after_three_seconds_in_each_outage() {
         tokio::time::sleep(Duration::from_secs(5)).await;
     }
 }
+
+/// Closes shard 2 for `duration_s`, and returns 5 s after that.
+async fn run_outage(shards: &Mutex<Shards>, duration_s: u64) {
+    shards.lock().closed_shard = Some(2);
+    tokio::time::sleep(Duration::from_secs(duration_s)).await;
+    shards.lock().closed_shard = None;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+}
+
+async fn assert_outage_is_listed_after_three_seconds(shards: &Mutex<Shards>, client: &Client) {
+    shards.lock().closed_shard = Some(2);
+    let start = Instant::now();
+    let page = client.get_feed_page("", 100, Duration::ZERO).await.unwrap();
+    assert_eq!((page.unavailable_shards, start.elapsed().as_secs()), (vec![2], 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_measures_latency_again_after_a_first_read_in_an_outage() {
+    let (shards, client) = Shards::with_latency(2).start_cluster();
+    let read = client.get_feed_page("", 100, Duration::ZERO);
+    let ((), page) = futures::future::join(run_outage(&shards, 6), read).await;
+    assert_eq!(page.unwrap().unavailable_shards, [2]);
+    assert_outage_is_listed_after_three_seconds(&shards, &client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_measures_latency_again_after_a_failed_read() {
+    let shards = Shards { events: create_events(3, 1), ..Shards::with_latency(2) };
+    let ((shards, client), wait) = (shards.start_cluster(), Duration::from_secs(20));
+    client.get_feed_page("", 100, Duration::ZERO).await.unwrap();
+    let reads = async {
+        let page = client.get_feed_page("", 100, wait).await.unwrap();
+        assert_eq!(page.unavailable_shards, [2]);
+        read_events(&client, page.next_cursor, 3, wait).await;
+    };
+    futures::future::join(run_outage(&shards, 9), reads).await;
+    assert_outage_is_listed_after_three_seconds(&shards, &client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_from_latest_keeps_the_positions_of_available_shards() {
+    let (shards, client) = Shards::with_latency(2).start_cluster();
+    let resolution = client.wait_for_latest_feed_cursor(|shard| {
+        assert_eq!(shard, 2);
+        shards.lock().events = create_events(1, 1);
+    });
+    let ((), cursor) = futures::future::join(run_outage(&shards, 25), resolution).await;
+    let page = client.get_feed_page(&cursor.unwrap(), 100, Duration::ZERO).await.unwrap();
+    assert_eq!(Vec::from_iter(page.events.iter().map(|&(shard, _)| shard)), [0, 1, 3]);
+}

@@ -34,21 +34,25 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let context = arguments.client.connect().await?;
     let mut cursor = arguments.cursor.unwrap_or_default();
+    // A retry of a page with `latest` would skip events, so its position is fetched first.
+    if arguments.follow && cursor == LATEST_FEED_CURSOR {
+        let print_warning = |shard| {
+            eprintln!(
+                "warning: shard {shard} is unavailable, and --cursor latest skips its events \
+                 until it answers; retrying"
+            );
+        };
+        cursor = context.client.wait_for_latest_feed_cursor(print_warning).await?;
+    }
+    let wait = if arguments.follow { FEED_WAIT_MAX } else { arguments.wait.unwrap_or_default() };
     loop {
-        // A retry with `latest` would skip events, so its position is fetched without a wait.
-        let is_following = arguments.follow && cursor != LATEST_FEED_CURSOR;
-        let wait = if is_following { FEED_WAIT_MAX } else { arguments.wait.unwrap_or_default() };
         let page = match context.client.get_feed_page(&cursor, arguments.limit, wait).await {
-            Err(ClientError::Timeout { .. }) if is_following => {
+            Err(ClientError::Timeout { .. }) if arguments.follow => {
                 eprintln!("warning: no shard is available; retrying");
                 continue;
             }
             result => result?,
         };
-        if arguments.follow && !is_following && page.is_caught_up() {
-            cursor = page.next_cursor;
-            continue;
-        }
         let is_stalled = page.events.is_empty() && !page.is_caught_up();
         let page = FeedView::from(page);
         context.print_result(&page, || format_page(&context, &page))?;

@@ -234,3 +234,26 @@ fn a_follower_continues_after_an_outage_of_every_shard() {
     let expected = (0..=last_index).flat_map(|index| [index; 2]);
     assert!(indexes.unwrap().into_iter().eq(expected), "the follower wrote {warning:?}");
 }
+
+#[test]
+fn a_follower_from_latest_starts_during_an_outage() {
+    let mut cluster = TestCluster::start("--shards 1 --accounts 4 --initial-balance 100000");
+    send_credited_transfers(&cluster, [(0, 2, 1)]);
+    (1..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+    let mut command = cluster.directory.create_command("events --follow --json --cursor latest");
+    let mut follower = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let mut warnings = BufReader::new(follower.stderr.take().unwrap()).lines();
+    let warning = warnings.next();
+    (1..3).for_each(|node| cluster.nodes.start_node(node).unwrap());
+
+    let reader = std::thread::spawn(move || lines.next());
+    wait_until("the follower prints a page or exits", || {
+        cluster.run_command("transfer --from 1 --to 3 --amount 1");
+        reader.is_finished()
+    });
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+    let line = reader.join().unwrap().unwrap_or_else(|| panic!("the follower exited: {warning:?}"));
+    let page: Value = serde_json::from_str(&line.unwrap()).unwrap();
+    assert_eq!(page["events"][0]["from"], 1, "{page}");
+}

@@ -2,7 +2,7 @@
 //!
 //! A shard has up to two requests open, however many readers there are. A watch is held by the
 //! leader until the head moves. A confirmation is answered at once, and proves that a reader has
-//! missed nothing from before its call. One that raises the shard's timeout adds a third request.
+//! missed nothing from before its call. A rise of the shard's timeout adds a third request.
 
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ const SHARD_TIMEOUT_MIN: Duration = Duration::from_secs(3);
 /// Each read waits for a commit, so a shard with slow disks gets up to this long.
 const SHARD_TIMEOUT_MAX: Duration = DEFAULT_TIMEOUT;
 
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+pub const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// An unavailable shard is tried for this long after the last reader, so that the next one
 /// neither waits for it nor gets an outdated verdict.
@@ -85,8 +85,7 @@ impl HeadTable {
     pub fn get_timeouts(&self) -> Vec<Duration> {
         let latency_min = self.shards.iter().filter_map(|entry| entry.latency).min();
         let get_timeout = |entry: &ShardHead| {
-            let latency = entry.latency.or(latency_min).unwrap_or(SHARD_TIMEOUT_MAX);
-            (2 * latency).clamp(SHARD_TIMEOUT_MIN, SHARD_TIMEOUT_MAX)
+            compute_timeout(entry.latency.or(latency_min).unwrap_or(SHARD_TIMEOUT_MAX))
         };
         self.shards.iter().map(get_timeout).collect()
     }
@@ -123,6 +122,10 @@ impl ShardHead {
     }
 }
 
+fn compute_timeout(latency: Duration) -> Duration {
+    (2 * latency).clamp(SHARD_TIMEOUT_MIN, SHARD_TIMEOUT_MAX)
+}
+
 /// Whether `error` would recur on any attempt.
 pub fn is_denial(error: &ClientError) -> bool {
     use RequestError::{AccountForbidden, Forbidden, Unauthorized};
@@ -149,17 +152,10 @@ async fn run_watch(client: Client, shard: ShardId) {
 
 async fn run_confirmation(client: Client, shard: ShardId) {
     let heads = &*client.feed_heads;
-    let get_timeout = || heads.lock_table().get_timeouts()[shard as usize];
-    let previous_timeout = get_timeout();
     while observe_head(&client, shard, None).await.is_err_and(|error| !is_denial(&error))
         && heads.lock_table().used_at.elapsed() < CONFIRMATION_LINGER
     {
         sleep(RETRY_DELAY).await;
-    }
-    // A request that spanned an outage looks like a slow one, so the latency is measured again.
-    if get_timeout() > previous_timeout {
-        let client = client.clone();
-        tokio::spawn(async move { observe_head(&client, shard, None).await });
     }
     let entry = &mut heads.lock_table().shards[shard as usize];
     entry.confirming_since = None;
@@ -170,8 +166,12 @@ async fn run_confirmation(client: Client, shard: ShardId) {
     }
 }
 
+fn start_latency_measurement(client: Client, shard: ShardId) {
+    tokio::spawn(async move { observe_head(&client, shard, None).await });
+}
+
 /// Records and returns the shard's head. The leader waits for it to differ from `known_head`.
-async fn observe_head(
+pub async fn observe_head(
     client: &Client,
     shard: ShardId,
     known_head: Option<FeedHead>,
@@ -194,7 +194,12 @@ async fn observe_head(
             let observation = Observation { head, sent_at, received_at: Instant::now() };
             let entry = &mut table.shards[shard as usize];
             if known_head.is_none() {
-                entry.latency = Some(sent_at.elapsed());
+                let latency = sent_at.elapsed();
+                let previous_latency = entry.latency.replace(latency).unwrap_or_default();
+                // A request that spanned an outage looks like a slow one.
+                if compute_timeout(latency) > compute_timeout(previous_latency) {
+                    start_latency_measurement(client.without_caller(), shard);
+                }
             }
             entry.merge_observation(observation)
         }
