@@ -256,7 +256,10 @@ impl ConsensusReplica {
             && self.raft.get_progress(successor).is_some_and(|it| it.matched_index == last_index)
             && context.peers.get(get_node(successor)).is_reachable(now)
         {
-            leadership.next_handover = now + HANDOVER_INTERVAL;
+            // A shutdown has time for only one more attempt.
+            if !context.is_shutting_down {
+                leadership.next_handover = now + HANDOVER_INTERVAL;
+            }
             self.raft.hand_over(successor);
         }
     }

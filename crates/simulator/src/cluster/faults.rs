@@ -1,6 +1,7 @@
 //! Starting, stopping and disturbing machines.
 
 use std::mem;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -124,6 +125,10 @@ impl Cluster {
 
     pub fn set_disk_delay(&mut self, node: NodeId, delay_max: Duration) {
         self.machines[node as usize].disk_delay_max = delay_max;
+    }
+
+    pub fn set_link_bandwidth(&mut self, bytes_per_second: Option<NonZeroU64>) {
+        self.options.costs.link_bytes_per_second = bytes_per_second;
     }
 
     pub fn set_read_delay(&mut self, node: NodeId, delay: Duration) {

@@ -177,6 +177,20 @@ fn a_rolling_restart_costs_only_handovers() {
 }
 
 #[test]
+fn a_shutdown_chooses_another_successor_if_the_first_cannot_persist_its_vote() {
+    let mut scenario = Scenario::new(1, 3);
+    scenario.advance(Duration::from_secs(5));
+    let [leader, stalled_node, other_node] = scenario.get_replica_nodes(0);
+    // Lets the last entry reach every disk.
+    scenario.advance(Duration::from_millis(20));
+    scenario.cluster.set_disk_stalled(stalled_node, true);
+    scenario.cluster.begin_shutdown(leader);
+    // The process exits after this long.
+    scenario.advance(Duration::from_secs(3));
+    assert_eq!(scenario.cluster.find_leader(0), Some(other_node));
+}
+
+#[test]
 fn a_map_that_only_the_snapshot_holds_survives_a_restart() {
     let mut scenario = Scenario::new(1, 1);
     update_map(&mut scenario, |map| map.tokens[0].name = "renamed".into());
