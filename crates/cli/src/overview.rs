@@ -1,7 +1,7 @@
 //! The state of the whole cluster, assembled from one status request per node.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
@@ -12,9 +12,6 @@ use bursa_protocol::{
 
 /// A silent node is reported as down after this long.
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Longer than the client remembers a failed connection.
-const REPEAT_DELAY: Duration = Duration::from_millis(200);
 
 pub struct Overview {
     pub map: Arc<ClusterMap>,
@@ -50,7 +47,7 @@ impl Overview {
         node_timeout: Duration,
     ) -> Result<Self, ClientError> {
         let client = client.with_timeout(node_timeout);
-        let mut statuses = fetch_statuses(&client).await;
+        let mut statuses = client.get_node_statuses().await;
         // A newer map may have other members.
         let versions = statuses
             .iter()
@@ -62,7 +59,7 @@ impl Overview {
                 client.request_node(node, Request::GetClusterMap).await
         {
             client.set_map(map);
-            statuses = fetch_statuses(&client).await;
+            statuses = client.get_node_statuses().await;
         }
         // A refusal of the token says nothing about the cluster, also if some nodes are down.
         let mut errors = statuses.iter().filter_map(|(_, status)| status.as_ref().err());
@@ -197,22 +194,6 @@ impl ShardLeader {
 
 pub fn format_mebibytes(bytes: u64) -> String {
     format!("{} MiB", bytes >> 20)
-}
-
-/// Asks again while a node is silent, since a connection attempt can end before the client's timeout.
-/// A node that refuses the connection fails at once, and is not waited for.
-async fn fetch_statuses(client: &Client) -> Vec<(NodeId, Result<NodeStatus, ClientError>)> {
-    let first_start = Instant::now();
-    loop {
-        let start = Instant::now();
-        let statuses = client.get_node_statuses().await;
-        let has_silent_node =
-            start.elapsed() >= NODE_TIMEOUT && statuses.iter().any(|(_, status)| status.is_err());
-        if !has_silent_node || first_start.elapsed() >= client.get_timeout() {
-            return statuses;
-        }
-        tokio::time::sleep(REPEAT_DELAY).await;
-    }
 }
 
 fn is_token_refusal(error: &ClientError) -> bool {

@@ -22,12 +22,12 @@ mod usage;
 pub use bursa_replica::Routing;
 pub use heap::prefault_heap;
 pub use local_cluster::{ClusterUsage, LocalCluster};
-pub use operator::OperatorKey;
+pub use operator::{Discovery, OperatorKey};
 pub use ports::find_free_base_port;
 pub use process::run_node;
 pub use setup::{
     ADMIN_TOKEN_NAME, Authority, Host, InitOptions, NodeProvisioner, OpenNodeDisk, TlsNames,
-    Tuning, get_client_config_path, get_node_directory, holds_cluster, init_cluster,
-    init_cluster_with, record_removed_nodes, write_tuning,
+    Tuning, clear_node_removal, get_client_config_path, get_node_directory, holds_cluster,
+    init_cluster, init_cluster_with, record_removed_nodes, write_tuning,
 };
 pub use usage::measure_process;

@@ -1,5 +1,6 @@
 //! A client that proves possession of a key instead of a token. It connects to the peer ports.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use bursa_protocol::wire::RequestFrame;
 use bursa_protocol::{ClusterMap, NodeId, NodeInfo, Request, Response};
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 
 use crate::peer::{Dialer, Purpose};
 use crate::setup::{Credentials, NodeDirectory, issue_operator_credentials, parse_endpoint};
@@ -23,9 +25,23 @@ const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(2);
 const CONCURRENT_DISCOVERIES_MAX: usize = 256;
 
 pub struct OperatorKey {
-    dialer: Dialer,
+    connector: OperatorConnector,
     /// Every node that the key's directory knows of, indexed by id.
     nodes: Vec<NodeInfo>,
+}
+
+pub struct Discovery {
+    /// An error if no node sent its map.
+    pub client: Result<Client, ClientError>,
+    /// The nodes that sent no map, each with its error message.
+    pub failures: Vec<(NodeId, String)>,
+}
+
+#[derive(Clone)]
+struct OperatorConnector {
+    dialer: Dialer,
+    /// The nodes whose latest connection attempt ended with `ConnectionRefused`.
+    stopped_nodes: Arc<Mutex<BTreeSet<NodeId>>>,
 }
 
 impl OperatorKey {
@@ -46,16 +62,19 @@ impl OperatorKey {
     fn new(node: NodeId, credentials: &Credentials, nodes: Vec<NodeInfo>) -> anyhow::Result<Self> {
         ensure!(!nodes.is_empty(), "endpoints is empty");
         let connector = Tls::new(node, credentials)?.peer_connector;
-        Ok(Self {
-            dialer: Dialer {
-                node,
-                process_id: 0,
-                connector,
-                partition: Arc::default(),
-                is_removed: Arc::default(),
-            },
-            nodes,
-        })
+        let dialer = Dialer {
+            node,
+            process_id: 0,
+            connector,
+            partition: Arc::default(),
+            is_removed: Arc::default(),
+        };
+        Ok(Self { connector: OperatorConnector { dialer, stopped_nodes: Arc::default() }, nodes })
+    }
+
+    /// Whether the latest connection attempt found that no process listens on `node`'s peer port.
+    pub fn is_node_stopped(&self, node: NodeId) -> bool {
+        self.connector.stopped_nodes.lock().contains(&node)
     }
 
     /// Exceeds the length of a cluster map that is older than the last `add-node`.
@@ -64,21 +83,25 @@ impl OperatorKey {
     }
 
     /// Asks every node for its map and takes the newest, since restored nodes have an old one.
-    pub async fn connect(&self) -> Result<Client, ClientError> {
+    pub async fn discover_cluster(&self) -> Discovery {
         let fetch_map = |(node, info)| async move {
             let result = tokio::time::timeout(DISCOVERY_TIMEOUT, self.fetch_map(node, info)).await;
             (result.unwrap_or_else(|elapsed| Err(elapsed.into())))
-                .map_err(|error| format!("{}:{}: {error}", info.host, info.peer_port))
+                .map_err(|error| (node, format!("{}:{}: {error}", info.host, info.peer_port)))
         };
         let fetches = stream::iter((0..).zip(&self.nodes)).map(fetch_map);
         let results: Vec<_> = fetches.buffer_unordered(CONCURRENT_DISCOVERIES_MAX).collect().await;
+        let failures = results.iter().filter_map(|it| it.as_ref().err().cloned()).collect();
         let newest = results.into_iter().max_by_key(|it| it.as_ref().ok().map(|map| map.version));
-        let map = newest.expect("there is a node").map_err(ClientError::ClusterUnreachable)?;
-        Ok(Client::with_connector(map, Arc::new(self.dialer.clone())))
+        let client = match newest.expect("there is a node") {
+            Ok(map) => Ok(Client::with_connector(map, Arc::new(self.connector.clone()))),
+            Err((_, message)) => Err(ClientError::ClusterUnreachable(message)),
+        };
+        Discovery { client, failures }
     }
 
     async fn fetch_map(&self, node: NodeId, info: &NodeInfo) -> io::Result<Arc<ClusterMap>> {
-        let mut connection = self.dialer.connect(node, info).await?;
+        let mut connection = self.connector.connect(node, info).await?;
         let frame = RequestFrame::without_timeout(0, Request::GetClusterMap);
         connection.requests.send(frame).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
         match connection.responses.recv().await.ok_or(io::ErrorKind::UnexpectedEof)?.response {
@@ -88,11 +111,16 @@ impl OperatorKey {
     }
 }
 
-impl Connector for Dialer {
+impl Connector for OperatorConnector {
     fn connect(&self, node: NodeId, info: &NodeInfo) -> BoxFuture<'static, io::Result<Connection>> {
-        let (dialer, info) = (self.clone(), info.clone());
+        let (Self { dialer, stopped_nodes }, info) = (self.clone(), info.clone());
+        stopped_nodes.lock().remove(&node);
         Box::pin(async move {
-            Ok(Connection::from_stream(dialer.dial_peer(node, &info, Purpose::Gateway).await?))
+            let result = dialer.dial_peer(node, &info, Purpose::Gateway).await;
+            if result.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::ConnectionRefused) {
+                stopped_nodes.lock().insert(node);
+            }
+            Ok(Connection::from_stream(result?))
         })
     }
 }

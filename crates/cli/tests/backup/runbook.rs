@@ -41,18 +41,30 @@ impl ApplicationRecord {
 }
 
 /// Runs `block` by the page's rules for exit codes. `cluster` owns the nodes that it starts.
+/// A node starts only when a line waits for it, like one whose machine is slow.
 fn run_block(cluster: &mut TestCluster, block: &str) {
+    let mut pending_nodes = Vec::new();
     for line in block.lines() {
-        let arguments = line.strip_prefix("bursa ").unwrap();
-        if let Some(node) = arguments.strip_prefix("node --data-dir bursa-data/node-") {
-            cluster.nodes.start_node(node.strip_suffix(" &").unwrap().parse().unwrap()).unwrap();
+        if let Some(node) = line.strip_prefix("bursa node --data-dir bursa-data/node-") {
+            pending_nodes.push(node.strip_suffix(" &").unwrap().parse().unwrap());
             continue;
         }
+        if line.contains("bursa status") {
+            pending_nodes.drain(..).for_each(|node| cluster.nodes.spawn_node(node).unwrap());
+        }
+        if let Some(rest) = line.strip_prefix("until ") {
+            let condition = rest.strip_suffix("; do sleep 1; done").unwrap();
+            let script = format!("if {condition}; then echo true; fi");
+            wait_until(condition, || !run_script(cluster.directory.get_path(), &script).is_empty());
+            continue;
+        }
+        let arguments = line.strip_prefix("bursa ").unwrap();
         wait_until(&format!("`{line}` succeeds"), || {
             let output = cluster.run_command(arguments);
             println!("{line}: {output:?}");
             // A removal is refused until the lost node's shards have elected leaders.
             let is_refused = line.contains("remove-node") && output.stderr.contains("refused:");
+            assert!(!output.stderr.contains("add a node first"), "{line}: {output:?}");
             assert!(matches!(output.code, 0 | 3 | 4) || is_refused, "{line}: {output:?}");
             output.code == 0
         });

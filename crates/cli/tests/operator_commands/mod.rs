@@ -1,5 +1,8 @@
 //! Only an operator with a key rewinds a shard, and nothing that was committed is deleted.
 
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::process::Stdio;
 use std::time::SystemTime;
 
 use bursa_client::{Client, ClientConfig, ClientError};
@@ -54,7 +57,7 @@ fn files_from_before_a_membership_change_do_not_fork_the_ledger() {
         restore_copies(&mut cluster, &ALL_NODES);
         wait_for_status_note(&cluster, "run on copied files");
         let refusal = cluster.run_command("cluster resume-shard --all").assert_code(1);
-        refusal.assert_contains("not reached: node 5");
+        refusal.assert_contains("waiting for node 5").assert_contains("not reached: node 5");
         for node in ALL_NODES {
             assert_eq!(get_role(&cluster, node, 1), Some(Role::Recovering));
         }
@@ -104,6 +107,84 @@ fn a_recovery_waits_for_a_slow_node_until_its_timeout() {
     cluster.nodes.resume_node(slow_node).unwrap();
     let refusal = support::CommandOutput::from(thread.join().unwrap()).assert_code(1);
     refusal.assert_contains(&format!("shard 1 on node {slow_node}: "));
+}
+
+#[test]
+fn a_recovery_waits_for_a_node_that_fails_immediately_until_its_port_refuses_connections() {
+    let (mut cluster, _) = start_cluster(3);
+    let info = cluster.client.get_map().nodes[0].clone();
+    // In the second iteration, no node sends a map.
+    for stopped_nodes in [&[0][..], &[1, 2]] {
+        stop_nodes(&mut cluster, stopped_nodes);
+        let listener = TcpListener::bind((info.host.as_str(), info.peer_port)).unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let mut command = cluster.directory.create_command("cluster recover-shard 1 --timeout 10m");
+        let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+        let reader = std::thread::spawn(move || (lines.next().unwrap().unwrap(), lines));
+        wait_until("the command prints a line", || {
+            listener.incoming().map_while(Result::ok).for_each(drop);
+            reader.is_finished()
+        });
+        let (first_line, _remaining_lines) = reader.join().unwrap();
+        assert!(first_line.starts_with("waiting for node 0, for up to 10m"), "{first_line}");
+        assert_eq!(child.try_wait().unwrap(), None);
+        drop(listener);
+        wait_until("the command exits", || child.try_wait().unwrap().is_some());
+        let expected_code = if stopped_nodes == [0] { 1 } else { 4 };
+        assert_eq!(child.wait().unwrap().code(), Some(expected_code));
+    }
+}
+
+/// Node 2 misses the addition of node 3 and, if `should_remove`, its own removal. Every shard is
+/// then recovered from it.
+fn start_cluster_with_reverted_map(should_remove: bool) -> TestCluster {
+    let mut cluster = TestCluster::start(&format!("{} --tls", get_init_flags()));
+    cluster.nodes.kill_node(2).unwrap();
+    assert_eq!(cluster.add_node(), 3);
+    if should_remove {
+        wait_until("node 2 is removed", || cluster.run_command("cluster remove-node 2").code == 0);
+    }
+    stop_nodes(&mut cluster, &[0, 1, 3]);
+    (0..2).for_each(|node| cluster.nodes.wipe_node(node).unwrap());
+    start_nodes(&mut cluster, &[2]);
+    let command = "cluster recover-shard --all --accept-data-loss --timeout 60s";
+    wait_until("the shards are recovered", || cluster.run_command(command).code == 0);
+    start_nodes(&mut cluster, &[0, 1]);
+    cluster
+}
+
+#[test]
+fn a_recovery_from_a_removed_node_makes_the_client_accept_its_certificate() {
+    let cluster = start_cluster_with_reverted_map(true);
+    assert!(!cluster.directory.read_file("bursa-data/client.toml").contains("removed_nodes"));
+    cluster.run_json("status --wait 60s", 0);
+    cluster.run_json("audit --timeout 60s", 0);
+}
+
+#[test]
+fn add_node_reuses_the_id_of_a_reverted_addition_and_keeps_the_former_directory() {
+    let mut cluster = start_cluster_with_reverted_map(false);
+    cluster.run_json("status --wait 60s", 0);
+    cluster.directory.write_file("bursa-data/node-3/sentinel", "");
+    let data_directory = cluster.directory.get_data_directory();
+
+    // The lock of a former node 3 that still runs.
+    let lock = fs::File::open(data_directory.join("node-3")).unwrap();
+    lock.lock().unwrap();
+    let refusal = cluster.run_command("cluster add-node --timeout 60s");
+    refusal.assert_code(2).assert_contains("must be stopped");
+    assert_eq!(cluster.block_on(cluster.client.fetch_map()).unwrap().nodes.len(), 3);
+    lock.unlock().unwrap();
+
+    assert_eq!(cluster.add_node(), 3);
+    cluster.run_json("status --wait 60s", 0);
+    let port = cluster.block_on(cluster.client.fetch_map()).unwrap().nodes[3].client_port;
+    let config = ClientConfig::load(data_directory.join("client.toml")).unwrap();
+    assert_eq!(config.endpoints[3..], [format!("https://127.0.0.1:{port}")]);
+    let mut entries = fs::read_dir(data_directory).unwrap().map(Result::unwrap);
+    let former_entry = entries.find(|entry| entry.path().join("sentinel").exists()).unwrap();
+    assert!(former_entry.file_name().to_string_lossy().starts_with("former-node-3-"));
 }
 
 #[test]

@@ -23,7 +23,9 @@ pub use init::{
     ADMIN_TOKEN_NAME, InitOptions, OpenNodeDisk, holds_cluster, init_cluster, init_cluster_with,
 };
 pub use node_directory::{NodeDirectory, get_state_directory};
-pub use provisioner::{NodeProvisioner, issue_operator_credentials, record_removed_nodes};
+pub use provisioner::{
+    NodeProvisioner, clear_node_removal, issue_operator_credentials, record_removed_nodes,
+};
 pub use settings::{LogFormat, Tuning, write_tuning};
 pub use tls_names::TlsNames;
 

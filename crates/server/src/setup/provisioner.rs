@@ -60,6 +60,23 @@ impl NodeProvisioner {
         Ok(info)
     }
 
+    /// Renames the directory of the id that `map` assigns next, and returns its new path. It exists
+    /// if a recovery of shard 0 has reverted an addition. Fails if a node runs in it.
+    pub fn rename_stale_directory(&self, map: &ClusterMap) -> anyhow::Result<Option<PathBuf>> {
+        let node = map.nodes.len() as NodeId;
+        let path = get_node_directory(&self.data_directory, node);
+        if !path.exists() {
+            return Ok(None);
+        }
+        let _lock = lock_directory(&path).with_context(|| {
+            format!("node {node} is not in the cluster map, and must be stopped")
+        })?;
+        let new_path = self.data_directory.join(format!("former-node-{node}-{}", map.version));
+        fs::rename(&path, &new_path)
+            .with_context(|| format!("cannot rename {}", path.display()))?;
+        sync_directory(&self.data_directory).map(|()| Some(new_path))
+    }
+
     /// Writes the directory of `node`, without state, and updates the endpoints in `client.toml`.
     pub fn write_node(mut self, map: &Arc<ClusterMap>, node: NodeId) -> anyhow::Result<PathBuf> {
         let client_tls = self.config.ca_file.is_some();
@@ -68,6 +85,11 @@ impl NodeProvisioner {
 
         let new_nodes = map.nodes.iter().skip(self.config.endpoints.len());
         self.config.endpoints.extend(new_nodes.map(|info| format_endpoint(info, client_tls)));
+        // The file may still describe nodes whose addition a recovery of shard 0 has reverted.
+        self.config.endpoints.truncate(map.nodes.len());
+        self.config.endpoints[node as usize] =
+            format_endpoint(&map.nodes[node as usize], client_tls);
+        self.config.removed_nodes.retain(|&it| it != node);
         let config_path = get_client_config_path(&self.data_directory);
         replace_file(&config_path, &toml::to_string(&self.config)?, SECRET_MODE)?;
         sync_directory(&self.data_directory)?;
@@ -128,6 +150,19 @@ pub fn record_removed_nodes(config_path: &Path, map: &ClusterMap) -> anyhow::Res
     config.removed_nodes.sort_unstable();
     config.removed_nodes.dedup();
     replace_file(config_path, &toml::to_string(&config)?, SECRET_MODE)
+}
+
+/// Deletes `node` from `removed_nodes` in the client configuration at `config_path`. Returns
+/// whether it was listed.
+pub fn clear_node_removal(config_path: &Path, node: NodeId) -> anyhow::Result<bool> {
+    // Without the lock, which an `add-node` holds while it waits for shard 0.
+    if !ClientConfig::load(config_path)?.removed_nodes.contains(&node) {
+        return Ok(false);
+    }
+    let _lock = lock_config_directory(config_path)?;
+    let mut config: ClientConfig = toml::from_str(&read_text(config_path)?)?;
+    config.removed_nodes.retain(|&it| it != node);
+    replace_file(config_path, &toml::to_string(&config)?, SECRET_MODE).map(|()| true)
 }
 
 /// The lock is on the directory, because every change replaces the file.

@@ -1,15 +1,19 @@
 //! The connection of the commands that need a key instead of a token.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use bursa_client::DEFAULT_TIMEOUT;
+use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT};
 use bursa_protocol::NodeId;
-use bursa_server::OperatorKey;
+use bursa_server::{Discovery, OperatorKey};
 
 use crate::context::{ClientOptions, Context};
 use crate::overview::Overview;
+
+const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct KeyOptions {
@@ -24,6 +28,8 @@ pub struct KeySession {
     pub overview: Overview,
     /// Nodes that the key's directory lists, and that are newer than every map that was reached.
     pub unknown_nodes: Range<NodeId>,
+    /// `None` with `--data-dir`, where the client configuration may be another cluster's.
+    pub config_path: Option<PathBuf>,
 }
 
 impl KeyOptions {
@@ -36,10 +42,58 @@ impl KeyOptions {
             "this command needs ca.key beside the configuration, or --data-dir with a node's directory",
         )?;
         // A short timeout must not hide a replica, or leave the outcome of a request unknown.
-        let client = key.connect().await?.with_timeout(options.timeout.max(DEFAULT_TIMEOUT));
-        let overview = Overview::fetch_with_timeout(&client, client.get_timeout()).await?;
+        let timeout = options.timeout.max(DEFAULT_TIMEOUT);
+        let (client, overview) = wait_for_nodes(&key, timeout).await?;
+        let client = client.with_timeout(timeout);
         let unknown_nodes = overview.map.nodes.len() as NodeId..key.get_node_count() as NodeId;
         let context = Context { currency: client.get_currency(), client, is_json: options.json };
-        Ok(KeySession { context, overview, unknown_nodes })
+        let config_path = self.data_dir.is_none().then(|| options.config.clone());
+        Ok(KeySession { context, overview, unknown_nodes, config_path })
     }
+}
+
+/// Repeats the survey until every node has answered it or is stopped, or `timeout` has passed.
+async fn wait_for_nodes(
+    key: &OperatorKey,
+    timeout: Duration,
+) -> Result<(Client, Overview), ClientError> {
+    let (start, mut reported_nodes) = (Instant::now(), BTreeSet::new());
+    // The first survey is short, so that the operator learns early which nodes are missing.
+    let mut node_timeout = DEFAULT_TIMEOUT;
+    loop {
+        let (result, mut failures) = survey_nodes(key, node_timeout).await;
+        failures.retain(|&(node, _)| !key.is_node_stopped(node));
+        let remaining_time = timeout.saturating_sub(start.elapsed());
+        if failures.is_empty() || remaining_time.is_zero() {
+            return result;
+        }
+        for (node, error) in failures.iter().filter(|(node, _)| reported_nodes.insert(*node)) {
+            let timeout = humantime::format_duration(timeout);
+            eprintln!("waiting for node {node}, for up to {timeout} (--timeout): {error}");
+        }
+        node_timeout = remaining_time.max(DEFAULT_TIMEOUT);
+        tokio::time::sleep(SURVEY_INTERVAL).await;
+    }
+}
+
+/// Also returns the error of each node that did not answer and is not known to be removed.
+async fn survey_nodes(
+    key: &OperatorKey,
+    node_timeout: Duration,
+) -> (Result<(Client, Overview), ClientError>, Vec<(NodeId, String)>) {
+    let Discovery { client, mut failures } = key.discover_cluster().await;
+    let result = match client {
+        Ok(client) => {
+            Overview::fetch_with_timeout(&client, node_timeout).await.map(|it| (client, it))
+        }
+        Err(error) => Err(error),
+    };
+    if let Ok((_, overview)) = &result {
+        // Only the discovery asks the nodes that are newer than the map.
+        failures.retain(|&(node, _)| node as usize >= overview.map.nodes.len());
+        for node in &overview.nodes {
+            failures.extend(node.status.as_ref().err().map(|error| (node.id, error.to_string())));
+        }
+    }
+    (result, failures)
 }

@@ -39,6 +39,12 @@ pub async fn add_node(
     let map = context.client.fetch_map().await?;
     let info = NodeProvisioner::plan_node(&map, host, port)?;
     let find_node = |map: &ClusterMap| map.nodes.iter().position(|other| *other == info);
+    if find_node(&map).is_none()
+        && let Some(path) = provisioner.rename_stale_directory(&map)?
+    {
+        let (node, path) = (map.nodes.len(), path.display());
+        eprintln!("the former node {node} is not in the cluster map; its directory is now {path}");
+    }
     let map = context.client.update_map(|map| {
         if find_node(map).is_none() {
             // A command on another machine may have taken the port meanwhile.

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 use std::ops::Range;
+use std::path::Path;
 
 use anyhow::{bail, ensure};
 use bursa_client::ClientError;
@@ -9,6 +10,7 @@ use bursa_protocol::{
     LedgerOperation, LogCondition, NodeId, Operation, RecoveryPlan, ReplicaStatus, Request,
     RequestError, Response, ShardCondition, ShardId, ShardSurvey,
 };
+use bursa_server::clear_node_removal;
 use futures::future::{join_all, try_join_all};
 use serde_json::json;
 
@@ -182,6 +184,9 @@ async fn run_steps(
         }
     };
     let results: Vec<anyhow::Result<_>> = join_all(steps.into_iter().map(run_step)).await;
+    if let Some(config_path) = &session.config_path {
+        results.iter().flatten().for_each(|shard| trust_survivor(config_path, shard.node));
+    }
     if results.iter().any(Result::is_err) {
         for RecoveredShard { shard, node, .. } in results.iter().flatten() {
             eprintln!("recovered shard {shard} from node {node}");
@@ -189,6 +194,21 @@ async fn run_steps(
     }
     let shards = results.into_iter().collect::<Result<_, _>>()?;
     report_recoveries(&session.context, shards, options.timeout).await
+}
+
+/// `node` has a shard's only replica, and clients refuse its certificate if it is in `removed_nodes`.
+fn trust_survivor(config_path: &Path, node: NodeId) {
+    let path = config_path.display();
+    match clear_node_removal(config_path, node) {
+        Ok(false) => {}
+        Ok(true) => eprintln!(
+            "node {node} is a member again, so it was deleted from removed_nodes in {path}. Do the \
+             same for your other clients."
+        ),
+        Err(error) => {
+            eprintln!("warning: if removed_nodes in {path} lists {node}, delete it: {error:#}")
+        }
+    }
 }
 
 fn convert_recovery_error(shard: ShardId, error: ClientError) -> anyhow::Error {
