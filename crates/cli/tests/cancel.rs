@@ -63,6 +63,23 @@ fn cancel_that_names_the_payee_reports_the_payer() {
 }
 
 #[test]
+fn cancel_of_a_payroll_id_that_two_payers_share_reports_both_rows() {
+    let cluster = TestCluster::start("--shards 2 --accounts 4 --initial-balance 1000");
+    cluster.directory.write_file("funding.csv", "reference,account,amount\nE1,1,5.00\n");
+    cluster.directory.write_file("salary.csv", "reference,account,amount\nE1,2,6.00\n");
+    cluster.run_command("payroll run funding.csv --from 0 --batch 2027-01").assert_code(0);
+    cluster
+        .run_command("cancel 1 04b0ef4a-329c-827d-8718-419200b7aca4")
+        .assert_code(1)
+        .assert_contains("account 0 has paid it 5.00")
+        .assert_contains("its own payroll row, that one is cancelled");
+    cluster
+        .run_command("payroll run salary.csv --from 1 --batch 2027-01")
+        .assert_code(1)
+        .assert_contains("cancelled");
+}
+
+#[test]
 fn cancel_finds_an_old_credit_whatever_its_id() {
     let cluster = TestCluster::start("--shards 2 --accounts 4 --initial-balance 100000");
     let future_id = TransferId::from_u128(create_transfer_id().as_u128() + (3_600_000 << 80));

@@ -3,15 +3,18 @@
 //!
 //! Every check fails with [`ClientError::NotPayer`] if it finds one. All share the call's deadline.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, HistoryQuery, LedgerOperation, Operation, PAGE_LENGTH_MAX, PairStatus, Period,
-    RejectReason, RequestError, Response, StatementCursor, StatementPage, TransferId,
+    AccountId, Event, HistoryQuery, LedgerOperation, Operation, PAGE_LENGTH_MAX, PairStatus,
+    Period, RejectReason, RequestError, Response, StatementCursor, StatementPage, TransferId,
     TransferResult,
 };
-use futures::FutureExt;
 use futures::future::try_join_all;
+use futures::{FutureExt, TryFutureExt};
+use lru::LruCache;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::match_response;
@@ -39,6 +42,29 @@ const EARLIER_SPAN_MS: u64 = 24 * 3600 * 1000;
 const OUTAGE_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Enough for `FORWARD_PAGE_LENGTH`, since a truncated page has at least 1,000 lines.
+const PREFETCHED_PAGE_COUNT_MAX: u32 = 9;
+
+const CHECKPOINT_COUNT_MAX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+
+/// The progress of recent forward searches, by payee and id. Their pages can outlast the
+/// timeout of a call, so a retry must not start again.
+pub(crate) struct SearchCheckpoints(Mutex<LruCache<(AccountId, TransferId), SearchCheckpoint>>);
+
+impl Default for SearchCheckpoints {
+    fn default() -> Self {
+        Self(Mutex::new(LruCache::new(CHECKPOINT_COUNT_MAX)))
+    }
+}
+
+#[derive(Clone, Copy)]
+struct SearchCheckpoint {
+    /// The next page starts with this line, unless the shard has been rewound.
+    last_event: Event,
+    /// The number of searched lines before `last_event`.
+    line_count: u32,
+}
 
 impl Client {
     /// Settles an unknown outcome: returns the transfer's result if it has one, and otherwise
@@ -136,14 +162,16 @@ impl PaymentSearch<'_> {
 
     async fn check_statement(&self) -> Result<(), ClientError> {
         if self.id.get_version_num() != 7 {
-            return self.check_period(Period::ALL, u64::MAX, FIRST_PAGE_LENGTH).await;
+            let check = self.check_period(Period::ALL, None, u64::MAX, FIRST_PAGE_LENGTH);
+            return check.await.map(drop);
         }
         let id_unix_ms = self.id.as_u64_pair().0 >> 16;
         let boundary = Some(id_unix_ms.saturating_sub(USUAL_CLOCK_SKEW_MS));
         let recent = Period { from_unix_ms: boundary, ..Period::ALL };
         let earlier = Period { to_unix_ms: boundary, ..Period::ALL };
         let check_earlier = |limit, duration| {
-            run_optional_check(self.check_period(earlier, EARLIER_SPAN_MS, limit), sleep(duration))
+            let check = self.check_period(earlier, None, EARLIER_SPAN_MS, limit);
+            run_optional_check(check.map_ok(drop), sleep(duration))
         };
         let duration = self.get_optional_timeout();
         // A hung archive blocks a whole page, so short pages read the newest lines meanwhile.
@@ -157,25 +185,91 @@ impl PaymentSearch<'_> {
                 Err(error) = short_pages => Err(error),
             }
         };
-        let recent_check = self.check_period(recent, u64::MAX, FIRST_PAGE_LENGTH);
-        let recent_check = run_optional_check(recent_check, sleep(duration));
-        // Only two pages are required, so that no statement is too long for a payer's cancel.
-        let newest_check = self.check_period(recent, 0, FIRST_PAGE_LENGTH);
+        // The required lines are bounded, so that no statement is too long for a payer's cancel.
+        let newest_check = self.check_period(recent, None, 0, FIRST_PAGE_LENGTH).shared();
+        let recent_check = async {
+            let Some(cursor) = newest_check.clone().await? else { return Ok(()) };
+            let limit = FIRST_PAGE_LENGTH * PAGE_GROWTH_FACTOR;
+            self.check_period(recent, Some(cursor), u64::MAX, limit).await.map(drop)
+        };
         let (newest_result, forward_result, (), ()) = tokio::try_join!(
-            defer_read_error(newest_check),
-            defer_read_error(self.check_page_from(id_unix_ms)),
-            recent_check,
+            defer_read_error(newest_check.clone().map_ok(drop)),
+            defer_read_error(self.check_lines_from(id_unix_ms, newest_check.clone())),
+            run_optional_check(recent_check, sleep(duration)),
             earlier_check
         )?;
         newest_result.and(forward_result)
     }
 
-    /// Reads the first page of the lines from `unix_ms` on.
-    async fn check_page_from(&self, unix_ms: u64) -> Result<(), ClientError> {
-        let (account, limit) = (self.payee, FORWARD_PAGE_LENGTH);
+    /// Reads `FORWARD_PAGE_LENGTH` lines from `unix_ms` on, or up to those of `newest_check`. That
+    /// takes several pages if they are archived, since such a page can end before its limit.
+    async fn check_lines_from(
+        &self,
+        unix_ms: u64,
+        newest_check: impl Future<Output = Result<Option<StatementCursor>, ClientError>> + Clone,
+    ) -> Result<(), ClientError> {
+        let (checkpoints, key) = (&self.client.search_checkpoints.0, (self.payee, self.id));
         let period = Period { from_unix_ms: Some(unix_ms), ..Period::ALL };
-        let query = HistoryQuery::GetStatement { account, period, cursor: None, limit };
-        self.check_page(query).await.map(drop)
+        let mut checkpoint = checkpoints.lock().get(&key).copied();
+        // A retry does not read ahead: in a saturated archive, concurrent pages would all time out.
+        let mut prefetched_pages = checkpoint.map(|_| Vec::new());
+        loop {
+            // The search uses no balances.
+            let cursor = checkpoint
+                .map(|it| StatementCursor { event_index: it.last_event.index, balance: 0 });
+            let line_count = checkpoint.map_or(0, |it| it.line_count);
+            let limit = FORWARD_PAGE_LENGTH - line_count;
+            let query = HistoryQuery::GetStatement { account: self.payee, period, cursor, limit };
+            let prefetched_page = (prefetched_pages.as_ref().zip(checkpoint))
+                .and_then(|(pages, it)| find_page_from(pages, &it.last_event));
+            let page = match prefetched_page {
+                None => self.check_page(query).await?,
+                page => page,
+            };
+            let Some(page) = page else { break };
+            if checkpoint.take().is_some_and(|it| page.events.first() != Some(&it.last_event)) {
+                checkpoints.lock().pop(&key);
+                continue;
+            }
+            let Some(&last_event) = page.events.last() else { break };
+            let line_count = line_count + page.events.len() as u32;
+            let next_index = page.next_cursor.event_index;
+            // The cursor of a truncated page directly follows its last line.
+            if line_count >= FORWARD_PAGE_LENGTH || next_index > last_event.index + 1 {
+                break;
+            }
+            let progress = SearchCheckpoint { last_event, line_count: line_count - 1 };
+            checkpoints.lock().put(key, *checkpoint.insert(progress));
+            let end_index = newest_check.clone().await?.map_or(0, |start| start.event_index);
+            if end_index <= next_index {
+                break;
+            }
+            if prefetched_pages.is_none() {
+                prefetched_pages = Some(self.prefetch_pages(&page.events, end_index).await?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Concurrently reads the pages that probably have the required lines from the last of
+    /// `first_events` to `end_index`. They overlap by an eighth, in case the density of lines varies.
+    async fn prefetch_pages(
+        &self,
+        first_events: &[Event],
+        end_index: u64,
+    ) -> Result<Vec<StatementPage>, ClientError> {
+        let [first, .., last] = first_events else { return Ok(Vec::new()) };
+        let (account, period, limit) = (self.payee, Period::ALL, first_events.len() as u32);
+        let stride = ((last.index - first.index) * 7).div_ceil(8);
+        let page_count =
+            (FORWARD_PAGE_LENGTH - limit).div_ceil(limit * 7 / 8).min(PREFETCHED_PAGE_COUNT_MAX);
+        let indexes = (last.index..end_index).step_by(stride as usize).take(page_count as usize);
+        let reads = indexes.map(|event_index| {
+            let cursor = Some(StatementCursor { event_index, balance: 0 });
+            let query = HistoryQuery::GetStatement { account, period, cursor, limit };
+            defer_read_error(self.check_page(query))
+        });
+        Ok(try_join_all(reads).await?.into_iter().filter_map(|page| page.ok()?).collect())
     }
 
     /// Returns the page of `query`, unless it has the payment.
@@ -189,16 +283,17 @@ impl PaymentSearch<'_> {
         payment.map_or(Ok(page), |record| Err(ClientError::NotPayer(record)))
     }
 
-    /// Reads the lines of `period` from the newest backward, until they span `span_ms`. `limit` is
-    /// that of the first page.
+    /// Reads the lines of `period` backward from `cursor` or the newest, until they span `span_ms`.
+    /// `limit` is that of the first page. Returns the position of the oldest line read, if any.
     async fn check_period(
         &self,
         period: Period,
+        mut cursor: Option<StatementCursor>,
         span_ms: u64,
         mut limit: u32,
-    ) -> Result<(), ClientError> {
+    ) -> Result<Option<StatementCursor>, ClientError> {
         let account = self.payee;
-        let (mut cursor, mut line_count) = (None, 0);
+        let mut line_count = 0;
         let mut newest_unix_ms = None;
         while line_count < SEARCHED_LINE_COUNT_MAX {
             let query = HistoryQuery::GetStatementBefore { account, period, cursor, limit };
@@ -213,23 +308,31 @@ impl PaymentSearch<'_> {
             let Some(page) = page.filter(|page| !page.events.is_empty()) else { break };
             let (oldest, newest) = (page.events[0], page.events[page.events.len() - 1]);
             let newest_unix_ms = *newest_unix_ms.get_or_insert(newest.stamp.unix_ms);
+            cursor =
+                Some(StatementCursor { event_index: oldest.index, balance: page.opening_balance });
             if newest_unix_ms.saturating_sub(oldest.stamp.unix_ms) >= span_ms {
                 break;
             }
-            cursor =
-                Some(StatementCursor { event_index: oldest.index, balance: page.opening_balance });
             line_count += page.events.len();
             limit = PAGE_LENGTH_MAX.min(limit * PAGE_GROWTH_FACTOR);
         }
-        Ok(())
+        Ok(cursor)
     }
+}
+
+/// Returns the part of one of `pages` that starts with `event` and has a further line.
+fn find_page_from(pages: &[StatementPage], event: &Event) -> Option<StatementPage> {
+    pages.iter().find_map(|page| {
+        let index = page.events.split_last()?.1.iter().position(|it| it == event)?;
+        Some(StatementPage { events: page.events[index..].to_vec(), ..*page })
+    })
 }
 
 /// Fails only if `check` finds the payment. Any other error becomes the inner result, so that
 /// concurrent checks can still find it.
-async fn defer_read_error(
-    check: impl Future<Output = Result<(), ClientError>>,
-) -> Result<Result<(), ClientError>, ClientError> {
+async fn defer_read_error<T>(
+    check: impl Future<Output = Result<T, ClientError>>,
+) -> Result<Result<T, ClientError>, ClientError> {
     match check.await {
         Err(error @ ClientError::NotPayer(_)) => Err(error),
         result => Ok(result),

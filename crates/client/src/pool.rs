@@ -85,6 +85,11 @@ impl Pool {
         }
     }
 
+    /// Returns when `node` last answered a small request with anything but a cluster map.
+    pub fn get_last_response_time(&self, node: NodeId) -> Option<Instant> {
+        self.links.read().get(&(node, 0))?.peek()?.as_ref().ok()?.get_last_response_time()
+    }
+
     fn get_link(&self, key @ (node, _): LinkKey) -> Result<Link, ClientError> {
         let find_link = |links: &HashMap<LinkKey, Link>| {
             links.get(&key).filter(|link| is_current(link)).cloned()

@@ -11,8 +11,10 @@ use std::time::Duration;
 use bursa_protocol::{
     ClusterMap, LedgerOperation, NodeId, Operation, Request, RequestError, Response, ShardId,
 };
-use futures::StreamExt;
+use foldhash::HashMap;
+use futures::future::{BoxFuture, Shared, WeakShared};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
@@ -46,7 +48,10 @@ struct Route {
     /// `None` from the leader's failure until a search finds the next one.
     leader: watch::Sender<Option<NodeId>>,
     search: Mutex<SearchState>,
+    outage_probes: Mutex<HashMap<NodeId, WeakShared<Probe>>>,
 }
+
+type Probe = BoxFuture<'static, (NodeId, Option<Result<Response, ClientError>>)>;
 
 #[derive(Clone, Copy)]
 enum SearchState {
@@ -60,6 +65,7 @@ impl Router {
         let create_route = |nodes: &Vec<NodeId>| Route {
             leader: watch::Sender::new(nodes.first().copied()),
             search: Mutex::new(SearchState::Idle { next_verification: now }),
+            outage_probes: Mutex::default(),
         };
         let routes = map.placement.iter().map(create_route).collect();
         Self { pool: Pool::new(map, connector), routes, next_map_refresh: Mutex::new(now) }
@@ -160,31 +166,75 @@ impl Router {
     /// Returns once the shard has had neither a named leader nor a majority to elect one for
     /// `timeout`, or its leader refuses requests. A replica that does not lead answers without a
     /// commit, so this tells a dead shard from a slow one.
-    pub async fn wait_for_outage(&self, shard: ShardId, timeout: Duration) {
-        let probe_node = |node| self.probe_node(shard, node, STALL_INTERVAL);
+    pub async fn wait_for_outage(self: &Arc<Self>, shard: ShardId, timeout: Duration) {
+        let probe_node = |node| self.join_outage_probe(shard, node);
         let map = self.pool.get_map();
         let nodes = map.get_replica_nodes(shard);
         let mut probes = FuturesUnordered::from_iter(nodes.iter().copied().map(probe_node));
-        let (mut named_leader, mut live_nodes) = (None, BTreeSet::new());
+        let (mut named_leader, mut failed_nodes) = (None, BTreeSet::new());
         let mut deadline = Instant::now() + timeout;
-        while let Ok(Some((node, result))) = timeout_at(deadline, probes.next()).await {
+        loop {
+            let Ok(Some((node, result))) = timeout_at(deadline, probes.next()).await else {
+                match self.get_majority_response_time(nodes, &failed_nodes) {
+                    Some(time) if time + timeout > deadline => deadline = time + timeout,
+                    _ => return,
+                }
+                continue;
+            };
             match result {
+                Some(Ok(_)) => {
+                    failed_nodes.remove(&node);
+                    (named_leader, deadline) = (Some(node), Instant::now() + timeout);
+                }
                 Some(Err(ClientError::Request(RequestError::NotLeader { leader }))) => {
-                    live_nodes.insert(node);
-                    if leader.is_some() || 2 * live_nodes.len() > nodes.len() {
-                        (named_leader, deadline) = (leader, Instant::now() + timeout);
-                        live_nodes.clear();
+                    failed_nodes.remove(&node);
+                    named_leader = leader;
+                    if leader.is_some() {
+                        deadline = Instant::now() + timeout;
                     }
+                }
+                Some(Err(ClientError::Request(RequestError::Overloaded))) => {
+                    failed_nodes.remove(&node);
                 }
                 Some(Err(ClientError::Request(RequestError::Unavailable(_))))
                     if named_leader == Some(node) =>
                 {
                     return;
                 }
-                _ => {}
+                Some(Err(_)) => {
+                    failed_nodes.insert(node);
+                }
+                None => {}
             }
             probes.push(probe_node(node));
         }
+    }
+
+    /// Returns the latest time since which a majority of `nodes` have answered, not counting
+    /// `failed_nodes`. Other shards' responses count, since a probe can be queued behind them.
+    fn get_majority_response_time(
+        &self,
+        nodes: &[NodeId],
+        failed_nodes: &BTreeSet<NodeId>,
+    ) -> Option<Instant> {
+        let candidates = nodes.iter().filter(|node| !failed_nodes.contains(node));
+        let mut times =
+            Vec::from_iter(candidates.filter_map(|&node| self.pool.get_last_response_time(node)));
+        times.sort_unstable();
+        times.into_iter().nth_back(nodes.len() / 2)
+    }
+
+    /// Concurrent callers share one probe of each replica, so that they add no load to a slow shard.
+    fn join_outage_probe(self: &Arc<Self>, shard: ShardId, node: NodeId) -> Shared<Probe> {
+        let mut probes = self.routes[shard as usize].outage_probes.lock();
+        let current = probes.get(&node).and_then(WeakShared::upgrade);
+        current.filter(|probe| probe.peek().is_none()).unwrap_or_else(|| {
+            let router = Arc::clone(self);
+            let probe = async move { router.probe_node(shard, node, STALL_INTERVAL).await };
+            let probe = probe.boxed().shared();
+            probes.insert(node, probe.downgrade().expect("the probe has not been polled"));
+            probe
+        })
     }
 
     /// Sends a read with an empty result, which only a confirmed leader answers. `None` is a timeout.

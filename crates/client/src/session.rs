@@ -35,6 +35,8 @@ struct RequestTable {
     next_tag: u64,
     /// Watchdog intervals since the last response or, if later, the first request after it.
     quiet_intervals: u32,
+    /// Ignores cluster maps, which the router requests during every outage and need no replica.
+    last_response_at: Option<Instant>,
     is_response_due: bool,
     is_closed: bool,
 }
@@ -71,6 +73,10 @@ impl Session {
         self.table.lock().is_closed
     }
 
+    pub fn get_last_response_time(&self) -> Option<Instant> {
+        self.table.lock().last_response_at
+    }
+
     /// Returns `None` if the connection is closed. In that case, or if the future is dropped,
     /// nothing was sent.
     pub async fn send_request(
@@ -105,7 +111,11 @@ impl RequestTable {
     }
 
     fn deliver_responses(&mut self, frames: impl Iterator<Item = ResponseFrame>) {
+        let now = Instant::now();
         for ResponseFrame { tag, response } in frames {
+            if !matches!(response, Response::ClusterMap(_)) {
+                self.last_response_at = Some(now);
+            }
             let Some(sender) = self.senders.remove(&tag) else { continue };
             let next = (!response.is_last()).then(|| {
                 let (next_sender, next_receiver) = oneshot::channel();

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 const NOW_UNIX_MS: u64 = 1_800_000_000_000;
 const HOUR_MS: u64 = 3_600_000;
 const NO_RESPONSE_MS: u64 = 1000 * HOUR_MS;
+const SHORT_PAGE_LENGTH: u32 = 1000;
 
 /// Both are on the shard of the same number.
 const ACCOUNT: AccountId = 1;
@@ -37,6 +38,8 @@ struct Shards {
     /// A read of an event before this index fails after `archive_latency_ms`.
     first_local_index: u64,
     archive_latency_ms: u64,
+    /// Statement pages end after `SHORT_PAGE_LENGTH` lines, as archived ones can.
+    has_short_pages: bool,
     has_backlog: bool,
     closed_shard: Option<ShardId>,
 }
@@ -100,7 +103,7 @@ impl Shards {
 
     fn handle_query(&self, query: &HistoryQuery, latency_ms: u64) -> (u64, Response) {
         let get_events = |first_index: u64, limit: u32| {
-            let events = self.events.iter().skip(first_index as usize);
+            let events = self.events.iter().skip_while(|event| event.index < first_index);
             Vec::from_iter(events.take(limit as usize).copied())
         };
         let create_page = |events: Vec<Event>| {
@@ -113,15 +116,20 @@ impl Shards {
             let page = StatementPage { opening_balance: 0, events, next_cursor };
             (latency_ms, Response::Statement(Some(page)))
         };
+        let limit_max = if self.has_short_pages { SHORT_PAGE_LENGTH } else { u32::MAX };
         match *query {
             HistoryQuery::GetStatement { period, cursor, limit, .. } => {
+                let limit = limit.min(limit_max);
                 let from_unix_ms = period.from_unix_ms.unwrap_or(0);
                 let start = self.events.partition_point(|it| it.stamp.unix_ms < from_unix_ms);
-                create_page(get_events(cursor.map_or(start as u64, |it| it.event_index), limit))
+                let start = self.events.get(start).map_or(u64::MAX, |event| event.index);
+                create_page(get_events(cursor.map_or(start, |it| it.event_index), limit))
             }
             HistoryQuery::GetStatementBefore { period, cursor, limit, .. } => {
+                let limit = limit.min(limit_max);
                 let times = period.from_unix_ms.unwrap_or(0)..period.to_unix_ms.unwrap_or(u64::MAX);
-                let mut events = get_events(0, cursor.map_or(u32::MAX, |it| it.event_index as u32));
+                let mut events = self.events.clone();
+                events.retain(|event| cursor.is_none_or(|it| event.index < it.event_index));
                 events.retain(|event| times.contains(&event.stamp.unix_ms));
                 create_page(events.split_off(events.len().saturating_sub(limit as usize)))
             }
@@ -214,6 +222,53 @@ async fn cancel_succeeds_while_another_shard_is_dead_closed_or_stalled() {
     }
 }
 
+/// Runs `cancel_count` concurrent cancels as the payee of a payment whose lookup takes 4 s, and
+/// asserts that all find it. Nodes 0 and 1 answer its shard's probes with `probe_response`, or with
+/// `None` only answer other shards' requests. Node 2 is paused. Returns the number of probes.
+async fn run_concurrent_cancels(cancel_count: usize, probe_response: Option<Response>) -> usize {
+    let payment = create_payment(create_id(NOW_UNIX_MS));
+    let latencies_ms = [2, 2, 4000, if probe_response.is_some() { 2 } else { 4000 }];
+    let shards = Shards { pending_payment: Some(payment), latencies_ms, ..Shards::default() };
+    let (probe_count, (cluster, client)) = (Arc::new(Mutex::new(0)), MockCluster::start());
+    let counter = Arc::clone(&probe_count);
+    cluster.lock_state().shard_handler = Some(Box::new(move |node, shard, operation| {
+        let is_probe = matches!(operation, Operation::Ledger(LedgerOperation::GetBlocks { .. }));
+        *counter.lock() += usize::from(is_probe);
+        let no_response = (NO_RESPONSE_MS, Response::Blocks(Vec::new()));
+        let (latency_ms, response) = match is_probe {
+            _ if node == 2 => no_response,
+            true if PAYER == shard.into() => {
+                probe_response.clone().map_or(no_response, |it| (1, it))
+            }
+            true => (1, Response::Failed(RequestError::NotLeader { leader: None })),
+            false => shards.handle_operation(node, shard, operation),
+        };
+        (Duration::from_millis(latency_ms), response)
+    }));
+    let cancels = (0..cancel_count).map(|_| client.cancel(ACCOUNT, payment.id));
+    for result in futures::future::join_all(cancels).await {
+        assert_eq!(result, Err(ClientError::NotPayer(payment)), "the pending payment is missed");
+    }
+    *probe_count.lock()
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_waits_for_a_shard_whose_probes_are_queued() {
+    run_concurrent_cancels(1, None).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_waits_for_a_shard_whose_replicas_are_overloaded() {
+    run_concurrent_cancels(1, Some(Response::Failed(RequestError::Overloaded))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_cancels_share_their_probes() {
+    let response = Some(Response::Blocks(Vec::new()));
+    let expected_count = run_concurrent_cancels(1, response.clone()).await;
+    assert_eq!(run_concurrent_cancels(100, response).await, expected_count);
+}
+
 #[tokio::test(start_paused = true)]
 async fn cancel_finds_a_credit_whose_id_is_ahead() {
     for skew_hours in [1, 25, 100_000] {
@@ -290,6 +345,68 @@ async fn cancel_finds_a_credit_near_its_id_or_among_the_newest_lines_of_a_long_s
 async fn known_issue_cancel_misses_a_credit_in_the_middle_of_a_slow_statement() {
     let (shards, id) = create_busy_shards();
     assert_credit_is_found(shards, 28_192, id).await;
+}
+
+fn create_shards_with_short_pages(latency_ms: u64) -> (Shards, TransferId) {
+    let (shards, id) = create_busy_shards();
+    (Shards { has_short_pages: true, latencies_ms: [latency_ms; _], ..shards }, id)
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_searches_every_required_line_of_short_pages() {
+    for index in [20_999, 21_000, 22_048, 28_191] {
+        let (shards, id) = create_shards_with_short_pages(3000);
+        assert_credit_is_found(shards, index, id).await;
+
+        // The first page is sparser than the rest, so the prefetched pages leave gaps.
+        let (mut shards, id) = create_shards_with_short_pages(500);
+        shards.events.iter_mut().for_each(|event| event.index += 2 * event.index.min(21_000));
+        assert_credit_is_found(shards, index, id).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_by_a_payer_reads_short_pages_concurrently() {
+    let (shards, id) = create_shards_with_short_pages(3000);
+    assert_eq!(shards.run_cancel(id).await.0, Ok(CANCELLED));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_reads_one_forward_page_if_it_reaches_the_newest_lines() {
+    for (line_count, has_short_pages) in [(500, true), (2000, true), (5000, false)] {
+        let events = create_events(line_count, 1);
+        let id = create_id(events[0].stamp.unix_ms);
+        let shards = Shards { events, has_short_pages, ..Shards::with_latency(4900) };
+        assert_eq!(shards.run_cancel(id).await.0, Ok(CANCELLED), "line_count is {line_count}");
+    }
+}
+
+async fn assert_cancel_times_out(client: &Client, id: TransferId) {
+    let result = client.cancel(ACCOUNT, id).await;
+    assert!(matches!(result, Err(ClientError::Timeout { .. })), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_resumes_a_search_that_timed_out() {
+    let (shards, id) = create_shards_with_short_pages(4000);
+    let (_, client) = shards.start_cluster();
+    // Each call has time for one of the nine pages.
+    for _ in 0..8 {
+        assert_cancel_times_out(&client, id).await;
+    }
+    assert_eq!(client.cancel(ACCOUNT, id).await, Ok(CANCELLED));
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_restarts_its_search_after_a_rewind() {
+    let (shards, id) = create_shards_with_short_pages(4000);
+    let (shards, client) = shards.start_cluster();
+    assert_cancel_times_out(&client, id).await;
+    shards.lock().events[20_500..].iter_mut().for_each(|event| event.stamp.height += 1);
+    shards.lock().events[20_500].record = create_payment(id);
+    // This call only has time to discard the checkpoint.
+    assert_cancel_times_out(&client, id).await;
+    assert_eq!(client.cancel(ACCOUNT, id).await, Err(ClientError::NotPayer(create_payment(id))));
 }
 
 #[tokio::test(start_paused = true)]

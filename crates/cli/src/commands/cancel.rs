@@ -44,11 +44,16 @@ fn report_incoming_transfer(context: &Context, record: &Record) -> anyhow::Resul
         let (payer, payee) = (format_account(record.from), format_account(record.to));
         let amount = context.format_amount(record.amount);
         let state = match record.kind.is_hold() {
-            true => format!("is an open hold: account {payer} holds {amount} for account {payee}"),
-            false => format!("has moved money: account {payer} paid {amount} to account {payee}"),
+            true => format!("an open hold with this id: account {payer} holds {amount} for it"),
+            false => format!("a transfer with this id: account {payer} has paid it {amount}"),
         };
         let command = format_cancel_command(record.from, record.id);
-        format!("This id {state}.\nThe command takes the payer, as in: {command}")
+        format!(
+            "Account {payee} is the payee of {state}.\n\
+             If you meant that payment, name its payer, as in: {command}\n\
+             If you meant a payment by account {payee} with the same id, such as its own payroll \
+             row, that one is cancelled."
+        )
     })?;
     Ok(Exit::Failed)
 }
