@@ -265,6 +265,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | CO4 | [A merged removal disconnected the only replica of the recovered shard 0](CO4-merged-removal-disconnects-survivor.md) | Fixed |
 | CO6 | [A follower's blocked snapshot download keeps a stalled leader from stepping down](CO6-snapshot-download-blocks-step-down.md) | Fixed |
 | CO7 | [On slow disks, the handover to the preferred leader fails repeatedly](CO7-slow-sync-handover-loop.md) | Fixed |
+| HO1 | [After a failover on slow disks, no client found the new leader](HO1-slow-leader-is-never-found.md) | Fixed |
 | HO2 | [Healthy leaders step down on saturated links](HO2-step-down-on-saturated-links.md) | Open |
 |  | [The recovery survey waited only 2 s for a node](lead-survey-ignores-timeout.md) | Fixed |
 |  | [The recovery survey ignored the votes of compared copies and of logs with a gap](lead-survey-ignores-restricted-voters.md) | Fixed |

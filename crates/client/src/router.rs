@@ -156,6 +156,8 @@ impl Router {
                 Some(Err(ClientError::Request(
                     RequestError::Overloaded | RequestError::Unauthorized,
                 ))) if route.leader.borrow().is_none() => return node,
+                // A probe waits for a commit, which can take longer on slow disks.
+                None if hint == Some(node) && route.leader.borrow().is_none() => return node,
                 _ => {}
             }
             let delay = (started_at.elapsed() / 10).clamp(PROBE_DELAY_MIN, PROBE_DELAY_MAX);

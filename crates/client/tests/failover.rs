@@ -458,3 +458,19 @@ async fn an_unfreeze_keeps_its_version_once_an_attempt_is_in_doubt() {
     });
     assert_eq!(cluster.lock_state().scripted_writes, expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_is_found_although_its_responses_outlast_a_probe() {
+    let (cluster, client) = MockCluster::start();
+    let election_end = Instant::now() + Duration::from_millis(500);
+    cluster.lock_state().shard_handler = Some(Box::new(move |node, _, _| {
+        let leader = (Instant::now() >= election_end).then_some(1);
+        match leader == Some(node) {
+            true => (Duration::from_secs(4), Response::Blocks(Vec::new())),
+            false => (Duration::ZERO, Response::Failed(RequestError::NotLeader { leader })),
+        }
+    }));
+    for _ in 0..3 {
+        assert_eq!(client.get_blocks(0, 0).await, Ok(Vec::new()));
+    }
+}
