@@ -50,6 +50,8 @@ pub struct MapTrace {
     maps: BTreeMap<u64, Arc<ClusterMap>>,
     /// Each archive, with the lowest version of a map that had it.
     archives: Vec<(ArchiveConfig, u64)>,
+    /// By node, the boot count and the map version at which it last had an archive.
+    archive_holders: BTreeMap<NodeId, (u64, u64)>,
 }
 
 impl MapTrace {
@@ -58,8 +60,12 @@ impl MapTrace {
         self.maps.clear();
     }
 
-    /// Requires that maps of one version are equal, except for a merged archive.
-    fn observe_map(&mut self, node: NodeId, map: &Arc<ClusterMap>) -> Verdict {
+    /// Requires that maps of one version are equal, except for a merged archive, which a node keeps
+    /// until it restarts.
+    fn observe_map(&mut self, node: NodeId, boot_count: u64, map: &Arc<ClusterMap>) -> Verdict {
+        let had_archive = self.archive_holders.get(&node) == Some(&(boot_count, map.version));
+        let is_kept = map.archive.is_some() || !had_archive;
+        require!(is_kept, "replica equality", "node {node} dropped the archive from {map:?}");
         let expected = self.maps.entry(map.version).or_insert_with(|| map.clone()).clone();
         let is_equal = *map == expected
             || self.is_archive_merge(map, &expected)
@@ -67,6 +73,7 @@ impl MapTrace {
         require!(is_equal, "replica equality", "node {node} has {map:?}, not {expected:?}");
         if let Some(archive) = &map.archive {
             self.maps.insert(map.version, map.clone());
+            self.archive_holders.insert(node, (boot_count, map.version));
             match self.archives.iter_mut().find(|(known, _)| known == archive) {
                 Some((_, version)) => *version = map.version.min(*version),
                 None => self.archives.push((archive.clone(), map.version)),
@@ -98,7 +105,7 @@ impl Checker {
         }
         let new_nodes = cluster.get_node_ids().skip(self.disks.len());
         self.disks.extend(new_nodes.map(|node| cluster.get_disk(node).clone()));
-        self.map_trace.observe_map(node, process.get_map())?;
+        self.map_trace.observe_map(node, boot_count, process.get_map())?;
         if self.is_expecting_loss() {
             return self.observe_timelines(cluster, node);
         }
@@ -295,10 +302,22 @@ mod tests {
     fn find_violation<const COUNT: usize>(maps: [ClusterMap; COUNT]) -> Option<usize> {
         let mut trace = MapTrace::default();
         for version in [1, 2] {
-            trace.observe_map(0, &Arc::new(create_map(version, Some(version)))).unwrap();
+            trace.observe_map(0, 0, &Arc::new(create_map(version, Some(version)))).unwrap();
         }
         trace.forget_maps();
-        maps.into_iter().position(|map| trace.observe_map(0, &Arc::new(map)).is_err())
+        (0..).zip(maps).position(|(node, map)| trace.observe_map(node, 0, &Arc::new(map)).is_err())
+    }
+
+    #[test]
+    fn a_node_may_drop_a_merged_archive_only_in_a_restart() {
+        for (boot_count, is_accepted) in [(0, false), (1, true)] {
+            let mut trace = MapTrace::default();
+            for version in [1, RECOVERED_VERSION] {
+                trace.observe_map(0, 0, &Arc::new(create_map(version, Some(1)))).unwrap();
+            }
+            let map = Arc::new(create_map(RECOVERED_VERSION, None));
+            assert_eq!(trace.observe_map(0, boot_count, &map).is_ok(), is_accepted);
+        }
     }
 
     #[test]
