@@ -56,6 +56,8 @@ struct ReplicaRecord {
     working_until: Duration,
     /// A later epoch whose voters include no clone.
     accepted_epoch: u64,
+    /// The latest end of a period when this node last refused an epoch of any shard.
+    last_refusal_epoch: u64,
 }
 
 impl Period {
@@ -166,10 +168,21 @@ impl CloneDetector {
         })
     }
 
-    /// Whether every voter of `shard` kept working through the recovery that started `epoch`.
+    /// Whether `shard` worked through the recovery that started `epoch`, and every voter since.
     pub fn has_missed_no_voter(&self, shard: ShardId, epoch: u64, now: Duration) -> bool {
-        self.find_older_report(shard, epoch, now)
-            .is_some_and(|own| own.voters.iter().all(|id| own.has_followed_during(id, epoch)))
+        self.find_older_report(shard, epoch, now).is_some_and(|own| {
+            own.periods.keys().any(|id| own.has_followed_during(id, epoch))
+                && own.voters.iter().all(|id| own.periods.get(id).is_some_and(|it| epoch < it.end))
+        })
+    }
+
+    /// Whether no voter of `shard` can have started `epoch`, and a clone was refused after its start.
+    /// The first alone also holds for a real recovery from a replica that missed its removal.
+    pub fn is_drill_epoch(&self, shard: ShardId, epoch: u64, now: Duration) -> bool {
+        self.has_missed_no_voter(shard, epoch, now)
+            // A joint configuration reports no voters.
+            && !self.replicas[&shard].report.voters.is_empty()
+            && epoch < self.replicas[&shard].last_refusal_epoch
     }
 
     fn find_older_report(&self, shard: ShardId, epoch: u64, now: Duration) -> Option<&EpochReport> {
@@ -185,7 +198,12 @@ impl CloneDetector {
 
     /// Returns whether the refusal is new.
     pub fn refuse_epoch(&mut self, shard: ShardId, epoch: u64) -> bool {
-        self.refused_epochs.insert((shard, epoch))
+        let is_new = self.refused_epochs.insert((shard, epoch));
+        for record in self.replicas.values_mut().filter(|_| is_new) {
+            let ends = record.report.periods.values().map(|period| period.end);
+            record.last_refusal_epoch = ends.max().unwrap_or(0);
+        }
+        is_new
     }
 
     pub fn is_refused(&self, shard: ShardId, epoch: u64) -> bool {

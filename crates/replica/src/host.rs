@@ -17,7 +17,7 @@ use crate::io::Outcome;
 use crate::message::{LeaderHint, Message, PairEnvelope, RoutedMessage};
 use crate::outbox::Outbox;
 use crate::output::{Action, ReplicaOutput};
-use crate::raft_types::get_map_epoch;
+use crate::raft_types::{get_map_epoch, get_recovery_epoch};
 use crate::wal_queue::WalQueue;
 use crate::{Effect, Job, JobClass, Lane};
 
@@ -116,7 +116,14 @@ impl Host {
         let current = &self.context.map;
         let (newer, older) =
             if map.version > current.version { (map, current) } else { (current, map) };
-        let merged = newer.merge_permanent_changes(older).map_or_else(|| newer.clone(), Arc::new);
+        // A superseding version shows the refusal to a node that has missed it.
+        let is_superseded = |epoch| {
+            get_map_epoch(newer.version).is_none() && get_recovery_epoch(newer.version) == epoch
+        };
+        let merged = match get_map_epoch(older.version) {
+            Some(epoch) if is_refused(epoch) || is_superseded(epoch) => newer.clone(),
+            _ => newer.merge_permanent_changes(older).map_or_else(|| newer.clone(), Arc::new),
+        };
         if merged.get_revision() > current.get_revision() && map.cluster_id == current.cluster_id {
             self.context.router.update_map(&merged);
             self.context.map = merged.clone();

@@ -58,6 +58,10 @@ pub struct Node {
     stored_map_revision: MapRevision,
     /// The revision of the map that was last pushed to the Raft peers.
     pushed_map_revision: MapRevision,
+    /// Extended whenever the leader of the map's shard answers a report.
+    map_shard_working_until: Duration,
+    /// By recovery epoch, when its map is adopted unless it has been refused.
+    map_refusal_deadlines: BTreeMap<u64, Duration>,
     is_writing_map: bool,
     is_measuring_disk: bool,
     fatal_error: Option<StorageError>,

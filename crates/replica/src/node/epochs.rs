@@ -1,5 +1,7 @@
 //! Keeps what a recovered clone sends from the node's replicas, router and map, and ends its epoch.
 
+use std::time::Duration;
+
 use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, ShardId};
 
 use super::Node;
@@ -7,6 +9,12 @@ use crate::clone_detector::EpochReport;
 use crate::executor::ExecutorSummary;
 use crate::message::{Message, RoutedMessage};
 use crate::raft_types::{get_map_epoch, get_recovery_epoch};
+
+/// The map's shard counts as working for this long after its leader has answered a report.
+pub(super) const REPORT_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long a map of an unannounced recovery waits for a refusal by the map's shard.
+const MAP_REFUSAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Node {
     /// Runs during the boot too, so that a clone is refused before it serves.
@@ -40,15 +48,29 @@ impl Node {
         if self.host.clone_detector.is_refused(shard, epoch) {
             self.host.send_via(peer, peer, RoutedMessage::EpochRefused { shard, epoch });
         } else if self.host.clone_detector.receive_report(peer, report, now) {
-            self.refuse_epoch(shard, epoch);
-            for (node, _) in self.host.context.map.clone().get_members() {
-                self.host.send_routed(node, RoutedMessage::EpochRefused { shard, epoch });
-            }
+            self.broadcast_refusal(shard, epoch);
         } else if let Some(own) = self.host.clone_detector.get_report(shard)
             && own.epoch > epoch
         {
             // The peer may no longer be among this replica's.
             self.host.send(peer, Message::EpochReports(vec![own.clone()]));
+        }
+    }
+
+    fn broadcast_refusal(&mut self, shard: ShardId, epoch: u64) {
+        self.refuse_epoch(shard, epoch);
+        for (node, _) in self.host.context.map.clone().get_members() {
+            self.host.send_routed(node, RoutedMessage::EpochRefused { shard, epoch });
+        }
+    }
+
+    /// A clone without a replica of the map's shard shows that shard's epoch only in `map_version`.
+    pub(super) fn refuse_drill_map(&mut self, map_version: u64) {
+        let (detector, now) = (&self.host.clone_detector, self.host.get_time());
+        if let Some(epoch) = get_map_epoch(map_version)
+            && detector.is_drill_epoch(CLUSTER_MAP_SHARD, epoch, now)
+        {
+            self.broadcast_refusal(CLUSTER_MAP_SHARD, epoch);
         }
     }
 
@@ -83,12 +105,22 @@ impl Node {
     }
 
     /// Any node passes a map on, so its sender may not be the clone.
-    pub(super) fn is_map_doubtful(&self, peer: NodeId, map: &ClusterMap) -> bool {
-        let (detector, now) = (&self.host.clone_detector, self.host.get_time());
-        get_map_epoch(map.version).is_some_and(|epoch| {
-            epoch > get_recovery_epoch(self.host.context.map.version)
-                && (detector.is_doubtful(CLUSTER_MAP_SHARD, epoch, peer, now)
-                    || detector.has_missed_no_voter(CLUSTER_MAP_SHARD, epoch, now))
-        })
+    pub(super) fn admit_map(&mut self, peer: NodeId, map: &ClusterMap) -> bool {
+        self.refuse_drill_map(map.version);
+        let (context, detector) = (&self.host.context, &self.host.clone_detector);
+        let (current_epoch, now) = (get_recovery_epoch(context.map.version), context.get_time());
+        let Some(epoch) = get_map_epoch(map.version).filter(|&epoch| epoch > current_epoch) else {
+            return true;
+        };
+        if detector.is_refused(CLUSTER_MAP_SHARD, epoch)
+            || detector.is_doubtful(CLUSTER_MAP_SHARD, epoch, peer, now)
+            || detector.has_missed_no_voter(CLUSTER_MAP_SHARD, epoch, now)
+        {
+            return false;
+        }
+        // Only the replicas of the map's shard can recognize a drill's map, so the others wait for them.
+        now >= self.map_shard_working_until
+            || get_recovery_epoch(context.router.get_highest_term(CLUSTER_MAP_SHARD)) >= epoch
+            || now >= *self.map_refusal_deadlines.entry(epoch).or_insert(now + MAP_REFUSAL_TIMEOUT)
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bursa_protocol::{CLUSTER_MAP_SHARD, DIRECT_NODE_COUNT_MAX, MapRevision, NodeId, ShardId};
 
 use super::Node;
+use super::epochs::REPORT_ANSWER_TIMEOUT;
 use super::sharing_check::answer_archive_query;
 use crate::context::NodeContext;
 use crate::executor::ShardInput;
@@ -84,7 +85,7 @@ impl Node {
                 self.history.probe.sharing_check.receive_reply(peer, nonce, is_found, host)
             }
             Message::ClusterMap(map) => {
-                if !self.is_map_doubtful(peer, &map) {
+                if self.admit_map(peer, &map) {
                     self.host.adopt_map(&map);
                     self.host.is_map_unverified = false;
                 }
@@ -176,6 +177,7 @@ impl Node {
             }
             RoutedMessage::Report(report) => self.receive_report(report),
             RoutedMessage::ReportReceived => {
+                self.map_shard_working_until = self.host.get_time() + REPORT_ANSWER_TIMEOUT;
                 self.host.context.router.record_answer(CLUSTER_MAP_SHARD)
             }
             RoutedMessage::PathProbe { origin, first_hop } => {
@@ -220,6 +222,7 @@ impl Node {
     }
 
     fn receive_report(&mut self, report: Report) {
+        self.refuse_drill_map(report.map_version);
         if self.replicas.get(&CLUSTER_MAP_SHARD).is_some_and(ExecutorSlot::is_leading) {
             self.host.send_routed(report.node, RoutedMessage::ReportReceived);
             self.dispatch(CLUSTER_MAP_SHARD, ShardInput::Report(report));

@@ -180,6 +180,8 @@ impl Node {
             raft_peers: BTreeSet::new(),
             next_tick: Duration::ZERO,
             tick_count: 0,
+            map_shard_working_until: Duration::ZERO,
+            map_refusal_deadlines: BTreeMap::new(),
             is_writing_map: false,
             is_measuring_disk: false,
             fatal_error: None,

@@ -9,6 +9,7 @@ use bursa_protocol::{ClusterMap, RequestError};
 
 use super::{PipelineContext, ShardPipeline};
 use crate::message::Report;
+use crate::raft_types::get_recovery_epoch;
 
 impl PipelineContext<'_> {
     pub(super) fn get_map(&self) -> &Arc<ClusterMap> {
@@ -43,7 +44,10 @@ impl ShardPipeline {
     pub fn raise_map_version(&mut self, version: u64, context: &mut PipelineContext) {
         let current = context.get_map();
         if self.leader.is_some() && self.map_proposal.is_none() && current.version < version {
-            let map = Arc::new(ClusterMap { version, ..ClusterMap::clone(current) });
+            // This node may have adopted the refused map before it led.
+            let is_refused = get_recovery_epoch(current.version) == get_recovery_epoch(version);
+            let source = context.machine.map.as_ref().filter(|_| is_refused).unwrap_or(current);
+            let map = Arc::new(ClusterMap { version, ..ClusterMap::clone(source) });
             self.map_proposal = context.propose_map(&map).map(|index| (index, None));
         }
     }

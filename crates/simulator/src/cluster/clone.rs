@@ -1,8 +1,11 @@
 //! A drill on a copy of one node's files, in an isolated network.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, Request, ShardId, ShardSurvey};
+use bursa_protocol::{
+    CLUSTER_MAP_SHARD, ClusterMap, NodeId, Operation, Request, ShardId, ShardSurvey,
+};
 use bursa_replica::get_recovery_epoch;
 use bursa_storage::{DiskImage, StoreFault};
 use rand::SeedableRng;
@@ -31,37 +34,63 @@ impl Cluster {
 
     /// Like [`Self::recover_clone`], but the copy is started `delay` after it was made.
     pub fn recover_clone_after(&self, node: NodeId, delay: Duration) -> RecoveredClone {
+        self.run_drill(&[node], delay).take_clone(node)
+    }
+
+    /// Recovers copies of all nodes together, applies `change` to their map, and returns that of `node`.
+    pub fn recover_clone_with_map(
+        &self,
+        node: NodeId,
+        change: impl FnOnce(&mut ClusterMap),
+    ) -> RecoveredClone {
+        let mut drill = self.run_drill(&Vec::from_iter(self.get_node_ids()), Duration::ZERO);
+        drill.run_unobserved(5 * DRILL_STEP_DURATION);
+        let mut map = ClusterMap::clone(&drill.map);
+        map.version += 1;
+        change(&mut map);
+        let (shard, map) = (CLUSTER_MAP_SHARD, Arc::new(map));
+        let leader = drill.find_leader(shard).expect("the drill has recovered the map's shard");
+        let operation = Operation::UpdateClusterMap(map.clone());
+        drill.send_request(leader, Request::Shard { shard, operation });
+        drill.run_unobserved(DRILL_STEP_DURATION);
+        assert_eq!(drill.get_node(node).expect("the clone runs").get_map(), &map);
+        drill.take_clone(node)
+    }
+
+    fn run_drill(&self, nodes: &[NodeId], delay: Duration) -> Self {
         let mut drill = Self::new(self.options.clone());
         drill.add_missing_machines(&self.map);
         drill.get_node_ids().for_each(|node| drill.stop_node(node, Stop::PowerLoss));
         drill.store.set_fault(Some(StoreFault::Down));
         drill.run_unobserved(self.now + delay);
         drill.rng = StdRng::seed_from_u64(self.now.as_nanos() as u64);
-        let (machine, original) =
-            (&mut drill.machines[node as usize], &self.machines[node as usize]);
-        machine.wall_clock_offset_ms = original.wall_clock_offset_ms;
-        machine.disk.copy_image(original.disk.get_image());
-        drill.start_node(node);
+        for &node in nodes {
+            let (machine, original) =
+                (&mut drill.machines[node as usize], &self.machines[node as usize]);
+            machine.wall_clock_offset_ms = original.wall_clock_offset_ms;
+            machine.disk.copy_image(original.disk.get_image());
+            drill.start_node(node);
+        }
         drill.run_unobserved(DRILL_STEP_DURATION);
 
-        let status = drill.get_node_status(node).expect("the clone runs");
-        for shard in status.replicas.iter().map(|replica| replica.shard) {
-            let survey = ShardSurvey::new(&self.map, shard, [&status]);
-            if let Some((_, plan)) = survey.plan_recovery(None) {
+        let get_status = |&node| drill.get_node_status(node).expect("the clone runs");
+        let statuses = Vec::from_iter(nodes.iter().map(get_status));
+        for shard in 0..self.map.ledger.shard_count {
+            let survey = ShardSurvey::new(&self.map, shard, &statuses);
+            if let Some((node, plan)) = survey.plan_recovery(None) {
                 drill.send_request(node, Request::RecoverShard { shard, plan: plan.into() });
             }
         }
         drill.run_unobserved(DRILL_STEP_DURATION);
-        let replicas = drill.get_node_status(node).expect("the clone runs").replicas;
-        let recovered = replicas.iter().filter(|it| it.leader == Some(node));
+        drill
+    }
+
+    fn take_clone(mut self, node: NodeId) -> RecoveredClone {
+        let replicas = self.get_node_status(node).expect("the clone runs").replicas;
+        let recovered = replicas.iter().filter(|it| it.leader.is_some());
         let epochs = recovered.map(|it| (it.shard, get_recovery_epoch(it.term))).collect();
-        drill.stop_node(node, Stop::Kill);
-        RecoveredClone {
-            node,
-            image: drill.get_disk(node).get_image(),
-            epochs,
-            end_time: drill.now,
-        }
+        self.stop_node(node, Stop::Kill);
+        RecoveredClone { node, image: self.get_disk(node).get_image(), epochs, end_time: self.now }
     }
 
     /// Otherwise a recovery on `node` draws its epoch at random, and a clone is not recognized.

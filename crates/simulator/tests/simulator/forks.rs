@@ -6,8 +6,10 @@ use bursa_protocol::{
     Amount, NodeId, Request, Role, Scope, TokenInfo, Transfer, TransferResult, Wait,
     get_replica_node,
 };
-use bursa_replica::{get_recovery_epoch, list_retained_histories};
-use bursa_simulator::{Loss, RecoveredClone, Stop, create_transfer_operation};
+use bursa_replica::{Node, get_recovery_epoch, list_retained_histories};
+use bursa_simulator::{
+    Loss, RecoveredClone, Stop, create_archive_config, create_transfer_operation,
+};
 
 use crate::membership::update_map;
 use crate::rewinds::{assert_recovery, recover_from_survivor};
@@ -59,6 +61,80 @@ fn a_recovered_clone_is_rebuilt_and_changes_neither_the_ledger_nor_the_map() {
             }
         }
     }
+}
+
+/// Runs a drill on copies of all nodes that creates a token, revokes one and sets an archive.
+fn recover_clone_with_drill_map(scenario: &mut Scenario, node: NodeId) -> RecoveredClone {
+    update_map(scenario, |map| {
+        map.tokens.push(TokenInfo::new("live".into(), Scope::Read, [1; 32]))
+    });
+    scenario.advance(Duration::from_secs(2));
+    let clone = scenario.cluster.recover_clone_with_map(node, |map| {
+        map.tokens.last_mut().unwrap().is_revoked = true;
+        map.tokens.push(TokenInfo::new("drill".into(), Scope::Admin, [2; 32]));
+        map.archive = Some(create_archive_config(1));
+    });
+    let drill_duration = clone.end_time - scenario.get_time();
+    scenario.advance(drill_duration);
+    clone
+}
+
+/// Requires that no live node ever has a change of the drill, and that the clone loses them.
+fn assert_drill_map_ignored(scenario: &mut Scenario, clone: RecoveredClone) {
+    let (expected, clone_node) = (scenario.cluster.get_map().clone(), clone.node);
+    scenario.replace_with_clone(clone);
+    for step in 0..1500 {
+        scenario.advance(Duration::from_millis(10));
+        for node in scenario.cluster.get_node_ids().filter(|&it| it != clone_node || step > 1200) {
+            let Some(map) = scenario.cluster.get_node(node).map(Node::get_map) else { continue };
+            let is_unchanged = map.tokens == expected.tokens && map.archive == expected.archive;
+            assert!(
+                is_unchanged,
+                "node {node} has a change of the drill, from node {clone_node}: {map:?}"
+            );
+        }
+    }
+    scenario.assert_convergence();
+}
+
+#[test]
+fn the_map_of_a_drill_is_ignored_whichever_node_the_clone_replaces() {
+    for (shard_count, node_count) in [(4, 5), (6, 9)] {
+        for node in 0..node_count {
+            let mut scenario = Scenario::new(shard_count, node_count);
+            let clone = recover_clone_with_drill_map(&mut scenario, node);
+            assert_drill_map_ignored(&mut scenario, clone);
+        }
+    }
+}
+
+fn find_node_without_map_shard(scenario: &mut Scenario) -> NodeId {
+    let nodes = scenario.get_replica_nodes(0);
+    scenario.cluster.get_node_ids().find(|node| !nodes.contains(node)).unwrap()
+}
+
+#[test]
+fn the_map_of_a_drill_is_ignored_after_a_replica_of_its_shard_was_rebuilt() {
+    let mut scenario = Scenario::new(4, 5);
+    let node = find_node_without_map_shard(&mut scenario);
+    let clone = recover_clone_with_drill_map(&mut scenario, node);
+    let [.., follower] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(follower, Stop::Kill);
+    scenario.cluster.recover_node(follower);
+    scenario.assert_convergence();
+    assert_drill_map_ignored(&mut scenario, clone);
+}
+
+/// The stopped voter may have been recovered, for all that the others know.
+#[test]
+#[should_panic(expected = "has a change of the drill")]
+fn known_issue_the_map_of_a_drill_is_adopted_if_a_replica_of_its_shard_is_down_since() {
+    let mut scenario = Scenario::new(4, 5);
+    let node = find_node_without_map_shard(&mut scenario);
+    let [.., follower] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(follower, Stop::Kill);
+    let clone = recover_clone_with_drill_map(&mut scenario, node);
+    assert_drill_map_ignored(&mut scenario, clone);
 }
 
 /// Returns whether shard 0 keeps its epoch when a recovered clone replaces `node`.
