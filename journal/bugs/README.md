@@ -232,6 +232,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [A replica without state deleted the last copy of an archived segment](lead-stateless-replica-deletes-segments.md) | Fixed |
 |  | [Concurrent token writes starve](lead-token-writes-starve.md) | Open |
 |  | [A recovery from a losing candidate omitted a confirmed transfer](losing-candidate-omits-entries.md) | Fixed |
+|  | [Two recoveries in one epoch both kept serving](tied-recovery-outside-placement.md) | Fixed |
 |  | [The Python feed skipped events after `cursor="latest"`](python-feed-latest.md) | Fixed |
 |  | [The Python feed moved the client to silent nodes](python-feed-rotation.md) | Fixed |
 |  | [Forked Python workers returned each other's results](python-client-after-fork.md) | Fixed |

@@ -185,7 +185,13 @@ impl ShardExecutor {
             return;
         }
         let is_same_epoch = self.check_recovery_epoch(reply.last_entry.term, context);
+        let membership = self.consensus.raft.get_membership();
+        let is_sole_voter =
+            !membership.is_joint() && membership.voters == [self.consensus.raft.get_id()];
         let is_newer = match is_same_epoch {
+            // Another leader beside a sole voter has another history, so the indexes are not
+            // comparable. That leader never queries a node outside the placement.
+            true if is_sole_voter && !context.is_assigned(self.shard) => true,
             true => reply.applied_index >= self.consensus.get_known_commit_index(),
             false => {
                 self.is_refused_clone || reply.last_entry > self.consensus.raft.get_log().get_last()

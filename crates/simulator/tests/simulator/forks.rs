@@ -572,6 +572,42 @@ fn two_recoveries_that_share_an_epoch_stop_the_shard() {
     assert_eq!(scenario.cluster.find_leader(0), None, "{:?}", get_roles(&scenario));
 }
 
+/// The map places no replica on `former_member`, whose log is the longer one.
+#[test]
+fn two_recoveries_that_share_an_epoch_stop_the_shard_although_one_is_outside_the_placement() {
+    let mut scenario = Scenario::new(1, 4);
+    let nodes @ [leader, follower, former_member] = scenario.get_replica_nodes(0);
+    let spare = (0..4).find(|node| !nodes.contains(node)).unwrap();
+    scenario.advance(Duration::from_secs(1));
+    scenario.cluster.stop_node(spare, Stop::Kill);
+    update_map(&mut scenario, |map| map.placement[0] = vec![leader, follower, spare]);
+    scenario.advance(Duration::from_secs(1));
+    let images = [leader, follower].map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+    scenario.settle_new_transfers(0, 1, 8);
+    scenario.advance(Duration::from_secs(10));
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    images.iter().for_each(|&(node, _)| scenario.cluster.stop_node(node, Stop::Kill));
+    for (node, image) in images {
+        scenario.cluster.get_disk(node).copy_image(image);
+        scenario.cluster.start_node(node);
+    }
+    scenario.cluster.start_node(spare);
+    scenario.advance(Duration::from_secs(3));
+
+    // The first recovery admits the other replicas before the second is durable.
+    scenario.cluster.set_disk_stalled(former_member, true);
+    let plans = [former_member, leader].map(|node| scenario.plan_recovery(0, &[node]).unwrap());
+    for (node, plan) in plans {
+        scenario.cluster.send_request(node, Request::RecoverShard { shard: 0, plan: plan.into() });
+    }
+    scenario.advance(Duration::from_secs(3));
+    scenario.cluster.set_disk_stalled(former_member, false);
+    scenario.advance(TIMEOUT);
+    let terms = [former_member, leader].map(|node| scenario.get_replica(node, 0).term);
+    assert_eq!(get_recovery_epoch(terms[0]), get_recovery_epoch(terms[1]));
+    assert_eq!(scenario.cluster.find_leader(0), None, "{:?}", get_roles(&scenario));
+}
+
 /// Each side is what a whole cluster would be if the other were destroyed.
 #[test]
 #[should_panic(expected = "both sides of the partition spent the same funds")]
