@@ -58,6 +58,15 @@ mutation below. Two checks had become weaker than they needed to be, and are tig
   the hold preceded the refusal.
 - **The wait for a leader's ledger** replaces a panic, precedes the same checks, and reports a liveness violation at its timeout. This was read, not mutated.
 
+## Tied recoveries and late witnesses
+
+Both checks rejected [correct runs](rare-seeds.md#a-tie-and-a-late-witness). Each test has a run that the old check rejects, and one that the new check must reject.
+
+| Check | Before | Now | Test |
+|---|---|---|---|
+| Last copy | A snapshot holds the earlier epochs' entries below the lowest index that any disk has shown in its epoch | For the replica that ran the recovery, and for that epoch's retained histories on its disk, the bound is the index of that recovery's snapshot. Without a tie it is at most the old bound. Other replicas keep the old one. | `the_longer_of_two_recoveries_in_one_epoch_holds_…` |
+| Recovery report | Every node that runs when a recovered shard opens is a witness | A node that was down at the recovery's first entry, and so missed its announcement, is one once it has heard of the epoch, or if any node still knows of the epoch 1 s after the opening. The check is weaker only for such a node, if all knowledge of the epoch ends within that second. | `a_node_that_starts_after_a_recovery_is_its_witness_…` |
+
 ## Weaker, for a reason
 
 | Check | Change | Reason |

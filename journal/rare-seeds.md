@@ -172,3 +172,14 @@ At commit `933137e`, `bursa simulate --seeds 8800000..8900000` injects 1,889,979
 | 1 | 8897313 | The checker panics, since it cannot read a leader's ledger at the end of a recovery | [Fixed](bugs/checker-reads-ledger-in-job.md) |
 
 With those fixes, seed 9303833 [failed for a documented limit](bugs/K5-recoveries-ordered-by-clock.md). The seeds 9500000..9600000 then passed at `3e6b023`, with 1,899,711 faults.
+
+## A tie and a late witness
+
+Two seeds failed at `0b6b7a9`. In both the [checker was wrong](changed-checks.md#tied-recoveries-and-late-witnesses), and each passes there with its check replaced.
+
+| Seed | Report | Cause |
+|---|---|---|
+| 9725847 | Last copy | Two commands, 5 ms apart, recovered shard 0 in one epoch: node 3 at index 156, and node 1 at index 196. The checker kept one start per epoch, the lower, and so missed entry 193 in node 1's snapshot. |
+| 9722260 | Recovery report | Shard 2 was recovered at 16.656 s and opened at 16.706 s. Node 2 started at 16.698 s, and had not heard of that when old files replaced all other nodes' at 16.749 s. No disk then knew of the recovery, which is a [documented limit](../docs/promises.md#limits). The checker took node 2 for a witness because it ran at the opening. |
+
+The first trace also showed a product bug that no check had reported: [both recoveries of shard 1 kept serving](bugs/tied-recovery-outside-placement.md).

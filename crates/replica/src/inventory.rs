@@ -18,6 +18,8 @@ use crate::wal_replay::replay_shards;
 pub struct LogInventory {
     /// The last entry of a readable snapshot.
     pub snapshot: Option<LogPosition>,
+    /// The id of the replica that has written a readable snapshot file.
+    pub snapshot_replica_id: Option<u64>,
     /// Every readable entry in the WAL, with its predecessor.
     pub entries: BTreeMap<LogPosition, LogPosition>,
     /// Those of `entries` that the replica knows to be committed.
@@ -47,7 +49,9 @@ pub fn read_inventories(
     let retained_ids = list_retained_histories(&*disk)?;
     let mut inventories = Vec::new();
     for (shard, replay) in replay_shards(recovery, shard_count) {
-        let snapshot = match read_snapshot_header(&*disk, shard) {
+        let header = read_snapshot_header(&*disk, shard);
+        let snapshot_replica_id = header.as_ref().ok().map(|header| header.replica);
+        let snapshot = match header {
             Err(error) if error.is_not_found() || error.is_damage() => {
                 replay.genesis.as_ref().map(|_| GENESIS)
             }
@@ -75,6 +79,7 @@ pub fn read_inventories(
         }
         inventories.push(LogInventory {
             snapshot,
+            snapshot_replica_id,
             retained,
             event_entries: committed_entries
                 .iter()

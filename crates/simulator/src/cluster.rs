@@ -363,6 +363,10 @@ impl Cluster {
                 if response.is_last() {
                     process.open_requests.remove(&id);
                 }
+                if let Response::ShardRecovered(_) = response {
+                    let (index, shard_count) = (node as usize, self.options.ledger.shard_count);
+                    self.copies.record_recoveries(index, &self.machines[index].disk, shard_count);
+                }
                 self.send_response(id, response);
             }
             Effect::Run(job) => {

@@ -30,10 +30,20 @@ struct ShardCopies {
     committed: BTreeSet<LogPosition>,
     /// The lowest index seen in each recovery epoch. Its snapshots contain the indexes below.
     epoch_starts: BTreeMap<u64, u64>,
+    /// By disk index and recovery epoch. Concurrent recoveries can share an epoch and start it at
+    /// different indexes, of which `epoch_starts` has only the lowest.
+    recoveries: BTreeMap<(usize, u64), RecoverySnapshot>,
     /// The indexes of the disks that had a snapshot file at the last check.
     snapshot_disks: BTreeSet<usize>,
     /// The indexes of the disks whose replica was removed. Its WAL records only await their release.
     removed_disks: BTreeSet<usize>,
+}
+
+/// The snapshot with which a replica has started a recovery epoch.
+#[derive(Clone, Copy)]
+struct RecoverySnapshot {
+    replica_id: u64,
+    index: u64,
 }
 
 /// Returns the inventory of each shard on `disk`, which stays unchanged.
@@ -48,6 +58,21 @@ impl CopyTracker {
     pub fn account_for_faults(&mut self, disks: &[MountedDisk], shard_count: u32) {
         if self.tamper_count != count_tampering(disks) {
             self.check(disks, shard_count).expect("nothing is required after a fault");
+        }
+    }
+
+    /// Must follow each recovery on `disk` before a checkpoint replaces the recovery's snapshot.
+    pub fn record_recoveries(&mut self, disk_index: usize, disk: &MemoryDisk, shard_count: u32) {
+        self.shards.resize(shard_count as usize, ShardCopies::default());
+        for (copies, log) in self.shards.iter_mut().zip(take_inventories(disk, shard_count)) {
+            // Only a recovery's snapshot has the first term of an epoch.
+            if let Some(LogPosition { term, index }) = log.snapshot
+                && get_recovery_epoch(term.saturating_sub(1)) < get_recovery_epoch(term)
+                && let Some(replica_id) = log.snapshot_replica_id
+            {
+                let key = (disk_index, get_recovery_epoch(term));
+                copies.recoveries.entry(key).or_insert(RecoverySnapshot { replica_id, index });
+            }
         }
     }
 
@@ -109,13 +134,13 @@ impl ShardCopies {
             let start = start.or_insert(position.index);
             *start = position.index.min(*start);
         }
-        let is_in_snapshot = |position: &LogPosition, snapshot: &LogPosition| {
-            let epoch = get_recovery_epoch(snapshot.term);
-            match get_recovery_epoch(position.term) == epoch {
+        let logs = inventories.iter().enumerate();
+        let snapshots =
+            Vec::from_iter(logs.flat_map(|(index, log)| self.list_snapshots(index, log)));
+        let is_in_snapshot = |position: &LogPosition, &(snapshot, start): &(LogPosition, u64)| {
+            match get_recovery_epoch(position.term) == get_recovery_epoch(snapshot.term) {
                 true => position.index <= snapshot.index,
-                false => {
-                    position.term < snapshot.term && position.index < self.epoch_starts[&epoch]
-                }
+                false => position.term < snapshot.term && position.index < start,
             }
         };
         let is_lost = |position: &LogPosition| {
@@ -126,6 +151,21 @@ impl ShardCopies {
         let lost = self.committed.extract_if(.., is_lost).collect();
         self.committed.extend(inventories.iter().flat_map(|log| &log.event_entries));
         lost
+    }
+
+    /// Returns the last entry of each current or retained state in `log`, and the index at which its
+    /// recovery epoch starts. A replica that replaces a recovered one has another id, and may descend
+    /// from another recovery.
+    fn list_snapshots(&self, disk_index: usize, log: &LogInventory) -> Vec<(LogPosition, u64)> {
+        let current = log.snapshot.map(|position| (position, false));
+        let retained = log.retained.iter().map(|&(base, _)| (base, true));
+        let add_start = |(position, is_retained): (LogPosition, bool)| {
+            let epoch = get_recovery_epoch(position.term);
+            let recovery = (self.recoveries.get(&(disk_index, epoch)))
+                .filter(|it| is_retained || log.snapshot_replica_id == Some(it.replica_id));
+            (position, recovery.map_or(self.epoch_starts[&epoch], |it| it.index))
+        };
+        retained.chain(current).map(add_start).collect()
     }
 }
 

@@ -127,6 +127,7 @@ impl Checker {
         let Some(process) = cluster.get_node(node) else { return Ok(()) };
         for shard in 0..self.model.config.shard_count {
             let recovery = self.recovery.as_mut().expect("a loss is expected");
+            recovery.reports[shard as usize].update_witnesses(node, cluster);
             let trace = recovery.replicas.get(&(node, shard));
             let is_changed =
                 |ledger: &&Ledger| trace.is_none_or(|trace| trace.digest != ledger.get_digest());

@@ -3,12 +3,17 @@
 //! A recovery is identified by its epoch, and judged once a replica of that epoch is open, which is
 //! when an operator gets the cursor. It answers for every history that was open since the last report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bursa_protocol::{Event, NodeId, RecordKind, RecoverySummary, ShardId};
+use bursa_replica::get_recovery_epoch;
 
 use crate::cluster::Cluster;
 use crate::violation::{Verdict, require};
+
+/// A node that missed a recovery's announcement must know of it this long after the reopening.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The reports of one shard.
 pub struct ReportChecker {
@@ -27,14 +32,20 @@ struct OpenHistory {
     events: Vec<Event>,
     /// The nodes that ran when it opened, with the tamper counts of their disks.
     witnesses: BTreeMap<NodeId, u64>,
+    /// Those of `witnesses` that were down when the recovery took effect. Each counts once it has heard
+    /// of the epoch, or any node still knows of it at `witness_deadline`.
+    pending_witnesses: BTreeSet<NodeId>,
+    witness_deadline: Duration,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct RecoveryStart {
     /// The highest epoch that had opened.
     opened_epoch: u64,
     /// The highest epoch that had opened, and that a running node had on its disk.
     witnessed_epoch: u64,
+    /// The nodes that were down, and so missed the announcement of the recovered leader.
+    stopped_nodes: BTreeSet<NodeId>,
 }
 
 /// Which evidence of an earlier recovery the faults have left.
@@ -48,7 +59,7 @@ pub struct Evidence {
 
 impl ReportChecker {
     pub fn new(shard: ShardId, epoch: u64, events: &[Event]) -> Self {
-        let history = OpenHistory { events: events.to_vec(), witnesses: BTreeMap::new() };
+        let history = OpenHistory { events: events.to_vec(), ..OpenHistory::default() };
         Self {
             shard,
             histories: BTreeMap::from([(epoch, history)]),
@@ -75,7 +86,9 @@ impl ReportChecker {
         }
         let witnesses = list_witnesses(cluster);
         let is_witnessed = |history: &OpenHistory| {
-            history.witnesses.iter().any(|(node, count)| witnesses.get(node) == Some(count))
+            history.witnesses.iter().any(|(node, count)| {
+                witnesses.get(node) == Some(count) && !history.pending_witnesses.contains(node)
+            })
         };
         let find_epoch = |is_match: &dyn Fn(&OpenHistory) -> bool| {
             self.histories.iter().rfind(|(_, it)| is_match(it)).map_or(0, |(&epoch, _)| epoch)
@@ -83,9 +96,28 @@ impl ReportChecker {
         let start = RecoveryStart {
             opened_epoch: find_epoch(&|_| true),
             witnessed_epoch: find_epoch(&is_witnessed),
+            stopped_nodes: cluster
+                .get_node_ids()
+                .filter(|&it| cluster.get_node(it).is_none())
+                .collect(),
         };
         self.starts.insert(epoch, start);
         true
+    }
+
+    /// Updates `pending_witnesses` after a step of `node`.
+    pub fn update_witnesses(&mut self, node: NodeId, cluster: &Cluster) {
+        let histories =
+            self.histories.iter_mut().filter(|(_, it)| !it.pending_witnesses.is_empty());
+        for (&epoch, history) in histories {
+            let Some(status) = cluster.get_node_status(node) else { return };
+            if get_recovery_epoch(status.announced_terms[self.shard as usize]) == epoch {
+                history.pending_witnesses.remove(&node);
+                if cluster.get_time() >= history.witness_deadline {
+                    history.pending_witnesses.clear();
+                }
+            }
+        }
     }
 
     /// Takes the `events` of an open replica of `epoch`. Returns how many losses its report covers.
@@ -103,13 +135,15 @@ impl ReportChecker {
         self.epoch_min = epoch;
         let later_histories = self.histories.split_off(&epoch);
         let replaced_histories = std::mem::replace(&mut self.histories, later_histories);
-        let history = self.histories.entry(epoch).or_insert_with(|| OpenHistory {
-            events: Vec::new(),
-            witnesses: list_witnesses(cluster),
+        let start = self.starts.get(&epoch).cloned().unwrap_or_default();
+        let history = self.histories.entry(epoch).or_insert_with(|| {
+            let (witnesses, mut pending_witnesses) = (list_witnesses(cluster), start.stopped_nodes);
+            pending_witnesses.retain(|node| witnesses.contains_key(node));
+            let witness_deadline = cluster.get_time() + WITNESS_TIMEOUT;
+            OpenHistory { events: Vec::new(), witnesses, pending_witnesses, witness_deadline }
         });
         history.events.extend_from_slice(events.get(history.events.len()..).unwrap_or_default());
 
-        let start = self.starts.get(&epoch).copied().unwrap_or_default();
         let intact_unix_ms = report.last_intact_entry.map_or(0, |stamp| stamp.unix_ms);
         let is_lost = |event: &&Event| events.get(event.index as usize) != Some(event);
         let mut loss_count = 0;

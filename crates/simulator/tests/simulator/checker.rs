@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, Operation, Request};
-use bursa_replica::list_retained_histories;
-use bursa_simulator::{Harness, Loss, Stop, create_node_info};
-use bursa_storage::{StoreFault, get_segment_name};
+use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, Operation, Request};
+use bursa_replica::{get_recovery_epoch, list_retained_histories};
+use bursa_simulator::{Harness, Loss, Stop, Verdict, create_node_info};
+use bursa_storage::{Disk, StoreFault, get_segment_name};
 
 use crate::membership::update_map;
 use crate::scenario::{Scenario, TIMEOUT, create_options};
@@ -199,4 +199,86 @@ fn the_verification_of_a_recovery_waits_for_a_ledger_that_is_in_a_job() {
         scenario.step_until(|harness| harness.cluster.get_node(leader).unwrap().is_running_step(0));
         scenario.verify_recovery(TIMEOUT).unwrap();
     }
+}
+
+/// Recovers shard 0 twice in one epoch, from logs of different lengths. Returns the node with the
+/// longer one, whose snapshot is then the only copy of its last entries from before the recovery.
+fn recover_unequal_logs_in_one_epoch(scenario: &mut Scenario) -> NodeId {
+    let [leader, follower, lagging_node] = scenario.get_replica_nodes(0);
+    scenario.cluster.set_isolated(lagging_node, true);
+    scenario.advance(Duration::from_secs(1));
+    scenario.settle_new_transfers(0, 1, 8);
+    scenario.advance(Duration::from_secs(1));
+    scenario.cluster.check_copies().unwrap();
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.cluster.stop_node(leader, Stop::Kill);
+    scenario.cluster.get_disk(leader).wipe();
+    scenario.advance(Duration::from_secs(3));
+
+    let nodes = [lagging_node, follower];
+    for (node, plan) in nodes.map(|node| scenario.plan_recovery(0, &[node]).unwrap()) {
+        scenario.request_node(node, Request::RecoverShard { shard: 0, plan: plan.into() }).unwrap();
+    }
+    scenario.cluster.check_copies().unwrap();
+    // The WAL releases the entries from before the recovery.
+    scenario.advance(Duration::from_secs(30));
+    let epochs = nodes.map(|node| get_recovery_epoch(scenario.get_replica(node, 0).term));
+    assert_eq!(epochs[0], epochs[1]);
+    follower
+}
+
+#[test]
+fn the_longer_of_two_recoveries_in_one_epoch_holds_the_last_copy_of_its_entries() {
+    let mut scenario = Scenario::new(1, 3);
+    let node = recover_unequal_logs_in_one_epoch(&mut scenario);
+    scenario.cluster.stop_node(node, Stop::Kill);
+    scenario.cluster.check_copies().unwrap();
+
+    // A deletion through `Disk` is charged to the product.
+    let disk = scenario.cluster.get_disk(node);
+    disk.list_files().unwrap().iter().for_each(|file| disk.remove_file(file).unwrap());
+    disk.sync_directory().unwrap();
+    assert_eq!(scenario.cluster.check_copies().unwrap_err().promise, "last copy");
+}
+
+/// Starts the former leader of shard 0 between a recovery and its reopening, erases the other nodes
+/// `open_duration` after the reopening, and recovers from that leader, which has been isolated meanwhile.
+fn recover_from_uninformed_node(open_duration: Duration) -> Verdict {
+    let mut scenario = Scenario::new(1, 3);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.set_isolated(survivor, true);
+    scenario.settle_new_transfers(0, 1, 8);
+    scenario.advance(Duration::from_secs(1));
+    scenario.expect_loss([0], Loss::Noticed)?;
+    [leader, follower].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.advance(Duration::from_secs(3));
+    let (_, plan) = scenario.plan_recovery(0, &[survivor]).unwrap();
+    scenario.cluster.send_request(survivor, Request::RecoverShard { shard: 0, plan: plan.into() });
+    scenario.step_until(|harness| harness.cluster.find_leader(0).is_some());
+    // The checker notices the recovery at its first entry.
+    let digest = scenario.get_replica(survivor, 0).state_digest;
+    scenario.step_until(|harness| harness.get_replicas(0)[0].1.state_digest != digest);
+    scenario.cluster.start_node(leader);
+    scenario.step_until(|harness| {
+        let ledger = harness.cluster.get_node(survivor).unwrap().get_ledger(0);
+        ledger.is_some_and(|ledger| !ledger.get_recovery_phase().is_reconciling())
+    });
+    scenario.advance(open_duration);
+
+    scenario.expect_loss([0], Loss::Noticed)?;
+    for node in [follower, survivor] {
+        scenario.cluster.stop_node(node, Stop::Kill);
+        scenario.cluster.get_disk(node).wipe();
+        scenario.cluster.start_node(node);
+    }
+    scenario.cluster.set_isolated(survivor, false);
+    scenario.verify_recovery(TIMEOUT)
+}
+
+/// The checker does not know of the isolation, which stands for a node that ignores the recovery.
+#[test]
+fn a_node_that_starts_after_a_recovery_is_its_witness_only_after_a_timeout() {
+    recover_from_uninformed_node(Duration::from_millis(50)).unwrap();
+    let violation = recover_from_uninformed_node(Duration::from_millis(1200)).unwrap_err();
+    assert_eq!(violation.promise, "recovery report");
 }
