@@ -43,6 +43,19 @@ impl AccountTable {
         self.end = self.end.max(index);
     }
 
+    /// Returns the end of the last gap, or zero without one. Every recovery leaves a gap above all
+    /// accounts, so this is the index that the latest one skipped to.
+    pub fn get_last_gap_end(&self) -> u64 {
+        let mut start = self.end;
+        for extent in self.extents.iter().rev() {
+            if extent.indexes.end < start {
+                return start;
+            }
+            start = extent.indexes.start;
+        }
+        if start > self.dense_count { start } else { 0 }
+    }
+
     #[inline]
     pub fn get_offset(&self, index: u64) -> Option<usize> {
         if index < self.dense_count { Some(index as usize) } else { self.search_extents(index) }

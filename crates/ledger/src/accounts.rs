@@ -27,7 +27,7 @@ pub struct Accounts {
     /// Zero except on the issuer's shard.
     issuer_balance: Amount,
     frozen: BTreeSet<AccountId>,
-    /// Omits those that are zero.
+    /// Relative to the base in [`Self::get_freeze_version`]. Omits those that are zero.
     pub freeze_versions: BTreeMap<AccountId, u64>,
     /// Shared, so that a clone for a snapshot copies no strings.
     created: Arc<CreatedAccounts>,
@@ -140,8 +140,16 @@ impl Accounts {
         self.frozen.contains(&account)
     }
 
+    /// Versions count from the account id that the latest recovery skipped to, so that a delayed
+    /// request with a version of the lost state does not match.
     pub fn get_freeze_version(&self, account: AccountId) -> u64 {
-        self.freeze_versions.get(&account).copied().unwrap_or(0)
+        let base = self.table.get_last_gap_end() * u64::from(self.shard_count);
+        base.wrapping_add(self.freeze_versions.get(&account).copied().unwrap_or(0))
+    }
+
+    pub fn advance_freeze_version(&mut self, account: AccountId) {
+        let version = self.freeze_versions.entry(account).or_default();
+        *version = version.wrapping_add(1);
     }
 
     pub fn set_frozen(&mut self, account: AccountId, is_frozen: bool) {

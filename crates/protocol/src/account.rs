@@ -74,6 +74,7 @@ pub struct Account {
     pub held: Amount,
     pub frozen: bool,
     /// Counts the account's freezes and unfreezes, also those that found it in that state.
+    /// It jumps at each recovery of the shard.
     pub freeze_version: u64,
     pub status: AccountStatus,
     pub external_id: Option<String>,

@@ -83,7 +83,7 @@ pub(super) struct AccountView {
     available: Decimal,
     /// A frozen account cannot pay, but can be paid.
     frozen: bool,
-    /// Counts the account's freezes and unfreezes. Pass it to a freeze, an unfreeze or a close.
+    /// Changes with each freeze, unfreeze and recovery. Pass it to a freeze, an unfreeze or a close.
     freeze_version: u64,
     /// Only an open account can pay or be paid.
     #[schema(value_type = AccountStatusName)]

@@ -255,8 +255,7 @@ impl Ledger {
             }
             AccountUpdate::AdvanceFreezeVersion { account } => {
                 ensure!(self.accounts.get_balance(account).is_some(), "{update:?} has no account");
-                let version = self.accounts.get_freeze_version(account).wrapping_add(1);
-                self.accounts.freeze_versions.insert(account, version);
+                self.accounts.advance_freeze_version(account);
             }
             AccountUpdate::PayrollBatch(ref key, ref update) => {
                 let unix_ms = self.get_stamp().unix_ms;

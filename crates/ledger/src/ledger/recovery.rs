@@ -64,7 +64,8 @@ pub enum RecoveryStep {
         destination: ShardId,
         receipts: Vec<Receipt>,
     },
-    /// Enters `Resuming`. New accounts get the indexes from `first_account_index`.
+    /// Enters `Resuming`. New accounts get the indexes from `first_account_index`, which also sets
+    /// the base of the freeze versions.
     FinishCopying {
         first_account_index: u64,
     },

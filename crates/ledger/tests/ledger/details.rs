@@ -518,6 +518,30 @@ fn a_recovery_restores_details_and_a_resend_completes_a_split() {
 }
 
 #[test]
+#[should_panic(expected = "the incomplete split has no final result")]
+fn known_issue_an_incomplete_split_stays_unknown_if_the_payee_of_a_lost_leg_is_closed() {
+    let mut cluster = Cluster::new(3, 100);
+    cluster.run_blocks(2);
+    let backup = cluster.shards[0].clone();
+    let batch = [create_split(1, 0, &[(1, 90), (3, 10)])];
+    assert_eq!(execute_detailed(&mut cluster, &batch), ["credited"]);
+    cluster.shards[0] = backup;
+    cluster.recover_shard(0);
+    cluster.run_blocks(10);
+    let request = CloseRequest { account: 3, sweep_to: 6, may_sweep_frozen: false };
+    let freeze_version = cluster.get_ledger(0).get_account(3).unwrap().freeze_version;
+    cluster.execute(0, LedgerOperation::CloseAccount { request, freeze_version });
+    cluster.run_blocks(10);
+    assert_eq!(cluster.get_ledger(0).get_account(3).unwrap().status, AccountStatus::Closed);
+
+    let outcomes = execute_detailed(&mut cluster, &batch);
+    assert_eq!((get_changes(&cluster, [0, 1]), cluster.get_balance(3)), ([-90, 90], 0));
+    let is_wrong = ["account_closed", "saved", "credited"].contains(&outcomes[0]);
+    assert!(!is_wrong, "{outcomes:?} is wrong for one of the legs");
+    assert_ne!(outcomes, ["timeout"], "the incomplete split has no final result");
+}
+
+#[test]
 fn a_resend_that_waits_for_window_pays_no_restored_leg_again() {
     let mut cluster = Cluster::new(3, 100);
     cluster.run_blocks(2);

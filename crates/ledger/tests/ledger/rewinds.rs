@@ -247,6 +247,56 @@ fn a_receipt_for_a_lost_account_reaches_no_other_customer() {
     assert_eq!([lost, third].map(|id| cluster.get_balance(id)), [9, 1]);
 }
 
+/// Each recovery starts from the same backup, so all have the same `recovery_count`. A single shard
+/// has no peer that knows of the earlier ones.
+#[test]
+fn a_recovery_reuses_no_freeze_version() {
+    const CLOCK_OUT_OF_RANGE_MS: u64 = 1 << 41;
+    for (shard_count, clock_offset_ms) in [1, 3]
+        .into_iter()
+        .flat_map(|shard_count| [(shard_count, 0), (shard_count, CLOCK_OUT_OF_RANGE_MS)])
+    {
+        let mut cluster = create_cluster(shard_count);
+        cluster.clock_offset_ms = clock_offset_ms;
+        let backup = cluster.shards[0].clone();
+        let get_version =
+            |cluster: &Cluster| cluster.get_ledger(0).get_account(0).unwrap().freeze_version;
+        let mut used_versions = Vec::new();
+        for _ in 0..4 {
+            for _ in 0..2 {
+                let freeze_version = get_version(&cluster);
+                assert!(freeze_version < 1 << 53, "{freeze_version} is inexact as a JSON number");
+                // Neither a new account nor a restart changes the version.
+                create_account(&mut cluster, 0, &freeze_version.to_string()).unwrap();
+                cluster.start_leader(0);
+                let freeze =
+                    LedgerOperation::SetFrozen { account: 0, frozen: true, freeze_version };
+                let response = cluster.execute(0, freeze);
+                assert_eq!(
+                    response,
+                    Response::Accounts(vec![cluster.get_ledger(0).get_account(0)])
+                );
+                assert_eq!(get_version(&cluster), freeze_version + 1);
+                used_versions.push(freeze_version);
+
+                let request = CloseRequest { account: 0, sweep_to: 3, may_sweep_frozen: true };
+                for &freeze_version in &used_versions {
+                    for delayed in [
+                        LedgerOperation::SetFrozen { account: 0, frozen: false, freeze_version },
+                        LedgerOperation::CloseAccount { request, freeze_version },
+                    ] {
+                        let conflict = Response::Failed(RequestError::FreezeVersionConflict(0));
+                        assert_eq!(cluster.execute(0, delayed), conflict);
+                    }
+                }
+            }
+            recover_shard(&mut cluster, 0, backup.clone());
+            cluster.run_blocks(8);
+            cluster.assert_reconciled();
+        }
+    }
+}
+
 #[test]
 fn a_lost_payer_that_no_peer_had_counted_is_recreated() {
     let mut cluster = create_cluster(2);

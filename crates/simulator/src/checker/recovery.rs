@@ -247,6 +247,9 @@ impl Checker {
             let ledger = ledger.expect("a leader has a ledger");
             model.import_history(shard, &timeline.events, ledger.get_height())?;
             let accounts = timeline.balances.keys().filter_map(|&id| ledger.get_account(id));
+            if recovery.losses.get(&shard) != Some(&Loss::Unnoticed) {
+                accounts.clone().try_for_each(|it| self.freezes.check_recovered_account(&it))?;
+            }
             self.external_ids
                 .extend(accounts.filter_map(|account| Some((account.external_id?, account.id))));
         }
