@@ -285,6 +285,8 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [A test took one page of the feed for the whole feed](test-reads-one-feed-page.md) | Fixed |
 |  | [Tests assumed that a load leaves the preferred leader unchanged](tests-assume-a-fixed-preferred-leader.md) | Fixed |
 | CL9 | [`resend` paid both ids of a retried row after a recovery and one restore](CL9-resend-pays-twice-after-hidden-rewind.md) | Fixed |
+|  | [A statement that spanned a recovery kept a lost balance](statement-spans-recovery.md) | Fixed |
+|  | [An audit that spanned a recovery reported missing money](audit-spans-recovery.md) | Fixed |
 | CL1 | [Padded and escaped external ids paid the wrong account](CL1-padded-and-escaped-external-ids.md) | Fixed |
 | CL3 | [Payroll reported rows as `overloaded` that an earlier attempt paid](CL3-payroll-reports-paid-rows-as-overloaded.md) | Fixed |
 | CL8 | [A leader's clock jump made a fresh batch count as a day old](CL8-clock-jump-ages-payroll-batch.md) | Fixed |

@@ -286,6 +286,15 @@ fn list_history_cases() -> Vec<(HistoryQuery, &'static str)> {
                 },
                 read,
             ),
+            (
+                GetAnchoredStatement {
+                    account,
+                    period: bursa_protocol::Period::ALL,
+                    cursor: None,
+                    limit: 1,
+                },
+                read,
+            ),
             (GetEventStamp { account, index: 0 }, read),
             (GetBalanceBefore { account, unix_ms: 0 }, read),
         ]);

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bursa_protocol::{
     AccountId, Audit, AuditCapture, CLUSTER_MAP_SHARD, ClusterMap, LedgerOperation, NodeId,
-    NodeStatus, Operation, Query, Quote, RequestError, Response, Scope, ShardId, ShardStatus,
-    UnknownReason,
+    NodeStatus, Operation, Query, Quote, RecoveryId, RequestError, Response, Scope, ShardId,
+    ShardStatus, UnknownReason,
 };
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
@@ -61,19 +61,17 @@ impl Client {
         let mut conflicts = Conflicts::new(self);
         loop {
             // Every auditor raises shard 0 first, so no shard is in a higher epoch than shard 0.
-            let (current_epoch, _) = self.fetch_capture(0, 0).await?;
-            let epoch = current_epoch + 1;
+            let epoch = self.fetch_capture(0, 0).await?.current_epoch + 1;
             let first = self.fetch_capture(0, epoch).await?;
-            let delegation = &Delegation::new(self);
-            let others = (1..self.get_shard_count()).map(|shard| async move {
-                parse_capture(delegation.run_query(Query::Audit { shard, epoch }).await?)
-            });
-            let mut replies = try_join_all(others).await?;
+            let mut replies = self.fetch_captures(1, epoch).await?;
             replies.insert(0, first);
 
-            let highest_epoch = replies.iter().map(|&(epoch, _)| epoch).max().unwrap_or(epoch);
-            let captures: Option<Vec<_>> = replies.into_iter().map(|reply| reply.1).collect();
-            if let Some(captures) = captures {
+            let highest_epoch = replies.iter().map(|it| it.current_epoch).max().unwrap_or(epoch);
+            let recoveries = Vec::from_iter(replies.iter().map(|reply| reply.last_recovery));
+            let captures: Option<Vec<_>> = replies.into_iter().map(|reply| reply.capture).collect();
+            if let Some(captures) = captures
+                && !self.may_span_recovery(&recoveries).await?
+            {
                 return Ok(Audit::from_captures(&captures));
             }
             // A recovered shard 0 can lag behind the others.
@@ -82,11 +80,33 @@ impl Client {
         }
     }
 
-    async fn fetch_capture(
+    /// Whether the captures that came with `recoveries`, indexed by shard, may be of two histories.
+    /// If every shard still reports the same value, all were current when the last one was read.
+    async fn may_span_recovery(
         &self,
-        shard: ShardId,
+        recoveries: &[Option<RecoveryId>],
+    ) -> Result<bool, ClientError> {
+        if recoveries.iter().all(Option::is_none) {
+            return Ok(false);
+        }
+        // Epoch 0 has no capture, and conflicts with no other auditor.
+        let replies = self.fetch_captures(0, 0).await?;
+        Ok(replies.iter().map(|reply| &reply.last_recovery).ne(recoveries))
+    }
+
+    async fn fetch_captures(
+        &self,
+        first_shard: ShardId,
         epoch: u64,
-    ) -> Result<(u64, Option<AuditCapture>), ClientError> {
+    ) -> Result<Vec<CaptureReply>, ClientError> {
+        let delegation = &Delegation::new(self);
+        let replies = (first_shard..self.get_shard_count()).map(|shard| async move {
+            parse_capture(delegation.run_query(Query::Audit { shard, epoch }).await?)
+        });
+        try_join_all(replies).await
+    }
+
+    async fn fetch_capture(&self, shard: ShardId, epoch: u64) -> Result<CaptureReply, ClientError> {
         parse_capture(self.run_query(Query::Audit { shard, epoch }).await?)
     }
 
@@ -174,9 +194,17 @@ fn parse_node_status(response: Response) -> Result<NodeStatus, ClientError> {
     match_response!(response, Response::NodeStatus(status) => *status)
 }
 
-/// Returns the shard's current epoch, and its capture for the requested one.
-fn parse_capture(response: Response) -> Result<(u64, Option<AuditCapture>), ClientError> {
-    match_response!(response, Response::Audit { current_epoch, capture } => (current_epoch, capture))
+/// The fields of `Response::Audit`.
+struct CaptureReply {
+    current_epoch: u64,
+    capture: Option<AuditCapture>,
+    last_recovery: Option<RecoveryId>,
+}
+
+fn parse_capture(response: Response) -> Result<CaptureReply, ClientError> {
+    match_response!(response, Response::Audit { current_epoch, capture, last_recovery } => {
+        CaptureReply { current_epoch, capture, last_recovery }
+    })
 }
 
 /// Paces the repetitions of an operation that races with other clients.

@@ -11,8 +11,8 @@
 mod descending;
 
 use bursa_protocol::{
-    AccountId, Event, EventChecksum, HistoryQuery, Operation, PAGE_LENGTH_MAX, Period,
-    RequestError, Response, ShardId, Stamp, StatementCursor, StatementPage, format_account,
+    AccountId, AnchoredStatement, Event, EventChecksum, HistoryQuery, Operation, PAGE_LENGTH_MAX,
+    Period, RequestError, Response, ShardId, Stamp, StatementCursor, StatementPage, format_account,
     parse_digits,
 };
 
@@ -104,44 +104,38 @@ impl Client {
         cursor: &str,
         limit: u32,
     ) -> Result<Option<Page<StatementPage>>, ClientError> {
-        let start = self.resolve_statement_cursor(account, period, cursor).await?;
-        let Some(content) = self.get_period_statement(account, period, start, limit).await? else {
-            return Ok(None);
-        };
-        let StatementCursor { event_index, balance } = content.next_cursor;
-        let previous = match content.events.last() {
-            Some(last) if last.index + 1 == event_index => Some(last.stamp),
-            _ => self.get_previous_stamp(account, event_index).await?,
-        };
-        let fields =
-            [event_index, balance, self.get_stamp_anchor(previous), STATEMENT_CURSOR_VERSION];
-        Ok(Some(Page {
-            content,
-            next_cursor: encode_cursor(get_statement_owner(account, period), &fields),
+        let owner = get_statement_owner(account, period);
+        let decoded = decode_statement_cursor(owner, cursor);
+        if decoded.is_none() && !cursor.is_empty() {
+            return Err(create_foreign_error(&format!(
+                "the statement of account {} for this period",
+                format_account(account)
+            )));
+        }
+        let start = decoded.map(|(Position { event_index, .. }, balance)| StatementCursor {
+            event_index,
+            balance,
+        });
+        let AnchoredStatement { start_stamp, page, end_stamp } =
+            self.get_anchored_statement(account, period, start, limit).await?;
+        if let Some((position, _)) = decoded {
+            self.verify_statement_position(self.get_shard(account), position, start_stamp).await?;
+        }
+        Ok(page.map(|content| {
+            let StatementCursor { event_index, balance } = content.next_cursor;
+            let fields =
+                [event_index, balance, self.get_stamp_anchor(end_stamp), STATEMENT_CURSOR_VERSION];
+            Page { content, next_cursor: encode_cursor(owner, &fields) }
         }))
     }
 
-    /// Checks `cursor` against the history and returns its position, or `None` if it is empty.
-    async fn resolve_statement_cursor(
+    /// `previous` is of the event that the history has just before `position`.
+    async fn verify_statement_position(
         &self,
-        account: AccountId,
-        period: Period,
-        cursor: &str,
-    ) -> Result<Option<StatementCursor>, ClientError> {
-        if cursor.is_empty() {
-            return Ok(None);
-        }
-        let (mut position, balance) =
-            decode_statement_cursor(get_statement_owner(account, period), cursor).ok_or_else(
-                || {
-                    create_foreign_error(&format!(
-                        "the statement of account {} for this period",
-                        format_account(account)
-                    ))
-                },
-            )?;
-        let shard = self.get_shard(account);
-        let previous = self.get_previous_stamp(account, position.event_index).await?;
+        shard: ShardId,
+        mut position: Position,
+        previous: Option<Stamp>,
+    ) -> Result<(), ClientError> {
         let mut expected = Anchor::Stamp(self.get_stamp_anchor(previous));
         if let Anchor::Event(_) = position.anchor {
             match self.get_previous_checksum(shard, position.event_index).await {
@@ -152,17 +146,7 @@ impl Client {
                 checksum => expected = Anchor::Event(self.get_event_anchor(checksum?)),
             }
         }
-        self.verify_position(shard, position, previous, expected).await?;
-        Ok(Some(StatementCursor { event_index: position.event_index, balance }))
-    }
-
-    async fn get_previous_stamp(
-        &self,
-        account: AccountId,
-        event_index: u64,
-    ) -> Result<Option<Stamp>, ClientError> {
-        let Some(previous_index) = event_index.checked_sub(1) else { return Ok(None) };
-        self.get_event_stamp(account, previous_index).await
+        self.verify_position(shard, position, previous, expected).await
     }
 
     async fn get_previous_checksum(

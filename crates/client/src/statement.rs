@@ -2,8 +2,9 @@
 
 pub use bursa_protocol::PostingKind as LineKind;
 use bursa_protocol::{
-    AccountId, Amount, Event, HistoryQuery, Operation, Period, Posting, RECOVERY_ACCOUNT,
-    RequestError, Response, SHARD_COUNT_MAX, StatementCursor, StatementPage, get_shard,
+    AccountId, Amount, AnchoredStatement, Event, HistoryQuery, Operation, Period, Posting,
+    RECOVERY_ACCOUNT, RequestError, Response, SHARD_COUNT_MAX, Stamp, StatementCursor,
+    StatementPage, format_account, get_shard,
 };
 use futures::{Stream, stream};
 
@@ -30,42 +31,58 @@ impl Client {
         cursor: Option<StatementCursor>,
         limit: u32,
     ) -> Result<Option<StatementPage>, ClientError> {
-        self.get_period_statement(account, Period::ALL, cursor, limit).await
+        check_statement_account(account)?;
+        let query = HistoryQuery::GetStatement { account, period: Period::ALL, cursor, limit };
+        let response = self.execute(self.get_shard(account), Operation::History(query)).await?;
+        match_response!(response, Response::Statement(page) => page)
     }
 
-    pub(crate) async fn get_period_statement(
+    pub(crate) async fn get_anchored_statement(
         &self,
         account: AccountId,
         period: Period,
         cursor: Option<StatementCursor>,
         limit: u32,
-    ) -> Result<Option<StatementPage>, ClientError> {
+    ) -> Result<AnchoredStatement, ClientError> {
         check_statement_account(account)?;
-        let operation =
-            Operation::History(HistoryQuery::GetStatement { account, period, cursor, limit });
-        let response = self.execute(self.get_shard(account), operation).await?;
-        match_response!(response, Response::Statement(page) => page)
+        let query = HistoryQuery::GetAnchoredStatement { account, period, cursor, limit };
+        let response = self.execute(self.get_shard(account), Operation::History(query)).await?;
+        match_response!(response, Response::AnchoredStatement(statement) => *statement)
     }
 
     /// Returns the pages from `cursor` up to at least the time of the call. The stream ends even
     /// if the account is too busy for a reader to catch up. It is empty for an unknown account.
+    /// It fails with `RequestError::Unavailable` if a recovery removes events that it has passed.
     pub async fn stream_statement(
         &self,
         account: AccountId,
         cursor: Option<StatementCursor>,
     ) -> Result<impl Stream<Item = Result<StatementPage, ClientError>> + use<>, ClientError> {
         let end_index = self.get_shard_status(self.get_shard(account)).await?.event_count;
-        let fetch_page = move |state: Option<(Self, Option<StatementCursor>)>| async move {
-            let Some((client, cursor)) = state else { return Ok(None) };
-            let page = client.get_statement(account, cursor, STREAM_PAGE_LENGTH).await?;
+        let fetch_page = move |state: Option<(Self, Option<StatementCursor>, Option<Stamp>)>| async move {
+            let Some((client, cursor, expected_stamp)) = state else { return Ok(None) };
+            let AnchoredStatement { start_stamp, page, end_stamp } = client
+                .get_anchored_statement(account, Period::ALL, cursor, STREAM_PAGE_LENGTH)
+                .await?;
+            if expected_stamp.is_some() && start_stamp != expected_stamp {
+                return Err(create_rewind_error(account));
+            }
             Ok(page.map(|page| {
                 let has_next = !page.events.is_empty() && page.next_cursor.event_index < end_index;
-                let state = has_next.then_some((client, Some(page.next_cursor)));
+                let state = has_next.then_some((client, Some(page.next_cursor), end_stamp));
                 (page, state)
             }))
         };
-        Ok(stream::try_unfold(Some((self.clone(), cursor)), fetch_page))
+        Ok(stream::try_unfold(Some((self.clone(), cursor, None)), fetch_page))
     }
+}
+
+fn create_rewind_error(account: AccountId) -> ClientError {
+    ClientError::Request(RequestError::Unavailable(format!(
+        "a recovery rewound the history of account {} between two pages of its statement; read \
+         it again",
+        format_account(account)
+    )))
 }
 
 /// Fails for the recovery account, whose payments are spread over the histories of all shards.

@@ -51,7 +51,10 @@ fn create_response(node: NodeId, request: Request) -> (NodeId, Response) {
         Request::Delegate(Query::Audit { shard, .. }) | Request::Shard { shard, .. } => {
             let capture =
                 AuditCapture { balances: shard.into(), supply: shard.into(), ..Default::default() };
-            (shard, Response::Audit { current_epoch: 1, capture: Some(capture) })
+            (
+                shard,
+                Response::Audit { current_epoch: 1, capture: Some(capture), last_recovery: None },
+            )
         }
         _ => (node, create_status(node)),
     }

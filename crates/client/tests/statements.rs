@@ -17,16 +17,18 @@ fn start_cluster<const BALANCE: Amount>() -> Client {
         HistoryQuery::GetBalanceBefore { .. } => {
             Response::PastBalance(Some(PastState::NotReached { clock_unix_ms: SHARD_UNIX_MS }))
         }
-        HistoryQuery::GetEventStamp { .. } => {
-            Response::EventStamp(Some(Stamp { height: 1, unix_ms: SHARD_UNIX_MS }))
-        }
-        HistoryQuery::GetStatement { cursor, .. }
+        HistoryQuery::GetAnchoredStatement { cursor, .. }
         | HistoryQuery::GetStatementBefore { cursor, .. } => {
             // Like a shard, it takes the balance from the cursor.
             let balance = cursor.map_or(BALANCE, |cursor| cursor.balance);
             let next_cursor = StatementCursor { event_index: 1, balance };
             let page = StatementPage { opening_balance: balance, events: Vec::new(), next_cursor };
-            Response::Statement(Some(page))
+            if matches!(query, HistoryQuery::GetStatementBefore { .. }) {
+                return Response::Statement(Some(page));
+            }
+            let end_stamp = Some(Stamp { height: 1, unix_ms: SHARD_UNIX_MS });
+            let (start_stamp, page) = (cursor.and(end_stamp), Some(page));
+            Response::AnchoredStatement(AnchoredStatement { start_stamp, page, end_stamp }.into())
         }
         query => panic!("unexpected query {query:?}"),
     });

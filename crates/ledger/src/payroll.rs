@@ -236,6 +236,11 @@ impl PayrollBatches {
         self.rewinds.resize(length, (point, reopened_unix_ms));
     }
 
+    /// Returns when the shard reopened after its latest rewind.
+    pub fn get_reopened_unix_ms(&self) -> Option<u64> {
+        self.rewinds.last().map(|&(_, reopened_unix_ms)| reopened_unix_ms)
+    }
+
     /// Returns where the rewinds within the claim retention time began.
     pub fn get_rewind_points(&self, cutoffs: Cutoffs) -> impl Iterator<Item = HistoryPoint> {
         let recent = self.rewinds.iter().filter(move |it| it.1 >= cutoffs.claims_unix_ms);

@@ -216,6 +216,7 @@ impl TokenInfo {
             | GetHold { from: account, .. }
             | GetLegs { from: account, .. }
             | GetStatement { account, .. }
+            | GetAnchoredStatement { account, .. }
             | GetStatementBefore { account, .. }
             | GetBalanceBefore { account, .. }
             | GetEventStamp { account, .. } => {

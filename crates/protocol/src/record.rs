@@ -293,6 +293,18 @@ pub struct StatementPage {
     pub next_cursor: StatementCursor,
 }
 
+/// A page with the stamps that identify its history. One read returns all three, so no recovery
+/// can come between them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnchoredStatement {
+    /// Of the shard's event before the request's `cursor`, if there is one.
+    pub start_stamp: Option<Stamp>,
+    /// Absent for an unknown account, and for a `cursor` past the end of the history.
+    pub page: Option<StatementPage>,
+    /// Of the shard's event before the page's `next_cursor`, if there is one.
+    pub end_stamp: Option<Stamp>,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -75,6 +75,15 @@ pub struct RecoverySummary {
     pub shortfall: Amount,
 }
 
+/// Identifies a completed recovery of a shard, and so the history that follows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryId {
+    pub recovery_count: u32,
+    /// Distinguishes two recoveries from one state, which have the same `recovery_count`. Zero for
+    /// a recovery by a version that did not record it.
+    pub reopened_unix_ms: u64,
+}
+
 /// The accounts that need an operator's attention after a shard's latest recovery.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RecoveryDetails {

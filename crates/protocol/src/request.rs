@@ -170,8 +170,8 @@ pub enum HistoryQuery {
     },
     /// Answered with `EventChecksum`. Verifies a statement cursor of version 0.2.0.
     GetEventChecksum { index: u64 },
-    /// Answered with `EventStamp`. Verifies a cursor of `account` without revealing the event,
-    /// which may be another account's.
+    /// Answered with `EventStamp`. Any reader of `account` may ask, since it does not reveal the
+    /// event, which may be another account's.
     GetEventStamp { account: AccountId, index: u64 },
     /// Answered with `PastBalance`.
     GetBalanceBefore { account: AccountId, unix_ms: u64 },
@@ -181,6 +181,13 @@ pub enum HistoryQuery {
     GetAccountPage { skipped_count: u64, limit: u32 },
     /// Answered with `FeedHead`, once the event count is not `known_event_count` or after `wait_ms`.
     GetFeedHead { known_event_count: u64, wait_ms: u32 },
+    /// Like `GetStatement`, but answered with `AnchoredStatement`.
+    GetAnchoredStatement {
+        account: AccountId,
+        period: Period,
+        cursor: Option<StatementCursor>,
+        limit: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -200,6 +207,8 @@ pub enum Response {
     Audit {
         current_epoch: u64,
         capture: Option<AuditCapture>,
+        /// Absent if the shard was never recovered.
+        last_recovery: Option<RecoveryId>,
     },
     TransferStatus(Option<TransferStatus>),
     TransferStatuses(Vec<Option<TransferStatus>>),
@@ -236,6 +245,7 @@ pub enum Response {
     AccountPage(Box<AccountPage>),
     FeedHead(FeedHead),
     PendingPayment(Option<Record>),
+    AnchoredStatement(Box<AnchoredStatement>),
 }
 
 /// Progress of one `Transfer` request. Results are streamed, so a congested or dead destination

@@ -398,6 +398,7 @@ impl Query {
             Self::Audit { epoch } => Response::Audit {
                 current_epoch: ledger.audit.epoch,
                 capture: ledger.get_audit_capture(epoch).cloned(),
+                last_recovery: ledger.get_last_recovery(),
             },
             Self::GetQuote { destination, probe_number } => {
                 let is_fresh = sender.is_confirmed(destination, probe_number);

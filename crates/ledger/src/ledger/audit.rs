@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bursa_protocol::wire::{DecodeError, take_value};
-use bursa_protocol::{AuditCapture, OutboxCapture};
+use bursa_protocol::{AuditCapture, OutboxCapture, RecoveryId};
 
 use super::{AuditState, Ledger};
 use crate::entry::decode_entry;
@@ -35,6 +35,13 @@ impl AuditState {
 impl Ledger {
     pub fn get_audit_epoch(&self) -> u64 {
         self.audit.epoch
+    }
+
+    pub(crate) fn get_last_recovery(&self) -> Option<RecoveryId> {
+        self.has_recovered().then(|| RecoveryId {
+            recovery_count: self.recovery.summary.recovery_count,
+            reopened_unix_ms: self.payroll.get_reopened_unix_ms().unwrap_or(0),
+        })
     }
 
     /// Whether applying `entry` leaves a ledger in `epoch` or a later one.

@@ -150,6 +150,8 @@ fn mint_and_burn_change_the_audited_supply() {
 fn an_audit_cannot_exhaust_the_epochs() {
     let mut cluster = Cluster::new(1, 100);
     let response = cluster.execute(0, LedgerOperation::Audit { epoch: u64::MAX });
-    let Response::Audit { current_epoch, capture: None } = response else { panic!("{response:?}") };
+    let Response::Audit { current_epoch, capture: None, .. } = response else {
+        panic!("{response:?}")
+    };
     assert!(cluster.run_audit(current_epoch + 1).is_ok());
 }

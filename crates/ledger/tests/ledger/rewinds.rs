@@ -441,3 +441,25 @@ fn the_audit_holds_when_the_replayed_burns_exceed_the_surviving_supply() {
     let audit = cluster.run_audit(cluster.network.sent.len() as u64 + 1);
     assert_eq!((audit.is_ok(), audit.supply), (true, -100));
 }
+
+#[test]
+fn an_audit_response_distinguishes_two_recoveries_from_one_state() {
+    let get_last_recovery =
+        |cluster: &mut Cluster| match cluster.execute(0, LedgerOperation::Audit { epoch: 0 }) {
+            Response::Audit { last_recovery, .. } => last_recovery,
+            response => panic!("{response:?}"),
+        };
+    let mut cluster = create_cluster(2);
+    assert_eq!(get_last_recovery(&mut cluster), None);
+    let backup = cluster.shards[0].clone();
+    let [first, second] = [(); 2].map(|()| {
+        recover_shard(&mut cluster, 0, backup.clone());
+        cluster.run_blocks(8);
+        let recovery = get_last_recovery(&mut cluster).unwrap();
+        cluster.start_leader(0);
+        assert_eq!(get_last_recovery(&mut cluster), Some(recovery));
+        recovery
+    });
+    assert_eq!(first.recovery_count, second.recovery_count);
+    assert_ne!(first, second);
+}

@@ -11,7 +11,7 @@ use bursa_protocol::{
 };
 use bursa_storage::{HistoryView, IdLookup, StorageError};
 
-use super::statements::{AccountReader, ShardClock};
+use super::statements::{AccountReader, ShardClock, read_anchored_statement};
 use super::{PipelineContext, PipelineOutcome, ShardPipeline};
 use crate::JobClass;
 use crate::history_maintainer::{HistoryRead, read_view};
@@ -167,6 +167,7 @@ fn validate_query(
         | GetLegs { from: account, .. }
         | GetHold { from: account, .. }
         | GetStatement { account, .. }
+        | GetAnchoredStatement { account, .. }
         | GetEventStamp { account, .. }
         | GetBalanceBefore { account, .. }
         | GetStatementBefore { account, .. }
@@ -174,7 +175,10 @@ fn validate_query(
         {
             Err(format!("account {account} is not on shard {shard}"))
         }
-        GetEvents { limit, .. } | GetStatement { limit, .. } | GetStatementBefore { limit, .. }
+        GetEvents { limit, .. }
+        | GetStatement { limit, .. }
+        | GetAnchoredStatement { limit, .. }
+        | GetStatementBefore { limit, .. }
             if !(1..=PAGE_LENGTH_MAX).contains(&limit) =>
         {
             Err(format!("limit is {limit}, but must be from 1 to {PAGE_LENGTH_MAX}"))
@@ -188,7 +192,9 @@ fn validate_query(
         GetFeedHead { wait_ms, .. } if wait_ms > FEED_HEAD_WAIT_MS_MAX => {
             Err(format!("wait_ms is {wait_ms}, but must be at most {FEED_HEAD_WAIT_MS_MAX}"))
         }
-        GetStatement { period, .. } | GetStatementBefore { period, .. } => period.validate(),
+        GetStatement { period, .. }
+        | GetAnchoredStatement { period, .. }
+        | GetStatementBefore { period, .. } => period.validate(),
         _ => Ok(()),
     }
 }
@@ -258,6 +264,12 @@ fn plan_read(
             let reader = create_reader(account);
             read_response(view, move |view| {
                 reader.read_statement(view, period, cursor, limit as usize)
+            })
+        }
+        HistoryQuery::GetAnchoredStatement { account, period, cursor, limit } => {
+            let reader = AccountReader::new(ledger, config, account);
+            read_response(view, move |view| {
+                read_anchored_statement(reader, view, period, cursor, limit as usize)
             })
         }
         HistoryQuery::GetStatementBefore { account, period, cursor, limit } => {

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use bursa_ledger::Ledger;
 use bursa_protocol::{
-    AccountId, Amount, Event, LedgerConfig, PastState, Period, Posting, RequestError, Response,
-    ShardId, StatementCursor, StatementPage, get_shard,
+    AccountId, Amount, AnchoredStatement, Event, LedgerConfig, PastState, Period, Posting,
+    RequestError, Response, ShardId, Stamp, StatementCursor, StatementPage, get_shard,
 };
 use bursa_storage::{EndBalances, HistoryView, StorageError};
 
@@ -54,6 +54,41 @@ impl ShardClock {
         Ok(find_index(period.from_unix_ms, 0)?
             ..find_index(period.to_unix_ms, view.get_event_count())?)
     }
+}
+
+/// `reader` is absent for an unknown account. A recovery may have removed it, so the client still
+/// verifies `cursor`.
+pub fn read_anchored_statement(
+    reader: Option<AccountReader>,
+    view: &HistoryView,
+    period: Period,
+    cursor: Option<StatementCursor>,
+    limit: usize,
+) -> Result<Response, StorageError> {
+    let start_index = cursor.map_or(0, |cursor| cursor.event_index);
+    let start_stamp = read_previous_stamp(view, start_index)?;
+    let page = match reader.filter(|_| start_index <= view.get_event_count()) {
+        None => None,
+        Some(reader) => match reader.read_statement(view, period, cursor, limit)? {
+            Response::Statement(page) => page,
+            unfinished => return Ok(unfinished),
+        },
+    };
+    let end_index = page.as_ref().map_or(0, |page| page.next_cursor.event_index);
+    let end_stamp = match page.as_ref().and_then(|page| page.events.last()) {
+        Some(last) if last.index + 1 == end_index => Some(last.stamp),
+        _ if end_index == start_index => start_stamp,
+        _ => read_previous_stamp(view, end_index)?,
+    };
+    Ok(Response::AnchoredStatement(Box::new(AnchoredStatement { start_stamp, page, end_stamp })))
+}
+
+fn read_previous_stamp(
+    view: &HistoryView,
+    event_index: u64,
+) -> Result<Option<Stamp>, StorageError> {
+    let Some(previous_index) = event_index.checked_sub(1) else { return Ok(None) };
+    Ok(view.get_events(previous_index, 1)?.first().map(|event| event.stamp))
 }
 
 impl AccountReader {

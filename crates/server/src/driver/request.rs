@@ -128,6 +128,10 @@ pub fn measure_page(response: &Response) -> usize {
     match response {
         Response::Events(events) => events.capacity().max(1) * size_of::<Event>(),
         Response::Statement(Some(page)) => page.events.capacity().max(1) * size_of::<Event>(),
+        Response::AnchoredStatement(statement) => {
+            statement.page.as_ref().map_or(0, |page| page.events.capacity().max(1))
+                * size_of::<Event>()
+        }
         Response::Accounts(accounts) => accounts.len() * ACCOUNT_BYTES,
         Response::TransferStatuses(statuses) => statuses.len() * TRANSFER_STATUS_BYTES,
         Response::AccountStatuses(statuses) => size_of_val(&statuses[..]),
@@ -164,6 +168,7 @@ impl RequestCost {
             Operation::History(
                 HistoryQuery::GetEvents { limit, .. }
                 | HistoryQuery::GetStatement { limit, .. }
+                | HistoryQuery::GetAnchoredStatement { limit, .. }
                 | HistoryQuery::GetStatementBefore { limit, .. },
             ) => Self::for_page(*limit, size_of::<Event>()),
             Operation::History(HistoryQuery::GetAccountPage { limit, .. }) => {

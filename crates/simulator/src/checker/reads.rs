@@ -115,7 +115,7 @@ impl Checker {
                 blocks.try_for_each(|block| self.check_block_summary(shard, block))?;
                 true
             }
-            (&LedgerOperation::Audit { epoch }, Response::Audit { current_epoch, capture }) => {
+            (&LedgerOperation::Audit { epoch }, Response::Audit { current_epoch, capture, .. }) => {
                 if let Some(capture) = capture.as_ref().filter(|_| epoch >= self.first_audit_epoch)
                 {
                     self.check_audit_capture(epoch, shard, capture)?;
