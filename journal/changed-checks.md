@@ -67,6 +67,12 @@ Both checks rejected [correct runs](rare-seeds.md#a-tie-and-a-late-witness). Eac
 | Last copy | A snapshot holds the earlier epochs' entries below the lowest index that any disk has shown in its epoch | For the replica that ran the recovery, and for that epoch's retained histories on its disk, the bound is the index of that recovery's snapshot. Without a tie it is at most the old bound. Other replicas keep the old one. | `the_longer_of_two_recoveries_in_one_epoch_holds_…` |
 | Recovery report | Every node that runs when a recovered shard opens is a witness | A node that was down at the recovery's first entry, and so missed its announcement, is one once it has heard of the epoch, or if any node still knows of the epoch 1 s after the opening. The check is weaker only for such a node, if all knowledge of the epoch ends within that second. | `a_node_that_starts_after_a_recovery_is_its_witness_…` |
 
+## Bit flips in a damaged segment
+
+No check changed, but a fault did. Only one node at a time may lose state, until its damaged files are repaired. `flip_bit` did not record a segment that `damage_all_replicas` had
+already damaged, so in [seed 9792698](rare-seeds.md#three-liveness-failures) the next flip hit another node 5 ms later, and destroyed a page's last copy. It now records every segment.
+That node stays the target until it has repaired the file, as after a flip in an intact segment.
+
 ## Weaker, for a reason
 
 | Check | Change | Reason |

@@ -144,7 +144,8 @@ impl SeedRun {
         } else {
             self.stop_and_restart(node, Stop::Kill);
         }
-        if read_file(&disk, file).is_ok() {
+        // `damage_all_replicas` may have damaged the segment without recording it here.
+        if segments.contains(file) || read_file(&disk, file).is_ok() {
             self.loss.damaged_files.push(file.clone());
         }
         disk.flip_bit(file, self.rng.random()).expect("the file was listed");
