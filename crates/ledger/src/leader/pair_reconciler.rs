@@ -127,9 +127,13 @@ impl PairReconciler {
         }
     }
 
-    /// Whether nothing is halted, and no report or read is outstanding.
+    /// Whether nothing is halted, and no report or read is outstanding. A report that arrived during an
+    /// entry was answered without its nonce, which only the next entry confirms.
     pub fn is_idle(&self, ledger: &Ledger) -> bool {
-        !ledger.is_halted(self.peer) && self.last_report.is_some() && self.pending_reads.is_empty()
+        !ledger.is_halted(self.peer)
+            && self.last_report.is_some()
+            && self.confirmed_nonce == self.peer_serial.nonce
+            && self.pending_reads.is_empty()
     }
 
     /// The first step of building an entry. A seal repeats whatever may have been lost.

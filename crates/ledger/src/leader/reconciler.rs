@@ -309,3 +309,45 @@ fn choose_first_account_index(ledger: &Ledger, known_end: u64, now: Time, nonce:
     // This clock, or that of an earlier recovery, is wrong.
     known_end + ACCOUNTS_PER_SHARD_MAX + (fold_checksum(nonce, now.unix_ms) >> (u64::BITS - 30))
 }
+
+#[cfg(test)]
+mod tests {
+    use bursa_protocol::LedgerConfig;
+
+    use super::*;
+    use crate::entry::Seal;
+
+    fn plan_seal(reconciler: &mut Reconciler, ledger: &Ledger) {
+        let mut header = Header { seal: Some(Seal { base_fee: 0 }), ..Header::default() };
+        reconciler.plan_entry(ledger, &Copier::default(), Time::default(), &mut header);
+    }
+
+    fn complete_seal(reconciler: &mut Reconciler, ledger: &Ledger) -> Option<StateReport> {
+        let mut output = Output::default();
+        reconciler.complete_entry(ledger, &mut output);
+        output.messages.into_iter().find_map(|(_, message)| match message.body {
+            Body::StateReport(report) => Some(*report),
+            _ => None,
+        })
+    }
+
+    #[test]
+    fn an_open_shard_confirms_a_peer_whose_reports_all_arrive_during_seals() {
+        const PEER_NONCE: u64 = 7;
+        let config = LedgerConfig::new(2, 100);
+        let (ledger, mut peer_ledger) = (Ledger::new(config, 0), Ledger::new(config, 1));
+        peer_ledger.mark_recovered(None);
+        let mut reconciler = Reconciler::new(&ledger, 1);
+        let mut peer_reconciler = Reconciler::new(&peer_ledger, PEER_NONCE);
+        for expected_nonce in [0, PEER_NONCE] {
+            plan_seal(&mut peer_reconciler, &peer_ledger);
+            plan_seal(&mut reconciler, &ledger);
+            let report = complete_seal(&mut peer_reconciler, &peer_ledger).unwrap();
+            reconciler.receive_report(&ledger, 1, report);
+            let answer = complete_seal(&mut reconciler, &ledger).unwrap();
+            assert_eq!(answer.confirmed_nonce, expected_nonce);
+        }
+        plan_seal(&mut reconciler, &ledger);
+        assert!(reconciler.is_idle(&ledger));
+    }
+}
