@@ -183,3 +183,13 @@ Two seeds failed at `0b6b7a9`. In both the [checker was wrong](changed-checks.md
 | 9722260 | Recovery report | Shard 2 was recovered at 16.656 s and opened at 16.706 s. Node 2 started at 16.698 s, and had not heard of that when old files replaced all other nodes' at 16.749 s. No disk then knew of the recovery, which is a [documented limit](../docs/promises.md#limits). The checker took node 2 for a witness because it ran at the opening. |
 
 The first trace also showed a product bug that no check had reported: [both recoveries of shard 1 kept serving](bugs/tied-recovery-outside-placement.md).
+
+## Three liveness failures
+
+Three seeds failed at `0b6b7a9`, and identically at its parent. Each passes at `0b6b7a9` with its fix.
+
+| Seed | Report | At fault | Cause |
+|---|---|---|---|
+| 9788663 | A recovered shard stays closed | Product | [Its peer never confirmed its new leader](bugs/report-during-seal-never-confirmed.md) |
+| 9787386 | A fourth replica stays `recovering` | Product | [A power loss interrupted its recovery](bugs/interrupted-recovery-leaves-replica.md) |
+| 9792698 | Resent transfers time out | [Fault injection](changed-checks.md#bit-flips-in-a-damaged-segment) | One page of a segment, bytes 24 to 248, was damaged on all three replicas, at offsets 150, 173 and 240. No intact copy was left to repair it from. |

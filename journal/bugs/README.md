@@ -300,3 +300,5 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [The runbook ran `remove-node` before the replacement was ready](runbook-removes-before-replacement-is-ready.md) | Fixed |
 |  | [A recovery reused freeze versions](recovery-reuses-freeze-versions.md) | Fixed |
 |  | [An incomplete split stays `unknown` if a missing leg's payee is closed or lost (open)](incomplete-split-stays-unknown.md) | Open |
+|  | [A recovered shard stayed closed if its reports always arrived during a peer's seal](report-during-seal-never-confirmed.md) | Fixed |
+|  | [An interrupted recovery left a replica outside the placement forever](interrupted-recovery-leaves-replica.md) | Fixed |

@@ -10,7 +10,7 @@ use super::{ShardExecutor, StoredReplica};
 use crate::context::NodeContext;
 use crate::message::{MembershipQuery, MembershipReply, ShardMessage};
 use crate::output::Action;
-use crate::raft_types::{RaftMessage, ReplicaId, get_node, get_recovery_epoch};
+use crate::raft_types::{RaftMessage, ReplicaId, get_first_term, get_node, get_recovery_epoch};
 use crate::recovery::{ComparisonResult, OwnLog, StateLossEvidence};
 use crate::wal_record::ReplicaValidity;
 
@@ -194,7 +194,9 @@ impl ShardExecutor {
             true if is_sole_voter && !context.is_assigned(self.shard) => true,
             true => reply.applied_index >= self.consensus.get_known_commit_index(),
             false => {
-                self.is_refused_clone || reply.last_entry > self.consensus.raft.get_log().get_last()
+                self.is_refused_clone
+                    || self.is_abandoned_recovery(context)
+                    || reply.last_entry > self.consensus.raft.get_log().get_last()
             }
         };
         if is_newer
@@ -215,6 +217,16 @@ impl ShardExecutor {
             self.consensus.state.record_reply(reply);
             self.compare_logs(context);
         }
+    }
+
+    /// Whether this replica lost its vote before its recovery logged an entry, and is outside the
+    /// placement. Its epoch then has no leader, so only one of an earlier epoch can replace it.
+    fn is_abandoned_recovery(&self, context: &NodeContext) -> bool {
+        let raft = &self.consensus.raft;
+        !context.is_assigned(self.shard)
+            && self.consensus.state.get_validity() == ReplicaValidity::Lost
+            && raft.get_membership().voters == [raft.get_id()]
+            && raft.get_term() == get_first_term(self.consensus.get_recovery_epoch())
     }
 
     pub(super) fn compare_logs(&mut self, context: &NodeContext) {

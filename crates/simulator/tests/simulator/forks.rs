@@ -533,6 +533,49 @@ fn a_later_recovery_that_loses_by_its_clock_is_retained() {
 }
 
 #[test]
+fn a_replica_outside_the_placement_is_retained_and_removed_after_its_recovery_is_interrupted() {
+    let mut scenario = Scenario::new(2, 6);
+    let [lost_node, first_node, last_node] = scenario.get_replica_nodes(1);
+    let [spare_node, ..] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(first_node, Stop::Kill);
+    scenario.settle_new_transfers(1, 3, 1);
+    scenario.advance(Duration::from_secs(1));
+    scenario.expect_loss([1], Loss::Overridden).unwrap();
+    for node in [lost_node, last_node] {
+        scenario.cluster.stop_node(node, Stop::Kill);
+    }
+    scenario.cluster.get_disk(lost_node).wipe();
+    scenario.cluster.start_node(first_node);
+    scenario.advance(Duration::from_secs(3));
+    scenario.recover_shard_from(1, first_node).unwrap();
+    scenario.cluster.start_node(lost_node);
+    update_map(&mut scenario, |map| map.placement[1] = vec![first_node, lost_node, spare_node]);
+
+    scenario.cluster.set_isolated(last_node, true);
+    scenario.cluster.recover_node(last_node);
+    scenario.advance(Duration::from_secs(3));
+    let (_, plan) = scenario.plan_recovery(1, &[last_node]).unwrap();
+    scenario.cluster.send_request(last_node, Request::RecoverShard { shard: 1, plan: plan.into() });
+    // The recovery's snapshot is durable now, and the state record that makes it valid is not.
+    scenario.step_until(|harness| {
+        let replicas = harness.get_replicas(1);
+        replicas.iter().any(|(node, replica)| *node == last_node && replica.voter_ids.len() == 1)
+    });
+    scenario.cluster.stop_node(last_node, Stop::PowerLoss);
+    scenario.cluster.start_node(last_node);
+    scenario.advance(Duration::from_secs(3));
+    let replica = scenario.get_replica(last_node, 1);
+    assert_eq!(replica.role, Role::Recovering);
+    assert!(replica.term > scenario.get_replica(first_node, 1).term);
+
+    scenario.cluster.set_isolated(last_node, false);
+    scenario.advance(REPLACEMENT_DURATION);
+    assert!(scenario.get_replicas(1).iter().all(|&(node, _)| node != last_node));
+    assert_eq!(list_retained_histories(scenario.cluster.get_disk(last_node)).unwrap().len(), 1);
+    assert_recovery(&mut scenario);
+}
+
+#[test]
 fn the_checker_rejects_a_later_recovery_that_loses_although_every_clock_is_correct() {
     let mut scenario = Scenario::new(1, 3);
     recover_twice(&mut scenario, 0, -60_000);
