@@ -20,3 +20,5 @@ An index of credits by id would avoid that, but is a new stored format.
 
 **Test.** In `crates/client/tests/slow_shards.rs`: `cancel_searches_every_required_line_of_short_pages`, `cancel_resumes_a_search_that_timed_out`,
 `cancel_by_a_payer_reads_short_pages_concurrently`, `cancel_restarts_its_search_after_a_rewind` and `cancel_reads_one_forward_page_if_it_reaches_the_newest_lines`.
+
+A second model tester measured the cost at 300 ms per archive read. A busy payer's cancel from Python took 17 s before the fix, and now raises after 30 s, since each retry goes to another node. At 200 ms it succeeds. The fix stays, since the wrong answer needed no fault.

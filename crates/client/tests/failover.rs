@@ -474,3 +474,12 @@ async fn a_new_leader_is_found_although_its_responses_outlast_a_probe() {
         assert_eq!(client.get_blocks(0, 0).await, Ok(Vec::new()));
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "NoLeader")]
+async fn known_issue_a_leader_outside_the_placement_is_not_found_while_the_placed_nodes_are_down() {
+    let (cluster, client) = MockCluster::start();
+    (0..3).for_each(|node| cluster.kill_node(node));
+    cluster.lock_state().leader = Some(3);
+    client.get_blocks(0, 0).await.unwrap();
+}

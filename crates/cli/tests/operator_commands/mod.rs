@@ -113,8 +113,8 @@ fn a_recovery_waits_for_a_slow_node_until_its_timeout() {
 fn a_recovery_waits_for_a_node_that_fails_immediately_until_its_port_refuses_connections() {
     let (mut cluster, _) = start_cluster(3);
     let info = cluster.client.get_map().nodes[0].clone();
-    // In the second iteration, no node sends a map.
-    for stopped_nodes in [&[0][..], &[1, 2]] {
+    // In the second iteration, node 1 stops after it has answered. In the third, no node sends a map.
+    for (stopped_nodes, later_stopped_nodes) in [(&[0][..], &[][..]), (&[], &[1]), (&[2], &[])] {
         stop_nodes(&mut cluster, stopped_nodes);
         let listener = TcpListener::bind((info.host.as_str(), info.peer_port)).unwrap();
         listener.set_nonblocking(true).unwrap();
@@ -126,13 +126,16 @@ fn a_recovery_waits_for_a_node_that_fails_immediately_until_its_port_refuses_con
             listener.incoming().map_while(Result::ok).for_each(drop);
             reader.is_finished()
         });
-        let (first_line, _remaining_lines) = reader.join().unwrap();
+        let (first_line, mut remaining_lines) = reader.join().unwrap();
         assert!(first_line.starts_with("waiting for node 0, for up to 10m"), "{first_line}");
         assert_eq!(child.try_wait().unwrap(), None);
+        stop_nodes(&mut cluster, later_stopped_nodes);
         drop(listener);
         wait_until("the command exits", || child.try_wait().unwrap().is_some());
-        let expected_code = if stopped_nodes == [0] { 1 } else { 4 };
+        let expected_code = if stopped_nodes == [2] { 4 } else { 1 };
         assert_eq!(child.wait().unwrap().code(), Some(expected_code));
+        let is_refused = remaining_lines.any(|line| line.unwrap().contains("node 1 answered"));
+        assert_eq!(is_refused, later_stopped_nodes == [1]);
     }
 }
 

@@ -31,7 +31,24 @@ impl ShardPipeline {
         }
     }
 
+    /// Commits the changes that this node has merged into the committed map. Otherwise the successor
+    /// of a refused map would lack them.
+    fn propose_merged_map(&mut self, context: &mut PipelineContext) {
+        let current = &context.node.map;
+        let is_merged = context.machine.map.as_ref().is_some_and(|committed| {
+            committed.version == current.version
+                && committed.get_revision() < current.get_revision()
+        });
+        if is_merged {
+            let map = ClusterMap { version: current.version + 1, ..ClusterMap::clone(current) };
+            if let Err(error) = self.propose_next_map(&Arc::new(map), None, context) {
+                tracing::debug!(%error, "the merged map was not proposed");
+            }
+        }
+    }
+
     pub fn plan_placement(&mut self, context: &mut PipelineContext) {
+        self.propose_merged_map(context);
         if let Some(controller) = &mut self.controller
             && let Some(map) = controller.plan_map(context.node)
             && let Err(error) = self.propose_next_map(&Arc::new(map), None, context)

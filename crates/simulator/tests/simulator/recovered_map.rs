@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, HealthVerdict, NodeId, NodeState, Transfer};
+use bursa_protocol::{
+    CLUSTER_MAP_SHARD, ClusterMap, HealthVerdict, NodeId, NodeState, Scope, TokenInfo, Transfer,
+};
 use bursa_simulator::{Harness, Loss, Stop, create_archive_config};
 use bursa_storage::Disk;
 
@@ -176,4 +178,32 @@ fn known_issue_a_recovery_reverts_the_removal_of_a_node_that_it_assigns_a_shard(
     start_nodes(&mut scenario, [witness, other_witness]);
     let is_member = scenario.cluster.get_map().is_member(removed_node);
     assert!(!is_member, "the recovery reverted the removal of node {removed_node}");
+}
+
+#[test]
+fn a_merged_change_survives_the_late_refusal_of_a_drills_map() {
+    let mut scenario = Scenario::new(4, 5);
+    let replicas @ [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    let other_nodes = Vec::from_iter((0..5).filter(|node| !replicas.contains(node)));
+    let archive = Some(create_archive_config(1));
+    update_map_without_survivor(&mut scenario, |map| map.archive = archive.clone());
+    let expected_tokens = scenario.cluster.get_map().tokens.clone();
+    recover_map_shard(&mut scenario, survivor, [leader, follower]);
+    start_nodes(&mut scenario, other_nodes.clone());
+    assert!(list_maps(&scenario).iter().all(|map| map.archive == archive));
+
+    // The drill's map is adopted while `follower` is down, and refused once it returns.
+    scenario.cluster.stop_node(follower, Stop::Kill);
+    let clone = scenario.cluster.recover_clone_with_map(other_nodes[0], |map| {
+        map.tokens.push(TokenInfo::new("drill".into(), Scope::Admin, [2; 32]))
+    });
+    let drill_duration = clone.end_time - scenario.get_time();
+    scenario.advance(drill_duration);
+    scenario.replace_with_clone(clone);
+    scenario.advance(Duration::from_secs(25));
+    assert!(list_maps(&scenario).iter().all(|map| map.tokens != expected_tokens));
+    start_nodes(&mut scenario, [follower]);
+    for map in list_maps(&scenario) {
+        assert_eq!((&map.archive, &map.tokens), (&archive, &expected_tokens));
+    }
 }

@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::Context as _;
+use anyhow::{Context as _, bail};
 use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT};
 use bursa_protocol::NodeId;
 use bursa_server::{Discovery, OperatorKey};
 
+use super::Refusal;
 use crate::context::{ClientOptions, Context};
 use crate::overview::Overview;
 
@@ -53,10 +54,12 @@ impl KeyOptions {
 }
 
 /// Repeats the survey until every node has answered it or is stopped, or `timeout` has passed.
+/// Fails if the last survey lacks a node that has answered, since it may have the newest replica.
 async fn wait_for_nodes(
     key: &OperatorKey,
     timeout: Duration,
-) -> Result<(Client, Overview), ClientError> {
+) -> anyhow::Result<(Client, Overview)> {
+    let mut reached_nodes = BTreeSet::new();
     let (start, mut reported_nodes) = (Instant::now(), BTreeSet::new());
     // The first survey is short, so that the operator learns early which nodes are missing.
     let mut node_timeout = DEFAULT_TIMEOUT;
@@ -65,8 +68,19 @@ async fn wait_for_nodes(
         failures.retain(|&(node, _)| !key.is_node_stopped(node));
         let remaining_time = timeout.saturating_sub(start.elapsed());
         if failures.is_empty() || remaining_time.is_zero() {
-            return result;
+            let (client, overview) = result?;
+            let mut missing_nodes = overview.nodes.iter().filter(|node| node.status.is_err());
+            if let Some(node) = missing_nodes.find(|node| reached_nodes.contains(&node.id)) {
+                bail!(Refusal(format!(
+                    "node {} answered at first, but no longer does. Nothing was changed. Start it \
+                     if you can, and repeat the command.",
+                    node.id
+                )));
+            }
+            return Ok((client, overview));
         }
+        let nodes = result.iter().flat_map(|(_, overview)| &overview.nodes);
+        reached_nodes.extend(nodes.filter(|node| node.status.is_ok()).map(|node| node.id));
         for (node, error) in failures.iter().filter(|(node, _)| reported_nodes.insert(*node)) {
             let timeout = humantime::format_duration(timeout);
             eprintln!("waiting for node {node}, for up to {timeout} (--timeout): {error}");
