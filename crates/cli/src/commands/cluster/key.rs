@@ -64,7 +64,7 @@ async fn wait_for_nodes(
     // The first survey is short, so that the operator learns early which nodes are missing.
     let mut node_timeout = DEFAULT_TIMEOUT;
     loop {
-        let (result, mut failures) = survey_nodes(key, node_timeout).await;
+        let (result, mut failures) = survey_nodes(key, node_timeout, &mut reached_nodes).await;
         failures.retain(|&(node, _)| !key.is_node_stopped(node));
         let remaining_time = timeout.saturating_sub(start.elapsed());
         if failures.is_empty() || remaining_time.is_zero() {
@@ -79,8 +79,6 @@ async fn wait_for_nodes(
             }
             return Ok((client, overview));
         }
-        let nodes = result.iter().flat_map(|(_, overview)| &overview.nodes);
-        reached_nodes.extend(nodes.filter(|node| node.status.is_ok()).map(|node| node.id));
         for (node, error) in failures.iter().filter(|(node, _)| reported_nodes.insert(*node)) {
             let timeout = humantime::format_duration(timeout);
             eprintln!("waiting for node {node}, for up to {timeout} (--timeout): {error}");
@@ -91,11 +89,15 @@ async fn wait_for_nodes(
 }
 
 /// Also returns the error of each node that did not answer and is not known to be removed.
+/// Adds each node that sent its map or status to `reached_nodes`.
 async fn survey_nodes(
     key: &OperatorKey,
     node_timeout: Duration,
+    reached_nodes: &mut BTreeSet<NodeId>,
 ) -> (Result<(Client, Overview), ClientError>, Vec<(NodeId, String)>) {
     let Discovery { client, mut failures } = key.discover_cluster().await;
+    let is_reached = |node: &NodeId| failures.iter().all(|(failed_node, _)| failed_node != node);
+    reached_nodes.extend((0..key.get_node_count() as NodeId).filter(is_reached));
     let result = match client {
         Ok(client) => {
             Overview::fetch_with_timeout(&client, node_timeout).await.map(|it| (client, it))
@@ -106,6 +108,7 @@ async fn survey_nodes(
         // Only the discovery asks the nodes that are newer than the map.
         failures.retain(|&(node, _)| node as usize >= overview.map.nodes.len());
         for node in &overview.nodes {
+            reached_nodes.extend(node.status.is_ok().then_some(node.id));
             failures.extend(node.status.as_ref().err().map(|error| (node.id, error.to_string())));
         }
     }
