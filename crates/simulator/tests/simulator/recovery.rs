@@ -262,6 +262,37 @@ fn a_replica_with_a_log_gap_completes_a_majority_that_needs_no_recovery() {
     assert_recovery_refused_during_election(&mut scenario, nodes, LogCondition::Incomplete);
 }
 
+/// Each start with a gap enters a new term, which the intact replicas count as a failed election.
+#[test]
+#[should_panic(expected = "two intact replicas had no leader")]
+fn known_issue_repeated_restarts_of_a_replica_with_a_log_gap_delay_the_election() {
+    let mut options = create_options(1, 3);
+    (options.node.wal_bytes_max, options.node.log_cache_bytes) = (u64::MAX / 2, 8192);
+    let mut scenario = Scenario::with_options(options);
+    let [.., voter] = scenario.get_replica_nodes(0);
+    let transfers = scenario.settle_new_transfers(0, 1, 40);
+    scenario.advance(Duration::from_secs(1));
+    scenario.cluster.stop_node(voter, Stop::Kill);
+    scenario.settle_new_transfers(0, 1, 400);
+    scenario.advance(Duration::from_secs(10));
+    scenario.cluster.get_disk(voter).lose_file("wal-000000");
+    scenario.cluster.start_node(voter);
+    let mut last_leader_time = scenario.get_time();
+    for _ in 0..40 {
+        scenario.advance(Duration::from_millis(250));
+        if scenario.cluster.find_leader(0).is_some() {
+            last_leader_time = scenario.get_time();
+        }
+        scenario.cluster.stop_node(voter, Stop::Kill);
+        scenario.cluster.start_node(voter);
+    }
+    scenario.wait_until(|harness| harness.cluster.find_leader(0).is_some());
+    let outage = scenario.get_time() - last_leader_time;
+    scenario.assert_replayed(&transfers);
+    scenario.assert_convergence();
+    assert!(outage < Duration::from_secs(5), "two intact replicas had no leader for {outage:?}");
+}
+
 /// Returns each block of the WAL's data files that is not empty, as its file and its index.
 fn list_wal_blocks(disk: &MemoryDisk) -> BTreeSet<(String, usize)> {
     let mut blocks = BTreeSet::new();
