@@ -193,3 +193,13 @@ Three seeds failed at `0b6b7a9`, and identically at its parent. Each passes at `
 | 9788663 | A recovered shard stays closed | Product | [Its peer never confirmed its new leader](bugs/report-during-seal-never-confirmed.md) |
 | 9787386 | A fourth replica stays `recovering` | Product | [A power loss interrupted its recovery](bugs/interrupted-recovery-leaves-replica.md) |
 | 9792698 | Resent transfers time out | [Fault injection](changed-checks.md#bit-flips-in-a-damaged-segment) | One page of a segment, bytes 24 to 248, was damaged on all three replicas, at offsets 150, 173 and 240. No intact copy was left to repair it from. |
+
+## Three known issues
+
+The seeds 9600000..9700000 passed at `dfeec79`. Five of 9700000..9800000 failed at `0b6b7a9`, as above. Three of 9800000..9900000 failed at `d314955`, and still do:
+
+| Seed | Violation | Cause |
+|---|---|---|
+| 9839326 | A debit is not credited in time | [Restarts with a log gap delay the election](bugs/restarts-with-log-gap-delay-election.md) |
+| 9843537 | A freeze version returns to 0 | [The first state was redeployed on every witness](bugs/first-state-redeployed-on-every-witness.md) |
+| 9860209 | A shard stays degraded | [Each former replica stops a recovery with a wrong clock](bugs/each-replica-stops-a-recovery.md) |
