@@ -13,4 +13,4 @@
   Shard 0 elects a leader at 32.8 s. `redeploy_first_state` assumes that any outside witness can tell, and so expects `Loss::Noticed`. The freeze check exempts only `Loss::Unnoticed`.
 - **Options:** expecting `Loss::Unnoticed` of every repeated redeployment would also excuse those that a witness should detect, as in [N3](N3-redeployed-first-state.md). An exact rule needs a model of what each witness has stored.
 - **Fix:** None, and the check is unchanged. Recover the stopped shards instead of deploying the first state again.
-- **Test:** `known_issue_a_redeployed_first_state_serves_if_its_witness_was_redeployed_earlier` runs the seed, so a change of timing can make it pass. `known_issue_a_redeployed_first_state_serves_while_every_witness_is_down` scripts the same limit.
+- **Test:** `known_issue_a_redeployed_first_state_serves_if_its_witness_was_redeployed_earlier` scripts the three steps. `known_issue_a_redeployed_first_state_serves_while_every_witness_is_down` scripts the same limit.

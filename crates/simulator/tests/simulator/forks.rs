@@ -474,7 +474,23 @@ fn known_issue_a_returning_replica_stops_a_shard_recovered_with_a_clock_that_is_
     assert_ne!(role, Role::Diverged, "the returning replica stopped the recovered shard");
 }
 
-/// The nodes cannot tell this from the known issue above, so a fix of that would lose this transfer.
+#[test]
+#[should_panic(expected = "the same history stopped the shard again")]
+fn known_issue_each_former_replica_stops_one_recovery_whose_clock_is_behind() {
+    let mut scenario = Scenario::new(1, 3);
+    let ([leader, survivor], _) = recover_beside_lost_transfer(&mut scenario, false);
+    scenario.cluster.start_node(leader);
+    scenario.advance(Duration::from_secs(10));
+    assert_eq!(scenario.get_replica(survivor, 0).role, Role::Diverged);
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.recover_shard_from(0, survivor).unwrap();
+    scenario.cluster.start_node(3 - leader - survivor);
+    scenario.advance(Duration::from_secs(10));
+    let role = scenario.get_replica(survivor, 0).role;
+    assert_ne!(role, Role::Diverged, "the same history stopped the shard again");
+}
+
+/// The nodes cannot tell this from the first known issue above, so a fix of that would lose this transfer.
 #[test]
 fn a_transfer_from_after_a_recovery_stops_the_shard_although_its_node_was_down_and_clocks_differ() {
     for clock_offset_ms in [0, -60_000] {

@@ -106,17 +106,3 @@ fn a_seed_replays_exactly() {
     assert_eq!(replay.join().unwrap(), reports);
     assert!(reports.is_sorted_by(|earlier, later| earlier.history_digest != later.history_digest));
 }
-
-/// See `journal/bugs/first-state-redeployed-on-every-witness.md`.
-#[test]
-#[should_panic(expected = "a recovery returned account 3 from freeze version 1 to 0")]
-fn known_issue_a_redeployed_first_state_serves_if_its_witness_was_redeployed_earlier() {
-    assert_eq!(run_seed(9_843_537).violation, None);
-}
-
-/// See `journal/bugs/each-replica-stops-a-recovery.md`. Shard 3 is stopped, so node 5 is not ready.
-#[test]
-#[should_panic(expected = "shard 0 is Degraded on nodes [3, 0, 5]")]
-fn known_issue_each_former_replica_stops_one_recovery_whose_clock_is_behind() {
-    assert_eq!(run_seed(9_860_209).violation, None);
-}

@@ -316,6 +316,31 @@ fn known_issue_a_redeployed_first_state_serves_while_every_witness_is_down() {
     }
 }
 
+/// The shard waits on copied files. The first deployment then erases the witness's watermarks, and
+/// the second the last replica that has run.
+#[test]
+#[should_panic(expected = "a rolled-back shard has a leader")]
+fn known_issue_a_redeployed_first_state_serves_if_its_witness_was_redeployed_earlier() {
+    let mut scenario = Scenario::without_waiting(create_options(1, 4));
+    let first_states = Vec::from_iter((0..4).map(|node| move_files(&mut scenario, node)));
+    scenario.settle_new_transfers(0, 1, 1);
+    scenario.advance(REPORT_TIME);
+    let nodes = scenario.get_replica_nodes(0);
+    let witness = (0..4).find(|node| !nodes.contains(node)).unwrap();
+    scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+    stop_nodes(&mut scenario, &[0, 1, 2, 3]);
+    (0..4).for_each(|node| drop(move_files(&mut scenario, node)));
+    assert_no_leader(&mut scenario, 0);
+    for redeployed_nodes in [[witness, nodes[0], nodes[1]], nodes] {
+        stop_nodes(&mut scenario, &redeployed_nodes);
+        for node in redeployed_nodes {
+            scenario.cluster.get_disk(node).copy_image(first_states[node as usize].clone());
+        }
+        start_nodes(&mut scenario, &redeployed_nodes);
+        assert_no_leader(&mut scenario, 0);
+    }
+}
+
 /// The first start cannot be stored, and its appends pass the watermarks that the witness holds.
 #[test]
 #[should_panic(expected = "the witness did not stop the rolled-back shard")]
