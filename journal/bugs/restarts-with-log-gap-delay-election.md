@@ -1,4 +1,4 @@
-# Repeated restarts of a replica with a log gap delay the election (open)
+# Repeated restarts of a replica with a log gap delay the election
 
 Found by the simulator, as seed 9839326 at `d314955`.
 
@@ -14,15 +14,19 @@ Nothing is lost. Their vote was in flight when the check timed out, and the seed
 
 After the last start, the intact replicas waited for the rest of one backoff, learned of term 21 from a rejected pre-vote, and waited for another.
 
-**Options.** None was tried. Each changes every election or a safety rule, and so needs a new sweep of seeds.
+**Fix.** The replica answers the first leader, or the first pre-candidate that it would vote for, with Raft's `TimeoutNow` instead of a rejection.
+That peer campaigns at once, without a pre-vote and past the other follower's lease, so no term passes without an election. The rule that a
+start with a gap enters a new term is unchanged, and so is the wire format. A sole voter ignores the request while it leads or has unsynced entries,
+since it would win within the step, and the library asserts that a new leader's log is durable.
 
-| Option | Risk |
+| Option, not built | Why not |
 |---|---|
-| Start no backoff for a term that is learned from a rejected pre-vote | That term may have a real election, on slow disks. Each aborted campaign would still double the backoff |
+| Start no backoff for a term that is learned from a rejected pre-vote | That term may have a real election, on slow disks, and the next pre-vote would be rejected again |
 | Enter a new term only at the first start with a given gap | The replica must know that it has acknowledged nothing since, which it does not store |
+| Enter it only when a leader makes contact | Entries adopted from peers need a durable new term too |
 | Lower the maximum backoff | Elections on slow disks need it |
 
-**Workaround.** Stop the node until the shard has a leader. Then start it, and leave it running until it has caught up.
+**Cost.** Each start with a gap still costs one election. If the request is lost, the shard waits for one election timeout, as before.
 
-**Test.** Expected to fail, in the simulator: `known_issue_repeated_restarts_of_a_replica_with_a_log_gap_delay_the_election`.
-It restarts the node every 250 ms for 10 s, and the shard has no leader for 15 s.
+**Test.** `repeated_restarts_of_a_replica_with_a_log_gap_delay_no_election` restarts the node every 250 ms for 10 s. The shard had no leader for 15 s,
+and now for at most 100 ms at a time, or 2 s if its leader was killed too. Two unit tests of `RaftGroup` cover the request and the sole voter.

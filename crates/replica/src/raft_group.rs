@@ -53,6 +53,8 @@ pub struct RaftGroup {
     durable_term: u64,
     /// The log as it was before damage shortened it, until the replica has one as good.
     promise: Option<LogPromise>,
+    /// A term that the replica entered without an election, until it has asked a peer to start one.
+    unelected_term: Option<u64>,
     pending_readies: VecDeque<PendingReady>,
     messages: Vec<OutgoingMessage>,
 }
@@ -107,6 +109,7 @@ impl RaftGroup {
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         Self {
             promise: None,
+            unelected_term: None,
             node: RawNode::new(&config, log, &logger).expect("the Raft configuration is valid"),
             membership,
             membership_index: base.index,
@@ -209,7 +212,14 @@ impl RaftGroup {
         // library would take such an index as replicated, and commit without a majority.
         let is_beyond_log = message.kind == RaftMessageKind::AppendResponse
             && message.log.index > self.get_last_position().index;
-        if !is_beyond_log && !self.would_break_promise(&message) {
+        // A sole voter wins within this step, and the library asserts that its log is durable then.
+        let is_premature_campaign = message.kind == RaftMessageKind::TimeoutNow
+            && self.node.raft.prs().is_singleton()
+            && (self.is_leader() || !self.can_campaign());
+        if is_beyond_log || is_premature_campaign || self.would_break_promise(&message) {
+            return;
+        }
+        if !self.request_campaign(&message) {
             self.step_raft(message.into_raft());
         }
     }

@@ -4,6 +4,7 @@
 //! campaign until it holds a log that is at least as good. See journal/wal-repair.md.
 
 use raft::INVALID_ID;
+use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::RaftGroup;
@@ -56,6 +57,34 @@ impl RaftGroup {
     /// Cuts the replica off from every leader that counts on what its log held so far.
     fn enter_term_after(&mut self, term: u64) {
         self.node.raft.become_follower(self.get_term().max(term) + 1, INVALID_ID);
+        self.unelected_term = Some(self.get_term());
+    }
+
+    /// Asks the sender of `message` to campaign at once, if it is the first leader or eligible
+    /// pre-candidate that `unelected_term` has cut off. Returns whether it did.
+    ///
+    /// A plain rejection would make the sender wait for an election that nobody runs, and back off.
+    pub(super) fn request_campaign(&mut self, message: &RaftMessage) -> bool {
+        let is_eligible = match message.kind {
+            RaftMessageKind::Append | RaftMessageKind::Heartbeat => true,
+            RaftMessageKind::PreVote => message.log >= self.get_promised_position(),
+            _ => false,
+        };
+        let raft = &mut self.node.raft;
+        let is_requested = is_eligible
+            && message.term < raft.term
+            && self.unelected_term.take() == Some(raft.term)
+            && (raft.vote, raft.leader_id) == (INVALID_ID, INVALID_ID);
+        if is_requested {
+            raft.msgs.push(Message {
+                msg_type: MessageType::MsgTimeoutNow,
+                from: raft.id,
+                to: message.from,
+                term: raft.term,
+                ..Message::default()
+            });
+        }
+        is_requested
     }
 
     /// Continues the log after `base` with `entries`, which some leader once appended there, and

@@ -204,3 +204,33 @@ fn an_acknowledgement_beyond_the_log_commits_nothing() {
         assert_eq!(leader.group.get_commit_index(), commit_index);
     }
 }
+
+#[test]
+fn a_replica_with_a_gap_asks_one_peer_of_an_earlier_term_to_campaign() {
+    use RaftMessageKind::{Heartbeat, PreVote, TimeoutNow};
+    let last_entry = LogPosition { term: 2, index: 5 };
+    for (kind, log, expected) in
+        [(Heartbeat, BASE, 1), (PreVote, last_entry, 1), (PreVote, BASE, 0)]
+    {
+        let mut follower = Follower::new();
+        follower.group.restore_promise(LogPromise { last_entry, commit_index: 1 });
+        for sender in [2, 3] {
+            follower.group.step(RaftMessage { log, ..create_message(kind, sender, 2) });
+        }
+        assert_eq!(follower.take_messages(), [], "the term is not durable yet");
+        let requests = follower.sync().into_iter().filter(|message| message.kind == TimeoutNow);
+        assert_eq!(Vec::from_iter(requests.map(|it| (it.to, it.term))), vec![(2, 3); expected]);
+    }
+}
+
+#[test]
+fn a_sole_voter_with_unsynced_entries_ignores_a_request_to_campaign() {
+    let mut group =
+        create_group(Membership { learners: vec![2], ..Membership::from_voters(vec![1]) });
+    group.campaign();
+    group.step(create_message(RaftMessageKind::TimeoutNow, 2, 3));
+    assert_eq!((group.get_role(), group.get_term()), (RaftRole::Leader, 2));
+    group.step(create_message(RaftMessageKind::AppendResponse, 2, 3));
+    group.step(create_message(RaftMessageKind::TimeoutNow, 2, 3));
+    assert_eq!((group.get_role(), group.get_term()), (RaftRole::Follower, 3));
+}

@@ -262,35 +262,44 @@ fn a_replica_with_a_log_gap_completes_a_majority_that_needs_no_recovery() {
     assert_recovery_refused_during_election(&mut scenario, nodes, LogCondition::Incomplete);
 }
 
-/// Each start with a gap enters a new term, which the intact replicas count as a failed election.
+/// Each start with a gap enters a new term, which deposes a leader and ends a pre-vote.
 #[test]
-#[should_panic(expected = "two intact replicas had no leader")]
-fn known_issue_repeated_restarts_of_a_replica_with_a_log_gap_delay_the_election() {
-    let mut options = create_options(1, 3);
-    (options.node.wal_bytes_max, options.node.log_cache_bytes) = (u64::MAX / 2, 8192);
-    let mut scenario = Scenario::with_options(options);
-    let [.., voter] = scenario.get_replica_nodes(0);
-    let transfers = scenario.settle_new_transfers(0, 1, 40);
-    scenario.advance(Duration::from_secs(1));
-    scenario.cluster.stop_node(voter, Stop::Kill);
-    scenario.settle_new_transfers(0, 1, 400);
-    scenario.advance(Duration::from_secs(10));
-    scenario.cluster.get_disk(voter).lose_file("wal-000000");
-    scenario.cluster.start_node(voter);
-    let mut last_leader_time = scenario.get_time();
-    for _ in 0..40 {
-        scenario.advance(Duration::from_millis(250));
-        if scenario.cluster.find_leader(0).is_some() {
-            last_leader_time = scenario.get_time();
-        }
+fn repeated_restarts_of_a_replica_with_a_log_gap_delay_no_election() {
+    for (restarts_leader, outage_max_ms) in [(false, 100), (true, 2000)] {
+        let mut options = create_options(1, 3);
+        (options.node.wal_bytes_max, options.node.log_cache_bytes) = (u64::MAX / 2, 8192);
+        let mut scenario = Scenario::with_options(options);
+        let [leader, _, voter] = scenario.get_replica_nodes(0);
+        let transfers = scenario.settle_new_transfers(0, 1, 40);
+        scenario.advance(Duration::from_secs(1));
         scenario.cluster.stop_node(voter, Stop::Kill);
-        scenario.cluster.start_node(voter);
+        scenario.settle_new_transfers(0, 1, 400);
+        scenario.advance(Duration::from_secs(10));
+        scenario.cluster.get_disk(voter).lose_file("wal-000000");
+        // No snapshot arrives, so every start finds the same gap.
+        scenario.cluster.network.control_only_receiver = Some(voter);
+        let mut last_leader_time = scenario.get_time();
+        for restart_index in 0..40 {
+            scenario.cluster.stop_node(voter, Stop::Kill);
+            scenario.cluster.start_node(voter);
+            if restarts_leader && restart_index == 0 {
+                scenario.cluster.stop_node(leader, Stop::Kill);
+            } else if restarts_leader && restart_index == 2 {
+                scenario.cluster.start_node(leader);
+            }
+            for _ in 0..25 {
+                scenario.advance(Duration::from_millis(10));
+                if scenario.cluster.find_leader(0).is_some() {
+                    last_leader_time = scenario.get_time();
+                }
+                let outage_ms = (scenario.get_time() - last_leader_time).as_millis();
+                assert!(outage_ms <= outage_max_ms, "no leader for {outage_ms} ms");
+            }
+        }
+        scenario.cluster.network.clear_faults();
+        scenario.assert_replayed(&transfers);
+        scenario.assert_convergence();
     }
-    scenario.wait_until(|harness| harness.cluster.find_leader(0).is_some());
-    let outage = scenario.get_time() - last_leader_time;
-    scenario.assert_replayed(&transfers);
-    scenario.assert_convergence();
-    assert!(outage < Duration::from_secs(5), "two intact replicas had no leader for {outage:?}");
 }
 
 /// Returns each block of the WAL's data files that is not empty, as its file and its index.
