@@ -301,10 +301,10 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [With TLS, clients refused a removed node that the shards were recovered from](client-refuses-recovered-survivor.md) | Fixed |
 |  | [`add-node` could not finish after a recovery had reverted an addition](add-node-after-reverted-addition.md) | Fixed |
 |  | [The runbook ran `remove-node` before the replacement was ready](runbook-removes-before-replacement-is-ready.md) | Fixed |
-|  | [Repeated restarts of a replica with a log gap delay the election](restarts-with-log-gap-delay-election.md) | Open |
+|  | [Repeated restarts of a replica with a log gap delay the election](restarts-with-log-gap-delay-election.md) | Fixed |
 |  | [A recovery reused freeze versions](recovery-reuses-freeze-versions.md) | Fixed |
 |  | [An incomplete split stays `unknown` if a missing leg's payee is closed or lost (open)](incomplete-split-stays-unknown.md) | Open |
 |  | [A recovered shard stayed closed if its reports always arrived during a peer's seal](report-during-seal-never-confirmed.md) | Fixed |
 |  | [An interrupted recovery left a replica outside the placement forever](interrupted-recovery-leaves-replica.md) | Fixed |
-|  | [A first state serves if its only witness was redeployed earlier (open)](first-state-redeployed-on-every-witness.md) | Open |
+|  | [A first state serves if its only witness was redeployed earlier](first-state-redeployed-on-every-witness.md) | Fixed |
 |  | [With a wrong clock, each former replica stops one recovery (open)](each-replica-stops-a-recovery.md) | Open |

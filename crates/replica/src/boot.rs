@@ -193,8 +193,9 @@ impl Boot {
         let replaced_incarnations =
             if has_replaced { self.file.replaced_incarnations.clone() } else { Vec::new() };
         let watermark = self.get_watermark(host);
-        // An erased disk names no earlier incarnation, and the witness may have been erased too.
-        if has_replaced
+        // An erased disk or an inactive copy names no earlier incarnation, and the witness may have
+        // lost its watermarks too. An original that has run is not behind this one.
+        if (has_replaced || self.file.watermarks.contains_key(&host.context.node))
             && watermark.disk_incarnation != FIRST_DISK_INCARNATION
             && !replaced_incarnations.contains(&FIRST_DISK_INCARNATION)
         {
@@ -233,6 +234,10 @@ impl Boot {
         }
         for watermark in watermarks.iter().filter(|_| self.is_origin_unknown) {
             self.file.record_replaced_incarnation(watermark.disk_incarnation);
+        }
+        if find_watermark(watermarks, FIRST_DISK_INCARNATION) >= Some(FIRST_START_WATERMARK) {
+            // A redeployed disk has no other trace of this, and `peer` may be redeployed next.
+            self.file.watermarks.insert(host.context.node, vec![FIRST_START_WATERMARK]);
         }
         self.write_at = Some(host.get_time());
         let lost_shards = self.file.start_checks.record_answer(peer, watermarks);
@@ -401,7 +406,8 @@ impl Boot {
         for &peer in self.witnesses.iter().filter(|&&peer| !old_checks.has_answered(peer)) {
             self.send_watermark(peer, host);
         }
-        for (&peer, watermarks) in &file.watermarks {
+        let node = host.context.node;
+        for (&peer, watermarks) in file.watermarks.iter().filter(|&(&peer, _)| peer != node) {
             let written = self.written_watermarks.get(&peer).map_or(&[][..], Vec::as_slice);
             for &DiskWatermark { disk_incarnation, boot_epoch, .. } in watermarks {
                 if find_watermark(written, disk_incarnation)
