@@ -294,7 +294,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [A recovery of shard 0 reverted the archive and the removal of a node](recovery-reverts-map-changes.md) | Narrowed |
 |  | [`recover-shard` exited with 3 when the chosen node was still starting](recovery-on-starting-node-exits-3.md) | Fixed |
 |  | [External ids with padding on both sides slow payroll down (open)](centered-ids-slow-payroll.md) | Open |
-|  | [`recover-shard` did not wait for a cut-off node, and lost a payment](recovery-skips-cut-off-node.md) | Fixed, unless its port refuses connections |
+|  | [`recover-shard` did not wait for a cut-off node, and lost a payment](recovery-skips-cut-off-node.md) | Fixed |
 |  | [`recover-shard` forgot a node that stopped during its wait](recovery-forgets-surveyed-node.md) | Fixed |
 |  | [The late refusal of a drill's map made a revoked token valid again](late-refusal-drops-merged-revocation.md) | Narrowed |
 |  | [Clients cannot find a leader outside the placement while the placed nodes are down](leader-outside-placement-not-found.md) | Open |

@@ -5,5 +5,5 @@
 - **Cause:** Only the last survey was used.
 - **Fix:** The command refuses if that survey lacks a node that answered an earlier one. A second tester showed that an answer to the discovery must count too.
 - **Options:** Keeping the earlier answer would plan a recovery from a stopped node, or from an outdated status.
-- **Cost:** The operator must repeat the command.
-- **Test:** The second iteration of `a_recovery_waits_for_a_node_that_fails_immediately_until_its_port_refuses_connections`.
+- **Cost:** The operator must repeat the command. A node in a crash loop could cause the refusal every time, so the message names `--lost-nodes`, which exempts it.
+- **Test:** `a_recovery_is_refused_if_a_node_stops_during_its_wait`, and `a_node_that_answers_only_the_discovery_causes_a_refusal_unless_it_is_listed_as_lost`.

@@ -16,8 +16,9 @@ from bursa import ApiError, Client, Transfer, create_transfer_id
 
 
 @contextmanager
-def run_shard_recovery(cluster: LocalCluster, shard: int) -> Iterator[None]:
+def run_shard_recovery(cluster: LocalCluster, shard: int, stopped_nodes: list[int]) -> Iterator[None]:
     command = [get_binary(), "cluster", "recover-shard", str(shard), "--accept-data-loss"]
+    command += ["--lost-nodes", ",".join(map(str, stopped_nodes))]
     process = subprocess.Popen([*command, "--config", str(cluster.config_path)])
     try:
         yield
@@ -62,7 +63,7 @@ def test_recovery_shows_on_the_dashboard_and_ends_later_cursors(
         # Shard 1 cannot finish reconciling without shard 2.
         for node in placement[2]:
             cluster.kill_node(node)
-        with run_shard_recovery(cluster, 1):
+        with run_shard_recovery(cluster, 1, lost_nodes + placement[2]):
             expect(page.locator("#problems")).to_contain_text("Reconciling: shard 1.")
             expect(page.get_by_role("status")).to_contain_text("stopped on 2 of 3 shards")
             expect(page.get_by_role("status")).to_contain_text("Pair halted")

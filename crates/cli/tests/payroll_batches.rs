@@ -473,7 +473,8 @@ fn resend_withholds_a_retried_row_after_a_recovery_from_a_replica_that_missed_an
     wait_until("the first survivor campaigns", || {
         get_replica(&cluster, nodes[1]).is_some_and(|replica| replica.role == Role::Candidate)
     });
-    cluster.run_json("cluster recover-shard 0 --accept-data-loss --timeout 60s", 0);
+    let command = "cluster recover-shard 0 --accept-data-loss --timeout 60s";
+    cluster.run_json(&cluster.append_lost_nodes(command), 0);
     run_payroll(&cluster, "run", "jan", "a,1,200\n").assert_code(0);
     recover_from_last_replica(&mut cluster);
     let id = derive_row_id("jan", "a", 1);

@@ -203,7 +203,8 @@ fn a_former_replica_is_no_part_of_an_intact_majority() {
     wait_until("status reports the loss", || {
         cluster.run_command("status").stdout.contains("No majority")
     });
-    cluster.run_json("cluster recover-shard --all --accept-data-loss --timeout 60s", 0);
+    let command = "cluster recover-shard --all --accept-data-loss --timeout 60s";
+    cluster.run_json(&cluster.append_lost_nodes(command), 0);
     assert_credited(&cluster, 0, 1, 5);
 }
 

@@ -198,7 +198,10 @@ fn a_payment_to_a_lost_account_reaches_no_other_customer() {
         cluster.block_on(cluster.client.transfer(transfers.clone(), Wait::Saved)).unwrap();
     assert!(matches!(results[..], [TransferResult::Saved { .. }]), "{results:?}");
 
-    assert_eq!(cluster.run_json(RECOVER, 0)["recovered"][0]["recreated_accounts"], json!([lost]));
+    assert_eq!(
+        cluster.run_json(&cluster.append_lost_nodes(RECOVER), 0)["recovered"][0]["recreated_accounts"],
+        json!([lost])
+    );
     let second = create_account(&cluster, "second");
     cluster.run_json("cluster resume-pair 1 --all", 0);
     assert_replayed(&cluster, &transfers);
@@ -213,7 +216,7 @@ fn repeated_recoveries_keep_what_the_other_shard_holds_and_list_what_they_cannot
     let mut transfers = lose_work(&mut cluster, nodes, |cluster| {
         [settle_new_transfer(cluster, 1, 0, 700), settle_new_transfer(cluster, 0, 1, 30)].concat()
     });
-    let report = &cluster.run_json(RECOVER, 0)["recovered"][0];
+    let report = &cluster.run_json(&cluster.append_lost_nodes(RECOVER), 0)["recovered"][0];
     assert_eq!([&report["restored_debit_count"], &report["replayed_credit_count"]], [1, 1]);
     assert_replayed(&cluster, &transfers);
     start_nodes(&mut cluster, &nodes[..2]);
@@ -224,7 +227,10 @@ fn repeated_recoveries_keep_what_the_other_shard_holds_and_list_what_they_cannot
         settle_new_transfer(cluster, 1, 3, 250);
         settle_new_transfer(cluster, 3, 2, BALANCE + 250)
     }));
-    cluster.run_command(RECOVER).assert_code(0).assert_contains("paid 2.50: 2.50 for account 3");
+    cluster
+        .run_command(&cluster.append_lost_nodes(RECOVER))
+        .assert_code(0)
+        .assert_contains("paid 2.50: 2.50 for account 3");
     assert_replayed(&cluster, &transfers);
     let balances = [0, 1, 2, 3].map(|account| cluster.get_balance(account));
     assert_eq!(balances, [BALANCE + 670, BALANCE - 670, 2 * BALANCE + 250, 0]);
@@ -266,7 +272,10 @@ fn resend_completes_a_restored_split_after_its_funds_and_before_its_refund() {
         cluster.run_json("resend sent.csv --timeout 60s", 0);
         get_balances(cluster)
     });
-    assert_eq!(cluster.run_json(RECOVER, 0)["recovered"][0]["restored_debit_count"], 1);
+    assert_eq!(
+        cluster.run_json(&cluster.append_lost_nodes(RECOVER), 0)["recovered"][0]["restored_debit_count"],
+        1
+    );
 
     let unpaid = &cluster.run_json("resend refund.csv --timeout 60s", 1)["unpaid"][0];
     assert_eq!([&unpaid["status"], &unpaid["reason"]], ["withheld", "unknown_original"]);
@@ -286,7 +295,10 @@ fn resend_completes_a_restored_split_whose_paid_payee_has_closed() {
         cluster.run_json("resend sent.csv --timeout 60s", 0);
         cluster.run_json("account close 2 --sweep-to 0 --timeout 60s", 0);
     });
-    assert_eq!(cluster.run_json(RECOVER, 0)["recovered"][0]["restored_debit_count"], 1);
+    assert_eq!(
+        cluster.run_json(&cluster.append_lost_nodes(RECOVER), 0)["recovered"][0]["restored_debit_count"],
+        1
+    );
     assert_eq!(cluster.get_balance(3), BALANCE);
 
     assert_eq!(cluster.run_json("resend sent.csv --timeout 60s", 0)["paid_count"], 1);
@@ -301,7 +313,8 @@ fn a_node_is_not_removed_while_it_retains_a_history() {
     cluster.nodes.kill_node(0).unwrap();
     cluster.nodes.wipe_node(1).unwrap();
     cluster.nodes.start_node(2).unwrap();
-    let recover = "cluster recover-shard 0 --accept-data-loss --timeout 60s";
+    let recover =
+        &cluster.append_lost_nodes("cluster recover-shard 0 --accept-data-loss --timeout 60s");
     wait_until("the shard is recovered", || cluster.run_command(recover).code == 0);
     start_nodes(&mut cluster, &[0, 1]);
     cluster.add_node();
@@ -324,7 +337,7 @@ fn a_payroll_that_is_run_again_after_a_recovery_pays_each_row_once() {
         .write_file("pay.csv", "reference,account,amount\na,0,1.00\nb,2,2.00\nc,3,4.00\n");
     let command = "payroll run pay.csv --from 1 --batch january";
     lose_work(&mut cluster, nodes, |cluster| cluster.run_command(command).assert_code(0));
-    cluster.run_json(RECOVER, 0);
+    cluster.run_json(&cluster.append_lost_nodes(RECOVER), 0);
     cluster.run_command(command).assert_code(0);
     let balances = [0, 1, 2, 3].map(|account| cluster.get_balance(account));
     assert_eq!(balances, [BALANCE + 100, BALANCE - 700, BALANCE + 200, BALANCE + 400]);
@@ -339,7 +352,7 @@ fn a_restored_shard_saves_nothing_until_its_peers_are_back() {
     settle_transfers(&cluster, &transfers);
     stop_nodes(&mut cluster, &other_nodes);
     restore_copies(&mut cluster, &nodes);
-    let command = "cluster resume-shard 1 --timeout 100ms";
+    let command = &cluster.append_lost_nodes("cluster resume-shard 1 --timeout 100ms");
     wait_until("the shard is resumed", || {
         cluster.run_command(command).stdout.contains("opens once")
     });
@@ -454,14 +467,16 @@ fn the_later_of_two_recoveries_replaces_the_earlier() {
     settle_new_transfer(&cluster, 1, 0, 1);
     stop_nodes(&mut cluster, &[first, second, third]);
     start_candidate(&mut cluster, first);
-    cluster.run_json(RECOVER, 0);
+    cluster.run_json(&cluster.append_lost_nodes(RECOVER), 0);
     let mut transfers = settle_new_transfer(&cluster, 1, 0, 20);
     stop_nodes(&mut cluster, &[first]);
     cluster.nodes.start_node(second).unwrap();
     wait_until("the second node has started", || {
         cluster.run_command("cluster recover-shard 1").stderr.contains(&format!("on node {second}"))
     });
-    wait_until("the second recovery succeeds", || cluster.run_command(RECOVER).code == 0);
+    wait_until("the second recovery succeeds", || {
+        cluster.run_command(&cluster.append_lost_nodes(RECOVER)).code == 0
+    });
     transfers.extend(settle_new_transfer(&cluster, 1, 3, 300));
 
     start_nodes(&mut cluster, &[first, third]);
@@ -495,6 +510,8 @@ fn recover_shard_ranks_the_copies_by_their_whole_logs() {
     let lines: Vec<_> = plan.lines().filter(|line| line.contains("shard 1 on node")).collect();
     assert!(lines[0].starts_with(&format!("* shard 1 on node {newer}:")), "{plan}");
     assert!(lines[0].contains(" 32000 events") && lines[1].contains(" 16000 events"), "{plan}");
-    wait_until("the recovery succeeds", || cluster.run_command(RECOVER).code == 0);
+    wait_until("the recovery succeeds", || {
+        cluster.run_command(&cluster.append_lost_nodes(RECOVER)).code == 0
+    });
     assert_eq!(cluster.get_balance(3), BALANCE + 32_000);
 }

@@ -86,6 +86,11 @@ impl LocalCluster {
         self.nodes.iter().filter(|local| local.child.is_some()).count()
     }
 
+    pub fn list_stopped_nodes(&self) -> Vec<NodeId> {
+        let nodes = (0..).zip(&self.nodes);
+        nodes.filter_map(|(id, node)| node.child.is_none().then_some(id)).collect()
+    }
+
     pub fn get_log_path(&self, node: NodeId) -> PathBuf {
         get_node_directory(&self.data_directory, node).with_extension("log")
     }

@@ -1,6 +1,5 @@
 //! A client that proves possession of a key instead of a token. It connects to the peer ports.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -12,7 +11,6 @@ use bursa_protocol::wire::RequestFrame;
 use bursa_protocol::{ClusterMap, NodeId, NodeInfo, Request, Response};
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
-use parking_lot::Mutex;
 
 use crate::peer::{Dialer, Purpose};
 use crate::setup::{Credentials, NodeDirectory, issue_operator_credentials, parse_endpoint};
@@ -40,8 +38,6 @@ pub struct Discovery {
 #[derive(Clone)]
 struct OperatorConnector {
     dialer: Dialer,
-    /// The nodes whose latest connection attempt ended with `ConnectionRefused`.
-    stopped_nodes: Arc<Mutex<BTreeSet<NodeId>>>,
 }
 
 impl OperatorKey {
@@ -69,12 +65,7 @@ impl OperatorKey {
             partition: Arc::default(),
             is_removed: Arc::default(),
         };
-        Ok(Self { connector: OperatorConnector { dialer, stopped_nodes: Arc::default() }, nodes })
-    }
-
-    /// Whether the latest connection attempt found that no process listens on `node`'s peer port.
-    pub fn is_node_stopped(&self, node: NodeId) -> bool {
-        self.connector.stopped_nodes.lock().contains(&node)
+        Ok(Self { connector: OperatorConnector { dialer }, nodes })
     }
 
     /// Exceeds the length of a cluster map that is older than the last `add-node`.
@@ -113,14 +104,9 @@ impl OperatorKey {
 
 impl Connector for OperatorConnector {
     fn connect(&self, node: NodeId, info: &NodeInfo) -> BoxFuture<'static, io::Result<Connection>> {
-        let (Self { dialer, stopped_nodes }, info) = (self.clone(), info.clone());
-        stopped_nodes.lock().remove(&node);
+        let (dialer, info) = (self.dialer.clone(), info.clone());
         Box::pin(async move {
-            let result = dialer.dial_peer(node, &info, Purpose::Gateway).await;
-            if result.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::ConnectionRefused) {
-                stopped_nodes.lock().insert(node);
-            }
-            Ok(Connection::from_stream(result?))
+            Ok(Connection::from_stream(dialer.dial_peer(node, &info, Purpose::Gateway).await?))
         })
     }
 }

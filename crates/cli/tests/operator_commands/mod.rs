@@ -3,10 +3,12 @@
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::process::Stdio;
+use std::thread::JoinHandle;
 use std::time::SystemTime;
 
 use bursa_client::{Client, ClientConfig, ClientError};
 use bursa_protocol::{Request, RequestError};
+use bursa_server::find_free_base_port;
 use serde_json::Value;
 
 use super::*;
@@ -109,34 +111,112 @@ fn a_recovery_waits_for_a_slow_node_until_its_timeout() {
     refusal.assert_contains(&format!("shard 1 on node {slow_node}: "));
 }
 
+/// Starts `command`, and returns once it has reported its wait for `node`. The thread returns the
+/// exit code and the rest of standard error.
+fn spawn_waiting_command(
+    cluster: &TestCluster,
+    command: &str,
+    node: NodeId,
+) -> JoinHandle<(Option<i32>, String)> {
+    let mut command = cluster.directory.create_command(command);
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let expected_prefix = format!("waiting for node {node}, for up to");
+    let is_waiting = lines.any(|line| line.starts_with(&expected_prefix));
+    let thread = std::thread::spawn(move || {
+        let text = Vec::from_iter(lines).join("\n");
+        (child.wait().unwrap().code(), text)
+    });
+    assert!(is_waiting, "the command did not wait for node {node}");
+    thread
+}
+
 #[test]
-fn a_recovery_waits_for_a_node_that_fails_immediately_until_its_port_refuses_connections() {
+fn a_recovery_waits_for_the_newest_replica_while_its_port_refuses_connections() {
+    let (mut cluster, [newest, erased, lagging]) = start_cluster(6);
+    cluster.nodes.kill_node(lagging).unwrap();
+    let transfers = settle_new_transfer(&cluster, 1, 3, 7);
+    cluster.nodes.kill_node(newest).unwrap();
+    cluster.nodes.wipe_node(erased).unwrap();
+    start_candidate(&mut cluster, lagging);
+
+    let command =
+        format!("cluster recover-shard 1 --accept-data-loss --timeout 10m --lost-nodes {erased}");
+    let thread = spawn_waiting_command(&cluster, &command, newest);
+    cluster.nodes.start_node(newest).unwrap();
+    // The two replicas are a majority.
+    let (code, text) = thread.join().unwrap();
+    assert!(code == Some(1) && text.contains(&format!("shard 1 on node {newest}: ")), "{text}");
+    assert_replayed(&cluster, &transfers);
+}
+
+#[test]
+fn a_recovery_waits_for_a_node_that_fails_immediately_and_if_no_node_answers() {
     let (mut cluster, _) = start_cluster(3);
     let info = cluster.client.get_map().nodes[0].clone();
-    // In the second iteration, node 1 stops after it has answered. In the third, no node sends a map.
-    for (stopped_nodes, later_stopped_nodes) in [(&[0][..], &[][..]), (&[], &[1]), (&[2], &[])] {
+    let command = "cluster recover-shard 1 --timeout 10m";
+    for stopped_nodes in [&[0][..], &ALL_NODES] {
         stop_nodes(&mut cluster, stopped_nodes);
         let listener = TcpListener::bind((info.host.as_str(), info.peer_port)).unwrap();
         listener.set_nonblocking(true).unwrap();
-        let mut command = cluster.directory.create_command("cluster recover-shard 1 --timeout 10m");
-        let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
-        let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
-        let reader = std::thread::spawn(move || (lines.next().unwrap().unwrap(), lines));
-        wait_until("the command prints a line", || {
-            listener.incoming().map_while(Result::ok).for_each(drop);
-            reader.is_finished()
+        let thread = std::thread::scope(|scope| {
+            let starter = scope.spawn(|| spawn_waiting_command(&cluster, command, 0));
+            wait_until("the command waits", || {
+                listener.incoming().map_while(Result::ok).for_each(drop);
+                starter.is_finished()
+            });
+            starter.join().unwrap()
         });
-        let (first_line, mut remaining_lines) = reader.join().unwrap();
-        assert!(first_line.starts_with("waiting for node 0, for up to 10m"), "{first_line}");
-        assert_eq!(child.try_wait().unwrap(), None);
-        stop_nodes(&mut cluster, later_stopped_nodes);
         drop(listener);
-        wait_until("the command exits", || child.try_wait().unwrap().is_some());
-        let expected_code = if stopped_nodes == [2] { 4 } else { 1 };
-        assert_eq!(child.wait().unwrap().code(), Some(expected_code));
-        let is_refused = remaining_lines.any(|line| line.unwrap().contains("node 1 answered"));
-        assert_eq!(is_refused, later_stopped_nodes == [1]);
+        assert!(!thread.is_finished());
+        start_nodes(&mut cluster, stopped_nodes);
+        let (code, text) = thread.join().unwrap();
+        assert!(code == Some(1) && text.contains("shard 1 on node 0: "), "{text}");
     }
+    stop_nodes(&mut cluster, &ALL_NODES);
+    cluster.run_command(&cluster.append_lost_nodes(command)).assert_code(4);
+}
+
+#[test]
+fn a_recovery_is_refused_if_a_node_stops_during_its_wait() {
+    let (mut cluster, _) = start_cluster(3);
+    cluster.nodes.kill_node(0).unwrap();
+    let thread = spawn_waiting_command(&cluster, "cluster recover-shard 1 --timeout 30s", 0);
+    cluster.nodes.kill_node(1).unwrap();
+    let (code, text) = thread.join().unwrap();
+    assert!(code == Some(1) && text.contains("node 1 answered at first"), "{text}");
+}
+
+/// Like a node in a crash loop, node 1 answers every discovery and no survey: it listens on the
+/// port in `client.toml`, which differs from that in the cluster map.
+#[test]
+fn a_node_that_answers_only_the_discovery_causes_a_refusal_unless_it_is_listed_as_lost() {
+    let (mut cluster, _) = start_cluster(3);
+    // The map of the node's directory is outdated from here on.
+    cluster.run_json("token create reader --scope read", 0);
+    wait_until("node 0 has a newer map", || {
+        cluster.block_on(cluster.client.get_node_status(0)).unwrap().map_version > 1
+    });
+    stop_nodes(&mut cluster, &[1, 2]);
+    let old_port = cluster.client.get_map().nodes[1].client_port;
+    let new_port = find_free_base_port(1).unwrap();
+    let (map_path, config_path) = ("bursa-data/node-1/cluster.json", "bursa-data/client.toml");
+    let mut map_file: Value = serde_json::from_str(&cluster.directory.read_file(map_path)).unwrap();
+    map_file["map"]["nodes"][1]["peer_port"] = json!(new_port + 1);
+    cluster.directory.write_file(map_path, map_file.to_string());
+    let config = cluster.directory.read_file(config_path);
+    let config = config.replace(&format!(":{old_port}\""), &format!(":{new_port}\""));
+    cluster.directory.write_file(config_path, config);
+    cluster.nodes.wipe_node(1).unwrap();
+    cluster.nodes.start_node(1).unwrap();
+    wait_until("node 0 campaigns", || {
+        (0..2).all(|shard| get_role(&cluster, 0, shard) == Some(Role::Candidate))
+    });
+
+    let command = "cluster recover-shard --all --accept-data-loss --lost-nodes 2";
+    cluster.run_command(command).assert_code(1).assert_contains("node 1 answered at first");
+    let command = format!("{command},1 --timeout 60s");
+    cluster.run_command(&command).assert_code(0).assert_contains("not reached: node 1");
 }
 
 /// Node 2 misses the addition of node 3 and, if `should_remove`, its own removal. Every shard is
@@ -151,7 +231,8 @@ fn start_cluster_with_reverted_map(should_remove: bool) -> TestCluster {
     stop_nodes(&mut cluster, &[0, 1, 3]);
     (0..2).for_each(|node| cluster.nodes.wipe_node(node).unwrap());
     start_nodes(&mut cluster, &[2]);
-    let command = "cluster recover-shard --all --accept-data-loss --timeout 60s";
+    let command =
+        &cluster.append_lost_nodes("cluster recover-shard --all --accept-data-loss --timeout 60s");
     wait_until("the shards are recovered", || cluster.run_command(command).code == 0);
     start_nodes(&mut cluster, &[0, 1]);
     cluster
@@ -290,7 +371,7 @@ fn the_report_of_a_paused_leader_precedes_every_lost_transfer() {
         get_role(&cluster, leader, 1) == Some(Role::Candidate)
     });
 
-    let report = &cluster.run_json(RECOVER, 0)["recovered"][0];
+    let report = &cluster.run_json(&cluster.append_lost_nodes(RECOVER), 0)["recovered"][0];
     let intact_until = humantime::parse_rfc3339(report["intact_until"].as_str().unwrap()).unwrap();
     assert!(intact_until < loss_time, "{report}");
     assert_eq!(report["intact_event_count"], kept_transfers.len());
@@ -336,7 +417,7 @@ fn a_rolled_back_shard_serves_nothing_before_its_running_peer_has_answered() {
         assert_ne!(refusal.code, 0);
         assert_eq!(cluster.run_json("status", 1)["shards"][1]["state"], "rewound");
 
-        cluster.run_json(RECOVER, 0);
+        cluster.run_json(&cluster.append_lost_nodes(RECOVER), 0);
         let results = cluster.block_on(cluster.client.transfer(vec![reused], Wait::Saved)).unwrap();
         let reason = RejectReason::IdConflict;
         assert_eq!(results, [TransferResult::Rejected { reason, replayed: false }]);
@@ -424,7 +505,8 @@ fn status_names_a_command_that_works_when_only_some_shards_were_moved() {
             && status.contains("shard 1 is up and intact")
     });
     assert!(!cluster.run_command("status").stdout.contains("resume-shard"));
-    cluster.run_json("cluster recover-shard --all --accept-data-loss --timeout 60s", 0);
+    let command = "cluster recover-shard --all --accept-data-loss --timeout 60s";
+    cluster.run_json(&cluster.append_lost_nodes(command), 0);
     assert_replayed(&cluster, &transfers);
 }
 

@@ -82,6 +82,12 @@ impl TestCluster {
         serde_json::from_str(&output.stdout).unwrap_or_else(|error| panic!("{error}: {output:?}"))
     }
 
+    /// Returns `command` with the stopped nodes as `--lost-nodes`, so that it does not wait for them.
+    pub fn append_lost_nodes(&self, command: &str) -> String {
+        let nodes = self.nodes.list_stopped_nodes().into_iter();
+        nodes.fold(command.into(), |command, node| format!("{command} --lost-nodes {node}"))
+    }
+
     /// Adds a node on reserved ports, since another test may hold the default ones, and starts it.
     pub fn add_node(&mut self) -> NodeId {
         let port = find_free_base_port(1).unwrap();

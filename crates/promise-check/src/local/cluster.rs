@@ -68,6 +68,12 @@ impl LocalCluster {
         (0..self.processes.len()).collect()
     }
 
+    /// Returns the flags that keep a recovery command from waiting for the nodes that are down.
+    pub fn format_lost_node_flags(&self) -> Vec<String> {
+        let nodes = self.list_nodes().into_iter().filter(|&node| self.processes[node].is_none());
+        nodes.map(|node| format!("--lost-nodes={node}")).collect()
+    }
+
     pub fn get_state(&self, node: usize) -> StateDirectory {
         StateDirectory {
             path: self.get_node_directory(node).join("state"),

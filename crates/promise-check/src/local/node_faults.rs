@@ -159,7 +159,10 @@ impl Injector<'_, '_> {
 
     fn request_recovery(&mut self, shard: ShardIndex, options: &[&str]) -> Result<()> {
         let (start, index) = (self.session.get_time(), shard.to_string());
-        let arguments = [&["cluster", "recover-shard", &index, "--accept-data-loss"], options];
+        let flags = self.cluster.format_lost_node_flags();
+        let flags = Vec::from_iter(flags.iter().map(String::as_str));
+        let arguments =
+            [&["cluster", "recover-shard", &index, "--accept-data-loss"], options, &flags];
         let exit_code = self.cluster.cli.run_command(&arguments.concat())?.status.code();
         self.session.record_calls(start, [Call::RecoverIntactShard { shard, exit_code }]);
         Ok(())

@@ -136,6 +136,7 @@ impl Injector<'_, '_> {
         let commanded_at = self.session.get_time();
         if let MajorityLoss::Interrupted = variant {
             let mut command = self.cluster.cli.build_command(&RECOVER_ARGUMENTS);
+            command.args(self.cluster.format_lost_node_flags());
             let mut process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
             thread::sleep(Duration::from_millis(self.rng.random_range(0..MAX_INTERRUPT_DELAY_MS)));
             let mut live_nodes = self.cluster.list_nodes();
@@ -245,7 +246,9 @@ impl Injector<'_, '_> {
 
     /// Any exit code is possible, as nothing may be left to recover. The cluster must serve again.
     fn recover_shards(&mut self) -> Result<()> {
-        let output = self.cluster.cli.run_command(&RECOVER_ARGUMENTS)?;
+        let flags = self.cluster.format_lost_node_flags();
+        let arguments = RECOVER_ARGUMENTS.into_iter().chain(flags.iter().map(String::as_str));
+        let output = self.cluster.cli.run_command(&Vec::from_iter(arguments))?;
         let errors = String::from_utf8_lossy(&output.stderr);
         self.session.log_message(&format!("recover-shard: {} {}", output.status, errors.trim()));
         Ok(())

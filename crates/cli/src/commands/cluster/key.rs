@@ -21,6 +21,9 @@ pub struct KeyOptions {
     /// Use the key in this node's directory, instead of the ca.key beside the configuration
     #[arg(long, global = true, value_name = "NODE_DIRECTORY")]
     data_dir: Option<PathBuf>,
+    /// Do not wait for these nodes, which will not return with their state
+    #[arg(long, global = true, value_name = "NODES", value_delimiter = ',')]
+    lost_nodes: Vec<NodeId>,
 }
 
 pub struct KeySession {
@@ -44,7 +47,7 @@ impl KeyOptions {
         )?;
         // A short timeout must not hide a replica, or leave the outcome of a request unknown.
         let timeout = options.timeout.max(DEFAULT_TIMEOUT);
-        let (client, overview) = wait_for_nodes(&key, timeout).await?;
+        let (client, overview) = wait_for_nodes(&key, &self.lost_nodes, timeout).await?;
         let client = client.with_timeout(timeout);
         let unknown_nodes = overview.map.nodes.len() as NodeId..key.get_node_count() as NodeId;
         let context = Context { currency: client.get_currency(), client, is_json: options.json };
@@ -53,10 +56,12 @@ impl KeyOptions {
     }
 }
 
-/// Repeats the survey until every node has answered it or is stopped, or `timeout` has passed.
-/// Fails if the last survey lacks a node that has answered, since it may have the newest replica.
+/// Repeats the survey until every node outside `lost_nodes` has answered it, or `timeout` has passed.
+/// No error ends the wait: a node that restarts refuses connections, like one that is gone.
+/// Fails if the last survey lacks such a node that has answered, since it may have the newest replica.
 async fn wait_for_nodes(
     key: &OperatorKey,
+    lost_nodes: &[NodeId],
     timeout: Duration,
 ) -> anyhow::Result<(Client, Overview)> {
     let mut reached_nodes = BTreeSet::new();
@@ -65,23 +70,26 @@ async fn wait_for_nodes(
     let mut node_timeout = DEFAULT_TIMEOUT;
     loop {
         let (result, mut failures) = survey_nodes(key, node_timeout, &mut reached_nodes).await;
-        failures.retain(|&(node, _)| !key.is_node_stopped(node));
+        failures.retain(|(node, _)| !lost_nodes.contains(node));
         let remaining_time = timeout.saturating_sub(start.elapsed());
         if failures.is_empty() || remaining_time.is_zero() {
             let (client, overview) = result?;
-            let mut missing_nodes = overview.nodes.iter().filter(|node| node.status.is_err());
-            if let Some(node) = missing_nodes.find(|node| reached_nodes.contains(&node.id)) {
+            if let Some((node, _)) = failures.iter().find(|(node, _)| reached_nodes.contains(node))
+            {
                 bail!(Refusal(format!(
-                    "node {} answered at first, but no longer does. Nothing was changed. Start it \
-                     if you can, and repeat the command.",
-                    node.id
+                    "node {node} answered at first, but no longer does. Nothing was changed. Start \
+                     it if you can, and repeat the command. If it keeps failing, add it to \
+                     --lost-nodes."
                 )));
             }
             return Ok((client, overview));
         }
         for (node, error) in failures.iter().filter(|(node, _)| reported_nodes.insert(*node)) {
             let timeout = humantime::format_duration(timeout);
-            eprintln!("waiting for node {node}, for up to {timeout} (--timeout): {error}");
+            eprintln!(
+                "waiting for node {node}, for up to {timeout} (--timeout), since it is not in \
+                 --lost-nodes: {error}"
+            );
         }
         node_timeout = remaining_time.max(DEFAULT_TIMEOUT);
         tokio::time::sleep(SURVEY_INTERVAL).await;
