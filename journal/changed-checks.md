@@ -128,3 +128,4 @@ That node stays the target until it has repaired the file, as after a flip in an
 | `resend_pays_ordinary_transfers_and_mints_with_version_8_ids`, `resent_rows_are_guarded_until_their_own_batch_claims_them` | Since CL9, `resend` withholds two lost rows to one payee. The first gives one transfer another payee. The second requires that refusal, and sends its second batch through the client. Both still check exact balances. |
 | `a_run_that_exceeds_the_memory_limit_after_its_first_chunk_exits_as_bad_input` | Since CL4 the run stops before its first chunk, so the name omits that. It also asserts that a chunk is no write. A second reader found that slightly weaker: it no longer shows exit code 2 end to end after a stored chunk, which now takes a concurrent run. |
 | `a_recovery_waits_for_a_node_that_fails_immediately_until_its_port_refuses_connections` | Required that a refused connection ends the wait, which was [the bug](bugs/recovery-skips-cut-off-node.md). Two tests replace its three cases. Other tests and the promise check pass their stopped nodes as `--lost-nodes`, which keeps their timing. |
+| `a_replica_outside_the_placement_is_retained_and_removed_after_its_recovery_is_interrupted` | Restarts its node with `--recover`, since a plain start now [completes the recovery](bugs/recovery-not-durable.md). Its assertions are the same. |

@@ -305,6 +305,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [A recovery reused freeze versions](recovery-reuses-freeze-versions.md) | Fixed |
 |  | [An incomplete split stays `unknown` if a missing leg's payee is closed or lost (open)](incomplete-split-stays-unknown.md) | Open |
 |  | [A recovered shard stayed closed if its reports always arrived during a peer's seal](report-during-seal-never-confirmed.md) | Fixed |
+|  | [`recover-shard` answered before the recovery was durable](recovery-not-durable.md) | Fixed |
 |  | [An interrupted recovery left a replica outside the placement forever](interrupted-recovery-leaves-replica.md) | Fixed |
 |  | [A first state serves if its only witness was redeployed earlier](first-state-redeployed-on-every-witness.md) | Fixed |
 |  | [With a wrong clock, each former replica stops one recovery (open)](each-replica-stops-a-recovery.md) | Open |

@@ -13,8 +13,8 @@ has confirmed nothing. As with any replaced replica, its history is retained unl
 | Option | Verdict |
 |---|---|
 | Every lost replica accepts an earlier epoch | A stale majority could replace a recovered history that has confirmed transfers |
-| The snapshot restores the vote at start | Without a state record, nothing shows that the WAL has lost no later entries |
+| The snapshot restores the vote at start | Without a state record, nothing shows that the WAL has lost no later entries. [A later fix](recovery-not-durable.md) supplies that record |
 
-**Cost.** None in ordinary operation. A recovery that a power loss interrupts at that point must still be repeated if the shard has no leader, even if the node has answered it.
+**Cost.** None in ordinary operation. Since the later fix, this state also takes WAL damage or a start with `--recover`.
 
 **Test.** `a_replica_outside_the_placement_is_retained_and_removed_after_its_recovery_is_interrupted`, in the simulator. It was not run on real processes.

@@ -16,7 +16,9 @@ from bursa import ApiError, Client, Transfer, create_transfer_id
 
 
 @contextmanager
-def run_shard_recovery(cluster: LocalCluster, shard: int, stopped_nodes: list[int]) -> Iterator[None]:
+def run_shard_recovery(
+    cluster: LocalCluster, shard: int, stopped_nodes: list[int]
+) -> Iterator[None]:
     command = [get_binary(), "cluster", "recover-shard", str(shard), "--accept-data-loss"]
     command += ["--lost-nodes", ",".join(map(str, stopped_nodes))]
     process = subprocess.Popen([*command, "--config", str(cluster.config_path)])

@@ -45,14 +45,13 @@ pub struct DurableState {
 impl DurableState {
     /// Returns the state of a replica that starts with its shard, and has never voted.
     pub fn for_genesis(replica: ReplicaId) -> Self {
-        Self {
-            replica,
-            validity: ReplicaValidity::Valid,
-            term: GENESIS.term,
-            vote: 0,
-            commit_index: GENESIS.index,
-            last_entry: GENESIS,
-        }
+        Self::for_first_entry(replica, GENESIS)
+    }
+
+    /// Returns the state of a replica whose recovery epoch starts with the snapshot at `last_entry`.
+    pub fn for_first_entry(replica: ReplicaId, last_entry: LogPosition) -> Self {
+        let LogPosition { term, index: commit_index } = last_entry;
+        Self { replica, validity: ReplicaValidity::Valid, term, vote: 0, commit_index, last_entry }
     }
 }
 

@@ -20,12 +20,14 @@ use crate::raft_types::{
 use crate::recovery::StateLossEvidence;
 use crate::snapshot::SnapshotHeader;
 use crate::wal_record::{DurableState, ReplicaValidity};
+use crate::wal_writer::RecordSequence;
 
 /// A recovery advances the shard's time by a random step in this range. While timestamps stand still,
 /// its events could otherwise equal lost ones, and a replica would discard their entries.
 const TIME_STEP_MS: RangeInclusive<u64> = 1..=64;
 
-/// A recovery whose snapshot is not durable yet. A crash before that leaves no trace of it.
+/// A recovery whose snapshot is not durable yet. A crash before that leaves no trace of it, and
+/// after a later crash the node completes it at its start.
 #[derive(Clone, Copy)]
 pub struct PendingRecovery {
     request: Option<RequestId>,
@@ -35,6 +37,8 @@ pub struct PendingRecovery {
     end: HistoryPoint,
     /// The log has events beyond `end`, which may have been committed and are not retained yet.
     pub has_omitted_events: bool,
+    /// The state record that must be durable before the snapshot is written.
+    state_sequence: RecordSequence,
 }
 
 impl ShardExecutor {
@@ -91,8 +95,9 @@ impl ShardExecutor {
         }
         let term = draw_recovery_epoch_start(highest_term, plan_time, &mut self.rng);
         let has_omitted_events = log_end.event_count > end.event_count;
+        let state_sequence = self.write_state();
         self.files.recovery_request =
-            Some(PendingRecovery { request, term, end, has_omitted_events });
+            Some(PendingRecovery { request, term, end, has_omitted_events, state_sequence });
         Ok(())
     }
 
@@ -215,6 +220,10 @@ impl ShardExecutor {
     }
 
     pub(super) fn start_recovery(&mut self, pending: PendingRecovery, context: &NodeContext) {
+        // A start trusts the snapshot only if the WAL ends in an intact record from before it.
+        if self.output.wal.get_durable_sequence(&context.wal) < pending.state_sequence {
+            return;
+        }
         let last_index =
             self.consensus.raft.get_log().get_last().index.max(self.files.snapshot_position.index);
         let last_entry = LogPosition { term: pending.term, index: last_index + 1 };
@@ -234,17 +243,8 @@ impl ShardExecutor {
         if let Some(request) = request {
             self.output.respond(request, Response::ShardRecovered(end));
         }
-        let LogPosition { term, index } = snapshot.last_entry;
-        let state = DurableState {
-            replica: snapshot.replica,
-            validity: ReplicaValidity::Valid,
-            term,
-            vote: 0,
-            commit_index: index,
-            last_entry: snapshot.last_entry,
-        };
         let stored = StoredReplica {
-            state,
+            state: DurableState::for_first_entry(snapshot.replica, snapshot.last_entry),
             snapshot,
             machine: Some(machine),
             entries: Vec::new(),

@@ -79,6 +79,10 @@ fn load_replica(
         commit_index: 0,
         last_entry: LogPosition::default(),
     });
+    // The snapshot commits a recovery. The WAL ends before it, so the new epoch has logged nothing.
+    if is_state_final && snapshot.is_recovery() && state.last_entry < snapshot.last_entry {
+        state = DurableState::for_first_entry(snapshot.replica, snapshot.last_entry);
+    }
     let state_position = replay.get_state_position().unwrap_or(context.wal.position);
     let first_position = replay.get_first_position().unwrap_or(state_position);
     let log = replay.into_log(snapshot.last_entry, state.last_entry);

@@ -5,7 +5,7 @@ use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_storage::{Disk, StorageError, read_file_with_correction, write_file_with_digest};
 use serde::{Deserialize, Serialize};
 
-use crate::raft_types::{LogPosition, Membership, ReplicaId};
+use crate::raft_types::{LogPosition, Membership, ReplicaId, get_first_term, get_recovery_epoch};
 use crate::state_machine::{StateMachine, StateStore};
 
 const FILE_PREFIX: &str = "snapshot-";
@@ -17,6 +17,14 @@ pub struct SnapshotHeader {
     pub membership: Membership,
     /// The replica needs no WAL record below this position.
     pub wal_position: u64,
+}
+
+impl SnapshotHeader {
+    /// Whether a recovery from this replica wrote the snapshot. No log entry has such a term.
+    pub fn is_recovery(&self) -> bool {
+        let term = self.last_entry.term;
+        term == get_first_term(get_recovery_epoch(term)) && self.membership.voters == [self.replica]
+    }
 }
 
 pub fn get_snapshot_name(shard: ShardId) -> String {

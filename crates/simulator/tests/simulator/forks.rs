@@ -8,7 +8,7 @@ use bursa_protocol::{
 };
 use bursa_replica::{Node, get_recovery_epoch, list_retained_histories};
 use bursa_simulator::{
-    Loss, RecoveredClone, Stop, create_archive_config, create_transfer_operation,
+    Cluster, Loss, RecoveredClone, Stop, create_archive_config, create_transfer_operation,
 };
 
 use crate::membership::update_map;
@@ -578,7 +578,8 @@ fn a_replica_outside_the_placement_is_retained_and_removed_after_its_recovery_is
         replicas.iter().any(|(node, replica)| *node == last_node && replica.voter_ids.len() == 1)
     });
     scenario.cluster.stop_node(last_node, Stop::PowerLoss);
-    scenario.cluster.start_node(last_node);
+    // A start without `--recover` would complete the recovery.
+    scenario.cluster.recover_node(last_node);
     scenario.advance(Duration::from_secs(3));
     let replica = scenario.get_replica(last_node, 1);
     assert_eq!(replica.role, Role::Recovering);
@@ -589,6 +590,37 @@ fn a_replica_outside_the_placement_is_retained_and_removed_after_its_recovery_is
     assert!(scenario.get_replicas(1).iter().all(|&(node, _)| node != last_node));
     assert_eq!(list_retained_histories(scenario.cluster.get_disk(last_node)).unwrap().len(), 1);
     assert_recovery(&mut scenario);
+}
+
+#[test]
+fn a_recovery_survives_a_power_loss_at_the_moment_of_its_answer() {
+    let restarts: [fn(&mut Cluster, NodeId); 3] =
+        [Cluster::start_node, Cluster::recover_node, |cluster, node| {
+            cluster.get_disk(node).copy_image(cluster.get_disk(node).get_image());
+            cluster.start_node(node);
+        }];
+    for (index, restart) in restarts.into_iter().enumerate() {
+        for shard in 0..2 {
+            let mut scenario = Scenario::new(2, 6);
+            let transfers = scenario.settle_new_transfers(shard.into(), u64::from(shard) + 2, 3);
+            scenario.advance(Duration::from_secs(1));
+            let nodes @ [lost_nodes @ .., survivor] = scenario.get_replica_nodes(shard);
+            scenario.expect_loss([shard], Loss::Noticed).unwrap();
+            nodes.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+            lost_nodes.into_iter().for_each(|node| scenario.cluster.get_disk(node).wipe());
+            restart(&mut scenario.cluster, survivor);
+            scenario.advance(Duration::from_secs(5));
+
+            scenario.recover_shard_from(shard, survivor).unwrap();
+            scenario.cluster.stop_node(survivor, Stop::PowerLoss);
+            scenario.cluster.start_node(survivor);
+            scenario.advance(Duration::from_secs(10));
+            assert_eq!(scenario.cluster.find_leader(shard), Some(survivor), "restart {index}");
+            lost_nodes.into_iter().for_each(|node| scenario.cluster.start_node(node));
+            assert_recovery(&mut scenario);
+            scenario.assert_replayed(&transfers);
+        }
+    }
 }
 
 #[test]
