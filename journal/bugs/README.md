@@ -308,4 +308,4 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [`recover-shard` answered before the recovery was durable](recovery-not-durable.md) | Fixed |
 |  | [An interrupted recovery left a replica outside the placement forever](interrupted-recovery-leaves-replica.md) | Fixed |
 |  | [A first state serves if its only witness was redeployed earlier](first-state-redeployed-on-every-witness.md) | Fixed |
-|  | [With a wrong clock, each former replica stops one recovery (open)](each-replica-stops-a-recovery.md) | Open |
+|  | [With a wrong clock, each former replica stopped one recovery](each-replica-stops-a-recovery.md) | Narrowed |

@@ -9,6 +9,7 @@
 //! it may vote for any candidate whose log is at least that good. A majority of copies proves
 //! nothing, and waits for the operator.
 
+mod accepted_loss;
 mod disposal;
 mod evidence;
 #[cfg(test)]
@@ -17,6 +18,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub use self::accepted_loss::{AcceptedLoss, FormerTail};
 pub use self::disposal::{Containment, Disposal, DisposalStep, Successor};
 pub use self::evidence::StateLossEvidence;
 use crate::message::MembershipReply;

@@ -13,7 +13,7 @@ use crate::event_tail::EventTail;
 use crate::history_maintainer::read_view;
 use crate::message::ShardMessage;
 use crate::raft_types::{EntryKind, LogEntry, get_first_term, get_recovery_epoch};
-use crate::recovery::{Containment, DisposalStep, StateLossEvidence, Successor};
+use crate::recovery::{Containment, DisposalStep, FormerTail, StateLossEvidence, Successor};
 use crate::retained::write_retained_history;
 use crate::state_machine::StateMachine;
 
@@ -102,7 +102,14 @@ impl ShardExecutor {
         peer: NodeId,
         nonce: u64,
         expected: EventTail,
+        context: &NodeContext,
     ) {
+        let former = (context.peers.get_recovery_epoch(peer, self.shard))
+            .map(|recovery_epoch| FormerTail { recovery_epoch, tail: expected });
+        if let Some(former) = former.filter(|_| self.files.recovery_request.is_none()) {
+            self.accepted_loss.record_query(peer, former);
+        }
+        let is_loss_accepted = former.is_some_and(|it| self.accepted_loss.covers_tail(it));
         let is_serving = self.get_leader().is_some();
         let Some(machine) = self.machine.as_ref().filter(|_| is_serving) else { return };
         if machine.history.get_event_count() < expected.event_count
@@ -116,6 +123,7 @@ impl ShardExecutor {
             let containment = match result {
                 Ok(tail) if tail == expected => Containment::Contained,
                 Ok(_) if is_planted(PlantedBug::HistoryNotRetained) => Containment::Contained,
+                Ok(_) if is_loss_accepted => Containment::Unknown,
                 Ok(_) => Containment::Missing,
                 Err(_) => Containment::Unknown,
             };

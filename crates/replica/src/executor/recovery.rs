@@ -251,7 +251,9 @@ impl ShardExecutor {
             promise: None,
             log_repair: LogRepair::default(),
         };
+        let accepted_loss = std::mem::take(&mut self.accepted_loss).accept_queried_tails();
         self.replace_replica(stored, context);
+        self.accepted_loss = accepted_loss;
         // A later recovery may have completed while this one waited for the disk.
         self.check_recovery_epoch(context.router.get_highest_term(self.shard), context);
         self.start(context);

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use bursa_ledger::{PlantedBug, is_planted};
 use bursa_protocol::{NodeId, RecoveryPlan};
+use rand::Rng;
 
 use super::{ShardExecutor, StoredReplica};
 use crate::context::NodeContext;
 use crate::message::{MembershipQuery, MembershipReply, ShardMessage};
 use crate::output::Action;
 use crate::raft_types::{RaftMessage, ReplicaId, get_first_term, get_node, get_recovery_epoch};
-use crate::recovery::{ComparisonResult, OwnLog, StateLossEvidence};
+use crate::recovery::{AcceptedLoss, ComparisonResult, FormerTail, OwnLog, StateLossEvidence};
 use crate::wal_record::ReplicaValidity;
 
 /// A voter that has no leader for this long asks whether it is still a member.
@@ -25,7 +26,12 @@ impl ShardExecutor {
         if self.consensus.state.get_new_id() == Some(to)
             && self.advance_disposal(get_node(from), term, context)
         {
+            let recovery_epoch = self.consensus.get_recovery_epoch();
+            let tail =
+                self.consensus.state.get_disposal_mut().and_then(|it| it.get_accepted_tail());
             self.replace_replica(StoredReplica::create_empty(to, context), context);
+            self.accepted_loss =
+                AcceptedLoss::from_own_tail(tail.map(|tail| FormerTail { recovery_epoch, tail }));
         }
     }
 
@@ -76,6 +82,8 @@ impl ShardExecutor {
             StateLossEvidence::Replaced => tracing::info!(shard, "the replica was replaced"),
             _ => tracing::warn!(shard, ?evidence, "the replica will be rebuilt from its peers"),
         }
+        // Every reply from now on follows the replica's last event.
+        self.consensus.query_nonce = self.rng.random();
         self.snapshot_receiver = None;
         self.update_leadership(context);
         self.write_state();
@@ -152,7 +160,9 @@ impl ShardExecutor {
             self.consensus.record_join_request(peer, id, context.get_time());
         }
         self.consensus.send_promise_if_unlisted(peer, context, &mut self.output);
-        let Some(machine) = &self.machine else { return };
+        // A reply in the old epoch would claim that the pending recovery has yet to be commanded.
+        let is_recovering = self.files.recovery_request.is_some();
+        let Some(machine) = self.machine.as_ref().filter(|_| !is_recovering) else { return };
         let is_former_member = self.is_leading()
             && !self.consensus.raft.get_membership().contains(query.replica)
             && !context.map.get_replica_nodes(self.shard).contains(&peer);
@@ -183,6 +193,12 @@ impl ShardExecutor {
             || self.consensus.state.is_stopped()
         {
             return;
+        }
+        let peer_epoch = get_recovery_epoch(reply.last_entry.term);
+        if peer_epoch > self.consensus.get_recovery_epoch()
+            && let Some(disposal) = self.consensus.state.get_disposal_mut()
+        {
+            disposal.record_peer_epoch(reply.replica, peer_epoch, reply.membership.get_members());
         }
         let is_same_epoch = self.check_recovery_epoch(reply.last_entry.term, context);
         let membership = self.consensus.raft.get_membership();

@@ -45,6 +45,7 @@ impl Node {
 
     pub(super) fn receive_epoch_report(&mut self, peer: NodeId, report: &EpochReport) {
         let (&EpochReport { shard, epoch, .. }, now) = (report, self.host.get_time());
+        self.host.context.peers.record_recovery_epoch(peer, shard, epoch);
         if self.host.clone_detector.is_refused(shard, epoch) {
             self.host.send_via(peer, peer, RoutedMessage::EpochRefused { shard, epoch });
         } else if self.host.clone_detector.receive_report(peer, report, now) {

@@ -1,13 +1,14 @@
 //! The only path on which a replica's state is discarded: the history that succeeds it holds its
 //! last events, and so all of them, or else it is retained first.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bursa_protocol::{NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::event_tail::EventTail;
-use crate::raft_types::get_clock_epoch;
+use crate::raft_types::{ReplicaId, get_clock_epoch};
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -16,6 +17,10 @@ pub struct Disposal {
     was_active: bool,
     /// It does so only once, since a wrong clock could otherwise stop every recovery.
     has_stopped_successor: bool,
+    /// The first later epoch in which each peer has answered since this replica left consensus.
+    first_peer_epochs: BTreeMap<ReplicaId, u64>,
+    /// The epochs whose recoveries are known to follow this replica's last event, whatever the clocks say.
+    subsequent_epochs: BTreeSet<u64>,
     check: Option<Check>,
 }
 
@@ -32,13 +37,14 @@ struct Check {
     nonce: u64,
     successor: Successor,
     stage: Stage,
+    /// Present once it has been read.
+    tail: Option<EventTail>,
 }
 
 #[derive(Clone, Copy)]
 enum Stage {
     ReadingTail,
     Querying {
-        tail: EventTail,
         next_query: Duration,
     },
     Contained,
@@ -52,7 +58,7 @@ enum Stage {
 pub enum Containment {
     Contained,
     Missing,
-    /// One side cannot read the events.
+    /// One side cannot read the events, or the operator has accepted their loss.
     Unknown,
 }
 
@@ -77,7 +83,35 @@ pub enum DisposalStep {
 
 impl Disposal {
     pub(super) fn new(was_active: bool) -> Self {
-        Self { was_active, has_stopped_successor: false, check: None }
+        Self {
+            was_active,
+            has_stopped_successor: false,
+            first_peer_epochs: BTreeMap::new(),
+            subsequent_epochs: BTreeSet::new(),
+            check: None,
+        }
+    }
+
+    /// Takes the answer of `peer`, of a later `recovery_epoch`, to a query that this replica sent
+    /// after it left consensus. Only the replica that a recovery runs on keeps its id, so one of
+    /// `members` that has answered in an earlier epoch was recovered since.
+    pub fn record_peer_epoch(
+        &mut self,
+        peer: ReplicaId,
+        recovery_epoch: u64,
+        mut members: impl Iterator<Item = ReplicaId>,
+    ) {
+        self.first_peer_epochs.entry(peer).or_insert(recovery_epoch);
+        if members.any(|id| self.first_peer_epochs.get(&id).is_some_and(|&it| it < recovery_epoch))
+        {
+            self.subsequent_epochs.insert(recovery_epoch);
+        }
+    }
+
+    /// Returns the replica's tail if it is known to precede the successor's recovery.
+    pub fn get_accepted_tail(&self) -> Option<EventTail> {
+        let check = self.check.as_ref()?;
+        check.tail.filter(|_| self.subsequent_epochs.contains(&check.successor.recovery_epoch))
     }
 
     /// Call it for each message of `successor`. A new check gets `unused_nonce`.
@@ -93,7 +127,8 @@ impl Disposal {
                 || matches!(check.stage, Stage::Retaining | Stage::Retained)
         };
         let Some(check) = self.check.as_mut().filter(is_current) else {
-            self.check = Some(Check { nonce: unused_nonce, successor, stage: Stage::ReadingTail });
+            let stage = Stage::ReadingTail;
+            self.check = Some(Check { nonce: unused_nonce, successor, stage, tail: None });
             return DisposalStep::ReadTail;
         };
         check.successor = successor;
@@ -109,16 +144,16 @@ impl Disposal {
 
     pub fn record_tail(&mut self, nonce: u64, tail: EventTail, now: Duration) -> DisposalStep {
         let Some(check) = self.find_pending_check(nonce) else { return DisposalStep::Wait };
-        check.stage = Stage::Querying { tail, next_query: now };
+        (check.stage, check.tail) = (Stage::Querying { next_query: now }, Some(tail));
         check.take_query(now)
     }
 
     /// Takes the verdict that the successor of check `nonce` lacks events of `own_epoch`. Returns
     /// whether the last of them followed the successor's recovery, which must then stop.
     pub fn record_late_events(&mut self, nonce: u64, own_epoch: u64, now: Time) -> bool {
-        let may_stop = !self.has_stopped_successor;
+        let may_stop = !self.has_stopped_successor && self.get_accepted_tail().is_none();
         let Some(check) = self.find_pending_check(nonce).filter(|_| may_stop) else { return false };
-        let Stage::Querying { tail, .. } = check.stage else { return false };
+        let Some(tail) = check.tail else { return false };
         let event_epoch = get_clock_epoch(Time { unix_ms: tail.unix_ms, ..Time::default() });
         // A time in the future comes from a clock jump, and says nothing about the order.
         if tail.unix_ms > now.unix_ms
@@ -167,11 +202,11 @@ impl Disposal {
 
 impl Check {
     fn take_query(&mut self, now: Duration) -> DisposalStep {
-        match &mut self.stage {
-            Stage::Querying { tail, next_query } if now >= *next_query => {
+        match (&mut self.stage, self.tail) {
+            (Stage::Querying { next_query }, Some(tail)) if now >= *next_query => {
                 *next_query = now + QUERY_INTERVAL;
                 let (node, nonce) = (self.successor.node, self.nonce);
-                DisposalStep::Query { node, nonce, tail: *tail }
+                DisposalStep::Query { node, nonce, tail }
             }
             _ => DisposalStep::Wait,
         }

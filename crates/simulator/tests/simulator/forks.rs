@@ -8,7 +8,7 @@ use bursa_protocol::{
 };
 use bursa_replica::{Node, get_recovery_epoch, list_retained_histories};
 use bursa_simulator::{
-    Cluster, Loss, RecoveredClone, Stop, create_archive_config, create_transfer_operation,
+    Cluster, Harness, Loss, RecoveredClone, Stop, create_archive_config, create_transfer_operation,
 };
 
 use crate::membership::update_map;
@@ -474,23 +474,84 @@ fn known_issue_a_returning_replica_stops_a_shard_recovered_with_a_clock_that_is_
     assert_ne!(role, Role::Diverged, "the returning replica stopped the recovered shard");
 }
 
-#[test]
-#[should_panic(expected = "the same history stopped the shard again")]
-fn known_issue_each_former_replica_stops_one_recovery_whose_clock_is_behind() {
-    let mut scenario = Scenario::new(1, 3);
-    let ([leader, survivor], _) = recover_beside_lost_transfer(&mut scenario, false);
-    scenario.cluster.start_node(leader);
-    scenario.advance(Duration::from_secs(10));
-    assert_eq!(scenario.get_replica(survivor, 0).role, Role::Diverged);
+/// Leaves shard 0 with two stopped replicas, of which the old leader has one more transfer. Recovers
+/// it from the third, whose clock is behind. Returns the leader, the follower and the third.
+fn recover_beside_unequal_replicas(scenario: &mut Scenario) -> [NodeId; 3] {
+    let nodes @ [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(survivor, Stop::Kill);
+    settle_through(scenario, leader);
+    scenario.advance(Duration::from_secs(1));
+    let image = scenario.cluster.get_disk(follower).get_image();
+    settle_through(scenario, leader);
+    scenario.advance(Duration::from_secs(1));
     scenario.expect_loss([0], Loss::Overridden).unwrap();
+    [leader, follower].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.get_disk(follower).restore_image(image);
+    scenario.cluster.jump_clocks(survivor, -600_000, Duration::ZERO);
+    scenario.cluster.start_node(survivor);
+    scenario.advance(Duration::from_secs(5));
     scenario.recover_shard_from(0, survivor).unwrap();
-    scenario.cluster.start_node(3 - leader - survivor);
-    scenario.advance(Duration::from_secs(10));
-    let role = scenario.get_replica(survivor, 0).role;
-    assert_ne!(role, Role::Diverged, "the same history stopped the shard again");
+    nodes
 }
 
-/// The nodes cannot tell this from the first known issue above, so a fix of that would lose this transfer.
+#[track_caller]
+fn wait_for_divergence(scenario: &mut Scenario) {
+    scenario.wait_until(|it| it.get_replicas(0).iter().any(|(_, it)| it.role == Role::Diverged));
+    scenario.advance(Duration::from_secs(2));
+}
+
+#[track_caller]
+fn recover_again(scenario: &mut Scenario, node: NodeId) {
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.recover_shard_from(0, node).unwrap();
+}
+
+#[track_caller]
+fn assert_healthy_with_retained_histories(scenario: &mut Scenario, nodes: [NodeId; 2]) {
+    scenario.wait_until(Harness::is_healthy);
+    for node in nodes {
+        assert_eq!(list_retained_histories(scenario.cluster.get_disk(node)).unwrap().len(), 1);
+    }
+    assert_recovery(scenario);
+}
+
+#[test]
+fn a_replica_with_no_later_events_than_an_accepted_loss_stops_no_recovery() {
+    for is_led_by_rebuilt_replica in [false, true] {
+        let mut scenario = Scenario::new(1, 3);
+        let [leader, follower, survivor] = recover_beside_unequal_replicas(&mut scenario);
+        scenario.cluster.start_node(leader);
+        wait_for_divergence(&mut scenario);
+        recover_again(&mut scenario, survivor);
+        if is_led_by_rebuilt_replica {
+            scenario.wait_until(|harness| harness.cluster.find_leader(0) == Some(leader));
+        }
+        scenario.cluster.start_node(follower);
+        assert_healthy_with_retained_histories(&mut scenario, [leader, follower]);
+    }
+}
+
+#[test]
+fn a_replica_with_later_events_stops_the_next_recovery_unless_it_has_seen_the_stopped_shard() {
+    for has_seen_stopped_shard in [true, false] {
+        let mut scenario = Scenario::new(1, 3);
+        let [leader, follower, survivor] = recover_beside_unequal_replicas(&mut scenario);
+        scenario.cluster.start_node(follower);
+        wait_for_divergence(&mut scenario);
+        if has_seen_stopped_shard {
+            scenario.cluster.start_node(leader);
+            scenario.advance(Duration::from_secs(2));
+        } else {
+            recover_again(&mut scenario, survivor);
+            scenario.cluster.start_node(leader);
+            wait_for_divergence(&mut scenario);
+        }
+        recover_again(&mut scenario, survivor);
+        assert_healthy_with_retained_histories(&mut scenario, [leader, follower]);
+    }
+}
+
+/// The nodes cannot tell this from the known issue of a clock that is behind, so a fix of that would lose this transfer.
 #[test]
 fn a_transfer_from_after_a_recovery_stops_the_shard_although_its_node_was_down_and_clocks_differ() {
     for clock_offset_ms in [0, -60_000] {
