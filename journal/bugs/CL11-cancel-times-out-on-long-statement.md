@@ -14,8 +14,7 @@ of the timeout. A required read that fails is reported after the other reads, wh
 
 **Cost.** Two more concurrent reads for each cancel of an unused id. A long statement delays a cancel by up to 5 s.
 
-**Open.** A credit outside both pages is missed if the backward search does not reach it in time. An id of another version has no time, so its search is still required and
-can time out. Both need an index of credits by id, which is a new stored format.
+**Replaced.** A credit outside both pages was missed, so [every line since the id is required again](cancel-skips-statement-lines.md). A retry now continues the search, and `as_payer` skips it.
 
-**Test.** In `crates/client/tests/slow_shards.rs`: `cancel_succeeds_for_a_payer_whose_statement_outlasts_the_timeout`,
-`cancel_finds_a_credit_near_its_id_or_among_the_newest_lines_of_a_long_statement` and `known_issue_cancel_misses_a_credit_in_the_middle_of_a_slow_statement`.
+**Test.** In `crates/client/tests/slow_shards.rs`: `cancel_succeeds_on_a_retry_for_a_payer_whose_statement_outlasts_the_timeout` and
+`known_issue_cancel_needs_a_retry_if_the_lines_since_its_id_outlast_the_timeout`.

@@ -13,7 +13,7 @@
 1. The cancel, the lookups of pending payments and the wait for the backlog run concurrently. A payment is pending at its source until it is
    credited, so only the statement must be read afterwards. A shard is waited for while one of its replicas names a leader or a majority answers, which needs no commit.
 2. The statement is read from its newest line backward, so the number of reads depends on the account and not on the shard. The lines since a version 7
-   id's time were required, and now [two pages of them](CL11-cancel-times-out-on-long-statement.md) are. The earlier ones are optional, and their day counts from the newest of them, so no clock is compared with the id.
+   id's time are required, and are now [read forward](cancel-skips-statement-lines.md). The earlier ones are optional, and their day counts from the newest of them, so no clock is compared with the id.
 
 An optional read gets half of the timeout, and fails the cancel only by finding the payment.
 

@@ -244,10 +244,12 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [Markers from before a power loss hid a lost append](stale-markers-hide-lost-append.md) | Fixed |
 | CL5 | [The feed delivered nothing from slow shards, and `events --follow` exited in an outage](CL5-feed-starves-on-slow-shards.md) | Fixed |
 | CL6 | [A cancel ignored its timeout, and missed a payment at a slow shard or with an id that was ahead (CL6, CL7, CL10)](CL6-cancel-search.md) | Narrowed |
-| CL11 | [A payer with a long statement could not cancel](CL11-cancel-times-out-on-long-statement.md) | Fixed for version 7 ids |
+| CL11 | [A payer with a long statement could not cancel](CL11-cancel-times-out-on-long-statement.md) | Needs retries or `as_payer` |
+|  | [A cancel said `cancelled` for a credit in statement lines that it had skipped](cancel-skips-statement-lines.md) | Fixed |
+|  | [Python gave up on a slow audit, and on slow shards with an infinite timeout](python-slow-audit.md) | Fixed |
 |  | [A cancel searched about 1,000 of its 8,192 required lines if they were archived](cancel-short-archived-page.md) | Fixed |
 |  | [Concurrent cancels skipped a shard that had a majority](concurrent-cancels-skip-live-shard.md) | Fixed, except for CL7's limit of 5 s |
-|  | [A payer's cancel of its own payroll row reported only another payer's transfer](cancel-of-own-payroll-row.md) | Message fixed |
+|  | [A payer's cancel of its own payroll row reported only another payer's transfer](cancel-of-own-payroll-row.md) | Fixed with `--as-payer` |
 | CL12 | [The feed took an outage for a shard's latency](CL12-feed-records-outage-as-latency.md) | Fixed |
 | OP4 | [A former replica counted toward an intact majority](OP4-former-replica-blocks-recovery.md) | Fixed |
 | OP5 | [A follower with a full disk lost history in a move, and made a backup that did not restore (OP5, OP6)](OP5-copy-by-full-follower.md) | Fixed |

@@ -10,7 +10,8 @@ advised cancelling as A, although B's row was cancelled.
 **Options.** Other ids would make existing batches payable again. Exit code 0 would break ID13: a pending row need not be stored, so the request and the
 ledger's state are the same as when A's operator names the payee by mistake.
 
-**Fix.** The message states both facts, and the payroll page describes the case. The exit code stays 1, and the HTTP status 409.
+**Fix.** Only the caller can tell the two apart, so it says so with [`--as-payer`](cancel-skips-statement-lines.md), which the payroll page uses. That exits with 0.
+Without the flag, the message states both facts and names the flag, and the exit code is 1.
 
 **Cost.** None.
 

@@ -19,6 +19,8 @@ the store, which is 38 s at 150 ms. Such a cancel is a 503 until its retries at 
 An index of credits by id would avoid that, but is a new stored format.
 
 **Test.** In `crates/client/tests/slow_shards.rs`: `cancel_searches_every_required_line_of_short_pages`, `cancel_resumes_a_search_that_timed_out`,
-`cancel_by_a_payer_reads_short_pages_concurrently`, `cancel_restarts_its_search_after_a_rewind` and `cancel_reads_one_forward_page_if_it_reaches_the_newest_lines`.
+`cancel_restarts_its_search_after_a_rewind` and `cancel_reads_one_forward_page_if_it_reaches_the_newest_lines`.
 
 A second model tester measured the cost at 300 ms per archive read. A busy payer's cancel from Python took 17 s before the fix, and now raises after 30 s, since each retry goes to another node. At 200 ms it succeeds. The fix stays, since the wrong answer needed no fault.
+
+The limit of 8,192 lines and the concurrent pages have [since been removed](cancel-skips-statement-lines.md), and Python retries at the same node.

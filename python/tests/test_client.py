@@ -74,6 +74,10 @@ def test_transfer_is_found_traced_and_cancelled(client: Client) -> None:
     client.cancel_transfer(0, cancelled.id)
     assert client.send_transfer(cancelled).reason == "cancelled"
 
+    with pytest.raises(ApiError, match="is the payee"):
+        client.cancel_transfer(1, transfer.id)
+    assert client.cancel_transfer(1, transfer.id, as_payer=True).reason == "cancelled"
+
 
 def test_system_accounts_are_named(client: Client) -> None:
     mint_id = create_transfer_id()

@@ -15,6 +15,7 @@ CreateClient = Callable[[Handler], Client]
 
 ID = create_transfer_id()
 ACCOUNT = {"id": 1, "balance": "0", "frozen": True, "external_id": None, "height": 3}
+AUDIT = dict.fromkeys(["supply", "balances", "fees", "in_flight", "recovery_adjustment"], "0")
 
 
 def create_problem(status: int, field: str | None = None) -> httpx.Response:
@@ -253,3 +254,50 @@ def test_the_feed_times_out_if_every_node_is_silent(
     with pytest.raises(UnavailableError):
         create_client(feed.handle_request).get_feed(wait_seconds=wait_seconds)
     assert round(feed.elapsed_seconds) == expected_seconds
+
+
+def test_the_feed_waits_for_slow_shards_with_an_infinite_timeout(
+    create_client: CreateClient, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    feed = SlowFeed(monkeypatch, 13, 13, 13, 0)
+    client = create_client(feed.handle_request)
+    client._transport._timeout = math.inf
+    assert client.get_feed().events
+    assert round(feed.elapsed_seconds) == 12 + 12 + 13
+
+
+@pytest.mark.parametrize(("silent_count", "audit_seconds"), [(0, 13), (0, 29), (1, 17), (2, 5)])
+def test_a_slow_audit_completes_at_the_first_node_that_responds(
+    create_client: CreateClient,
+    monkeypatch: pytest.MonkeyPatch,
+    silent_count: int,
+    audit_seconds: int,
+) -> None:
+    clock = SlowFeed(monkeypatch)
+    request_indexes = count()
+
+    def handle_request(request: httpx.Request) -> httpx.Response:
+        latency = audit_seconds if request.url.path == "/v1/audit" else 0
+        clock.latencies = [math.inf if next(request_indexes) < silent_count else latency]
+        clock.handle_request(request)
+        return httpx.Response(200, json={**AUDIT, "ok": True})
+
+    assert create_client(handle_request).run_audit().ok
+    assert round(clock.elapsed_seconds) == 12 * silent_count + audit_seconds
+
+
+def test_a_cancel_stays_on_the_node_that_has_its_search_checkpoint(
+    create_client: CreateClient,
+) -> None:
+    hosts = []
+    result = httpx.Response(200, json={"id": str(ID), "status": "rejected", "replayed": True})
+    handle_cancel = script_responses(
+        create_problem(503), *[create_problem(503, "as_payer")] * 2, result
+    )
+
+    def handle_request(request: httpx.Request) -> httpx.Response:
+        hosts.append(request.url.host)
+        return handle_cancel(request)
+
+    assert create_client(handle_request).cancel_transfer(1, ID).status == "rejected"
+    assert hosts[0] != hosts[1] == hosts[2] == hosts[3]

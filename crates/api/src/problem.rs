@@ -101,6 +101,9 @@ impl From<ClientError> for Problem {
                 return Self::for_field(StatusCode::CONFLICT, "map_version", error);
             }
             ClientError::NotPayer(_) => return Self::for_field(StatusCode::CONFLICT, "id", error),
+            ClientError::PayeeCheckIncomplete { .. } => {
+                return Self::for_field(StatusCode::SERVICE_UNAVAILABLE, "as_payer", error);
+            }
             ClientError::Config(_) | ClientError::Protocol(_) => {
                 tracing::error!(%error, "HTTP request failed");
                 StatusCode::INTERNAL_SERVER_ERROR

@@ -107,6 +107,7 @@ impl Exit {
             | ClientError::NodeUnreachable { .. }
             | ClientError::Timeout { .. }
             | ClientError::OutcomeUnknown(_)
+            | ClientError::PayeeCheckIncomplete { .. }
             | ClientError::Protocol(_) => Self::Unknown,
         }
     }

@@ -75,8 +75,10 @@ impl SubmissionOptions {
         let mut announcement = format!("id {id}");
         // The command line of a mint does not show its payer.
         if is_system_account(from) {
-            announcement +=
-                &format!("\nTo settle an unknown outcome: {}", format_cancel_command(from, id));
+            announcement += &format!(
+                "\nTo settle an unknown outcome: {} --as-payer",
+                format_cancel_command(from, id)
+            );
         }
         match context.is_json {
             true => eprintln!("{announcement}"),
@@ -104,7 +106,7 @@ pub fn report_result(
         TransferResult::RetryLater { .. } => format!("\nRepeat the command with --id {id}"),
         TransferResult::Unknown { .. } => {
             format!(
-                "\nRepeat the command with --id {id}, or run: {}",
+                "\nRepeat the command with --id {id}, or run: {} --as-payer",
                 format_cancel_command(from, id)
             )
         }

@@ -68,8 +68,10 @@ fn cancel_of_a_payroll_id_that_two_payers_share_reports_both_rows() {
     cluster.directory.write_file("funding.csv", "reference,account,amount\nE1,1,5.00\n");
     cluster.directory.write_file("salary.csv", "reference,account,amount\nE1,2,6.00\n");
     cluster.run_command("payroll run funding.csv --from 0 --batch 2027-01").assert_code(0);
+    let id = "04b0ef4a-329c-827d-8718-419200b7aca4";
+    assert_eq!(cluster.run_json(&format!("cancel 1 {id} --as-payer"), 0)["reason"], "cancelled");
     cluster
-        .run_command("cancel 1 04b0ef4a-329c-827d-8718-419200b7aca4")
+        .run_command(&format!("cancel 1 {id}"))
         .assert_code(1)
         .assert_contains("account 0 has paid it 5.00")
         .assert_contains("its own payroll row, that one is cancelled");

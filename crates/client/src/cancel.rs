@@ -20,15 +20,11 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::error::match_response;
 use crate::{Client, ClientError};
 
-/// A search of a statement ends after about this many lines.
+/// An optional search of a statement ends after about this many lines.
 const SEARCHED_LINE_COUNT_MAX: usize = 1 << 20;
 
 const FIRST_PAGE_LENGTH: u32 = 1024;
 const PAGE_GROWTH_FACTOR: u32 = 8;
-
-/// This many lines from the time of a time-ordered id must be searched. Its credit is nearly
-/// always among them.
-const FORWARD_PAGE_LENGTH: u32 = 8192;
 
 /// The lines from this long before a time-ordered id count as recent.
 const USUAL_CLOCK_SKEW_MS: u64 = 10_000;
@@ -43,14 +39,11 @@ const OUTAGE_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Enough for `FORWARD_PAGE_LENGTH`, since a truncated page has at least 1,000 lines.
-const PREFETCHED_PAGE_COUNT_MAX: u32 = 9;
-
 const CHECKPOINT_COUNT_MAX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
-/// The progress of recent forward searches, by payee and id. Their pages can outlast the
-/// timeout of a call, so a retry must not start again.
-pub(crate) struct SearchCheckpoints(Mutex<LruCache<(AccountId, TransferId), SearchCheckpoint>>);
+/// The last line of each recent forward search, by payee and id. A search can outlast the timeout
+/// of a call, so a retry must not start again.
+pub(crate) struct SearchCheckpoints(Mutex<LruCache<(AccountId, TransferId), Event>>);
 
 impl Default for SearchCheckpoints {
     fn default() -> Self {
@@ -58,18 +51,11 @@ impl Default for SearchCheckpoints {
     }
 }
 
-#[derive(Clone, Copy)]
-struct SearchCheckpoint {
-    /// The next page starts with this line, unless the shard has been rewound.
-    last_event: Event,
-    /// The number of searched lines before `last_event`.
-    line_count: u32,
-}
-
 impl Client {
     /// Settles an unknown outcome: returns the transfer's result if it has one, and otherwise
     /// rejects the id permanently. Fails with [`ClientError::NotPayer`] if `from` is the payee of
-    /// a transfer or an open hold with that id.
+    /// a transfer or an open hold with that id, and with [`ClientError::PayeeCheckIncomplete`] if
+    /// the shard of `from` could not rule that out in time.
     pub async fn cancel(
         &self,
         from: AccountId,
@@ -78,14 +64,11 @@ impl Client {
         let search = PaymentSearch { client: self, payee: from, id, deadline: self.get_deadline() };
         // Each read waits for a commit, so these share that of the cancel.
         let pending_check = search.check_pending_payments().shared();
-        let cancel =
-            self.execute_ledger(self.get_shard(from), LedgerOperation::Cancel { from, id });
-        let response = tokio::select! {
+        let result = tokio::select! {
             biased;
-            response = cancel => response?,
-            response = pending_check.clone().then(|_| std::future::pending()) => response,
+            result = self.cancel_as_payer(from, id) => result?,
+            result = pending_check.clone().then(|_| std::future::pending()) => result,
         };
-        let result = match_response!(response, Response::Cancelled(result) => result)?;
         if !matches!(result, TransferResult::Rejected { reason: RejectReason::Cancelled, .. }) {
             return Ok(result);
         }
@@ -98,8 +81,23 @@ impl Client {
         {
             // A `mint` token cannot read the issuer's statement.
             Ok(()) | Err(ClientError::Request(RequestError::Forbidden { .. })) => Ok(result),
-            Err(error) => Err(error.into_unknown_outcome()),
+            Err(error @ ClientError::NotPayer(_)) => Err(error),
+            Err(error) => {
+                Err(ClientError::PayeeCheckIncomplete { account: from, id, cause: error.into() })
+            }
         }
+    }
+
+    /// Like [`Self::cancel`], for a caller that knows `from` to be the payer. It takes one commit
+    /// of that shard, and its result says nothing about a payment to `from` with the same id.
+    pub async fn cancel_as_payer(
+        &self,
+        from: AccountId,
+        id: TransferId,
+    ) -> Result<TransferResult, ClientError> {
+        let operation = LedgerOperation::Cancel { from, id };
+        let response = self.execute_ledger(self.get_shard(from), operation).await?;
+        match_response!(response, Response::Cancelled(result) => result)
     }
 }
 
@@ -160,116 +158,77 @@ impl PaymentSearch<'_> {
         Ok(())
     }
 
+    /// Requires every line from the id's time on, or the whole statement if the id has no time.
     async fn check_statement(&self) -> Result<(), ClientError> {
-        if self.id.get_version_num() != 7 {
-            let check = self.check_period(Period::ALL, None, u64::MAX, FIRST_PAGE_LENGTH);
-            return check.await.map(drop);
+        let id_unix_ms = (self.id.get_version_num() == 7).then(|| self.id.as_u64_pair().0 >> 16);
+        let from_unix_ms = id_unix_ms.map(|unix_ms| unix_ms.saturating_sub(USUAL_CLOCK_SKEW_MS));
+        let recent = Period { from_unix_ms, ..Period::ALL };
+        let newest_check = self.check_period(recent, None, 0, FIRST_PAGE_LENGTH).shared();
+        let required_check = self.check_lines_from(id_unix_ms, newest_check.clone()).shared();
+        // A credit is found sooner from both ends, and also if older lines are unreadable.
+        let backward_check = async {
+            let Some(cursor) = newest_check.clone().await? else { return Ok(()) };
+            let limit = FIRST_PAGE_LENGTH * PAGE_GROWTH_FACTOR;
+            self.check_period(recent, Some(cursor), u64::MAX, limit).await.map(drop)
+        };
+        let required_success =
+            required_check.clone().or_else(|_| std::future::pending::<Result<(), ()>>());
+        let (required_result, (), ()) = tokio::try_join!(
+            defer_read_error(required_check.clone()),
+            run_optional_check(backward_check, required_success),
+            self.check_lines_before(id_unix_ms)
+        )?;
+        required_result
+    }
+
+    /// Searches the lines before `unix_ms`, in case the clock of the id's creator was ahead.
+    async fn check_lines_before(&self, unix_ms: Option<u64>) -> Result<(), ClientError> {
+        if unix_ms.is_none() {
+            return Ok(());
         }
-        let id_unix_ms = self.id.as_u64_pair().0 >> 16;
-        let boundary = Some(id_unix_ms.saturating_sub(USUAL_CLOCK_SKEW_MS));
-        let recent = Period { from_unix_ms: boundary, ..Period::ALL };
-        let earlier = Period { to_unix_ms: boundary, ..Period::ALL };
-        let check_earlier = |limit, duration| {
-            let check = self.check_period(earlier, None, EARLIER_SPAN_MS, limit);
+        let period = Period { to_unix_ms: unix_ms, ..Period::ALL };
+        let check_lines = |limit, duration| {
+            let check = self.check_period(period, None, EARLIER_SPAN_MS, limit);
             run_optional_check(check.map_ok(drop), sleep(duration))
         };
         let duration = self.get_optional_timeout();
         // A hung archive blocks a whole page, so short pages read the newest lines meanwhile.
         let short_pages = async {
             sleep(duration / 2).await;
-            check_earlier(1, duration / 2).await
+            check_lines(1, duration / 2).await
         };
-        let earlier_check = async {
-            tokio::select! {
-                result = check_earlier(FIRST_PAGE_LENGTH, duration) => result,
-                Err(error) = short_pages => Err(error),
-            }
-        };
-        // The required lines are bounded, so that no statement is too long for a payer's cancel.
-        let newest_check = self.check_period(recent, None, 0, FIRST_PAGE_LENGTH).shared();
-        let recent_check = async {
-            let Some(cursor) = newest_check.clone().await? else { return Ok(()) };
-            let limit = FIRST_PAGE_LENGTH * PAGE_GROWTH_FACTOR;
-            self.check_period(recent, Some(cursor), u64::MAX, limit).await.map(drop)
-        };
-        let (newest_result, forward_result, (), ()) = tokio::try_join!(
-            defer_read_error(newest_check.clone().map_ok(drop)),
-            defer_read_error(self.check_lines_from(id_unix_ms, newest_check.clone())),
-            run_optional_check(recent_check, sleep(duration)),
-            earlier_check
-        )?;
-        newest_result.and(forward_result)
+        tokio::select! {
+            result = check_lines(FIRST_PAGE_LENGTH, duration) => result,
+            Err(error) = short_pages => Err(error),
+        }
     }
 
-    /// Reads `FORWARD_PAGE_LENGTH` lines from `unix_ms` on, or up to those of `newest_check`. That
-    /// takes several pages if they are archived, since such a page can end before its limit.
+    /// Reads the lines from `from_unix_ms` on, up to those of `newest_check`.
     async fn check_lines_from(
         &self,
-        unix_ms: u64,
+        from_unix_ms: Option<u64>,
         newest_check: impl Future<Output = Result<Option<StatementCursor>, ClientError>> + Clone,
     ) -> Result<(), ClientError> {
         let (checkpoints, key) = (&self.client.search_checkpoints.0, (self.payee, self.id));
-        let period = Period { from_unix_ms: Some(unix_ms), ..Period::ALL };
+        let period = Period { from_unix_ms, ..Period::ALL };
         let mut checkpoint = checkpoints.lock().get(&key).copied();
-        // A retry does not read ahead: in a saturated archive, concurrent pages would all time out.
-        let mut prefetched_pages = checkpoint.map(|_| Vec::new());
+        let mut limit = FIRST_PAGE_LENGTH * PAGE_GROWTH_FACTOR;
         loop {
             // The search uses no balances.
-            let cursor = checkpoint
-                .map(|it| StatementCursor { event_index: it.last_event.index, balance: 0 });
-            let line_count = checkpoint.map_or(0, |it| it.line_count);
-            let limit = FORWARD_PAGE_LENGTH - line_count;
+            let cursor = checkpoint.map(|it| StatementCursor { event_index: it.index, balance: 0 });
             let query = HistoryQuery::GetStatement { account: self.payee, period, cursor, limit };
-            let prefetched_page = (prefetched_pages.as_ref().zip(checkpoint))
-                .and_then(|(pages, it)| find_page_from(pages, &it.last_event));
-            let page = match prefetched_page {
-                None => self.check_page(query).await?,
-                page => page,
-            };
-            let Some(page) = page else { break };
-            if checkpoint.take().is_some_and(|it| page.events.first() != Some(&it.last_event)) {
+            let events = self.check_page(query).await?.map(|page| page.events).unwrap_or_default();
+            // The page starts with the checkpoint, unless the shard has been rewound.
+            if checkpoint.take().is_some_and(|event| events.first() != Some(&event)) {
                 checkpoints.lock().pop(&key);
                 continue;
             }
-            let Some(&last_event) = page.events.last() else { break };
-            let line_count = line_count + page.events.len() as u32;
-            let next_index = page.next_cursor.event_index;
-            // The cursor of a truncated page directly follows its last line.
-            if line_count >= FORWARD_PAGE_LENGTH || next_index > last_event.index + 1 {
-                break;
-            }
-            let progress = SearchCheckpoint { last_event, line_count: line_count - 1 };
-            checkpoints.lock().put(key, *checkpoint.insert(progress));
             let end_index = newest_check.clone().await?.map_or(0, |start| start.event_index);
-            if end_index <= next_index {
-                break;
-            }
-            if prefetched_pages.is_none() {
-                prefetched_pages = Some(self.prefetch_pages(&page.events, end_index).await?);
-            }
+            checkpoint = events.last().copied().filter(|event| event.index + 1 < end_index);
+            let Some(event) = checkpoint else { return Ok(()) };
+            checkpoints.lock().put(key, event);
+            limit = PAGE_LENGTH_MAX.min(limit * PAGE_GROWTH_FACTOR);
         }
-        Ok(())
-    }
-
-    /// Concurrently reads the pages that probably have the required lines from the last of
-    /// `first_events` to `end_index`. They overlap by an eighth, in case the density of lines varies.
-    async fn prefetch_pages(
-        &self,
-        first_events: &[Event],
-        end_index: u64,
-    ) -> Result<Vec<StatementPage>, ClientError> {
-        let [first, .., last] = first_events else { return Ok(Vec::new()) };
-        let (account, period, limit) = (self.payee, Period::ALL, first_events.len() as u32);
-        let stride = ((last.index - first.index) * 7).div_ceil(8);
-        let page_count =
-            (FORWARD_PAGE_LENGTH - limit).div_ceil(limit * 7 / 8).min(PREFETCHED_PAGE_COUNT_MAX);
-        let indexes = (last.index..end_index).step_by(stride as usize).take(page_count as usize);
-        let reads = indexes.map(|event_index| {
-            let cursor = Some(StatementCursor { event_index, balance: 0 });
-            let query = HistoryQuery::GetStatement { account, period, cursor, limit };
-            defer_read_error(self.check_page(query))
-        });
-        Ok(try_join_all(reads).await?.into_iter().filter_map(|page| page.ok()?).collect())
     }
 
     /// Returns the page of `query`, unless it has the payment.
@@ -320,14 +279,6 @@ impl PaymentSearch<'_> {
     }
 }
 
-/// Returns the part of one of `pages` that starts with `event` and has a further line.
-fn find_page_from(pages: &[StatementPage], event: &Event) -> Option<StatementPage> {
-    pages.iter().find_map(|page| {
-        let index = page.events.split_last()?.1.iter().position(|it| it == event)?;
-        Some(StatementPage { events: page.events[index..].to_vec(), ..*page })
-    })
-}
-
 /// Fails only if `check` finds the payment. Any other error becomes the inner result, so that
 /// concurrent checks can still find it.
 async fn defer_read_error<T>(
@@ -339,8 +290,8 @@ async fn defer_read_error<T>(
     }
 }
 
-/// Runs a check that may need another shard, the archive or many reads. A payer's cancel must need
-/// none of them, so the check ends at `cutoff`, and fails only if it finds the payment.
+/// Runs a check that a payer's cancel must not depend on, such as that of another shard. It ends at
+/// `cutoff`, and fails only if it finds the payment.
 async fn run_optional_check(
     check: impl Future<Output = Result<(), ClientError>>,
     cutoff: impl Future,

@@ -1,4 +1,6 @@
-use bursa_protocol::{NodeId, Record, RequestError, ShardId, UnknownReason, format_account};
+use bursa_protocol::{
+    AccountId, NodeId, Record, RequestError, ShardId, TransferId, UnknownReason, format_account,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
@@ -29,6 +31,14 @@ pub enum ClientError {
         payee = format_account(.0.to)
     )]
     NotPayer(Record),
+    /// A cancel has rejected `id` for `account`, which may still be the payee of a transfer with
+    /// that id. A retry with the same client continues the search.
+    #[error(
+        "account {name} will never pay {id}, but the search for a payment to it with that id is \
+         incomplete: {cause}. Retry the cancel, or cancel as the payer if account {name} is the payer",
+        name = format_account(*.account)
+    )]
+    PayeeCheckIncomplete { account: AccountId, id: TransferId, cause: Box<ClientError> },
     /// A node's response breaks the protocol.
     #[error("protocol violation: {0}")]
     Protocol(String),

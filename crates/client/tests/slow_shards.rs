@@ -299,6 +299,20 @@ async fn known_issue_cancel_times_out_if_a_read_takes_over_half_of_the_timeout()
 }
 
 #[tokio::test(start_paused = true)]
+async fn cancel_as_payer_takes_one_round_trip_and_needs_no_statement_or_other_shard() {
+    let latencies_ms = [NO_RESPONSE_MS, 6000, NO_RESPONSE_MS, NO_RESPONSE_MS];
+    let shards = Shards { latencies_ms, ..create_archived_shards(NO_RESPONSE_MS) };
+    let (start, (_, client)) = (Instant::now(), shards.start_cluster());
+    assert_eq!(client.cancel_as_payer(ACCOUNT, TransferId::max()).await, Ok(CANCELLED));
+    assert_eq!(start.elapsed().as_secs(), 6);
+}
+
+#[track_caller]
+fn assert_check_is_incomplete(result: Result<TransferResult, ClientError>) {
+    assert!(matches!(result, Err(ClientError::PayeeCheckIncomplete { .. })), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn cancel_ends_at_its_timeout() {
     let create_shards =
         || Shards { events: create_events(80_000, 100), ..Shards::with_latency(3000) };
@@ -309,7 +323,7 @@ async fn cancel_ends_at_its_timeout() {
     // These searches are incomplete in the lines that can have a credit with a correct id.
     for shards in [create_shards(), Shards { has_backlog: true, ..Shards::with_latency(2) }] {
         let (result, duration_ms) = shards.run_cancel(TransferId::max()).await;
-        assert!(matches!(result, Err(ClientError::Timeout { shard: 1, .. })), "{result:?}");
+        assert_check_is_incomplete(result);
         assert!(duration_ms <= DEFAULT_TIMEOUT.as_millis() + 20, "duration_ms is {duration_ms}");
     }
 }
@@ -322,12 +336,32 @@ fn create_busy_shards() -> (Shards, TransferId) {
     (Shards { events, ..Shards::with_latency(2000) }, id)
 }
 
+/// Repeats a cancel by `ACCOUNT` while its search is incomplete. Returns the number of calls too.
+async fn retry_cancel(
+    shards: Shards,
+    id: TransferId,
+) -> (Result<TransferResult, ClientError>, u32) {
+    let (_, client) = shards.start_cluster();
+    for call_count in 1..=200 {
+        match client.cancel(ACCOUNT, id).await {
+            Err(ClientError::PayeeCheckIncomplete { .. }) => {}
+            result => return (result, call_count),
+        }
+    }
+    panic!("the search is incomplete after 200 calls");
+}
+
 #[tokio::test(start_paused = true)]
-async fn cancel_succeeds_for_a_payer_whose_statement_outlasts_the_timeout() {
+async fn cancel_succeeds_on_a_retry_for_a_payer_whose_statement_outlasts_the_timeout() {
     let (shards, id) = create_busy_shards();
-    let (result, duration_ms) = shards.run_cancel(id).await;
-    assert_eq!(result, Ok(CANCELLED));
-    assert!(duration_ms <= 7020, "duration_ms is {duration_ms}");
+    assert_eq!(retry_cancel(shards, id).await, (Ok(CANCELLED), 2));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the payer's cancel needs a retry")]
+async fn known_issue_cancel_needs_a_retry_if_the_lines_since_its_id_outlast_the_timeout() {
+    let (shards, id) = create_shards_with_short_pages(300);
+    assert_eq!(shards.run_cancel(id).await.0, Ok(CANCELLED), "the payer's cancel needs a retry");
 }
 
 #[tokio::test(start_paused = true)]
@@ -340,11 +374,26 @@ async fn cancel_finds_a_credit_near_its_id_or_among_the_newest_lines_of_a_long_s
     assert_credit_is_found(Shards { latencies_ms: [2; _], ..shards }, 100_000, id).await;
 }
 
+async fn assert_credit_is_found_by_retries(mut shards: Shards, index: usize, id: TransferId) {
+    shards.events[index].record = create_payment(id);
+    let expected = Err(ClientError::NotPayer(create_payment(id)));
+    assert_eq!(retry_cancel(shards, id).await.0, expected, "the credit at {index} is missed");
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the credit is missed")]
-async fn known_issue_cancel_misses_a_credit_in_the_middle_of_a_slow_statement() {
-    let (shards, id) = create_busy_shards();
-    assert_credit_is_found(shards, 28_192, id).await;
+async fn cancel_finds_a_credit_in_the_middle_of_a_slow_statement() {
+    for index in [28_192, 100_000] {
+        let (shards, id) = create_busy_shards();
+        assert_credit_is_found(shards, index, id).await;
+        let (shards, id) = create_shards_with_short_pages(2000);
+        assert_credit_is_found_by_retries(shards, index, id).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_searches_the_whole_statement_for_an_id_without_a_time() {
+    let shards = Shards { events: create_events(1_200_000, 1), ..Shards::with_latency(2) };
+    assert_credit_is_found(shards, 0, TransferId::max()).await;
 }
 
 fn create_shards_with_short_pages(latency_ms: u64) -> (Shards, TransferId) {
@@ -356,19 +405,13 @@ fn create_shards_with_short_pages(latency_ms: u64) -> (Shards, TransferId) {
 async fn cancel_searches_every_required_line_of_short_pages() {
     for index in [20_999, 21_000, 22_048, 28_191] {
         let (shards, id) = create_shards_with_short_pages(3000);
-        assert_credit_is_found(shards, index, id).await;
+        assert_credit_is_found_by_retries(shards, index, id).await;
 
-        // The first page is sparser than the rest, so the prefetched pages leave gaps.
+        // Other accounts' events lie between the lines.
         let (mut shards, id) = create_shards_with_short_pages(500);
         shards.events.iter_mut().for_each(|event| event.index += 2 * event.index.min(21_000));
         assert_credit_is_found(shards, index, id).await;
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn cancel_by_a_payer_reads_short_pages_concurrently() {
-    let (shards, id) = create_shards_with_short_pages(3000);
-    assert_eq!(shards.run_cancel(id).await.0, Ok(CANCELLED));
 }
 
 #[tokio::test(start_paused = true)]
@@ -381,31 +424,23 @@ async fn cancel_reads_one_forward_page_if_it_reaches_the_newest_lines() {
     }
 }
 
-async fn assert_cancel_times_out(client: &Client, id: TransferId) {
-    let result = client.cancel(ACCOUNT, id).await;
-    assert!(matches!(result, Err(ClientError::Timeout { .. })), "{result:?}");
-}
-
 #[tokio::test(start_paused = true)]
 async fn cancel_resumes_a_search_that_timed_out() {
-    let (shards, id) = create_shards_with_short_pages(4000);
-    let (_, client) = shards.start_cluster();
-    // Each call has time for one of the nine pages.
-    for _ in 0..8 {
-        assert_cancel_times_out(&client, id).await;
-    }
-    assert_eq!(client.cancel(ACCOUNT, id).await, Ok(CANCELLED));
+    let (mut shards, id) = create_shards_with_short_pages(4000);
+    shards.events.truncate(29_500);
+    // Each call has time for one of the nine pages before the newest.
+    assert_eq!(retry_cancel(shards, id).await, (Ok(CANCELLED), 9));
 }
 
 #[tokio::test(start_paused = true)]
 async fn cancel_restarts_its_search_after_a_rewind() {
     let (shards, id) = create_shards_with_short_pages(4000);
     let (shards, client) = shards.start_cluster();
-    assert_cancel_times_out(&client, id).await;
+    assert_check_is_incomplete(client.cancel(ACCOUNT, id).await);
     shards.lock().events[20_500..].iter_mut().for_each(|event| event.stamp.height += 1);
     shards.lock().events[20_500].record = create_payment(id);
     // This call only has time to discard the checkpoint.
-    assert_cancel_times_out(&client, id).await;
+    assert_check_is_incomplete(client.cancel(ACCOUNT, id).await);
     assert_eq!(client.cancel(ACCOUNT, id).await, Err(ClientError::NotPayer(create_payment(id))));
 }
 
@@ -414,7 +449,7 @@ async fn cancel_of_an_archived_id_searches_the_local_lines_before_it_fails() {
     let id = create_id(NOW_UNIX_MS - 3 * HOUR_MS);
     assert_credit_is_found(create_archived_shards(2), 100, id).await;
     let (result, _) = create_archived_shards(2).run_cancel(id).await;
-    assert!(matches!(result, Err(ClientError::OutcomeUnknown(_))), "{result:?}");
+    assert_check_is_incomplete(result);
 }
 
 fn create_archived_shards(archive_latency_ms: u64) -> Shards {
@@ -444,7 +479,7 @@ async fn cancel_searches_every_local_line_while_the_archive_is_down() {
         assert_credit_is_found(create_archived_shards(2), 100, id).await;
     }
     let (result, _) = create_archived_shards(2).run_cancel(TransferId::max()).await;
-    assert!(matches!(result, Err(ClientError::OutcomeUnknown(_))), "{result:?}");
+    assert_check_is_incomplete(result);
 }
 
 /// Reads the feed from `cursor` until it has `event_count` events, in at most 20 pages.

@@ -44,7 +44,14 @@ from bursa._models import (
 )
 from bursa._resend import settle_transfers
 from bursa._tls import create_tls_context
-from bursa._transport import FEED_PATH, LOOKUP_PATH, Request, Transport, create_unknown_outcome
+from bursa._transport import (
+    AUDIT_ATTEMPT_TIMEOUT_SECONDS,
+    FEED_PATH,
+    LOOKUP_PATH,
+    Request,
+    Transport,
+    create_unknown_outcome,
+)
 
 T = TypeVar("T")
 
@@ -155,9 +162,15 @@ class Client:
         """Return `None` if no outcome is committed yet, which is not final."""
         return self._find(Request("GET", _get_transfer_path(payer, id)), TransferResult)
 
-    def cancel_transfer(self, payer: AccountReference, id: UUID) -> TransferResult:
-        """Return the transfer's outcome if it has one, and otherwise reject `id` permanently."""
-        request = Request("POST", f"{_get_transfer_path(payer, id)}/cancel")
+    def cancel_transfer(
+        self, payer: AccountReference, id: UUID, *, as_payer: bool = False
+    ) -> TransferResult:
+        """Return the transfer's outcome if it has one, and otherwise reject `id` permanently.
+
+        `as_payer` asserts that `payer` is not the payee, which skips the search of its statement.
+        """
+        query = {"as_payer": "true"} if as_payer else {}
+        request = Request("POST", f"{_get_transfer_path(payer, id)}/cancel", query=query)
         return self._transport.send(request, TransferResult)
 
     def trace_transfer(self, payer: AccountReference, id: UUID) -> Trace | None:
@@ -330,7 +343,13 @@ class Client:
         return self._change_supply("/v1/fees/collect", id, parties, amount, max_fee, wait)
 
     def run_audit(self) -> Audit:
-        return self._transport.send(Request("GET", "/v1/audit"), Audit)
+        request = Request(
+            "GET",
+            "/v1/audit",
+            attempt_timeout=AUDIT_ATTEMPT_TIMEOUT_SECONDS,
+            needs_health_check=True,
+        )
+        return self._transport.send(request, Audit)
 
     def get_shard(self, shard: int) -> Shard:
         return self._transport.send(Request("GET", f"/v1/shards/{shard:d}"), Shard)

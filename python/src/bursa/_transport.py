@@ -22,12 +22,15 @@ CONNECT_TIMEOUT_SECONDS = 2.0
 ATTEMPT_TIMEOUT_SECONDS = 12.0
 # A feed page can take two confirmations of a shard's head and a read, each of up to 10 s.
 FEED_ATTEMPT_TIMEOUT_SECONDS = 32.0
+# An audit takes up to five serial reads of 10 s, and can start again within its first 10 s.
+AUDIT_ATTEMPT_TIMEOUT_SECONDS = 62.0
 PROBE_TIMEOUT_SECONDS = 0.5
 PROBE_INTERVAL_SECONDS = 5.0
 FIRST_DELAY_SECONDS = 0.01
 DELAY_SECONDS_MAX = 0.5
 LOOKUP_PATH = "/v1/accounts/lookup"
 FEED_PATH = "/v1/events"
+HEALTH_PATH = "/healthz"
 
 
 @dataclass(frozen=True)
@@ -37,6 +40,8 @@ class Request:
     body: object = None
     query: Mapping[str, str | int] = field(default_factory=dict)
     attempt_timeout: float = ATTEMPT_TIMEOUT_SECONDS
+    # Each attempt first asks whether the node responds, so a silent one costs no `attempt_timeout`.
+    needs_health_check: bool = False
 
     @property
     def is_write(self) -> bool:
@@ -46,9 +51,11 @@ class Request:
 class AttemptError(UnavailableError):
     """One attempt failed in a way that another node, or a later attempt, may not."""
 
-    def __init__(self, detail: str, was_sent: bool = True) -> None:
+    def __init__(self, detail: str, was_sent: bool = True, is_resumable: bool = False) -> None:
         super().__init__(detail)
         self.was_sent = was_sent
+        # The node keeps the attempt's progress, so another node would start again.
+        self.is_resumable = is_resumable
 
 
 class AttemptSchedule:
@@ -134,8 +141,9 @@ class Transport:
         as `UnavailableError`. A feed request's last attempt may end up to `wait_seconds` late.
         """
         errors: list[AttemptError] = []
+        start_time = time.monotonic()
         for seconds_left in self.schedule_attempts():
-            if request.path == FEED_PATH and self._is_failover_exhausted(seconds_left):
+            if request.path == FEED_PATH and _is_failover_exhausted(start_time, seconds_left):
                 request = replace(request, attempt_timeout=FEED_ATTEMPT_TIMEOUT_SECONDS)
                 seconds_left = min(seconds_left + wait_seconds, self._timeout)
             try:
@@ -154,15 +162,6 @@ class Transport:
         details = "; then ".join(dict.fromkeys(map(str, errors[-2:])))
         raise UnavailableError(f"{request.method} {request.path}: {details}") from errors[-1]
 
-    def _is_failover_exhausted(self, seconds_left: float) -> bool:
-        """Whether no resend could follow a timeout, or two silent nodes have been skipped by now.
-
-        Until then attempts are short, since slow shards are indistinguishable from a silent node.
-        """
-        elapsed_seconds = self._timeout - seconds_left
-        is_last_attempt = seconds_left <= ATTEMPT_TIMEOUT_SECONDS + DELAY_SECONDS_MAX
-        return is_last_attempt or elapsed_seconds >= 2 * ATTEMPT_TIMEOUT_SECONDS
-
     def send_once(
         self,
         request: Request,
@@ -175,8 +174,9 @@ class Transport:
         next_index = (index + 1) % len(self._endpoints)
         try:
             value = self._fetch_value(index, request, response_type, seconds_left)
-        except AttemptError:
-            self._endpoint_index = next_index
+        except AttemptError as error:
+            if not error.is_resumable:
+                self._endpoint_index = next_index
             raise
         if is_unsettled(value):
             self._endpoint_index = next_index
@@ -202,6 +202,10 @@ class Transport:
     def _fetch_value(
         self, index: int, request: Request, response_type: type[T], seconds_left: float
     ) -> T:
+        if request.needs_health_check:
+            deadline = time.monotonic() + seconds_left
+            self._exchange(self._endpoints[index], Request("GET", HEALTH_PATH), seconds_left)
+            seconds_left = max(deadline - time.monotonic(), FIRST_DELAY_SECONDS)
         response = self._exchange(self._endpoints[index], request, seconds_left)
         if not response.is_success:
             problem = _decode_problem(response)
@@ -223,8 +227,19 @@ class Transport:
             was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
             raise AttemptError(f"{endpoint}: {error!r}", was_sent) from error
         if response.is_server_error or response.status_code == httpx.codes.REQUEST_TIMEOUT:
-            raise AttemptError(f"{endpoint}: {_decode_problem(response).detail}")
+            problem = _decode_problem(response)
+            is_resumable = problem.field == "as_payer"
+            raise AttemptError(f"{endpoint}: {problem.detail}", is_resumable=is_resumable)
         return response
+
+
+def _is_failover_exhausted(start_time: float, seconds_left: float) -> bool:
+    """Whether no resend could follow a timeout, or two silent nodes have been skipped by now.
+
+    Until then attempts are short, since slow shards are indistinguishable from a silent node.
+    """
+    is_last_attempt = seconds_left <= ATTEMPT_TIMEOUT_SECONDS + DELAY_SECONDS_MAX
+    return is_last_attempt or time.monotonic() - start_time >= 2 * ATTEMPT_TIMEOUT_SECONDS
 
 
 def create_unknown_outcome(request: Request, refusal: ApiError) -> UnavailableError:

@@ -279,18 +279,31 @@ pub(super) async fn get_transfer(
     Ok(axum::Json(ResultView::new(path.uuid, status.result)))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct CancelQuery {
+    /// Asserts that the account is the payer, which skips the search for a payment to it.
+    #[serde(default)]
+    as_payer: bool,
+}
+
 /// Settle an unknown outcome
 ///
 /// Returns the transfer's result if it has one, and otherwise rejects its id permanently. The
 /// status is 409 if the account is the payee of a transfer or an open hold with that id.
 #[utoipa::path(post, path = "/v1/accounts/{id}/transfers/{uuid}/cancel", tag = "transfers",
-    security(("token" = ["transfer"]), ("token" = ["mint"])), params(TransferPath),
+    security(("token" = ["transfer"]), ("token" = ["mint"])), params(TransferPath, CancelQuery),
     responses((status = OK, description = "The outcome of the id.", body = ResultView)))]
 pub(super) async fn cancel_transfer(
     access: CancelAccess,
     Path(TransferPath { id: AccountParameter(id), uuid }): Path<TransferPath>,
+    Query(query): Query<CancelQuery>,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    Ok(axum::Json(ResultView::new(uuid, access.client.cancel(id, uuid).await?)))
+    let result = match query.as_payer {
+        true => access.client.cancel_as_payer(id, uuid).await?,
+        false => access.client.cancel(id, uuid).await?,
+    };
+    Ok(axum::Json(ResultView::new(uuid, result)))
 }
 
 #[derive(Serialize, ToSchema)]

@@ -1,3 +1,4 @@
+use anyhow::Context as _;
 use bursa_client::ClientError;
 use bursa_protocol::{Record, TransferId, TransferResult};
 use serde_json::json;
@@ -16,15 +17,25 @@ pub struct Arguments {
     account: AccountArgument,
     #[arg(value_name = "UUID")]
     id: TransferId,
+    /// Assert that ACCOUNT is the payer, which skips the search for a payment to it
+    #[arg(long)]
+    as_payer: bool,
     #[command(flatten)]
     client: ClientOptions,
 }
 
-pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result<Exit> {
+pub async fn run(Arguments { account, id, as_payer, client }: Arguments) -> anyhow::Result<Exit> {
     let context = client.connect().await?;
     let from = account.resolve_id(&context.client).await?;
-    let result = match context.client.cancel(from, id).await {
+    let result = match as_payer {
+        true => context.client.cancel_as_payer(from, id).await,
+        false => context.client.cancel(from, id).await,
+    };
+    let result = match result {
         Err(ClientError::NotPayer(record)) => return report_incoming_transfer(&context, &record),
+        Err(error @ ClientError::PayeeCheckIncomplete { .. }) => {
+            return Err(error).context("the cancel needs --as-payer or a longer --timeout");
+        }
         result => result?,
     };
     let exit = report_result(&context, from, id, &result)?;
@@ -52,7 +63,7 @@ fn report_incoming_transfer(context: &Context, record: &Record) -> anyhow::Resul
             "Account {payee} is the payee of {state}.\n\
              If you meant that payment, name its payer, as in: {command}\n\
              If you meant a payment by account {payee} with the same id, such as its own payroll \
-             row, that one is cancelled."
+             row, that one is cancelled. --as-payer reports only that."
         )
     })?;
     Ok(Exit::Failed)
