@@ -165,9 +165,12 @@ impl PaymentSearch<'_> {
         let recent = Period { from_unix_ms, ..Period::ALL };
         let newest_check = self.check_period(recent, None, 0, FIRST_PAGE_LENGTH).shared();
         let required_check = self.check_lines_from(id_unix_ms, newest_check.clone()).shared();
-        // A credit is found sooner from both ends, and also if older lines are unreadable.
+        // A credit is found sooner from both ends, and also if older lines are unreadable. A retry
+        // leaves the archive's reads to the required pages.
+        let is_resumed = self.client.search_checkpoints.0.lock().contains(&(self.payee, self.id));
         let backward_check = async {
-            let Some(cursor) = newest_check.clone().await? else { return Ok(()) };
+            let cursor = newest_check.clone().await?.filter(|_| !is_resumed);
+            let Some(cursor) = cursor else { return Ok(()) };
             let limit = FIRST_PAGE_LENGTH * PAGE_GROWTH_FACTOR;
             self.check_period(recent, Some(cursor), u64::MAX, limit).await.map(drop)
         };
@@ -223,10 +226,14 @@ impl PaymentSearch<'_> {
                 checkpoints.lock().pop(&key);
                 continue;
             }
+            checkpoint = events.last().copied();
+            if let Some(event) = checkpoint {
+                checkpoints.lock().put(key, event);
+            }
             let end_index = newest_check.clone().await?.map_or(0, |start| start.event_index);
-            checkpoint = events.last().copied().filter(|event| event.index + 1 < end_index);
-            let Some(event) = checkpoint else { return Ok(()) };
-            checkpoints.lock().put(key, event);
+            if checkpoint.is_none_or(|event| event.index + 1 >= end_index) {
+                return Ok(());
+            }
             limit = PAGE_LENGTH_MAX.min(limit * PAGE_GROWTH_FACTOR);
         }
     }
