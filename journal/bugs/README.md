@@ -299,7 +299,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [`recover-shard` did not wait for a cut-off node, and lost a payment](recovery-skips-cut-off-node.md) | Fixed |
 |  | [`recover-shard` forgot a node that stopped during its wait](recovery-forgets-surveyed-node.md) | Fixed |
 |  | [The late refusal of a drill's map made a revoked token valid again](late-refusal-drops-merged-revocation.md) | Narrowed |
-|  | [Clients cannot find a leader outside the placement while the placed nodes are down](leader-outside-placement-not-found.md) | Open |
+|  | [Clients cannot find a leader outside the placement while the placed nodes are down](leader-outside-placement-not-found.md) | Fixed |
 |  | [With TLS, clients refused a removed node that the shards were recovered from](client-refuses-recovered-survivor.md) | Fixed |
 |  | [`add-node` could not finish after a recovery had reverted an addition](add-node-after-reverted-addition.md) | Fixed |
 |  | [The runbook ran `remove-node` before the replacement was ready](runbook-removes-before-replacement-is-ready.md) | Fixed |

@@ -21,5 +21,12 @@ A payer cannot be told from a payee by the ledger's state, so the caller can now
 **Cost.** Without `as_payer`, a payer whose lines since the id take over 10 s to read needs retries, and needs the archive if they are archived. Those retries never end if the account gains lines faster
 than they are read. Archived pages are read serially again. An id that is not version 7 needs the whole statement.
 
+On three real nodes with 300 ms per archive read, account 1 had 33,000 archived lines since an id, and Python had `timeout=150`:
+
+| Cancel | Before | After |
+|---|---|---|
+| By the payee of a credit after 12,300 lines | `cancelled` in 76 s | 409 in 46 s |
+| By the payer | `cancelled` in 66 s | `cancelled` in 98 s, or in under 0.1 s with `as_payer` |
+
 **Test.** In `crates/client/tests/slow_shards.rs`: `cancel_finds_a_credit_in_the_middle_of_a_slow_statement`, `cancel_searches_the_whole_statement_for_an_id_without_a_time` and
 `cancel_as_payer_takes_one_round_trip_and_needs_no_statement_or_other_shard`. In Python: `test_a_cancel_stays_on_the_node_that_has_its_search_checkpoint`.

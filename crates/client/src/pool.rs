@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::RwLock;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::session::{ResponseStream, Session};
 use crate::{ClientError, Connector};
@@ -24,6 +24,10 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 /// Large batches have connections of their own, so that they do not delay other requests.
 const LARGE_BATCH_LENGTH_MIN: usize = 1024;
 const LARGE_BATCH_LINK_COUNT: u32 = 4;
+
+/// A probe is repeated on a second connection once the first has been silent for this long.
+const STANDBY_DELAY: Duration = Duration::from_secs(1);
+const STANDBY_LINK_INDEX: u32 = LARGE_BATCH_LINK_COUNT + 1;
 
 pub struct Pool {
     map: RwLock<Arc<ClusterMap>>,
@@ -67,8 +71,7 @@ impl Pool {
         request: Request,
         deadline: Option<Instant>,
     ) -> Result<ResponseStream, ClientError> {
-        let link = self.get_link((node, get_link_index(&request)))?;
-        let session = link.await.map_err(|failure| failure.error)?;
+        let session = self.open_session((node, get_link_index(&request))).await?;
         session.send_request(request, deadline).await.ok_or_else(|| create_closed_error(node))
     }
 
@@ -78,7 +81,50 @@ impl Pool {
         node: NodeId,
         request: Request,
     ) -> Result<Response, ClientError> {
-        match self.send_request(node, request, None).await?.receive_response().await {
+        self.fetch_link_response((node, get_link_index(&request)), request).await
+    }
+
+    /// Like [`Self::fetch_response`], for a small read that waits for a commit. If a new connection
+    /// completes it while the open ones deliver nothing, their path has failed, and it replaces
+    /// them. Silence alone would not show that, since the node may only be slow.
+    pub async fn fetch_probe_response(
+        &self,
+        node: NodeId,
+        request: Request,
+    ) -> Result<Response, ClientError> {
+        let (started_at, standby_key) = (Instant::now(), (node, STANDBY_LINK_INDEX));
+        let is_silent = |session: &Session| session.get_last_response_time() < Some(started_at);
+        let find_silent_session =
+            |index| self.find_session((node, index)).filter(|it| is_silent(it));
+        let standby_probe = async {
+            sleep(STANDBY_DELAY).await;
+            find_silent_session(0)?;
+            let response = self.fetch_link_response(standby_key, request.clone()).await.ok()?;
+            find_silent_session(0)?;
+            (0..STANDBY_LINK_INDEX).filter_map(find_silent_session).for_each(|it| it.close());
+            let mut links = self.links.write();
+            let standby = links.remove(&standby_key);
+            links.extend(standby.map(|link| ((node, 0), link)));
+            Some(response)
+        };
+        tokio::select! {
+            biased;
+            result = self.fetch_response(node, request.clone()) => {
+                // A standby that is kept would share the next failure of the path.
+                self.links.write().remove(&standby_key);
+                result
+            }
+            Some(response) = standby_probe => Ok(response),
+        }
+    }
+
+    async fn fetch_link_response(
+        &self,
+        key @ (node, _): LinkKey,
+        request: Request,
+    ) -> Result<Response, ClientError> {
+        let responses = self.open_session(key).await?.send_request(request, None).await;
+        match responses.ok_or_else(|| create_closed_error(node))?.receive_response().await {
             Some(Response::Failed(error)) => Err(error.into()),
             Some(response) => Ok(response),
             None => Err(create_closed_error(node)),
@@ -87,7 +133,15 @@ impl Pool {
 
     /// Returns when `node` last answered a small request with anything but a cluster map.
     pub fn get_last_response_time(&self, node: NodeId) -> Option<Instant> {
-        self.links.read().get(&(node, 0))?.peek()?.as_ref().ok()?.get_last_response_time()
+        self.find_session((node, 0))?.get_last_response_time()
+    }
+
+    fn find_session(&self, key: LinkKey) -> Option<Arc<Session>> {
+        self.links.read().get(&key)?.peek()?.as_ref().ok().cloned()
+    }
+
+    async fn open_session(&self, key: LinkKey) -> Result<Arc<Session>, ClientError> {
+        self.get_link(key)?.await.map_err(|failure| failure.error)
     }
 
     fn get_link(&self, key @ (node, _): LinkKey) -> Result<Link, ClientError> {

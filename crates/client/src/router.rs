@@ -42,6 +42,9 @@ pub struct Router {
     pub pool: Pool,
     routes: Vec<Route>,
     next_map_refresh: Mutex<Instant>,
+    /// With the time since `created_at`, it selects the member that searches ask for a hint.
+    hint_source_offset: u16,
+    created_at: Instant,
 }
 
 struct Route {
@@ -68,7 +71,13 @@ impl Router {
             outage_probes: Mutex::default(),
         };
         let routes = map.placement.iter().map(create_route).collect();
-        Self { pool: Pool::new(map, connector), routes, next_map_refresh: Mutex::new(now) }
+        Self {
+            pool: Pool::new(map, connector),
+            routes,
+            next_map_refresh: Mutex::new(now),
+            hint_source_offset: rand::random(),
+            created_at: now,
+        }
     }
 
     pub fn get_shard_count(&self) -> u32 {
@@ -125,6 +134,8 @@ impl Router {
         let mut candidates = Vec::new();
         let mut probes = FuturesUnordered::new();
         let mut hint = suspect;
+        let mut hint_probes = FuturesUnordered::new();
+        let mut has_replica_answered = false;
         let mut map_refresh = Box::pin(sleep(MAP_REFRESH_INTERVAL));
         loop {
             let map = self.pool.get_map();
@@ -138,8 +149,15 @@ impl Router {
             }
             let (node, result) = tokio::select! {
                 Some(probe) = probes.next() => probe,
+                Some(leader) = hint_probes.next() => {
+                    hint = Option::filter(leader, |node| !candidates.contains(node)).or(hint);
+                    continue;
+                }
                 () = &mut map_refresh => {
                     self.start_map_refresh();
+                    if !std::mem::take(&mut has_replica_answered) {
+                        hint_probes.push(self.fetch_leader_hint(shard));
+                    }
                     map_refresh.as_mut().reset(Instant::now() + MAP_REFRESH_INTERVAL);
                     continue;
                 }
@@ -147,7 +165,7 @@ impl Router {
             match result {
                 Some(Ok(_)) => return node,
                 Some(Err(ClientError::Request(RequestError::NotLeader { leader }))) => {
-                    hint = leader;
+                    (hint, has_replica_answered) = (leader, true);
                     if leader.is_some_and(|leader| !map.is_member(leader)) {
                         self.start_map_refresh();
                     }
@@ -162,6 +180,23 @@ impl Router {
             }
             let delay = (started_at.elapsed() / 10).clamp(PROBE_DELAY_MIN, PROBE_DELAY_MAX);
             probes.push(self.probe_node(shard, node, delay));
+        }
+    }
+
+    /// Asks a member outside the shard's placement for its leader, which after a recovery can be
+    /// outside it too. The members take turns, and all shards share one, to limit the connections.
+    async fn fetch_leader_hint(&self, shard: ShardId) -> Option<NodeId> {
+        let map = self.pool.get_map();
+        let members = Vec::from_iter(map.get_members().map(|(node, _)| node));
+        let interval_count = self.created_at.elapsed().div_duration_f64(MAP_REFRESH_INTERVAL);
+        let offset =
+            (usize::from(self.hint_source_offset) + interval_count as usize) % members.len();
+        let mut nodes = members[offset..].iter().chain(&members[..offset]);
+        let &node = nodes.find(|node| !map.get_replica_nodes(shard).contains(node))?;
+        match self.probe_node(shard, node, Duration::ZERO).await.1? {
+            Ok(_) => Some(node),
+            Err(ClientError::Request(RequestError::NotLeader { leader })) => leader,
+            Err(_) => None,
         }
     }
 
@@ -250,7 +285,7 @@ impl Router {
             sleep(delay).await;
         }
         let operation = Operation::Ledger(LedgerOperation::GetBlocks { first_height: u64::MAX });
-        let response = self.pool.fetch_response(node, Request::Shard { shard, operation });
+        let response = self.pool.fetch_probe_response(node, Request::Shard { shard, operation });
         (node, timeout(PROBE_TIMEOUT, response).await.ok())
     }
 

@@ -62,11 +62,14 @@ impl Session {
         let session = Arc::new(Self { requests: connection.requests, table: Arc::clone(&table) });
         tokio::spawn(async move {
             dispatch_responses(connection.responses, &table).await;
-            let mut table = table.lock();
-            table.is_closed = true;
-            table.senders.clear();
+            table.lock().close();
         });
         session
+    }
+
+    /// Ends the open requests at once, and the connection at the next watchdog interval.
+    pub fn close(&self) {
+        self.table.lock().close();
     }
 
     pub fn is_closed(&self) -> bool {
@@ -98,6 +101,11 @@ impl Session {
 }
 
 impl RequestTable {
+    fn close(&mut self) {
+        self.is_closed = true;
+        self.senders.clear();
+    }
+
     fn register_sender(&mut self, sender: oneshot::Sender<Delivery>) -> Option<u64> {
         if self.is_closed {
             return None;
@@ -133,7 +141,7 @@ impl RequestTable {
     fn advance_watchdog(&mut self) -> bool {
         self.quiet_intervals += 1;
         let limit = if self.is_response_due { SILENT_INTERVALS_MAX } else { IDLE_INTERVALS_MAX };
-        self.is_closed = self.quiet_intervals > limit;
+        self.is_closed |= self.quiet_intervals > limit;
         self.is_closed
     }
 }

@@ -255,20 +255,54 @@ async fn a_connection_that_drops_every_packet_is_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a request times out although a new connection would reach the leader")]
-async fn known_issue_a_request_times_out_on_a_blocked_connection_to_its_leader() {
+async fn blocked_connections_to_a_leader_are_replaced_by_one_that_answers() {
     let (cluster, client) = MockCluster::start();
-    assert_eq!(spawn_transfer(&client).await.unwrap(), Ok(create_credited(7)));
+    let calls = [1, 2000].map(|transfer_count| is_batch_credited(&client, transfer_count));
+    let (results, ()) = tokio::join!(futures::future::join_all(calls), block_connections(&cluster));
+    assert_eq!(results, [true; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a large batch times out on its blocked connection")]
+async fn known_issue_a_blocked_connection_for_large_batches_is_kept_if_the_other_one_works() {
+    let (cluster, client) = MockCluster::start();
+    let (is_credited, ()) =
+        tokio::join!(is_batch_credited(&client, 2000), block_connections(&cluster));
+    assert!(is_credited, "a large batch times out on its blocked connection");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_leader_keeps_its_connection() {
+    let (cluster, client) = MockCluster::start();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    cluster.lock_state().shard_handler = Some(Box::new(move |node, _, operation| {
+        if *operation == Operation::Ledger(LedgerOperation::GetBlocks { first_height: 0 }) {
+            sender.send(node).unwrap();
+        }
+        match node {
+            0 => (Duration::from_millis(1900), Response::Blocks(Vec::new())),
+            _ => (Duration::ZERO, Response::Failed(RequestError::NotLeader { leader: Some(0) })),
+        }
+    }));
+    for _ in 0..5 {
+        assert_eq!(client.get_blocks(0, 0).await, Ok(Vec::new()));
+    }
+    assert_eq!(Vec::from_iter(receiver.try_iter()), [0; 5]);
+}
+
+async fn is_batch_credited(client: &Client, transfer_count: usize) -> bool {
+    let transfers = (0..transfer_count).map(|_| create_transfer(0, 7)).collect();
+    client.transfer(transfers, Wait::Credited).await == Ok(vec![create_credited(7); transfer_count])
+}
+
+/// The connections that carry a request to node 0 within 10 ms stay silent. A new one works, as a
+/// gateway's does through a tunnel.
+fn block_connections(cluster: &MockCluster) -> impl Future<Output = ()> {
     cluster.lock_state().nodes[0].is_silent = true;
-    let call = spawn_transfer(&client);
-    sleep_ms(10).await;
-    // The open connection stays silent. A new one works, as a gateway's does through a tunnel.
-    cluster.lock_state().nodes[0].is_silent = false;
-    assert_eq!(
-        call.await.unwrap(),
-        Ok(create_credited(7)),
-        "a request times out although a new connection would reach the leader"
-    );
+    async {
+        sleep_ms(10).await;
+        cluster.lock_state().nodes[0].is_silent = false;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -476,10 +510,18 @@ async fn a_new_leader_is_found_although_its_responses_outlast_a_probe() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "NoLeader")]
-async fn known_issue_a_leader_outside_the_placement_is_not_found_while_the_placed_nodes_are_down() {
-    let (cluster, client) = MockCluster::start();
-    (0..3).for_each(|node| cluster.kill_node(node));
-    cluster.lock_state().leader = Some(3);
-    client.get_blocks(0, 0).await.unwrap();
+async fn a_leader_outside_the_placement_is_found_while_the_placed_nodes_are_down_or_silent() {
+    // An announced leader is named by the first member that is asked.
+    for (is_leader_announced, timeout_ms) in [(true, 1000), (false, 4000)] {
+        for (leader, is_silent) in (3..6).flat_map(|leader| [(leader, false), (leader, true)]) {
+            let (cluster, client) = MockCluster::start();
+            for node in &mut cluster.lock_state().nodes[..3] {
+                (node.is_silent, node.is_down) = (is_silent, !is_silent);
+            }
+            cluster.lock_state().leader = Some(leader);
+            cluster.lock_state().is_leader_announced = is_leader_announced;
+            let client = client.with_timeout(Duration::from_millis(timeout_ms));
+            assert_eq!(client.get_blocks(0, 0).await, Ok(Vec::new()));
+        }
+    }
 }

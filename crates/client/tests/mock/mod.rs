@@ -29,6 +29,8 @@ pub struct State {
     pub map: ClusterMap,
     /// The leader of every shard.
     pub leader: Option<NodeId>,
+    /// Nodes outside the placement name the leader too.
+    pub is_leader_announced: bool,
     pub nodes: [Node; MEMBER_COUNT],
     /// The responses to the next transfer requests that reach the leader. Without a script, each
     /// transfer is credited with its amount as the fee, which identifies it.
@@ -74,6 +76,7 @@ impl MockCluster {
         let cluster = Self(Arc::new(Mutex::new(State {
             map: map.clone(),
             leader: Some(0),
+            is_leader_announced: false,
             nodes: Default::default(),
             scripts: VecDeque::new(),
             attempts: Vec::new(),
@@ -172,7 +175,7 @@ impl State {
             }
             (Request::Shard { .. }, _) => {
                 let is_replica = self.map.placement[0].contains(&node);
-                let leader = self.leader.filter(|_| is_replica);
+                let leader = self.leader.filter(|_| is_replica || self.is_leader_announced);
                 vec![Response::Failed(RequestError::NotLeader { leader })]
             }
             _ => vec![Response::ClusterMap(Arc::new(self.map.clone()))],
