@@ -39,6 +39,9 @@ const OUTAGE_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+/// A shorter page is the last, so its search must not evict the checkpoint of a long one.
+const CHECKPOINT_PAGE_LENGTH_MIN: usize = 1000;
+
 const CHECKPOINT_COUNT_MAX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
 /// The last line of each recent forward search, by payee and id. A search can outlast the timeout
@@ -227,7 +230,7 @@ impl PaymentSearch<'_> {
                 continue;
             }
             checkpoint = events.last().copied();
-            if let Some(event) = checkpoint {
+            if let Some(event) = checkpoint.filter(|_| events.len() >= CHECKPOINT_PAGE_LENGTH_MIN) {
                 checkpoints.lock().put(key, event);
             }
             let end_index = newest_check.clone().await?.map_or(0, |start| start.event_index);
