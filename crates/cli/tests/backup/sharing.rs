@@ -248,6 +248,21 @@ fn restarted_nodes_evict_while_the_first_node_is_down() {
 }
 
 #[test]
+fn status_shows_that_nothing_is_uploaded_while_both_trust_anchors_are_down() {
+    let archive = Store::create();
+    let mut cluster = start_archived_cluster(&archive, 1, 0, 0).0;
+    cluster.run_command("status --wait 60s").assert_code(0);
+    (0..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+    cluster.nodes.start_node(2).unwrap();
+    wait_until("status reports the archive", || {
+        let status = cluster.run_command("status").stdout;
+        status.contains("failing") && status.contains("no other node has confirmed")
+    });
+    (0..2).for_each(|node| cluster.nodes.start_node(node).unwrap());
+    cluster.run_command("status --wait 60s").assert_code(0).assert_contains("working");
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn a_backup_fails_if_only_the_nodes_have_its_volume_mounted() {
     let (mut cluster, volume) = (start_cluster(""), Store::create());

@@ -58,7 +58,7 @@ impl ArchiveProbe {
 
     pub fn record_result(&mut self, result: Result<Option<u128>, StorageError>, host: &Host) {
         if let Ok(Some(nonce)) = result {
-            self.sharing_check.record_write(nonce);
+            self.sharing_check.record_write(nonce, host.get_time());
         }
         let error = result.err().map(|error| error.to_string());
         match &error {

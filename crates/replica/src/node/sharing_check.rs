@@ -15,15 +15,22 @@ use crate::message::Message;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 
+/// After a restart of all nodes, confirmations spread by one hop per `QUERY_INTERVAL`.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// One may have a private copy itself, and another an outage.
 const QUERIED_PEER_COUNT: usize = 3;
+
+const OVERDUE_ERROR: &str = "no other node has confirmed that it shares this node's store, so \
+    nothing is uploaded or evicted; start or remove the nodes that are down";
 
 /// Of one URL. Its result is `NodeContext::is_archive_confirmed`.
 #[derive(Default)]
 pub struct SharingCheck {
     /// Names the object.
     nonce: Option<u128>,
-    is_written: bool,
+    write_time: Option<Duration>,
+    is_overdue: bool,
     next_query: Duration,
     /// The last peer whose store has the marker and lacks the object.
     denying_peer: Option<NodeId>,
@@ -31,9 +38,10 @@ pub struct SharingCheck {
 
 impl SharingCheck {
     pub fn get_error(&self) -> Option<String> {
-        self.denying_peer.map(|peer| {
+        let denial = self.denying_peer.map(|peer| {
             format!("node {peer} does not find what this node wrote, so one of them has a private copy of the store")
-        })
+        });
+        denial.or(self.is_overdue.then(|| OVERDUE_ERROR.into()))
     }
 
     /// Returns the nonce whose object the node's next probe must write.
@@ -46,13 +54,17 @@ impl SharingCheck {
         Some(*self.nonce.get_or_insert_with(|| host.rng.random()))
     }
 
-    pub fn record_write(&mut self, nonce: u128) {
-        self.is_written |= self.nonce == Some(nonce);
+    pub fn record_write(&mut self, nonce: u128, now: Duration) {
+        if self.nonce == Some(nonce) {
+            self.write_time.get_or_insert(now);
+        }
     }
 
     pub fn send_queries_if_due(&mut self, host: &mut Host) {
         let (now, context) = (host.get_time(), &host.context);
-        let is_due = self.is_written && !context.is_archive_shared() && now >= self.next_query;
+        let pending_since = self.write_time.filter(|_| !context.is_archive_shared());
+        self.is_overdue = pending_since.is_some_and(|time| now >= time + CONFIRMATION_TIMEOUT);
+        let is_due = pending_since.is_some() && now >= self.next_query;
         let Some((nonce, config)) = self.nonce.filter(|_| is_due).zip(context.map.archive.as_ref())
         else {
             return;

@@ -410,3 +410,27 @@ fn a_damaged_object_stays_reported_after_every_node_restarts() {
     scenario.advance(Duration::from_secs(5));
     assert!((0..3).any(|node| scenario.get_replica(node, 0).damaged_objects == [name.clone()]));
 }
+
+#[test]
+#[should_panic(expected = "no segment is archived")]
+fn known_issue_nothing_is_uploaded_while_both_trust_anchors_are_down() {
+    let mut options = create_options(6, 6);
+    options.local_history_mib = Some(0);
+    let mut scenario = Scenario::with_options(options);
+    let keeps_majority =
+        |&shard: &u32| scenario.get_replica_nodes(shard).iter().filter(|&&it| it >= 2).count() >= 2;
+    let account = (0..6).find(keeps_majority).unwrap().into();
+    (0..6).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    (2..6).for_each(|node| scenario.cluster.start_node(node));
+    scenario.settle_new_transfers(account, account + 6, 330);
+    scenario.advance(Duration::from_secs(20));
+    let count_archived = |harness: &Harness| -> u64 {
+        let statuses = (2..6).map(|node| harness.cluster.get_node_status(node).unwrap());
+        statuses.map(|status| status.history.archived_segment_count).sum()
+    };
+    let archived_count = count_archived(&scenario);
+
+    scenario.cluster.start_node(0);
+    scenario.wait_until(|harness| count_archived(harness) > 0);
+    assert!(archived_count > 0, "no segment is archived");
+}
