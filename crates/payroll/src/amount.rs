@@ -159,6 +159,10 @@ fn join_groups(integer: &str, separator: char) -> Result<String, &'static str> {
     if !integer.contains(is_separator) || integer.contains(char::is_alphabetic) {
         return Ok(integer.into());
     }
+    if integer.contains(separator) && integer.contains(GROUP_SEPARATORS) {
+        return Err("has two kinds of thousands separator; if one of them marks decimals, \
+                    name it with --decimal-separator");
+    }
     let groups: Vec<&str> = integer.split(is_separator).collect();
     match groups[..] {
         // Inner groups of two digits are the Indian convention.
@@ -252,6 +256,16 @@ mod tests {
         assert_eq!(comma.parse_cell("1,230"), Ok(123));
         assert!(point.parse_cell("12,50").is_err());
         assert!(comma.parse_cell("1,234.50").is_err());
+    }
+
+    #[test]
+    fn a_second_kind_of_group_separator_is_refused() {
+        for (cell, separator) in
+            [("1 250,500", DecimalSeparator::Point), ("1'250.500", DecimalSeparator::Comma)]
+        {
+            let message = create_parser(Some(separator)).parse_cell(cell).unwrap_err();
+            assert!(message.contains("--decimal-separator"), "{cell:?} {message}");
+        }
     }
 
     #[test]
