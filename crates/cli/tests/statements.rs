@@ -304,6 +304,24 @@ fn a_period_that_ends_just_ahead_of_the_clock_of_its_shard_does_not_change() {
 }
 
 #[test]
+fn a_csv_statement_has_the_lines_that_land_while_it_waits_for_the_end_of_its_period() {
+    let cluster = TestCluster::start(FLAGS);
+    // The later lines cross the end of the export's first page.
+    send_credited_transfers(&cluster, vec![(1, 3, 1); 16_000]);
+    let to = format_time(get_newest_time(&cluster, 1) + 4000);
+    let (directory, command) = (&cluster.directory, format!("statement 1 --csv --to {to}"));
+    let count_lines = || directory.run_command(&command).assert_code(0).stdout.lines().count();
+    let line_count = std::thread::scope(|scope| {
+        let export = scope.spawn(count_lines);
+        while !export.is_finished() {
+            send_credited_transfers(&cluster, [(1, 3, 1); 20]);
+        }
+        export.join().unwrap()
+    });
+    assert_eq!(line_count, count_lines());
+}
+
+#[test]
 #[should_panic(expected = "a period that has ended for the caller gains a line")]
 fn known_issue_a_past_period_gains_lines_if_the_clocks_of_its_shard_and_gateway_are_behind() {
     let cluster = TestCluster::launch(TestDirectory::init_cluster(1, FLAGS));

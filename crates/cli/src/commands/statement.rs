@@ -127,8 +127,9 @@ async fn export_lines(
             client.get_ordered_statement_page(account, period, order, cursor, EXPORT_PAGE_LENGTH);
         anyhow::Ok(page.await?.ok_or_else(|| create_not_found(account))?)
     };
-    let event_count = client.get_shard_status(client.get_shard(account)).await?.event_count;
+    // The first page waits for the end of `period`, so `event_count` then covers all of its lines.
     let mut page = fetch_page(cursor).await?;
+    let event_count = client.get_shard_status(client.get_shard(account)).await?.event_count;
     let mut writer = csv::Writer::from_writer(io::stdout().lock());
     let is_terminal = io::stdout().is_terminal();
     writer.write_record(COLUMNS)?;
