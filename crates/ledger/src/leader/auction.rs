@@ -59,6 +59,12 @@ impl Reservations {
         }
         let payer = self.payers.entry(transfer.from).or_default();
         let spare = funds.remaining_balance.checked_sub(payer.amounts);
+        // A capture that pays its fee from the rest of its hold takes nothing from other attempts.
+        let released = decisions.get_captured_funds().saturating_sub(transfer.amount);
+        if released > 0 && released >= bid.min(spare.unwrap_or(0) / (payer.attempt_count + 1)) {
+            self.ids.insert(id);
+            return Ok((bid.min(released), BidStatus::Funded));
+        }
         let spare = spare.ok_or(BidStatus::Underfunded)?;
         payer.attempt_count += 1;
         payer.amounts += decisions.get_required_balance(transfer);

@@ -124,6 +124,27 @@ fn refunds_that_exceed_their_original_together_set_no_price() {
 }
 
 #[test]
+fn each_capture_bids_the_funds_that_it_releases() {
+    const HOLD_COUNT: u64 = 10;
+    let results = run_auctions(|cluster| {
+        let create_rows = |amount, max_fee| {
+            let create_row = |id| Transfer { max_fee, ..create_transfer(id, 4, 1, amount) };
+            Vec::from_iter((0..HOLD_COUNT).map(create_row))
+        };
+        let (held_amount, wait) = (BALANCE / HOLD_COUNT, Wait::Saved);
+        // A hold's `max_fee` is its lifetime.
+        let rows = create_rows(held_amount, 3_600_000);
+        let holds =
+            cluster.submit(0, LedgerOperation::Hold { action: HoldAction::Create, rows, wait });
+        run_flood(cluster, 2);
+        cluster.wait_for_results(holds);
+        let rows = create_rows(held_amount - FLOOD_BID - 1, HIGH_BID);
+        vec![cluster.submit(0, LedgerOperation::Hold { action: HoldAction::Capture, rows, wait })]
+    });
+    assert_fees(&results[0], FLOOD_BID);
+}
+
+#[test]
 fn a_loser_whose_balance_limits_its_bid_gets_fee_too_low() {
     let transfer =
         Transfer { max_fee: HIGH_BID, ..create_transfer(1, 2, 1, BALANCE + 100 - (FLOOD_BID - 1)) };

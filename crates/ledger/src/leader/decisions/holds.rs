@@ -383,7 +383,7 @@ impl Decisions<'_> {
 
     /// Returns what the attempt that is being decided may spend besides the available balance.
     #[inline(always)]
-    pub(super) fn get_captured_funds(&self) -> Amount {
+    pub fn get_captured_funds(&self) -> Amount {
         match self.hold_step {
             Some(HoldStep::Capture { held_amount }) => held_amount,
             _ => 0,
