@@ -112,17 +112,26 @@ impl Client {
         let destination_shard = self.get_shard(status.event.record.to);
         let stage = match status.result {
             TransferResult::Saved { sequence, .. } => {
-                let client = self.with_timeout(self.get_timeout().min(DESTINATION_TIMEOUT));
-                match client.get_shard_status(destination_shard).await {
-                    Ok(destination) => locate_receipt(&destination, source_shard, sequence),
-                    Err(ClientError::Timeout { .. }) => TraceStage::DestinationUnavailable,
-                    Err(error) => return Err(error),
-                }
+                let destination = self.read_destination(destination_shard).await?;
+                destination.map_or(TraceStage::DestinationUnavailable, |destination| {
+                    locate_receipt(&destination, source_shard, sequence)
+                })
             }
             TransferResult::Credited { .. } => TraceStage::Credited,
             _ => TraceStage::Rejected,
         };
         Ok(Trace { status, source_shard, destination_shard, stage, legs: Vec::new() })
+    }
+
+    /// Returns `None` if `shard` has no leader, or one that does not answer.
+    async fn read_destination(&self, shard: ShardId) -> Result<Option<ShardStatus>, ClientError> {
+        tokio::select! {
+            result = self.get_shard_status(shard) => match result {
+                Err(ClientError::Timeout { .. }) => Ok(None),
+                result => result.map(Some),
+            },
+            () = self.router.wait_for_outage(shard, DESTINATION_TIMEOUT) => Ok(None),
+        }
     }
 }
 

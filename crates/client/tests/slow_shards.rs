@@ -1,4 +1,4 @@
-//! Cancels and the feed against mock shards that are slow or down. Time is virtual.
+//! Cancels, traces and the feed against mock shards that are slow or down. Time is virtual.
 
 #[allow(dead_code)]
 mod mock;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_client::protocol::*;
-use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT, LATEST_FEED_CURSOR};
+use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT, LATEST_FEED_CURSOR, TraceStage};
 use mock::{MockCluster, SHARD_COUNT};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -143,6 +143,11 @@ impl Shards {
                 let head = self.events.last().map(FeedHead::after_event).unwrap_or_default();
                 let hold_ms = if head.event_count == known_event_count { wait_ms } else { 0 };
                 (latency_ms + u64::from(hold_ms), Response::FeedHead(head))
+            }
+            HistoryQuery::GetTransfer { .. } => {
+                let result = TransferResult::Saved { fee: 0, sequence: 0, replayed: true };
+                let status = TransferStatus { event: self.events[0], result };
+                (latency_ms, Response::TransferStatus(Some(status)))
             }
             _ => panic!("unexpected query {query:?}"),
         }
@@ -592,4 +597,20 @@ async fn feed_from_latest_keeps_the_positions_of_available_shards() {
     let ((), cursor) = futures::future::join(run_outage(&shards, 25), resolution).await;
     let page = client.get_feed_page(&cursor.unwrap(), 100, Duration::ZERO).await.unwrap();
     assert_eq!(Vec::from_iter(page.events.iter().map(|&(shard, _)| shard)), [0, 1, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn trace_tells_a_slow_destination_from_one_without_a_leader() {
+    let trace_payment = async |latency_ms, shards_without_followers| {
+        let (events, latencies_ms) = (create_events(1, 1), [2, latency_ms, 2, 2]);
+        let (start, id) = (Instant::now(), events[0].record.id);
+        let shards = Shards { events, latencies_ms, shards_without_followers, ..Shards::default() };
+        let trace = shards.start_cluster().1.trace(PAYER, id).await.unwrap().unwrap();
+        (trace.stage, start.elapsed())
+    };
+    let (stage, _) = trace_payment(3600, vec![]).await;
+    assert_eq!(stage, TraceStage::InOutbox { receipts_ahead: 0, blocks_left_max: 0 });
+    let (stage, duration) = trace_payment(NO_RESPONSE_MS, vec![1]).await;
+    assert_eq!(stage, TraceStage::DestinationUnavailable);
+    assert!(duration < Duration::from_millis(2100), "duration is {duration:?}");
 }
