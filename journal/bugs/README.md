@@ -225,6 +225,12 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [A node that had been the only member never checked its archive store](only-member-exemption-outlives-growth.md) | Fixed |
 |  | [Two added nodes that shared a wrong copy of the archive confirmed each other](nodes-confirm-a-shared-wrong-copy.md) | Narrowed |
 |  | [The loss of one zone and a restart stopped uploads](trust-anchors-in-one-zone.md) | Fixed |
+|  | [`status` showed the archive as `working` while no node could upload](unconfirmed-archive-shown-as-working.md) | Fixed |
+| TC1 | [Captures got `fee_too_low` although their released funds covered the fee](TC1-captures-bid-too-little.md) | Fixed |
+| TC2 | [A trace said `destination_unavailable` of a slow destination](TC2-trace-takes-slow-destination-for-dead.md) | Fixed |
+| TL1 | [`statement --csv --to` omitted lines that landed while it waited](TL1-csv-statement-omits-late-lines.md) | Fixed |
+| TL2 | [Payroll paid `1 250,500` 1,000 times over with three currency decimals](TL2-mixed-group-separators.md) | Fixed |
+| TO1 | [After a refused first `set-archive`, `restore --export` omitted archived history](TO1-refused-set-archive-leaves-marker.md) | Narrowed |
 |  | [A full archive blocks the drain of a restarted node](full-archive-blocks-drain-after-restart.md) | Open |
 |  | [A late first start was suspected of being reported as a rollback](late-first-start-reported-as-rollback.md) | Not a bug; documented |
 |  | [`remove-node` gave a dead node's replicas to full disks](lead-removal-targets-full-disks.md) | Fixed |

@@ -365,6 +365,8 @@ fn set_archive_changes_nothing_unless_every_node_shares_the_store() {
     let output = cluster.run_command(&format!("cluster set-archive {url}"));
     output.assert_code(4).assert_contains("node 2 must confirm");
     assert!(cluster.run_json("status", 0)["archive"].is_null());
+    // `restore --export` would take a second marker for another cluster's.
+    assert!(!cluster.directory.get_path().join("archive/markers").exists());
 
     cluster.nodes.start_node(2).unwrap();
     cluster.wait_until_ready();

@@ -53,7 +53,8 @@ pub enum StoreRole {
     Current,
     /// The destination of a move, which has a copy of the marker.
     Next,
-    /// The replacement of a lost store, which gets the marker once it is filled.
+    /// A store that gets the marker later: the replacement of a lost one, or a first archive that
+    /// some node has yet to confirm.
     Replacement,
 }
 

@@ -179,9 +179,15 @@ impl<'a> ProbedStore<'a> {
     ) -> anyhow::Result<Self> {
         let nodes = Vec::from_iter(map.get_members().map(|(node, _)| node));
         let store = Self { context, config, nonce: Uuid::new_v4(), nodes };
-        store.probe_from_node(store.nodes[0], role, true).await?;
-        let probes = store.nodes[1..].iter().map(|&node| store.probe_from_node(node, role, false));
+        // The marker of a refused attempt would later pass for that of another cluster.
+        let check_role = if role == StoreRole::First { StoreRole::Replacement } else { role };
+        store.probe_from_node(store.nodes[0], check_role, true).await?;
+        let probe_from_node = |&node| store.probe_from_node(node, check_role, false);
+        let probes = store.nodes[1..].iter().map(probe_from_node);
         join_all(probes).await.into_iter().collect::<anyhow::Result<()>>()?;
+        if role != check_role {
+            store.probe_from_node(store.nodes[0], role, true).await?;
+        }
         Ok(store)
     }
 
