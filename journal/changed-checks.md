@@ -128,5 +128,6 @@ That node stays the target until it has repaired the file, as after a flip in an
 | `resend_pays_ordinary_transfers_and_mints_with_version_8_ids`, `resent_rows_are_guarded_until_their_own_batch_claims_them` | Since CL9, `resend` withholds two lost rows to one payee. The first gives one transfer another payee. The second requires that refusal, and sends its second batch through the client. Both still check exact balances. |
 | `a_run_that_exceeds_the_memory_limit_after_its_first_chunk_exits_as_bad_input` | Since CL4 the run stops before its first chunk, so the name omits that. It also asserts that a chunk is no write. A second reader found that slightly weaker: it no longer shows exit code 2 end to end after a stored chunk, which now takes a concurrent run. |
 | `a_recovery_waits_for_a_node_that_fails_immediately_until_its_port_refuses_connections` | Required that a refused connection ends the wait, which was [the bug](bugs/recovery-skips-cut-off-node.md). Two tests replace its three cases. Other tests and the promise check pass their stopped nodes as `--lost-nodes`, which keeps their timing. |
+| `a_merged_change_survives_the_late_refusal_of_a_drills_map` | A voter that is down [no longer delays a refusal](bugs/clone-map-adopted.md), so an unrecognized clone and a later one cause it. It also runs with a witness that returns after the adoption. |
 | `a_replica_outside_the_placement_is_retained_and_removed_after_its_recovery_is_interrupted` | Restarts its node with `--recover`, since a plain start now [completes the recovery](bugs/recovery-not-durable.md). Its assertions are the same. |
 | `cancel_succeeds_for_a_payer_whose_statement_outlasts_the_timeout`, `cancel_by_a_payer_reads_short_pages_concurrently` | They required `cancelled` from an incomplete search, which was [the wrong answer](bugs/cancel-skips-statement-lines.md) for a payee. The first now takes exactly two calls, and the second is replaced by a test of `cancel_as_payer` and a known issue. Other cancel tests expect `PayeeCheckIncomplete` for a timeout, and may retry to find a credit in short pages. |

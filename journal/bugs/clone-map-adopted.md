@@ -22,9 +22,22 @@ And a node that replaced a refused map merged its permanent changes into the suc
 
 **Cost.** After a real recovery, a node that misses the leader's announcement, or whose map's epoch exceeds the term's, can get the map 10 s late. No message or file has a new layout.
 
-**What remains.** A clone without shard 0 still spreads its map if none of its shards is refused, or a voter of shard 0 has been down since the drill. A node that has just started holds the
-map until it is superseded. A drill's map of an earlier epoch than the live one looks like a lost map, and is merged. Before the fix, real replicas of shard 0 also adopted the map
-within seconds despite `has_missed_no_voter`. Why is not known. The wait now applies to them too.
+**A voter of shard 0 is down.** That voter may have been recovered, for all that the others know, so the first fix let the map through after 10 s. Now a node whose own replica is refused
+sends that replica's report to the nodes of shard 0. They refuse the epoch of a map that such a node shows them, if the shard worked through that time. A real recovery is refused in this way
+only if it ran beside a working majority that has not heard of it, and a clone carries its map.
 
-**Tests.** In the simulator: `the_map_of_a_drill_is_ignored_whichever_node_the_clone_replaces` and `the_map_of_a_drill_is_ignored_after_a_replica_of_its_shard_was_rebuilt`.
-Expected to fail: `known_issue_the_map_of_a_drill_is_adopted_if_a_replica_of_its_shard_is_down_since`.
+| Option | Verdict |
+|---|---|
+| Drop the condition on the voters, given any refused clone | An unrelated clone would get a real recovery beside the majority refused |
+| A working majority never adopts a later epoch's map | The clone keeps that map and misses all later ones, and any shard that it leads spreads it |
+| A working majority supersedes every such map | Two former replicas that return after a real recovery could replace the real map with their old one |
+
+**Why `has_missed_no_voter` did not hold the map back.** It guards only gossip. A node without shard 0 adopted the map, and committed it to the log of a shard that it led, because the tokens
+differed. That shard's followers adopt what they apply. With the wait and the refusal disabled, the simulator shows replicas of shard 0 adopting the map from such logs while the check is true.
+A committed map cannot be declined, since the shard's next leader authorizes by it. So the other nodes must wait, and shard 0 must supersede the map.
+
+**What remains.** A clone still spreads its map if none of its shards is refused: nothing tells it from a node that has heard of a real recovery. A node that has just started holds the
+map until it is superseded. A drill's map of an earlier epoch than the live one looks like a lost map, and is merged.
+
+**Tests.** In the simulator: `the_map_of_a_drill_is_ignored_whichever_node_the_clone_replaces`, `the_map_of_a_drill_is_ignored_after_a_replica_of_its_shard_was_rebuilt` and
+`the_map_of_a_drill_is_ignored_although_a_replica_of_its_shard_is_down_since`. Expected to fail: `known_issue_the_map_of_a_drill_is_adopted_if_the_clone_has_no_replica`.

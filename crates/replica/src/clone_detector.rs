@@ -45,6 +45,8 @@ pub struct CloneDetector {
     discarded_replicas: BTreeMap<ShardId, EpochReport>,
     /// The epochs that this node, or another, has shown to come from a clone.
     refused_epochs: BTreeSet<(ShardId, u64)>,
+    /// The nodes that have reported a replica of a refused epoch.
+    clone_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Default)]
@@ -136,6 +138,11 @@ impl CloneDetector {
         self.replicas.get(&shard).map(|record| &record.report)
     }
 
+    /// Returns the report of the local replica of `shard`, if that is in `epoch`.
+    pub fn find_epoch_report(&self, shard: ShardId, epoch: u64) -> Option<&EpochReport> {
+        self.get_report(shard).filter(|report| report.epoch == epoch)
+    }
+
     /// Returns whether `report` comes from the recovery of a clone.
     pub fn receive_report(&mut self, peer: NodeId, report: &EpochReport, now: Duration) -> bool {
         let Some(record) = self.replicas.get_mut(&report.shard) else { return false };
@@ -168,21 +175,45 @@ impl CloneDetector {
         })
     }
 
+    /// Returns the report of `shard` if it worked through the recovery that started `epoch`.
+    fn find_spanning_report(
+        &self,
+        shard: ShardId,
+        epoch: u64,
+        now: Duration,
+    ) -> Option<&EpochReport> {
+        let own = self.find_older_report(shard, epoch, now)?;
+        own.periods.keys().any(|id| own.has_followed_during(id, epoch)).then_some(own)
+    }
+
     /// Whether `shard` worked through the recovery that started `epoch`, and every voter since.
     pub fn has_missed_no_voter(&self, shard: ShardId, epoch: u64, now: Duration) -> bool {
-        self.find_older_report(shard, epoch, now).is_some_and(|own| {
-            own.periods.keys().any(|id| own.has_followed_during(id, epoch))
-                && own.voters.iter().all(|id| own.periods.get(id).is_some_and(|it| epoch < it.end))
+        self.find_spanning_report(shard, epoch, now).is_some_and(|own| {
+            own.voters.iter().all(|id| own.periods.get(id).is_some_and(|it| epoch < it.end))
         })
     }
 
-    /// Whether no voter of `shard` can have started `epoch`, and a clone was refused after its start.
-    /// The first alone also holds for a real recovery from a replica that missed its removal.
-    pub fn is_drill_epoch(&self, shard: ShardId, epoch: u64, now: Duration) -> bool {
-        self.has_missed_no_voter(shard, epoch, now)
+    /// Whether `shard` worked through `epoch`, which `holder` has shown, and a clone was refused after
+    /// its start. Either `holder` must be a clone, or no voter can have started `epoch`. The latter
+    /// alone also holds for a real recovery from a replica that missed its removal.
+    pub fn is_drill_epoch(
+        &self,
+        shard: ShardId,
+        epoch: u64,
+        holder: NodeId,
+        now: Duration,
+    ) -> bool {
+        self.find_spanning_report(shard, epoch, now).is_some_and(|own| {
             // A joint configuration reports no voters.
-            && !self.replicas[&shard].report.voters.is_empty()
-            && epoch < self.replicas[&shard].last_refusal_epoch
+            let is_voter_excluded =
+                !own.voters.is_empty() && self.has_missed_no_voter(shard, epoch, now);
+            (is_voter_excluded || self.clone_nodes.contains(&holder))
+                && epoch < self.replicas[&shard].last_refusal_epoch
+        })
+    }
+
+    pub fn record_clone_node(&mut self, node: NodeId) {
+        self.clone_nodes.insert(node);
     }
 
     fn find_older_report(&self, shard: ShardId, epoch: u64, now: Duration) -> Option<&EpochReport> {

@@ -41,6 +41,8 @@ pub struct Host {
     /// The node started without state and has not compared its map with a peer's, so the map may
     /// list tokens that were revoked.
     pub is_map_unverified: bool,
+    /// The permanent changes from before the current map's epoch, which outlast that epoch's refusal.
+    pub earlier_epoch_map: Option<Arc<ClusterMap>>,
 }
 
 impl Host {
@@ -110,21 +112,32 @@ impl Host {
     /// Only committed maps circulate, so the highest version wins.
     pub fn adopt_map(&mut self, map: &Arc<ClusterMap>) {
         let is_refused = |epoch| self.clone_detector.is_refused(CLUSTER_MAP_SHARD, epoch);
-        if get_map_epoch(map.version).is_some_and(is_refused) {
+        let current = &self.context.map;
+        if get_map_epoch(map.version).is_some_and(is_refused)
+            || map.cluster_id != current.cluster_id
+        {
             return;
         }
-        let current = &self.context.map;
-        let (newer, older) =
-            if map.version > current.version { (map, current) } else { (current, map) };
+        let (newer, older) = order_maps(current, map);
         // A superseding version shows the refusal to a node that has missed it.
         let is_superseded = |epoch| {
             get_map_epoch(newer.version).is_none() && get_recovery_epoch(newer.version) == epoch
         };
-        let merged = match get_map_epoch(older.version) {
-            Some(epoch) if is_refused(epoch) || is_superseded(epoch) => newer.clone(),
-            _ => newer.merge_permanent_changes(older).map_or_else(|| newer.clone(), Arc::new),
+        let is_dropped = |map: &ClusterMap| {
+            get_map_epoch(map.version)
+                .is_some_and(|epoch| is_refused(epoch) || is_superseded(epoch))
         };
-        if merged.get_revision() > current.get_revision() && map.cluster_id == current.cluster_id {
+        let earlier = self.earlier_epoch_map.as_ref().filter(|it| !is_dropped(it));
+        let merged = match is_dropped(older) {
+            true => merge_maps(newer, earlier),
+            false => merge_maps(newer, Some(older)),
+        };
+        if !is_dropped(older)
+            && get_recovery_epoch(older.version) < get_recovery_epoch(newer.version)
+        {
+            self.earlier_epoch_map = Some(merge_maps(older, earlier));
+        }
+        if merged.get_revision() > current.get_revision() {
             self.context.router.update_map(&merged);
             self.context.map = merged.clone();
             self.effects.push(Effect::MapChanged(merged));
@@ -152,6 +165,13 @@ impl Host {
     }
 
     fn enqueue_on_lane(&mut self, peer: NodeId, lane: Lane, message: Message, is_urgent: bool) {
+        // A peer that was down has missed the refusal, and would give way to this clone's epoch.
+        if let Message::Shard { shard, message } = &message
+            && let Some(term) = message.get_term()
+            && self.clone_detector.is_refused(*shard, get_recovery_epoch(term))
+        {
+            return;
+        }
         if peer != self.context.node && self.context.map.is_member(peer) {
             self.outbox.push(peer, lane, message, is_urgent);
         }
@@ -225,4 +245,19 @@ impl Host {
             self.leader_changes.push(shard);
         }
     }
+}
+
+/// Returns the map with the higher version first, or `first` if the versions are equal.
+fn order_maps<'a>(
+    first: &'a Arc<ClusterMap>,
+    second: &'a Arc<ClusterMap>,
+) -> (&'a Arc<ClusterMap>, &'a Arc<ClusterMap>) {
+    if second.version > first.version { (second, first) } else { (first, second) }
+}
+
+/// Returns the newer of the maps, with the permanent changes of both.
+fn merge_maps(first: &Arc<ClusterMap>, second: Option<&Arc<ClusterMap>>) -> Arc<ClusterMap> {
+    let Some(second) = second else { return first.clone() };
+    let (newer, older) = order_maps(first, second);
+    newer.merge_permanent_changes(older).map_or_else(|| newer.clone(), Arc::new)
 }

@@ -47,8 +47,10 @@ impl Node {
         let (&EpochReport { shard, epoch, .. }, now) = (report, self.host.get_time());
         self.host.context.peers.record_recovery_epoch(peer, shard, epoch);
         if self.host.clone_detector.is_refused(shard, epoch) {
+            self.host.clone_detector.record_clone_node(peer);
             self.host.send_via(peer, peer, RoutedMessage::EpochRefused { shard, epoch });
         } else if self.host.clone_detector.receive_report(peer, report, now) {
+            self.host.clone_detector.record_clone_node(peer);
             self.broadcast_refusal(shard, epoch);
         } else if let Some(own) = self.host.clone_detector.get_report(shard)
             && own.epoch > epoch
@@ -66,10 +68,10 @@ impl Node {
     }
 
     /// A clone without a replica of the map's shard shows that shard's epoch only in `map_version`.
-    pub(super) fn refuse_drill_map(&mut self, map_version: u64) {
+    pub(super) fn refuse_drill_map(&mut self, holder: NodeId, map_version: u64) {
         let (detector, now) = (&self.host.clone_detector, self.host.get_time());
         if let Some(epoch) = get_map_epoch(map_version)
-            && detector.is_drill_epoch(CLUSTER_MAP_SHARD, epoch, now)
+            && detector.is_drill_epoch(CLUSTER_MAP_SHARD, epoch, holder, now)
         {
             self.broadcast_refusal(CLUSTER_MAP_SHARD, epoch);
         }
@@ -83,15 +85,31 @@ impl Node {
                 "refused a recovery that was run on a copy of a working replica; stop that copy"
             );
             self.host.context.router.forget_leader(shard, epoch);
+            if self.host.clone_detector.find_epoch_report(shard, epoch).is_some() {
+                self.boot.forget_peer_watermarks(&self.host);
+            }
             self.pass_refusal(shard, epoch);
         }
     }
 
     /// A replica that is in a job gets it at a later tick.
     fn pass_refusal(&mut self, shard: ShardId, epoch: u64) {
+        self.report_own_clone(shard, epoch);
         if let Some(executor) = self.replicas.get_mut(&shard).and_then(|it| it.get_executor_mut()) {
             executor.handle_refused_epoch(epoch, &self.host.context);
             self.host.take_output(shard, &mut executor.output);
+        }
+    }
+
+    /// If the local replica of `shard` is of the refused `epoch`, shows the map's shard that this node
+    /// is a clone. Its replicas may share no shard with this node, and only they can refuse its map.
+    fn report_own_clone(&mut self, shard: ShardId, epoch: u64) {
+        let (map, host) = (self.host.context.map.clone(), &mut self.host);
+        let Some(report) = host.clone_detector.find_epoch_report(shard, epoch).cloned() else {
+            return;
+        };
+        for &node in map.get_replica_nodes(CLUSTER_MAP_SHARD) {
+            host.send(node, Message::EpochReports(vec![report.clone()]));
         }
     }
 
@@ -107,7 +125,7 @@ impl Node {
 
     /// Any node passes a map on, so its sender may not be the clone.
     pub(super) fn admit_map(&mut self, peer: NodeId, map: &ClusterMap) -> bool {
-        self.refuse_drill_map(map.version);
+        self.refuse_drill_map(peer, map.version);
         let (context, detector) = (&self.host.context, &self.host.clone_detector);
         let (current_epoch, now) = (get_recovery_epoch(context.map.version), context.get_time());
         let Some(epoch) = get_map_epoch(map.version).filter(|&epoch| epoch > current_epoch) else {

@@ -152,6 +152,7 @@ impl Node {
             credit_latency: LatencyHistogram::default(),
             rng: SmallRng::seed_from_u64(seed),
             is_map_unverified: false,
+            earlier_epoch_map: None,
         };
 
         let validity = match (recover, origin.is_restored) {

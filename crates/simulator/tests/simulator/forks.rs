@@ -94,6 +94,8 @@ fn assert_drill_map_ignored(scenario: &mut Scenario, clone: RecoveredClone) {
             );
         }
     }
+    let nodes = scenario.cluster.get_node_ids();
+    nodes.for_each(|node| scenario.cluster.start_node(node));
     scenario.assert_convergence();
 }
 
@@ -125,11 +127,27 @@ fn the_map_of_a_drill_is_ignored_after_a_replica_of_its_shard_was_rebuilt() {
     assert_drill_map_ignored(&mut scenario, clone);
 }
 
-/// The stopped voter may have been recovered, for all that the others know.
+#[test]
+fn the_map_of_a_drill_is_ignored_although_a_replica_of_its_shard_is_down_since() {
+    for (shard_count, node_count) in [(4, 5), (6, 9)] {
+        for node in 0..node_count {
+            let mut scenario = Scenario::new(shard_count, node_count);
+            let nodes @ [.., follower] = scenario.get_replica_nodes(0);
+            if nodes.contains(&node) {
+                continue;
+            }
+            scenario.cluster.stop_node(follower, Stop::Kill);
+            let clone = recover_clone_with_drill_map(&mut scenario, node);
+            assert_drill_map_ignored(&mut scenario, clone);
+        }
+    }
+}
+
+/// Nothing shows that the node is a clone, and the stopped voter may have been recovered.
 #[test]
 #[should_panic(expected = "has a change of the drill")]
-fn known_issue_the_map_of_a_drill_is_adopted_if_a_replica_of_its_shard_is_down_since() {
-    let mut scenario = Scenario::new(4, 5);
+fn known_issue_the_map_of_a_drill_is_adopted_if_the_clone_has_no_replica() {
+    let mut scenario = Scenario::new(1, 4);
     let node = find_node_without_map_shard(&mut scenario);
     let [.., follower] = scenario.get_replica_nodes(0);
     scenario.cluster.stop_node(follower, Stop::Kill);
@@ -672,7 +690,12 @@ fn a_recovery_survives_a_power_loss_at_the_moment_of_its_answer() {
             restart(&mut scenario.cluster, survivor);
             scenario.advance(Duration::from_secs(5));
 
-            scenario.recover_shard_from(shard, survivor).unwrap();
+            let (_, plan) = scenario.plan_recovery(shard, &[survivor]).unwrap();
+            scenario
+                .cluster
+                .send_request(survivor, Request::RecoverShard { shard, plan: plan.into() });
+            // The node answers in the step that makes it the only voter.
+            scenario.step_until(|harness| harness.get_replicas(shard)[0].1.voter_ids.len() == 1);
             scenario.cluster.stop_node(survivor, Stop::PowerLoss);
             scenario.cluster.start_node(survivor);
             scenario.advance(Duration::from_secs(10));

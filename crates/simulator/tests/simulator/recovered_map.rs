@@ -5,7 +5,7 @@ use std::time::Duration;
 use bursa_protocol::{
     CLUSTER_MAP_SHARD, ClusterMap, HealthVerdict, NodeId, NodeState, Scope, TokenInfo, Transfer,
 };
-use bursa_simulator::{Harness, Loss, Stop, create_archive_config};
+use bursa_simulator::{Harness, Loss, RecoveredClone, Stop, create_archive_config};
 use bursa_storage::Disk;
 
 use crate::membership::update_map;
@@ -182,28 +182,50 @@ fn known_issue_a_recovery_reverts_the_removal_of_a_node_that_it_assigns_a_shard(
 
 #[test]
 fn a_merged_change_survives_the_late_refusal_of_a_drills_map() {
-    let mut scenario = Scenario::new(4, 5);
-    let replicas @ [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
-    let other_nodes = Vec::from_iter((0..5).filter(|node| !replicas.contains(node)));
-    let archive = Some(create_archive_config(1));
-    update_map_without_survivor(&mut scenario, |map| map.archive = archive.clone());
-    let expected_tokens = scenario.cluster.get_map().tokens.clone();
-    recover_map_shard(&mut scenario, survivor, [leader, follower]);
-    start_nodes(&mut scenario, other_nodes.clone());
-    assert!(list_maps(&scenario).iter().all(|map| map.archive == archive));
+    for is_merged_before_drill in [true, false] {
+        let mut scenario = Scenario::new(2, 8);
+        let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+        let other_nodes = scenario.get_replica_nodes(1);
+        let map = scenario.cluster.get_map();
+        let spare_nodes = (0..8).filter(|&node| map.get_assigned_shards(node).next().is_none());
+        let [witness, spare] = Vec::from_iter(spare_nodes).try_into().unwrap();
+        scenario.advance(Duration::from_secs(1));
 
-    // The drill's map is adopted while `follower` is down, and refused once it returns.
-    scenario.cluster.stop_node(follower, Stop::Kill);
-    let clone = scenario.cluster.recover_clone_with_map(other_nodes[0], |map| {
-        map.tokens.push(TokenInfo::new("drill".into(), Scope::Admin, [2; 32]))
-    });
+        // Only `witness` keeps the archive.
+        let uninformed_nodes = [&other_nodes[..], &[spare]].concat();
+        uninformed_nodes.iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::Kill));
+        let archive = Some(create_archive_config(1));
+        update_map_without_survivor(&mut scenario, |map| map.archive = archive.clone());
+        let expected_tokens = scenario.cluster.get_map().tokens.clone();
+        recover_map_shard(&mut scenario, survivor, [leader, follower]);
+        start_nodes(&mut scenario, uninformed_nodes);
+        assert!(list_maps(&scenario).iter().all(|map| map.archive.is_none()));
+        start_nodes(&mut scenario, is_merged_before_drill.then_some(witness));
+
+        // A clone without replicas is not recognized, so its map is adopted while `follower` is down.
+        scenario.cluster.stop_node(follower, Stop::Kill);
+        let clone = scenario.cluster.recover_clone_with_map(spare, |map| {
+            map.tokens.push(TokenInfo::new("drill".into(), Scope::Admin, [2; 32]))
+        });
+        replace_after_drill(&mut scenario, clone);
+        scenario.advance(Duration::from_secs(25));
+        start_nodes(&mut scenario, [witness, follower]);
+        for map in list_maps(&scenario) {
+            assert!(map.archive == archive && map.tokens.len() > expected_tokens.len(), "{map:?}");
+        }
+
+        // The refusal of another clone ends the drill's map.
+        let clone = scenario.cluster.recover_clone(other_nodes[0]);
+        replace_after_drill(&mut scenario, clone);
+        scenario.advance(Duration::from_secs(10));
+        for map in list_maps(&scenario) {
+            assert_eq!((&map.archive, &map.tokens), (&archive, &expected_tokens));
+        }
+    }
+}
+
+fn replace_after_drill(scenario: &mut Scenario, clone: RecoveredClone) {
     let drill_duration = clone.end_time - scenario.get_time();
     scenario.advance(drill_duration);
     scenario.replace_with_clone(clone);
-    scenario.advance(Duration::from_secs(25));
-    assert!(list_maps(&scenario).iter().all(|map| map.tokens != expected_tokens));
-    start_nodes(&mut scenario, [follower]);
-    for map in list_maps(&scenario) {
-        assert_eq!((&map.archive, &map.tokens), (&archive, &expected_tokens));
-    }
 }
