@@ -121,5 +121,5 @@ def test_audit_from_before_a_recovery_is_not_reported(data_directory: Path) -> N
                 assert get_supply(status) in [None, "4000"]
             return get_supply(status) == "4000"
 
-        with run_shard_recovery(cluster, issuer_shard):
+        with run_shard_recovery(cluster, issuer_shard, lost_nodes):
             wait_until(has_new_audit)
