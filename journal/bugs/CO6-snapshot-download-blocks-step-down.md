@@ -5,5 +5,5 @@
 - **Cause:** A stalled leader steps down only if both followers are fit. `send_health` clears `is_locally_fit` while any shard of the node receives a snapshot, and the snapshot comes only from that shard's leader. So the faulty link itself keeps the follower unfit.
 - **Fix:** `Health` reports a snapshot download together with missing appends, as `is_awaiting_replication`. The sender can cause either, so the step-down ignores both, as in [CO1](CO1-unfit-follower-blocks-step-down.md). A handover still waits for both.
 - **Options:** Ignoring every kind of catch-up would include followers that lag in applying entries, and cause elections in an overload. A download from another follower is a new mechanism.
-- **Cost:** If downloads keep both followers from acknowledging an entry for 5 s, a healthy leader [steps down](HO2-step-down-on-saturated-links.md).
+- **Cost:** If downloads kept both followers from acknowledging an entry for 5 s, a healthy leader stepped down, until [HO2](HO2-step-down-on-saturated-links.md) was fixed.
 - **Test:** `a_stalled_leader_steps_down_although_a_follower_cannot_download_another_shards_snapshot`.

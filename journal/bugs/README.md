@@ -15,7 +15,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | K7 | [A receipt waits if the only surviving source replica missed its commit](K7-lone-source-replica-missed-the-commit.md) | Shown unfixable |
 | K8 | [A node that was cut off obeyed a revoked admin token](K8-cut-off-node-accepts-revoked-admin.md) | Narrowed; the rest is shown unfixable |
 | K9 | [Cut-off files, split cents and lost line breaks were paid](K9-damaged-payroll-files.md) | Narrowed; the rest is shown unfixable |
-| K10 | [Leaderships kept moving while every disk was slow](K10-leaderships-move-while-all-disks-are-slow.md) | Narrowed |
+| K10 | [Leaderships kept moving while every disk was slow](K10-leaderships-move-while-all-disks-are-slow.md) | Fixed |
 | K11 | [`drain-node` was refused during a handover](K11-drain-refused-during-handover.md) | Fixed |
 | K12 | [The test of page repair timed out now and then](K12-repair-test-times-out.md) | Fixed |
 | K13 | [The promise check reported refusals after a restore](K13-promise-check-uses-stale-token.md) | Fixed |
@@ -277,7 +277,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | CO6 | [A follower's blocked snapshot download keeps a stalled leader from stepping down](CO6-snapshot-download-blocks-step-down.md) | Fixed |
 | CO7 | [On slow disks, the handover to the preferred leader fails repeatedly](CO7-slow-sync-handover-loop.md) | Fixed |
 | HO1 | [After a failover on slow disks, no client found the new leader](HO1-slow-leader-is-never-found.md) | Fixed |
-| HO2 | [Healthy leaders step down on saturated links](HO2-step-down-on-saturated-links.md) | Open |
+| HO2 | [Healthy leaders stepped down on saturated links](HO2-step-down-on-saturated-links.md) | Fixed |
 |  | [The recovery survey waited only 2 s for a node](lead-survey-ignores-timeout.md) | Fixed |
 |  | [The recovery survey ignored the votes of compared copies and of logs with a gap](lead-survey-ignores-restricted-voters.md) | Fixed |
 |  | [The check for a replaced machine made witnesses answer too late](identity-check-delays-witnesses.md) | Fixed |

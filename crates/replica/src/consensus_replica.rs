@@ -6,6 +6,7 @@
 
 mod append_monitor;
 mod election;
+mod link_monitor;
 mod log_repair;
 mod membership;
 mod progress;
@@ -23,6 +24,7 @@ use rand::rngs::SmallRng;
 
 use self::append_monitor::AppendMonitor;
 use self::election::Election;
+use self::link_monitor::LinkMonitor;
 pub use self::log_repair::LogRepair;
 use self::membership::Leadership;
 use self::progress::Progress;
@@ -52,6 +54,7 @@ pub struct ConsensusReplica {
     readiness: Readiness,
     progress: Progress,
     append_monitor: AppendMonitor,
+    link_monitor: LinkMonitor,
 }
 
 impl ConsensusReplica {
@@ -77,6 +80,7 @@ impl ConsensusReplica {
             readiness: Readiness::default(),
             progress: Progress::default(),
             append_monitor: AppendMonitor::default(),
+            link_monitor: LinkMonitor::default(),
         }
     }
 

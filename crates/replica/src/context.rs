@@ -36,6 +36,13 @@ const BACKUP_UPLOADS_MAX: usize = 2;
 /// Each holds a copy of a segment per peer.
 const REPAIRS_MAX: usize = 2;
 
+/// A node whose disk stalls now and then is a better leader only than one with a stall this long.
+const COMPARISON_PERIOD_MIN: Duration = Duration::from_secs(5);
+const COMPARISON_PERIOD_MAX: Duration = Duration::from_secs(60);
+
+/// An entry waits for up to two appends, and either may be longer than any so far.
+const COMPARISON_FACTOR: u32 = 3;
+
 /// Only the node changes it, so it does not reflect a replica's output until the node has taken
 /// that.
 #[derive(Clone)]
@@ -136,6 +143,19 @@ impl NodeContext {
             true => self.options.wal_bytes_max.min(self.wal.position - self.wal.file_start),
             false => self.options.wal_bytes_max,
         }
+    }
+
+    /// Returns how long this node must stall, or `peer` run without a stall, to show that `peer` is
+    /// the better leader. It grows with the stalls that both have had, so a disk that was fast until
+    /// now gets the minimum.
+    pub fn get_comparison_period(&self, peer: NodeId) -> Duration {
+        let (peer, now) = (self.peers.get(peer), self.get_time());
+        if !peer.is_flapping(now) {
+            return Duration::ZERO;
+        }
+        let common_stall =
+            self.wal.longest_append.get_duration(now).min(peer.longest_stall.get_duration(now));
+        (common_stall * COMPARISON_FACTOR).clamp(COMPARISON_PERIOD_MIN, COMPARISON_PERIOD_MAX)
     }
 
     /// Whether the node should keep the leaderships that it has.

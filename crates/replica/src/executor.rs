@@ -421,7 +421,7 @@ impl ShardExecutor {
                 self.update_leadership(context);
             }
             self.consensus.tick_replication(context);
-            self.consensus.tick_append_monitor(self.snapshot_receiver.is_some());
+            self.consensus.tick_append_monitor(self.snapshot_receiver.is_some(), context);
             self.tick_leadership(context);
             self.drop_obsolete_download();
             self.tick_standby(context);

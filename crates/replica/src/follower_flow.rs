@@ -12,6 +12,9 @@ const BACKLOG_APPENDS_IN_FLIGHT_MAX: usize = 4;
 /// About 1 ms of a connection between machines.
 const LARGE_APPEND_BYTES_MIN: usize = 128 << 10;
 
+/// Repeating a smaller probe with each heartbeat costs less than asking whether it was lost.
+const LARGE_PROBE_BYTES_MIN: usize = 4 << 10;
+
 /// A leader's state for one follower.
 pub struct FollowerFlow {
     /// A follower lags if it lacks more committed entries than this.
@@ -20,6 +23,8 @@ pub struct FollowerFlow {
     /// The lane of the last append.
     lane: Lane,
     growth_credit_bytes: usize,
+    /// The index before the entries of the last append, if that is a large probe in flight.
+    probe_index: Option<u64>,
 }
 
 /// An append that is about to be sent.
@@ -33,7 +38,13 @@ pub struct Append {
 
 impl FollowerFlow {
     pub fn new(lag_bytes_max: usize) -> Self {
-        Self { lag_bytes_max, is_lagging: false, lane: Lane::Data, growth_credit_bytes: 0 }
+        Self {
+            lag_bytes_max,
+            is_lagging: false,
+            lane: Lane::Data,
+            growth_credit_bytes: 0,
+            probe_index: None,
+        }
     }
 
     /// Takes the committed entries that the follower lacks, and the log's growth since the last call.
@@ -67,6 +78,21 @@ impl FollowerFlow {
             };
         }
         self.lane
+    }
+
+    /// Takes each routed append. `probe_index` is the index before its entries, if it is a probe.
+    pub fn record_probe(&mut self, probe_index: Option<u64>, append: &Append) {
+        self.probe_index = probe_index.filter(|_| append.entry_bytes >= LARGE_PROBE_BYTES_MIN);
+    }
+
+    /// Returns the lane of the probe after `probe_index`, if it is in flight. A repetition without
+    /// entries follows it there, and its acknowledgement shows that the entries were lost.
+    pub fn find_probe_in_flight(&self, probe_index: Option<u64>) -> Option<Lane> {
+        (probe_index.is_some() && probe_index == self.probe_index).then_some(self.lane)
+    }
+
+    pub fn record_acknowledgement(&mut self, index: u64) {
+        self.probe_index.take_if(|probe_index| index >= *probe_index);
     }
 
     /// Returns how many appends may be in flight. `is_needed` says that commits wait for it.

@@ -19,6 +19,11 @@ pub enum Input {
         peer: NodeId,
         packet: Packet,
     },
+    /// Another part of a packet has arrived from `peer`, and the rest is outstanding. A part is too
+    /// large for a path that carries only small packets.
+    PartialPacket {
+        peer: NodeId,
+    },
     /// The peer closed or refused its control connection, which starts elections at once.
     PeerDown(NodeId),
     /// An authorized request. `id` is unique within the process.

@@ -20,6 +20,7 @@ mod host;
 mod inventory;
 mod io;
 mod log_fragments;
+mod longest_stall;
 mod message;
 mod node;
 mod node_file;

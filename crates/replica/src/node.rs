@@ -72,6 +72,9 @@ impl Node {
         self.host.context.now = now;
         match input {
             Input::Packet { peer, packet } => self.receive_packet(peer, packet),
+            Input::PartialPacket { peer } => {
+                self.host.context.peers.get_mut(peer).partial_packet_count += 1
+            }
             Input::PeerDown(peer) => self.handle_peer_down(peer),
             Input::Request { id, request } => {
                 if let Err(error) = self.handle_request(id, request) {

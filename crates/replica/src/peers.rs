@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bursa_protocol::{IdIndexState, NodeId, ShardId};
 
+use crate::longest_stall::LongestStall;
 use crate::message::Health;
 
 /// A peer that sent nothing for this long counts as unreachable.
@@ -38,8 +39,13 @@ pub struct Peer {
     pub is_congested: bool,
     /// When a part of a snapshot or a segment last arrived from it.
     pub last_part_received: Duration,
+    /// The number of [`crate::Input::PartialPacket`]s from it. It grows while a slow link delivers.
+    pub partial_packet_count: u64,
     can_lead_since: Option<Duration>,
     locally_fit_since: Option<Duration>,
+    locally_unfit_since: Option<Duration>,
+    /// Of the times for which it was reachable but not locally fit, including the current one.
+    pub longest_stall: LongestStall,
     /// The last two times that it became unfit to lead, the earlier one first.
     unfit_times: [Option<Duration>; 2],
 }
@@ -69,6 +75,11 @@ impl Peers {
         peer.can_lead_since = can_lead.then(|| peer.can_lead_since.unwrap_or(now));
         peer.locally_fit_since =
             health.is_locally_fit.then(|| peer.locally_fit_since.unwrap_or(now));
+        peer.locally_unfit_since =
+            (!health.is_locally_fit).then(|| peer.locally_unfit_since.unwrap_or(now));
+        if let Some(start) = peer.locally_unfit_since {
+            peer.longest_stall.record_stall(start, now);
+        }
         match health.id_indexes.is_empty() {
             true => self.id_indexes.remove(&node),
             false => self.id_indexes.insert(node, health.id_indexes),
@@ -97,6 +108,7 @@ impl Peer {
     pub fn record_packet(&mut self, now: Duration) {
         if !self.is_reachable(now) {
             (self.can_lead_since, self.locally_fit_since) = (None, None);
+            self.locally_unfit_since = None;
         }
         self.is_down &= now < self.down_at + DRAIN_TIME;
         self.last_received = Some(now);

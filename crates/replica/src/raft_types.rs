@@ -157,7 +157,8 @@ pub struct RaftMessage {
     pub from: ReplicaId,
     pub to: ReplicaId,
     pub term: u64,
-    /// In a heartbeat, `log.index` is the leader's commit index.
+    /// In a heartbeat, `log.index` is the leader's commit index. In its response, it is the
+    /// `partial_packet_count` of the leader's node, or always zero from an earlier build.
     pub log: LogPosition,
     pub commit: LogPosition,
     pub reject: bool,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bursa_storage::{StorageError, Wal, WalLayout, WalRecord};
 
 use crate::io::Outcome;
+use crate::longest_stall::LongestStall;
 use crate::wal_record::append_records;
 use crate::{Job, JobClass};
 
@@ -40,6 +41,7 @@ pub struct WalQueue {
     /// When the oldest unfinished append was first tried.
     busy_since: Option<Duration>,
     last_latency: Duration,
+    longest_append: LongestStall,
     /// Set while the last append failed for lack of space.
     retry_at: Option<Duration>,
 }
@@ -57,6 +59,8 @@ pub struct WalStatus {
     expired_end: u64,
     pub durable_sequence: AppendSequence,
     pub last_latency: Duration,
+    /// Of those that have finished.
+    pub longest_append: LongestStall,
     pub is_out_of_space: bool,
     busy_since: Option<Duration>,
     pending_bytes: usize,
@@ -73,7 +77,12 @@ impl WalStatus {
     }
 
     pub fn is_stalled(&self, now: Duration) -> bool {
-        self.busy_since.is_some_and(|since| now >= since + STALL_TIMEOUT)
+        self.get_busy_duration(now) >= STALL_TIMEOUT
+    }
+
+    /// Returns how long the unfinished append has taken so far.
+    pub fn get_busy_duration(&self, now: Duration) -> Duration {
+        self.busy_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
     }
 
     pub fn is_congested(&self) -> bool {
@@ -97,6 +106,7 @@ impl WalQueue {
             durable_sequence: 0,
             busy_since: None,
             last_latency: Duration::ZERO,
+            longest_append: LongestStall::default(),
             retry_at: None,
         }
     }
@@ -143,6 +153,7 @@ impl WalQueue {
             file_start: self.file_start,
             durable_sequence: self.durable_sequence,
             last_latency: self.last_latency,
+            longest_append: self.longest_append,
             is_out_of_space: self.retry_at.is_some(),
             busy_since: self.busy_since,
             pending_bytes: self.pending_bytes,
@@ -207,7 +218,9 @@ impl WalQueue {
                 let started_at = self.busy_since.take().expect("an append was started");
                 // A wait for space, like a pause, says nothing about the next append.
                 self.last_latency = (now - started_at).min(LATENCY_ESTIMATE_MAX);
-                self.retry_at = None;
+                if self.retry_at.take().is_none() {
+                    self.longest_append.record_stall(started_at, now);
+                }
             }
             Err((error, records)) if error.is_disk_full() => {
                 self.pending.splice(..0, records);

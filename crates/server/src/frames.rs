@@ -1,5 +1,6 @@
 //! Reads and writes the length-prefixed frames of `bursa_protocol::wire`.
 
+use std::future::poll_fn;
 use std::io;
 use std::time::Duration;
 
@@ -17,9 +18,9 @@ pub const WRITE_BYTES_TARGET: usize = 256 << 10;
 /// A buffer that one large frame grew beyond this is freed.
 const RETAINED_BYTES_MAX: usize = 8 << 20;
 
-/// A receiver that takes longer than `WRITE_TIMEOUT` for one chunk is dropped.
+/// A receiver that takes longer than the write timeout for one chunk is dropped.
 const CHUNK_BYTES: usize = 1 << 20;
-const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct FrameReader<R>(FramedRead<R, LengthDelimitedCodec>);
 
@@ -30,8 +31,22 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     /// Returns the next value and its encoded size. The end of the stream is an error.
-    pub async fn read_frame<T: DeserializeOwned>(&mut self) -> io::Result<(T, usize)> {
-        let payload = self.0.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
+    ///
+    /// Calls `on_partial_frame` whenever it has received a part of the frame and must wait for more.
+    pub async fn read_frame<T: DeserializeOwned>(
+        &mut self,
+        mut on_partial_frame: impl FnMut(),
+    ) -> io::Result<(T, usize)> {
+        let mut reported_bytes = 0;
+        let frame = poll_fn(|context| {
+            let poll = self.0.poll_next_unpin(context);
+            if poll.is_pending() && self.0.read_buffer().len() > reported_bytes {
+                reported_bytes = self.0.read_buffer().len();
+                on_partial_frame();
+            }
+            poll
+        });
+        let payload = frame.await.ok_or(io::ErrorKind::UnexpectedEof)??;
         Ok((decode_payload(&payload)?, payload.len()))
     }
 }
@@ -42,12 +57,13 @@ pub fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> io::Result<T> {
 
 pub struct FrameWriter<W> {
     writer: W,
+    write_timeout: Duration,
     buffer: Vec<u8>,
 }
 
 impl<W: AsyncWrite + Unpin> FrameWriter<W> {
-    pub fn new(writer: W) -> Self {
-        Self { writer, buffer: Vec::new() }
+    pub fn new(writer: W, write_timeout: Duration) -> Self {
+        Self { writer, write_timeout, buffer: Vec::new() }
     }
 
     /// Writes `first`, together with the frames that `take_next` has ready.
@@ -64,7 +80,7 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         {
             wire::encode_frame(&frame, &mut self.buffer);
         }
-        write_buffer(&mut self.writer, &self.buffer).await?;
+        write_buffer(&mut self.writer, &self.buffer, self.write_timeout).await?;
         if self.buffer.capacity() > RETAINED_BYTES_MAX {
             self.buffer = Vec::new();
         }
@@ -72,9 +88,41 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     }
 }
 
-pub async fn write_buffer(writer: &mut (impl AsyncWrite + Unpin), buffer: &[u8]) -> io::Result<()> {
+pub async fn write_buffer(
+    writer: &mut (impl AsyncWrite + Unpin),
+    buffer: &[u8],
+    write_timeout: Duration,
+) -> io::Result<()> {
     for chunk in buffer.chunks(CHUNK_BYTES) {
-        timeout(WRITE_TIMEOUT, writer.write_all(chunk)).await??;
+        timeout(write_timeout, writer.write_all(chunk)).await??;
     }
-    timeout(WRITE_TIMEOUT, writer.flush()).await?
+    timeout(write_timeout, writer.flush()).await?
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_new_bytes_of_an_incomplete_frame_are_reported() {
+        let (mut writer, reader) = tokio::io::duplex(1 << 20);
+        let mut reader = FrameReader::new(reader, 1 << 20);
+        let mut frame = Vec::new();
+        wire::encode_frame(&vec![7_u8; 1000], &mut frame);
+        let report_count = std::cell::Cell::new(0);
+        let count_report = || report_count.set(report_count.get() + 1);
+
+        writer.write_all(&frame).await.unwrap();
+        reader.read_frame::<Vec<u8>>(count_report).await.unwrap();
+        let mut read = std::pin::pin!(reader.read_frame::<Vec<u8>>(count_report));
+        for (range, expected_count) in [(0..0, 0), (0..100, 1), (100..100, 1), (100..200, 2)] {
+            writer.write_all(&frame[range]).await.unwrap();
+            assert!(read.as_mut().now_or_never().is_none());
+            assert_eq!(report_count.get(), expected_count);
+        }
+        writer.write_all(&frame[200..]).await.unwrap();
+        assert_eq!(read.await.unwrap().0, [7; 1000]);
+    }
 }

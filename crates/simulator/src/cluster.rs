@@ -413,7 +413,8 @@ impl Cluster {
         self.machines[receiver as usize].cpu.schedule_work(cpu_time, self.now);
         let (connection, duration) =
             ((sender, receiver, lane), self.options.costs.get_transmission_time(bytes));
-        *self.network.sent_bytes.entry(connection).or_default() += bytes as u64;
+        let offset = self.network.get_sent_bytes(sender, receiver, lane);
+        self.network.sent_bytes.insert(connection, offset + bytes as u64);
         let sent_at = self.network.transmit_packet(connection, duration, self.now);
         if self.options.encodes_packets {
             let mut bytes = Vec::new();
@@ -431,6 +432,12 @@ impl Cluster {
             Delivery::Duplicated(first, second) => {
                 self.counters.add("network/duplicated packets", 1);
                 deliveries = [Some((first, packet.clone())), Some((second, packet))];
+            }
+        }
+        if lane != Lane::Control && deliveries[0].is_some() {
+            for time in self.options.costs.list_record_times(offset, bytes) {
+                let input = Input::PartialPacket { peer: sender };
+                self.schedule_input(sent_at - duration + time, receiver, input);
             }
         }
         let Network { pair_message_delay, drops_pair_messages, .. } = self.network;

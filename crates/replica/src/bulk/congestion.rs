@@ -7,7 +7,9 @@ const DELAY_MAX: Duration = Duration::from_millis(150);
 /// The baseline is the lowest latency of the last one to two of these.
 const BASELINE_WINDOW: Duration = Duration::from_secs(30);
 
-const SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
+/// A sample lasts for twice its latency within these limits, since the next may take as long.
+const SAMPLE_LIFETIME_MIN: Duration = Duration::from_secs(1);
+const SAMPLE_LIFETIME_MAX: Duration = Duration::from_secs(10);
 
 /// Tells slow commits from those of distant replicas or slow disks, by comparing with a baseline.
 #[derive(Default)]
@@ -17,7 +19,7 @@ pub struct CongestionDetector {
     /// The lowest `worst_latency` of the previous window and of the current one.
     baselines: [Option<Duration>; 2],
     window_end: Duration,
-    last_sample: Duration,
+    sample_end: Duration,
     is_congested: bool,
 }
 
@@ -42,10 +44,10 @@ impl CongestionDetector {
         }
         // Commits can be slower than ticks, so a tick without one changes nothing at first.
         let Some(latency) = self.worst_latency.take() else {
-            self.is_congested &= now < self.last_sample + SAMPLE_LIFETIME;
+            self.is_congested &= now < self.sample_end;
             return;
         };
-        self.last_sample = now;
+        self.sample_end = now + (2 * latency).clamp(SAMPLE_LIFETIME_MIN, SAMPLE_LIFETIME_MAX);
         let current = self.baselines[1].map_or(latency, |baseline| baseline.min(latency));
         self.baselines[1] = Some(current);
         let baseline = self.baselines[0].map_or(current, |previous| previous.min(current));
@@ -96,6 +98,19 @@ mod tests {
     fn a_lasting_latency_becomes_the_baseline() {
         let states = detect([10].into_iter().chain([400; 70]));
         assert_eq!(states.iter().rposition(|&is_congested| is_congested), Some(59));
+    }
+
+    #[test]
+    fn congestion_lasts_between_commits_that_take_seconds() {
+        let (mut detector, at) = (CongestionDetector::default(), Duration::from_secs);
+        for (second, latency) in [(0, Duration::ZERO), (4, at(4))] {
+            detector.record_latency(latency);
+            detector.tick(at(second));
+        }
+        for (second, is_congested) in [(8, true), (12, false)] {
+            detector.tick(at(second));
+            assert_eq!(detector.is_congested(), is_congested, "second {second}");
+        }
     }
 
     #[test]

@@ -3,8 +3,11 @@
 //! Receipts take the same connections, so the shards that its node leads cannot receive them. Those
 //! leaders cannot notice that, since their own seals commit.
 
+use std::mem;
+
 use super::ConsensusReplica;
 use super::progress::STALL_TICKS;
+use crate::context::NodeContext;
 
 #[derive(Default)]
 pub struct AppendMonitor {
@@ -14,6 +17,8 @@ pub struct AppendMonitor {
     /// Ticks in a row at which the log lacked a committed entry, and none had arrived.
     missing_ticks: u32,
     is_missing_appends: bool,
+    /// That of the leader's node, at the last tick at which the replica could accept appends.
+    pub partial_packet_count: u64,
 }
 
 impl ConsensusReplica {
@@ -26,7 +31,14 @@ impl ConsensusReplica {
         (self.append_monitor.missing_ticks, self.append_monitor.is_missing_appends) = (0, false);
     }
 
-    pub fn tick_append_monitor(&mut self, is_receiving_snapshot: bool) {
+    pub fn tick_append_monitor(&mut self, is_receiving_snapshot: bool, context: &NodeContext) {
+        // An append may take over 5 s on a slow link, or be queued behind other packets.
+        if !is_receiving_snapshot && let Some(leader) = self.get_leader_node() {
+            let count = context.peers.get(leader).partial_packet_count;
+            if mem::replace(&mut self.append_monitor.partial_packet_count, count) != count {
+                self.record_append_arrival();
+            }
+        }
         let commit_index = self.get_leader_commit_index();
         let is_lagging = self.raft.get_last_position().index < commit_index
             && self.state.is_complete()

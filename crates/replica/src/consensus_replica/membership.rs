@@ -28,10 +28,6 @@ const SUCCESSOR_FITNESS_DURATION: Duration = Duration::from_secs(3);
 /// for the stall timeout at a time, which is shorter.
 const URGENT_FITNESS_DURATION: Duration = Duration::from_millis(1500);
 
-/// A node whose disk stalls now and then is a better leader only than one with a stall that has
-/// lasted this much longer than the stall timeout.
-const LONG_STALL_DURATION: Duration = Duration::from_secs(4);
-
 /// A handover that fails blocks proposals for an election timeout, so attempts are spaced.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -206,15 +202,14 @@ impl ConsensusReplica {
         let get_rank =
             |node| placement.iter().position(|&placed| placed == node).unwrap_or(placement.len());
         let must_leave = !context.can_lead();
-        let is_short_stall = context.wal.is_stalled(now)
-            && !context.wal.is_stalled(now.saturating_sub(LONG_STALL_DURATION))
-            && !context.is_disk_full();
+        let is_disk_slow = context.wal.is_stalled(now) && !context.is_disk_full();
         let get_id_index = |voter| self.get_member_id_index(voter, own_id_index, context);
         let is_better = |voter: ReplicaId| {
             let peer = context.peers.get(get_node(voter));
+            let comparison_period = context.get_comparison_period(get_node(voter));
             if context.is_shutting_down {
                 peer.can_lead_for(Duration::ZERO, now)
-            } else if is_short_stall && peer.is_flapping(now) {
+            } else if is_disk_slow && context.wal.get_busy_duration(now) < comparison_period {
                 false
             } else if must_leave
                 || own_id_index == IdIndexState::Missing && get_id_index(voter) < own_id_index
@@ -222,7 +217,8 @@ impl ConsensusReplica {
                 peer.can_lead_for(URGENT_FITNESS_DURATION, now)
             } else {
                 get_rank(get_node(voter)) < get_rank(context.node)
-                    && (get_rank(get_node(voter)) == 0 || !context.is_assigned(self.shard))
+                    && (get_rank(get_node(voter)) == 0 && peer.can_lead_for(comparison_period, now)
+                        || !context.is_assigned(self.shard))
                     && get_id_index(voter) <= own_id_index
                     && peer.can_lead_for(SUCCESSOR_FITNESS_DURATION, now)
                     && self.can_take_over_smoothly(voter, context)

@@ -10,11 +10,17 @@ use crate::raft_types::{ReplicaId, get_node};
 /// Five seconds, which no single entry takes under overload. Ticks leave out a pause of the process.
 pub(super) const STALL_TICKS: u32 = 50;
 
+/// A link can deliver parts forever and no entry, if its connections keep breaking. After a minute
+/// without a commit, an election costs little.
+const SLOW_LINK_TICKS_MAX: u32 = 600;
+
 #[derive(Default)]
 pub struct Progress {
     applied_index: u64,
     /// Ticks in a row at which an entry was waiting, and none had been applied.
     waiting_ticks: u32,
+    /// Those of them at which the entry was committed, and so waited only for this node.
+    pub committed_ticks: u32,
 }
 
 impl ConsensusReplica {
@@ -34,8 +40,16 @@ impl ConsensusReplica {
         let is_waiting =
             applied_index == self.progress.applied_index && applied_index < expected_index;
         let waiting_ticks = if is_waiting { self.progress.waiting_ticks + 1 } else { 0 };
-        self.progress = Progress { applied_index, waiting_ticks };
+        let is_committed = is_waiting && applied_index < self.raft.get_commit_index();
+        let committed_ticks = if is_committed { self.progress.committed_ticks + 1 } else { 0 };
+        self.progress = Progress { applied_index, waiting_ticks, committed_ticks };
         if !self.raft.is_leader() || !self.is_stalled() {
+            return false;
+        }
+        // Another leader would have the same load to send, and would start over.
+        if waiting_ticks < SLOW_LINK_TICKS_MAX
+            && self.is_waiting_for_slow_link(TICK_INTERVAL * STALL_TICKS, context)
+        {
             return false;
         }
 
@@ -46,12 +60,19 @@ impl ConsensusReplica {
             voter != self.raft.get_id()
                 && self.is_live(voter)
                 && peer.is_locally_fit_for(TICK_INTERVAL * STALL_TICKS, context.get_time())
+                && TICK_INTERVAL * waiting_ticks >= context.get_comparison_period(get_node(voter))
         };
         let voters = &self.raft.get_membership().voters;
         if voters.iter().filter(is_fit).count() <= voters.len() / 2 {
             return false;
         }
-        tracing::warn!(shard = self.shard, applied_index, "stepping down: no entry is applied");
+        tracing::warn!(
+            shard = self.shard,
+            applied_index,
+            waiting_ticks,
+            committed_ticks,
+            "stepping down: no entry is applied"
+        );
         output.push(Action::RecordStall);
         self.raft.step_down();
         true

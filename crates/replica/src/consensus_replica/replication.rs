@@ -1,6 +1,7 @@
 //! Connects a leader's [`FollowerFlow`]s to Raft, and times its commits.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bursa_protocol::NodeId;
 
@@ -65,6 +66,21 @@ impl ConsensusReplica {
         }
     }
 
+    /// Takes what the library ignores in a follower's response.
+    pub fn observe_response(&mut self, message: &RaftMessage, now: Duration) {
+        match message.kind {
+            RaftMessageKind::HeartbeatResponse => {
+                self.record_delivery_report(message.from, message.log.index, now)
+            }
+            RaftMessageKind::AppendResponse if !message.reject => {
+                if let Some(flow) = self.replication.flows.get_mut(&message.from) {
+                    flow.record_acknowledgement(message.log.index);
+                }
+            }
+            _ => {}
+        }
+    }
+
     pub(super) fn send_raft_message(
         &mut self,
         mut message: RaftMessage,
@@ -72,6 +88,9 @@ impl ConsensusReplica {
         output: &mut ReplicaOutput,
     ) {
         let peer = get_node(message.to);
+        if message.kind == RaftMessageKind::HeartbeatResponse {
+            message.log.index = self.append_monitor.partial_packet_count;
+        }
         if message.kind != RaftMessageKind::Append {
             return output.send(peer, ShardMessage::Raft(message));
         }
@@ -84,8 +103,15 @@ impl ConsensusReplica {
         };
         let flow = (self.replication.flows.entry(message.to))
             .or_insert_with(|| FollowerFlow::new(get_lag_bytes_max(context)));
-        let lane = flow.route_append(&append, &context.limits.bulk_budget);
         // Raft repeats a probe with each heartbeat, which would fill a slow link with copies.
+        let probe_index = progress.is_none().then_some(message.log.index);
+        let lane = if let Some(lane) = flow.find_probe_in_flight(probe_index) {
+            message.entries.clear();
+            lane
+        } else {
+            flow.record_probe(probe_index, &append);
+            flow.route_append(&append, &context.limits.bulk_budget)
+        };
         if append.is_committed && progress.is_none() {
             message.entries.truncate(1);
         }

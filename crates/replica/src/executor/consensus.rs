@@ -51,6 +51,7 @@ impl ShardExecutor {
             return;
         }
         let sender = message.from;
+        self.consensus.observe_response(&message, context.get_time());
         self.consensus.record_contact(sender, context.get_time());
         self.consensus.raft.step(message);
         self.finish_step(sender, context);

@@ -17,6 +17,10 @@ use crate::raft_types::get_first_term;
 /// and so does a leader whose next entry is overdue by this much.
 const STANDBY_DELAY: Duration = Duration::from_millis(300);
 
+/// A leader repeats no receipts while its link to a follower has delivered this recently. They would
+/// delay the overdue entry, whose commit retransmits them anyway.
+const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub struct Standby {
     pub next_delivery: Duration,
@@ -45,7 +49,9 @@ impl ShardExecutor {
             now >= last_contact + STANDBY_DELAY && self.consensus.raft.get_applicable_count() == 0;
         // A leader transmits only after a commit, and heartbeats continue without any.
         let next_seal = self.standby.last_applied.1 + context.map.ledger.get_block_interval();
-        let is_stalled = self.consensus.raft.is_leader() && now >= next_seal + STANDBY_DELAY;
+        let is_stalled = self.consensus.raft.is_leader()
+            && now >= next_seal + STANDBY_DELAY
+            && !self.consensus.is_waiting_for_slow_link(SLOW_LINK_TIMEOUT, context);
         if let Some(machine) = &self.machine
             && (is_isolated || is_stalled)
             && now >= self.standby.next_delivery

@@ -9,7 +9,7 @@ use tokio::io::AsyncWrite;
 use tokio::sync::{Mutex, mpsc};
 
 use crate::driver::{Reply, measure_page};
-use crate::frames::{WRITE_BYTES_TARGET, write_buffer};
+use crate::frames::{WRITE_BYTES_TARGET, WRITE_TIMEOUT, write_buffer};
 
 /// A page of this size in memory takes about 0.1 ms to encode.
 const LARGE_PAGE_BYTES: usize = 256 << 10;
@@ -40,7 +40,7 @@ pub async fn write_replies(
                 next =
                     (buffer.len() < WRITE_BYTES_TARGET).then(|| replies.try_recv().ok()).flatten();
             }
-            write_buffer(&mut *writer.lock().await, &buffer).await?;
+            write_buffer(&mut *writer.lock().await, &buffer, WRITE_TIMEOUT).await?;
         }
         Ok(())
     };
@@ -65,7 +65,7 @@ async fn write_large_replies(
         while let Some(fragment) = fragments.next() {
             let mut buffer = Vec::new();
             wire::encode_fragment(fragment, fragments.peek().is_none(), &mut buffer);
-            write_buffer(&mut *writer.lock().await, &buffer).await?;
+            write_buffer(&mut *writer.lock().await, &buffer, WRITE_TIMEOUT).await?;
             tokio::task::yield_now().await;
         }
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bursa_protocol::NodeId;
 use bursa_replica::{Input, Lane, PACKET_BYTES_MAX};
@@ -18,6 +19,9 @@ use crate::socket::accept_connection;
 
 /// The memory of a queued packet beyond its encoded size.
 const PACKET_OVERHEAD_BYTES: usize = 256;
+
+/// Each report wakes the core, and a fast link splits thousands of packets per second.
+const PARTIAL_PACKET_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// `handshakes` limits the connections that have not authenticated yet.
 /// Gateway connections are served on `client_runtime`, so that they cannot delay packets.
@@ -102,8 +106,16 @@ impl Network {
         let (budget, budget_bytes) = self.get_receive_budget(lane);
         let mut reader = FrameReader::new(stream, PACKET_BYTES_MAX);
         let processes = self.get_processes(peer);
+        let mut next_report = Instant::now();
+        // TLS yields whole records, and only a write above their 16 KiB splits a frame.
+        let mut report_partial_packet = || {
+            if lane != Lane::Control && Instant::now() >= next_report {
+                next_report = Instant::now() + PARTIAL_PACKET_REPORT_INTERVAL;
+                self.inbox.push_event(Event::Input(Input::PartialPacket { peer }));
+            }
+        };
         loop {
-            let (packet, length) = reader.read_frame().await?;
+            let (packet, length) = reader.read_frame(&mut report_partial_packet).await?;
             if is_removed(&self.map.borrow(), peer) || !processes.is_admitted(process_id) {
                 return Ok(());
             }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, interval_at, sleep};
 use super::handshake::OutgoingStream;
 use super::{Network, Purpose};
 use crate::driver::Event;
-use crate::frames::FrameWriter;
+use crate::frames::{FrameWriter, WRITE_TIMEOUT};
 
 /// A link drops new packets while it holds this much.
 const QUEUED_CONTROL_BYTES_MAX: usize = 1 << 20;
@@ -32,6 +32,10 @@ const REDIAL_DELAY_MAX: Duration = Duration::from_millis(500);
 /// A connection that sends nothing for a whole interval is closed, so that the number of
 /// connections follows the traffic.
 const IDLE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Closing a slow connection loses its packets, whose retransmission then slows the link further.
+/// The kernel closes a silent one long before this.
+const DATA_WRITE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The sending ends of all links. Owned by the core thread.
 pub struct Links {
@@ -171,7 +175,7 @@ impl Link {
         mut packet: Option<Packet>,
     ) -> io::Result<()> {
         let (mut reader, writer) = tokio::io::split(stream);
-        let mut writer = FrameWriter::new(writer);
+        let mut writer = FrameWriter::new(writer, get_write_timeout(self.lane));
         let mut idle_checks = interval_at(Instant::now() + IDLE_INTERVAL, IDLE_INTERVAL);
         idle_checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let mut is_idle = true;
@@ -206,5 +210,26 @@ impl Link {
     fn release_packet(&self, (packet, bytes): (Packet, usize)) -> Packet {
         self.queued_bytes.fetch_sub(bytes, Ordering::Relaxed);
         packet
+    }
+}
+
+fn get_write_timeout(lane: Lane) -> Duration {
+    if lane == Lane::Control { WRITE_TIMEOUT } else { DATA_WRITE_TIMEOUT }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_of_entries_completes_at_16_kb_per_second() {
+        let (writer, mut reader) = tokio::io::duplex(16 << 10);
+        tokio::spawn(async move {
+            while reader.read_exact(&mut [0; 16 << 10]).await.is_ok() {
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+        let mut writer = FrameWriter::new(writer, get_write_timeout(Lane::Large));
+        writer.write_frames(vec![0_u8; 2 << 20], || None).await.unwrap();
     }
 }

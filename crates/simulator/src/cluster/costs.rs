@@ -6,6 +6,9 @@ use std::time::Duration;
 /// A transfer in a client's request.
 pub(super) const TRANSFER_BYTES: usize = 24;
 
+/// A connection delivers its bytes in TLS records of this size.
+const RECORD_BYTES: usize = 16 << 10;
+
 /// As measured on a real node, in parts of the cost of a transfer that is processed.
 const DECODED_TRANSFERS_PER_TRANSFER: u32 = 16;
 const PEER_BYTES_PER_TRANSFER: u32 = 256;
@@ -42,6 +45,18 @@ impl CostModel {
     pub(super) fn get_transmission_time(&self, bytes: usize) -> Duration {
         let get_time = |rate: NonZeroU64| Duration::from_nanos(bytes as u64 * 1_000_000_000 / rate);
         self.link_bytes_per_second.map_or(Duration::ZERO, get_time)
+    }
+
+    /// Returns the times at which a record ends within a packet of `bytes`, counted from the packet's
+    /// start. `offset` is the number of bytes that its connection has sent before it.
+    pub(super) fn list_record_times(
+        self,
+        offset: u64,
+        bytes: usize,
+    ) -> impl Iterator<Item = Duration> {
+        let first_end = RECORD_BYTES - offset as usize % RECORD_BYTES;
+        let times = (first_end..bytes).step_by(RECORD_BYTES);
+        times.map(move |end| self.get_transmission_time(end)).filter(|time| !time.is_zero())
     }
 }
 

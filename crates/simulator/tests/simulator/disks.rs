@@ -7,7 +7,9 @@ use bursa_replica::NodeOptions;
 use bursa_simulator::{Call, ClusterOptions, Stop};
 use bursa_storage::Disk;
 
-use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options, is_credited};
+use crate::scenario::{
+    BLOCK_INTERVAL, INITIAL_BALANCE, Scenario, TIMEOUT, create_options, is_credited,
+};
 
 fn leave_free_bytes(scenario: &Scenario, node: u32, free_bytes: u64) {
     let disk = scenario.cluster.get_disk(node);
@@ -176,11 +178,43 @@ fn leaderships_stay_while_every_disk_is_slow() {
     [600, 1100, 1500, 2400].into_iter().for_each(assert_leaderships_stay);
 }
 
-/// An append of over 5 s counts as a failed disk.
 #[test]
-#[should_panic(expected = "leaderships moved with delays")]
-fn known_issue_leaderships_move_while_appends_on_every_disk_take_over_5_seconds() {
-    assert_leaderships_stay(6000);
+fn leaderships_stay_while_appends_on_every_disk_take_over_5_seconds() {
+    [3000, 4000, 6000, 10_000].into_iter().for_each(assert_leaderships_stay);
+}
+
+/// Returns how long shard 0 keeps a leader whose disk stops, after `is_slow` has chosen the disks
+/// that had delays of up to 6 s. It takes whether the disk is the leader's.
+fn measure_handover_after_slow_disks(is_slow: fn(bool) -> bool) -> Duration {
+    let mut scenario = Scenario::new(1, 3);
+    let [first_leader, ..] = scenario.get_replica_nodes(0);
+    for node in scenario.cluster.get_node_ids().filter(|&node| is_slow(node == first_leader)) {
+        scenario.cluster.set_disk_delay(node, Duration::from_secs(6));
+    }
+    scenario.advance(Duration::from_secs(120));
+    for node in scenario.cluster.get_node_ids() {
+        scenario.cluster.set_disk_delay(node, Duration::ZERO);
+    }
+    scenario.advance(Duration::from_secs(60));
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    scenario.cluster.set_disk_stalled(leader, true);
+    let start = scenario.get_time();
+    while scenario.cluster.find_leader(0).is_none_or(|node| node == leader) {
+        assert!(scenario.get_time() < start + Duration::from_secs(60), "node {leader} still leads");
+        scenario.advance(BLOCK_INTERVAL);
+    }
+    let delay = scenario.get_time() - start;
+    scenario.settle_new_transfers(0, 1, 8);
+    delay
+}
+
+#[test]
+fn a_disk_that_stops_gives_up_leadership_although_the_others_have_been_slow() {
+    let delay = measure_handover_after_slow_disks(|is_leader| !is_leader);
+    assert!(delay < Duration::from_secs(6), "the fast disk led for {delay:?}");
+    // Three times the longest append of 12 s.
+    let delay = measure_handover_after_slow_disks(|_| true);
+    assert!(delay < Duration::from_secs(37), "the slow disk led for {delay:?}");
 }
 
 #[test]

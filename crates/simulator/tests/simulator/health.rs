@@ -1,9 +1,8 @@
 //! What `healthy` and `/readyz` let an operator do.
 
-use std::num::NonZeroU64;
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, TransferId, Wait};
+use bursa_protocol::{NodeId, Wait};
 use bursa_simulator::{ClusterOptions, Harness, Stop};
 
 use crate::scenario::{BLOCK_INTERVAL, Scenario, create_options, is_credited};
@@ -294,24 +293,4 @@ fn a_source_without_a_majority_moves_no_leadership_of_its_destination() {
     assert_eq!(scenario.cluster.find_leader(1), None);
     assert_eq!(scenario.cluster.find_leader(0), Some(leader));
     assert_eq!(scenario.get_replica(leader, 0).term, term);
-}
-
-#[test]
-#[should_panic(expected = "the leadership moved")]
-fn known_issue_a_leader_steps_down_if_its_links_need_over_5_seconds_for_one_entry() {
-    let mut scenario = Scenario::new(1, 3);
-    scenario.advance(Duration::from_secs(10));
-    let term = scenario.get_replica(0, 0).term;
-    let mut transfers = scenario.create_transfers(0, 1, 8000);
-    // Consecutive ids would be encoded in a byte or two.
-    for transfer in &mut transfers {
-        let (serial, _) = transfer.id.as_u64_pair();
-        transfer.id = TransferId::from_u64_pair(serial, serial.wrapping_mul(0xD6E8_FEB8_6659_FD93));
-    }
-    scenario.send_transfers(&transfers, Wait::Saved);
-    scenario.cluster.set_link_bandwidth(NonZeroU64::new(5000));
-    scenario.advance(Duration::from_millis(4500));
-    assert_eq!(scenario.get_replica(0, 0).term, term, "the heartbeats were delayed");
-    scenario.advance(Duration::from_secs(30));
-    assert_eq!(scenario.get_replica(0, 0).term, term, "the leadership moved");
 }

@@ -7,7 +7,7 @@ use bursa_simulator::{CostModel, FlowPolicy, WorkloadOptions, run_workload};
 use bursa_workload::{Report, Workload};
 
 /// About 45,000 transfers per second and node, with either limit.
-const SLOW_CPU: CostModel =
+pub const SLOW_CPU: CostModel =
     CostModel { transfer_cpu_time: Duration::from_micros(20), link_bytes_per_second: None };
 const SLOW_LINKS: CostModel = CostModel {
     transfer_cpu_time: Duration::ZERO,
@@ -149,4 +149,47 @@ fn known_issue_a_lasting_overload_of_the_links_starves_a_payroll_shard() {
     let goodput = &report.shards[0].goodput[12..20];
     let mean_goodput = goodput.iter().sum::<u64>() / goodput.len() as u64;
     assert!(mean_goodput >= PAYROLL_RATE * 9 / 10, "the payroll shard starves: {goodput:?}");
+}
+
+/// One payer uses over 90% of its leader's CPU, and pays `others` and `merchant`, which is shard 1.
+/// Returns the fraction of `others` that is on time.
+fn measure_others_near_peak(receipt_quota: u64) -> f64 {
+    let mut text = format!(
+        "seed = 1\nshard_count = 3\naccount_count = 30_000\ninitial_balance = 1_000_000_000\n\
+         block_interval_ms = 500\nreceipt_quota = {receipt_quota}\n"
+    );
+    for (name, rate, destination) in [("merchant", 13_000, 1), ("others", 8_000, 2)] {
+        text += &format!(
+            r#"
+            [[stream]]
+            name = "{name}"
+            start_block = 0
+            end_block = 30
+            transfers_per_block = {rate}
+            source = {{ shards = [0], accounts_per_shard = 1 }}
+            destination = {{ shards = [{destination}] }}
+            amount = {{ min = 1, max = 50 }}
+            max_fee = {{ min = 0, max = 10 }}
+            retry_refused = {{ attempts = 3, backoff_blocks = 1 }}
+            "#
+        );
+    }
+    let options = WorkloadOptions { node_count: 3, costs: SLOW_CPU, ..WorkloadOptions::default() };
+    let workload = Workload::parse(&text).unwrap();
+    let report = run_workload(&workload, &options).unwrap().report;
+    assert_eq!(report.violations, []);
+    report.streams["others"].on_time_fraction
+}
+
+#[test]
+fn near_peak_load_transfers_are_on_time_without_congestion() {
+    assert!(measure_others_near_peak(26_000) >= 0.99);
+}
+
+/// The merchant's quota is 20% below its load, so its refused transfers are sent again.
+#[test]
+#[should_panic(expected = "the congested shard delays others")]
+fn known_issue_near_peak_load_a_congested_shard_delays_transfers_to_others() {
+    let fraction = measure_others_near_peak(10_400);
+    assert!(fraction >= 0.99, "the congested shard delays others: {fraction} are on time");
 }

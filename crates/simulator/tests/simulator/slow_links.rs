@@ -1,0 +1,133 @@
+//! Links that need over 5 s for one entry.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use bursa_protocol::{AccountId, NodeId, Transfer, TransferId, Wait};
+use bursa_replica::Lane;
+use bursa_simulator::Stop;
+
+use crate::scenario::{Scenario, create_options, is_committed, is_credited};
+
+const BYTES_PER_SECOND: u64 = 10_000;
+
+/// An entry with this many transfers has about 100 KB.
+const TRANSFER_COUNT: usize = 8000;
+
+fn create_scenario(shard_count: u32, node_count: u32) -> Scenario {
+    let mut options = create_options(shard_count, node_count);
+    options.ledger.receipt_quota = 10 * TRANSFER_COUNT as u64;
+    options.node.history.segment_length = 1 << 16;
+    options.node.log_cache_bytes = 64 << 20;
+    options.node.wal_bytes_max = 64 << 20;
+    let mut scenario = Scenario::with_options(options);
+    scenario.advance(Duration::from_secs(10));
+    scenario
+}
+
+/// Sends `count` transfers from account 0 at full speed, and returns the last one.
+fn send_batch(scenario: &mut Scenario, payee: AccountId, count: usize) -> Transfer {
+    let mut transfers = scenario.create_transfers(0, payee, count);
+    // Consecutive ids would be encoded in a byte or two.
+    for transfer in &mut transfers {
+        let (serial, _) = transfer.id.as_u64_pair();
+        transfer.id = TransferId::from_u64_pair(serial, serial.wrapping_mul(0xD6E8_FEB8_6659_FD93));
+    }
+    scenario.cluster.set_link_bandwidth(None);
+    scenario.send_transfers(&transfers, Wait::Saved);
+    transfers[count - 1]
+}
+
+fn limit_bandwidth(scenario: &mut Scenario) {
+    scenario.cluster.set_link_bandwidth(NonZeroU64::new(BYTES_PER_SECOND));
+}
+
+fn count_data_bytes(scenario: &Scenario, sender: NodeId, receiver: NodeId) -> u64 {
+    let lanes = [Lane::Data, Lane::Large, Lane::Backlog].into_iter();
+    lanes.map(|lane| scenario.cluster.network.get_sent_bytes(sender, receiver, lane)).sum()
+}
+
+#[test]
+fn a_leader_stays_while_its_links_need_over_5_seconds_for_one_entry() {
+    let mut scenario = Scenario::new(1, 3);
+    scenario.advance(Duration::from_secs(10));
+    let term = scenario.get_replica(0, 0).term;
+    let transfer = send_batch(&mut scenario, 1, TRANSFER_COUNT);
+    scenario.cluster.set_link_bandwidth(NonZeroU64::new(5000));
+    scenario.advance(Duration::from_millis(4500));
+    assert_eq!(scenario.get_replica(0, 0).term, term, "the heartbeats were delayed");
+    scenario.advance(Duration::from_secs(2));
+    assert!(!is_credited(&scenario, &transfer), "the entry took under 6.5 s");
+    scenario.advance(Duration::from_secs(28));
+    assert_eq!(scenario.get_replica(0, 0).term, term, "the leadership moved");
+    assert!(is_credited(&scenario, &transfer));
+}
+
+#[test]
+fn a_leader_steps_down_after_a_minute_although_its_links_deliver() {
+    let mut scenario = create_scenario(1, 3);
+    let [leader, ..] = scenario.get_replica_nodes(0);
+    // Both batches go into one entry.
+    for _ in 0..2 {
+        send_batch(&mut scenario, 1, 2 * TRANSFER_COUNT);
+    }
+    scenario.cluster.set_link_bandwidth(NonZeroU64::new(5000));
+    scenario.advance(Duration::from_secs(59));
+    assert_eq!(scenario.cluster.find_leader(0), Some(leader));
+    scenario.advance(Duration::from_secs(3));
+    assert_ne!(scenario.cluster.find_leader(0), Some(leader));
+}
+
+/// Node 2 follows shard 0, which commits without it, and leads a shard of its own.
+#[test]
+fn a_follower_that_receives_a_slow_entry_keeps_its_leaderships() {
+    let mut scenario = create_scenario(3, 3);
+    let get_terms = |scenario: &Scenario| [0, 1, 2].map(|it| scenario.get_replica(0, it).term);
+    let (terms, [leader, _, follower]) = (get_terms(&scenario), scenario.get_replica_nodes(0));
+    scenario.cluster.network.set_blocked(leader, follower, true);
+    let transfer = send_batch(&mut scenario, 3, 2 * TRANSFER_COUNT);
+    scenario.step_until(|harness| is_committed(harness, &transfer));
+    scenario.cluster.network.clear_faults();
+    limit_bandwidth(&mut scenario);
+    scenario.advance(Duration::from_secs(8));
+    assert_eq!(scenario.get_replica(follower, 0).event_count, 0, "the entry took under 8 s");
+    scenario.advance(Duration::from_secs(30));
+    assert_eq!(get_terms(&scenario), terms);
+}
+
+#[test]
+fn a_probe_is_not_repeated_while_a_slow_link_carries_it() {
+    let mut scenario = create_scenario(1, 3);
+    let [leader, follower, stopped] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(stopped, Stop::Kill);
+    scenario.cluster.network.control_only_sender = Some(leader);
+    let transfer = send_batch(&mut scenario, 1, TRANSFER_COUNT);
+    scenario.advance(Duration::from_secs(1));
+    scenario.cluster.network.clear_faults();
+    limit_bandwidth(&mut scenario);
+    let first_bytes = count_data_bytes(&scenario, leader, follower);
+    scenario.wait_until(|harness| is_credited(harness, &transfer));
+    let bytes = count_data_bytes(&scenario, leader, follower) - first_bytes;
+    assert!(bytes < 200_000, "an entry of 100 KB took {bytes} bytes");
+}
+
+#[test]
+fn a_leader_that_waits_for_a_slow_link_repeats_no_receipts() {
+    let mut scenario = create_scenario(2, 6);
+    let ([source, ..], [destination, ..]) =
+        (scenario.get_replica_nodes(0), scenario.get_replica_nodes(1));
+    scenario.settle_new_transfers(0, 1, 1);
+    scenario.cluster.network.drops_pair_messages = true;
+    let transfer = send_batch(&mut scenario, 1, 1000);
+    scenario.step_until(|harness| is_committed(harness, &transfer));
+    send_batch(&mut scenario, 2, TRANSFER_COUNT);
+    limit_bandwidth(&mut scenario);
+    // By then the followers have reported a part of the entry.
+    scenario.advance(Duration::from_secs(2));
+    let first_bytes = count_data_bytes(&scenario, source, destination);
+    scenario.advance(Duration::from_secs(5));
+    let bytes = count_data_bytes(&scenario, source, destination) - first_bytes;
+    assert!(bytes < 1000, "{bytes} bytes in 5 s");
+    scenario.cluster.network.clear_faults();
+    scenario.wait_until(|harness| is_credited(harness, &transfer));
+}
