@@ -124,6 +124,11 @@ That node stays the target until it has repaired the file, as after a flip in an
 | `a_results_file_gives_the_same_rows_under_any_options` | Since `a53f488`, an edited file whose amounts have two readings must be refused. That is one combination of its options, and the others must still give the same rows. |
 | The simulator's `is_answered` | A freeze version conflict is a final answer, like a map's |
 | `an_added_node_deletes_nothing_while_its_store_is_a_private_copy` | Gets its archive from `init` instead of `set-archive`, and waits until the drain is accepted. Its assertions are the same, and also run with two added nodes. |
+| The three tests of batches of 0.1.0 | They imitated it with plain transfers, which now carry a [mark](bugs/N83-version-8-id-counts-as-payroll.md). They run on data that 0.1.0 wrote, with the same assertions. |
+| `two_claims_in_one_entry_release_one_restored_debit`, `a_restored_debit_counts_for_every_batch_until_its_own_claims_it` | Claim by id. Their assertions on a claim by payee, which earlier formats still need, are in `each_later_batch_releases_one_debit_that_has_no_id`. |
+| The pinned checksum and version of `wal-bounds` | Follow format 6 |
+| `an_earlier_rewind_counts_for_the_claim_retention_time` | Required the [bug](bugs/resend-pays-a-row-after-an-old-rewind.md). The rewind must now stay listed. |
+| The simulator's check of an event's details | Compares the client's fields, without the shard's mark on version 8 ids |
 | `known_issue_resend_pays_two_listed_ids_of_one_lost_row` | [Fixed](bugs/CL9-resend-pays-twice-after-hidden-rewind.md), and now a regression test with exact balances |
 | `resend_pays_ordinary_transfers_and_mints_with_version_8_ids`, `resent_rows_are_guarded_until_their_own_batch_claims_them` | Since CL9, `resend` withholds two lost rows to one payee. The first gives one transfer another payee. The second requires that refusal, and sends its second batch through the client. Both still check exact balances. |
 | `a_run_that_exceeds_the_memory_limit_after_its_first_chunk_exits_as_bad_input` | Since CL4 the run stops before its first chunk, so the name omits that. It also asserts that a chunk is no write. A second reader found that slightly weaker: it no longer shows exit code 2 end to end after a stored chunk, which now takes a concurrent run. |

@@ -15,8 +15,7 @@ about two listed ids of [P1](P1-resend-bypasses-payroll-guards.md). The second c
 **Cost.** If a payer's lost rows have one payee twice, as a salary and a bonus do, `resend` withholds both and exits with 1. Their files pay them. Ordinary
 transfers with version 8 ids are withheld in the same way, and need `bursa transfer --id`. A payer with restored debits costs a read of its statement.
 
-**Left open.** A row that a rerun has paid is paid again if its list is first resent after a later rewind, over 7 days after the one that lost it. The statement is
-read from the recent rewinds on, since reading all of it would withhold every salary: `known_issue_resend_pays_a_row_whose_rerun_precedes_the_recent_rewinds`.
+**Later.** The statement was read only from the recent rewinds on, which [paid a row twice after an older one](resend-pays-a-row-after-an-old-rewind.md).
 
 **Test.** `resend_withholds_two_listed_ids_of_one_row_after_one_known_rewind` and `resend_withholds_a_row_whose_other_id_an_earlier_resend_has_paid` in
 `crates/cli/tests/payroll_batches.rs`.

@@ -1,19 +1,27 @@
-# N83: an ordinary transfer with a version 8 id counts as a payroll debit (open)
+# N83: an ordinary transfer with a version 8 id counted as a payroll debit
 
 **Found by.** A model tester of payments.
 
-**How it showed.** After such a transfer, a payroll with its payee and amount is refused for a day. After a recovery, one with its
-payee is refused for 7 days. No money moves wrongly, and a flag overrides each. `resend` may withhold such a transfer
-like a payroll row.
+**How it showed.** After such a transfer, a payroll with its payee and amount was refused for a day. After a recovery, one with its
+payee was refused for 7 days. No money moved wrongly, and a flag overrode each.
 
-**Cause.** A row's id is a hash, and neither the history nor a receipt says whether a payroll made it.
+**Cause.** A row's id is a hash, and neither the history nor a receipt said whether a payroll made it.
 
-**Fix.** Only narrowed: an id must also have the standard variant, and a transfer with a reference, a refund or legs no longer
-counts in the guards. A reference does not help a transfer that [`resend`](P1-resend-bypasses-payroll-guards.md) may have paid.
+**Fix.** The leader knows whether a debit comes from a payroll request. It sets `Details::is_non_payroll` on every other payment that would
+count as a row, and details travel with the receipt. `DetailedRecord::is_payroll_debit` is now the one test, for recoveries, the guards and `resend`.
+The mark is on the ordinary transfers, so the rows of every earlier version stay guarded, and no id changes. It takes the third value of the
+byte that said whether a record is a leg, so all earlier data reads as it is.
 
-**Options.** Blocking only rows of the same amount would pay a corrected row twice after a recovery. Ignoring plain transfers
-would unguard the batches of 0.1.0, and rows that `resend` has paid. Ids with a check value would change every row's id. A mark in
-the receipt is the real fix for the recovery, and changes the formats of receipts, segments and events; it was not built.
+**Options.** A first attempt only narrowed the test to the standard variant and to transfers without details. Blocking only rows of the same amount
+would pay a corrected row twice. Ids with a check value would change every row's id. State on the payer's shard is lost with the debit. An empty
+reference as the mark would fit the old layout, but an older node would report a resend as `id_conflict`.
 
-**Test.** `known_issue_an_ordinary_transfer_with_a_version_8_id_counts_as_a_payroll_debit` in
-`crates/cli/tests/payroll_batches.rs`.
+**Cost.** Directory format 6, log format 4, ledger snapshot format 6, and version 4 of both protocols. A payment with a version 8 id has
+details. A row that is paid by hand, as a plain transfer under its id, still counts as paid for its own batch, but no longer for the comparison with others.
+
+**Left open.** A transfer from before the upgrade has no mark. Nor has one that `resend` pays: its only trace is a line of the list, which is the
+same for a row. Treating it as ordinary would undo [P1](P1-resend-bypasses-payroll-guards.md). `bursa transfer --id` avoids it.
+
+**Test.** In `crates/cli/tests/payroll_batches.rs`: `an_ordinary_transfer_with_a_version_8_id_is_no_payroll_debit`,
+`a_restored_ordinary_transfer_with_a_version_8_id_is_no_payroll_debit`, and
+`known_issue_resend_takes_an_ordinary_transfer_with_a_version_8_id_for_a_payroll_row` for the rest.

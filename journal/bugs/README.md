@@ -162,7 +162,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | N80 | [After a restart, new random ids needed the archive](N80-restart-needs-archive-for-id-index.md) | Fixed |
 | N81 | [A node without its id index took the leadership](N81-leader-without-id-index.md) | Fixed |
 | N82 | [One damaged object stopped every later upload](N82-damaged-segment-blocks-uploads.md) | Fixed |
-| N83 | [An ordinary transfer with a version 8 id counts as a payroll debit](N83-version-8-id-counts-as-payroll.md) | Narrowed |
+| N83 | [An ordinary transfer with a version 8 id counted as a payroll debit](N83-version-8-id-counts-as-payroll.md) | Fixed, except in `resend` |
 | N84 | [A clock before 1970 aborted the node](N84-clock-before-1970.md) | Fixed |
 | N85 | [`bursa up` started removed nodes, and reported the nodes of another command as ready](N85-up-reports-wrong-nodes-as-ready.md) | Fixed |
 | A1 | [A batch that repeated a much-refunded id exhausted memory](A1-refunded-id-exhausts-memory.md) | Fixed |
@@ -282,12 +282,13 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [The recovery survey ignored the votes of compared copies and of logs with a gap](lead-survey-ignores-restricted-voters.md) | Fixed |
 |  | [The check for a replaced machine made witnesses answer too late](identity-check-delays-witnesses.md) | Fixed |
 |  | [The documented move was refused if the archive had held backups](move-refused-for-copied-backup-marker.md) | Fixed |
-|  | [A dead payee shard stops a payroll run](dead-payee-shard-stops-payroll.md) | Open |
+|  | [A dead payee shard stopped a payroll run](dead-payee-shard-stops-payroll.md) | Narrowed |
 |  | [A payroll beyond its memory limit exited with 4](payroll-memory-limit-exits-as-unknown.md) | Fixed |
 |  | [`repair-archive --all` reported lost history that two nodes held](refill-misses-local-segments.md) | Fixed |
-|  | [The steps after a restore paid a rejected payroll row](rerun-pays-a-row-whose-rejection-was-lost.md) | Open |
+|  | [The steps after a restore paid a rejected payroll row](rerun-pays-a-row-whose-rejection-was-lost.md) | Narrowed |
+|  | [`resend` paid a retried row twice after an older rewind](resend-pays-a-row-after-an-old-rewind.md) | Narrowed |
 |  | [`resend` paid retried rows twice after a recovery from a replica that missed a restore](resend-misses-a-rewind-that-the-survivor-missed.md) | Fixed |
-|  | [Open: a batch's restored second payment to a payee blocks that payee for 7 days](second-payment-of-a-batch-blocks-its-payee.md) | Open |
+|  | [A batch's restored second payment to a payee blocked that payee for 7 days](second-payment-of-a-batch-blocks-its-payee.md) | Fixed |
 |  | [The simulator's checker read a ledger that was in a job](checker-reads-ledger-in-job.md) | Fixed |
 |  | [`recover-shard --node` rewound a working shard during a leadership transfer](recovery-during-leadership-transfer.md) | Fixed |
 |  | [Tests paid with random ids that could collide with archived ones](test-ids-collide-with-archived-ones.md) | Fixed |
@@ -302,7 +303,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | CL4 | [A run that the memory limit refused left chunks that blocked the next batch](CL4-refused-payroll-blocks-later-batches.md) | Fixed |
 |  | [A recovery of shard 0 reverted the archive and the removal of a node](recovery-reverts-map-changes.md) | Narrowed |
 |  | [`recover-shard` exited with 3 when the chosen node was still starting](recovery-on-starting-node-exits-3.md) | Fixed |
-|  | [External ids with padding on both sides slow payroll down (open)](centered-ids-slow-payroll.md) | Open |
+|  | [External ids with padding on both sides slowed payroll down](centered-ids-slow-payroll.md) | Fixed |
 |  | [`recover-shard` did not wait for a cut-off node, and lost a payment](recovery-skips-cut-off-node.md) | Fixed |
 |  | [`recover-shard` forgot a node that stopped during its wait](recovery-forgets-surveyed-node.md) | Fixed |
 |  | [The late refusal of a drill's map made a revoked token valid again](late-refusal-drops-merged-revocation.md) | Narrowed |

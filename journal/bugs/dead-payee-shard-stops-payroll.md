@@ -1,15 +1,19 @@
-# A dead payee shard stops a payroll run
+# A dead payee shard stopped a payroll run
 
 **Found by.** A model that listed the documents' limits, as [L26](../limits-0.3.0.md).
 
-**How it shows.** With one payee on a shard that has no majority, `payroll run` exits with 4 and pays no row, although a dead destination
+**How it showed.** With one payee on a shard that had no majority, `payroll run` exited with 4 and paid no row, although a dead destination
 should delay only its own rows.
 
-**Cause.** `Payroll::find_problems` reads the status of every pending payee, and fails if any shard does not answer.
+**Cause.** The lookups of the payees' statuses and external ids failed as a whole if any shard did not answer.
 
-**Fix.** None. `--allow-partial` skips that read, but also the check of funds.
+**Fix.** Each shard is asked separately. A run names one that does not answer, checks the other payees and the funds for all rows, and pays.
+A row whose external id is unresolved is not sent. `check` still exits with 4.
 
-**Options.** Skipping the payees of a silent shard would start a run that an unknown or closed payee should have stopped. A flag for that
-alone would be a new option.
+**Cost.** The other rows wait for one `--timeout`. An unknown or closed payee on the dead shard no longer stops them; the ledger still rejects its row.
 
-**Test.** `known_issue_a_dead_payee_shard_stops_the_whole_run` in `crates/cli/tests/payroll.rs`.
+**Left open.** The check for look-alike ids needs every shard for an id such as `123`, since any shard may hold `00123`. Skipping it could pay the wrong
+person. Payees that are given by account, or by an id with an ASCII letter and no padding, need no such check.
+
+**Test.** In `crates/cli/tests/payroll.rs`: `a_run_checks_and_pays_the_rows_of_the_available_shards`, `an_external_id_on_a_dead_shard_delays_only_its_own_row`,
+and `known_issue_a_dead_shard_stops_a_run_with_numeric_external_ids` for the rest.

@@ -8,10 +8,19 @@ another way. The steps of docs/backup.md, in their order, paid the row too. So d
 **Cause.** A rewind loses rejections, so the row was pending. The steps ran the files before the cancels and closures, and none repeated
 a rejection.
 
-**Fix.** Only the procedure changes: it first cancels each pending row whose last result was a rejection, and runs the files last.
+**Fix.** After a rewind, a run reads the payer's statement from the cut on, and refuses a pending row whose payee another transfer has paid. Its
+message has the `cancel` command for the row. For a batch with a trace from before the shard reopened, any ordinary transfer counts, and another
+batch's row of the same amount. A batch without one may be new, so only an ordinary transfer of the same amount counts, for 7 days. The procedure
+also cancels each pending row whose last result was a rejection, and runs the files last.
 
-**Left open.** A rerun without that step still pays the row. No surviving state tells it from a row that was never sent. Refusing payees of
-any transfer since the rewind would miss a payment to a new account or outside the ledger, and would refuse unrelated rows.
+**Options.** Refusing every pending row after a rewind would catch all cases, but every rerun would then need a flag, which operators would pass
+by habit. It would also refuse each payer's first new batch, since a lost batch leaves no record. Refusing a new batch for a transfer of any amount would bring
+back [N83](N83-version-8-id-counts-as-payroll.md) for every id.
 
-**Test.** `a_cancel_replaces_the_lost_rejection_of_a_row` checks the procedure, and `known_issue_a_rerun_pays_a_row_whose_rejection_was_lost`
-shows the rest. Both are in `crates/cli/tests/payroll_batches.rs`.
+**Cost.** A read of the statement in those runs, which can need the archive. An unrelated transfer can refuse a row, until `--allow-repeated-payee`.
+
+**Left open.** A row that was withdrawn, or paid outside the ledger or to another account, is still paid. The surviving state is then the same as if the
+row had never been sent, and that row must be paid.
+
+**Test.** In `crates/cli/tests/payroll_batches.rs`: `a_rerun_refuses_a_replaced_row_whose_rejection_was_lost`, `a_cancel_replaces_the_lost_rejection_of_a_row`
+for the procedure, and `known_issue_a_rerun_pays_a_row_whose_cancel_was_lost_without_a_replacement` for the rest.

@@ -200,7 +200,7 @@ mod tests {
         let details = Details {
             reference: "\u{1}".repeat(64).parse().ok(),
             refund_of: Some(uuid::Uuid::max()),
-            leg: None,
+            ..Details::NONE
         };
         let record = Record::new(RecordKind::Local, 1, 2);
         let events = vec![Event { index: 0, stamp: Stamp::default(), record, details }; 2000];

@@ -23,7 +23,7 @@ pub struct DetailsView {
 }
 
 impl From<Details> for DetailsView {
-    fn from(Details { reference, refund_of, leg }: Details) -> Self {
+    fn from(Details { reference, refund_of, leg, .. }: Details) -> Self {
         Self {
             reference,
             refund_of,

@@ -4,8 +4,6 @@ mod support;
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
-use std::process::Command;
 use std::time::Duration;
 
 use bursa_protocol::wire::{encode_value, take_value};
@@ -13,13 +11,10 @@ use bursa_protocol::{
     AccountId, Amount, Event, PAGE_LENGTH_MAX, RecordKind, RejectReason, ShardId, Transfer,
     TransferId, TransferResult, Wait, get_shard,
 };
-use bursa_server::{Authority, LocalCluster};
+use bursa_server::LocalCluster;
 use bursa_storage::{Disk, OsDisk, read_file, write_file};
-use serde_json::Value;
+use support::fixtures::{get_node_path, launch_copy, unpack_fixture};
 use support::{EXECUTABLE, TestCluster, TestDirectory};
-
-/// Never regenerate a fixture: a failure here means that existing data no longer opens.
-const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
 const SHARD_COUNT: u32 = 3;
 const INITIAL_ACCOUNT_COUNT: u64 = 6;
@@ -58,61 +53,6 @@ const PAYROLL_TRANSFER: Transfer = Transfer {
     amount: 7,
     max_fee: 0,
 };
-
-/// A fixture has no credentials, so it gets a new CA, and the token and ports of a new cluster. `destination` is
-/// relative to the data directory.
-fn unpack_fixture(name: &str, node_count: usize, destination: &str) -> TestDirectory {
-    let directory = TestDirectory::init_cluster(node_count, "");
-    let read_map = |node| {
-        let bytes = fs::read(get_node_path(&directory, node, "cluster.json")).unwrap();
-        serde_json::from_slice::<Value>(&bytes).unwrap()
-    };
-    let new_map = read_map(0);
-    for node in 0..node_count {
-        fs::remove_dir_all(get_node_path(&directory, node, "state")).unwrap();
-    }
-    let status = Command::new("tar")
-        .args(["-xzf", &format!("{FIXTURES}/{name}.tar.gz"), "-C"])
-        .arg(directory.get_data_directory().join(destination))
-        .status();
-    assert!(status.unwrap().success());
-    let cluster_id = read_map(0)["map"]["cluster_id"].as_str().unwrap().parse().unwrap();
-    let authority = Authority::generate(cluster_id, Default::default()).unwrap();
-    directory.write_file("bursa-data/ca.key", authority.get_key_pem());
-    directory.write_file("bursa-data/ca.pem", &authority.certificate_pem);
-    for node in 0..node_count {
-        let credentials = authority.issue_credentials(node as u32, "127.0.0.1").unwrap();
-        for (name, text) in [
-            ("ca.pem", credentials.ca_certificate_pem),
-            ("node.pem", credentials.certificate_pem),
-            ("node.key", credentials.key_pem),
-        ] {
-            fs::write(get_node_path(&directory, node, name), text).unwrap();
-        }
-        let mut map = read_map(node);
-        let ports = (0..node_count).flat_map(|node| {
-            ["client_port", "peer_port"].map(|port| format!("/map/nodes/{node}/{port}"))
-        });
-        for field in ports.chain(["/map/tokens/0/digest".into()]) {
-            *map.pointer_mut(&field).unwrap() = new_map.pointer(&field).unwrap().clone();
-        }
-        fs::write(get_node_path(&directory, node, "cluster.json"), map.to_string()).unwrap();
-    }
-    directory
-}
-
-/// Unpacked files are a copy, which waits for the operator.
-fn launch_copy(directory: TestDirectory) -> TestCluster {
-    let nodes = LocalCluster::start(EXECUTABLE.as_ref(), &directory.get_data_directory()).unwrap();
-    let command = "cluster resume-shard --all --timeout 60s";
-    support::wait_until("the shards are resumed", || directory.run_command(command).code == 0);
-    drop(nodes);
-    TestCluster::launch(directory)
-}
-
-fn get_node_path(directory: &TestDirectory, node: usize, name: &str) -> PathBuf {
-    directory.get_data_directory().join(format!("node-{node}")).join(name)
-}
 
 /// Unpacked files count as restored, unlike those of an upgrade. So each node file gets the
 /// identity that version 0.1.0 would have recorded for them.
@@ -304,6 +244,11 @@ fn a_format_3_directory_keeps_its_balances_history_ids_and_batches() {
 #[test]
 fn a_format_5_directory_keeps_its_balances_history_ids_and_batches() {
     assert_fixture_with_batch("format-5");
+}
+
+#[test]
+fn a_format_6_directory_keeps_its_balances_history_ids_and_batches() {
+    assert_fixture_with_batch("format-6");
 }
 
 /// Checks one of the three runs of the operations in `create_wallet_fixture.py`.

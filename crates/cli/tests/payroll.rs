@@ -4,7 +4,7 @@ mod support;
 
 use std::process::Stdio;
 
-use bursa_protocol::{AccountId, Amount, NodeId};
+use bursa_protocol::{AccountId, Amount, NodeId, get_external_id_shard};
 use serde_json::{Value, json};
 use support::{TestCluster, TestDirectory, wait_until};
 
@@ -199,7 +199,9 @@ fn the_results_file_holds_no_formula_and_is_the_same_payroll() {
 
 /// Returns the cluster, the killed nodes, and three accounts: the payer, a payee on another
 /// available shard, and a payee on the dead shard.
-fn start_cluster_with_dead_shard() -> (TestCluster, Vec<NodeId>, [AccountId; 3]) {
+fn start_cluster_with_dead_shard(
+    prepare: impl FnOnce(&TestCluster),
+) -> (TestCluster, Vec<NodeId>, [AccountId; 3]) {
     let flags = "--shards 8 --accounts 8 --initial-balance 1000000 --block-interval-ms 100 --receipt-quota 25";
     let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
     // Account `n` is on shard `n`. Two nodes hold a majority of one shard, but not of two others.
@@ -219,32 +221,83 @@ fn start_cluster_with_dead_shard() -> (TestCluster, Vec<NodeId>, [AccountId; 3])
         let status = cluster.block_on(cluster.client.get_shard_status(payer as u32));
         status.is_ok_and(|status| status.leader == placement[payer as usize][0])
     });
+    prepare(&cluster);
     // Opens the pair, so that the source holds a window when the destination dies.
     cluster.run_json(&format!("transfer --from {payer} --to {dead} --amount 1"), 0);
     killed.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
+    // Waits for the elections, which the timeouts of the runs do not cover.
+    [payer, alive].iter().for_each(|&account| _ = cluster.get_balance(account));
     (cluster, killed.to_vec(), [payer, alive, dead])
 }
 
 #[test]
-#[should_panic(expected = "a dead payee shard stops the rows of other shards")]
-fn known_issue_a_dead_payee_shard_stops_the_whole_run() {
-    let (cluster, _, [payer, alive, dead]) = start_cluster_with_dead_shard();
-    for account in [payer, alive] {
-        // Waits for the shard's election, which the run's timeout does not cover.
-        cluster.get_balance(account);
-    }
+fn a_run_checks_and_pays_the_rows_of_the_available_shards() {
+    let (cluster, _, [payer, alive, dead]) = start_cluster_with_dead_shard(|_| {});
+    let arguments = format!("pay.csv --from {payer} --batch b --timeout 5s");
+    let run = format!("payroll run {arguments} --stall-timeout 1s");
+    write_rows(&cluster, [(1, alive, 1), (2, dead, 20_000), (3, alive + 800, 1)]);
+    let output = cluster.run_command(&run).assert_code(1);
+    output.assert_contains("insufficient funds").assert_contains("does not exist");
+
     write_rows(&cluster, [(1, alive, 1), (2, dead, 1)]);
-    let run = format!("payroll run pay.csv --from {payer} --batch b");
-    let output = cluster.run_command(&format!("{run} --timeout 3s --stall-timeout 1s"));
-    assert_ne!(output.code, 4, "a dead payee shard stops the rows of other shards: {output:?}");
+    cluster.run_command(&format!("payroll check {arguments}")).assert_code(4);
+    // The dead shard's row is saved if the pair's window has room, and is refused otherwise.
+    let output = cluster.run_command(&run);
+    assert!(matches!(output.code, 0 | 3), "{output:?}");
+    output.assert_contains("are not checked");
     wait_until("the row of the available shard is credited", || {
         cluster.get_balance(alive) == 1_000_100
     });
 }
 
+/// Returns external ids that `shard` resolves, each made of `prefix` and a number.
+fn list_external_ids(prefix: &str, shard: AccountId) -> impl Iterator<Item = String> {
+    let ids = (1..).map(move |number| format!("{prefix}{number}"));
+    ids.filter(move |id| AccountId::from(get_external_id_shard(id, 8)) == shard)
+}
+
+fn create_external_ids(cluster: &TestCluster, prefix: &str) {
+    let ids = (0..8).flat_map(|shard| list_external_ids(prefix, shard).take(2));
+    cluster.block_on(cluster.client.create_accounts(ids.collect())).unwrap();
+}
+
+#[test]
+fn an_external_id_on_a_dead_shard_delays_only_its_own_row() {
+    let (mut cluster, killed, [payer, alive, dead]) =
+        start_cluster_with_dead_shard(|cluster| create_external_ids(cluster, "e"));
+    let [first, second] = [alive, dead].map(|shard| list_external_ids("e", shard).next().unwrap());
+    let rows = format!("reference,external_id,amount\na,{first},1\nb,{second},2\n");
+    cluster.directory.write_file("pay.csv", rows);
+    let run = format!("payroll run pay.csv --from {payer} --batch b");
+    let report = cluster.run_json(&format!("{run} --timeout 5s"), 3);
+    assert_eq!(report["paid_now"]["rows"], 1);
+
+    killed.iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
+    cluster.wait_until_ready();
+    cluster.run_command(&run).assert_code(0).assert_contains("1 paid now, 1 already paid");
+    assert_eq!(cluster.get_balance(payer), 1_000_000 - 100 - 300);
+
+    // The paid row is neither a conflict nor pending while its payee cannot be compared.
+    killed.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
+    [payer, alive].iter().for_each(|&account| _ = cluster.get_balance(account));
+    let report = cluster.run_json(&format!("{run} --timeout 5s"), 4);
+    assert_eq!(report["results"][1]["status"], "unknown");
+}
+
+#[test]
+#[should_panic(expected = "a dead shard stops the rows of other shards")]
+fn known_issue_a_dead_shard_stops_a_run_with_numeric_external_ids() {
+    let (cluster, _, [payer, alive, _]) =
+        start_cluster_with_dead_shard(|cluster| create_external_ids(cluster, ""));
+    let id = list_external_ids("", alive).next().unwrap();
+    cluster.directory.write_file("pay.csv", format!("reference,external_id,amount\na,{id},1\n"));
+    let run = format!("payroll run pay.csv --from {payer} --batch b --timeout 3s");
+    assert_ne!(cluster.run_command(&run).code, 4, "a dead shard stops the rows of other shards");
+}
+
 #[test]
 fn a_dead_destination_delays_only_its_own_rows() {
-    let (mut cluster, killed, [payer, alive, dead]) = start_cluster_with_dead_shard();
+    let (mut cluster, killed, [payer, alive, dead]) = start_cluster_with_dead_shard(|_| {});
     write_rows(&cluster, (0..600).map(|index| (index, if index < 100 { alive } else { dead }, 1)));
     let run = format!("payroll run pay.csv --from {payer} --batch b --allow-repeated-payee");
     let report =

@@ -15,6 +15,7 @@ use bursa_server::{Tuning, find_free_base_port, get_node_directory, write_tuning
 use ring::digest::{SHA256, digest};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
+use support::fixtures::{launch_copy, unpack_fixture};
 use support::{CommandOutput, TIMEOUT, TestCluster, TestDirectory, wait_until};
 
 const JANUARY: &str = "E-1,1,100\nE-2,2,200\nE-3,3,300\n";
@@ -54,17 +55,10 @@ fn derive_row_id(name: &str, reference: &str, generation: u32) -> TransferId {
     uuid::Builder::from_custom_bytes(bytes).into_uuid()
 }
 
-/// Pays as version 0.1.0 did: plain transfers under the rows' ids, and no record of the batch.
-fn pay_unrecorded(cluster: &TestCluster, name: &str, rows: &[(&str, AccountId, Amount)]) {
-    let create_transfer = |&(reference, to, amount): &(&str, AccountId, Amount)| Transfer {
-        id: derive_row_id(name, reference, 0),
-        from: 0,
-        to,
-        amount,
-        max_fee: 0,
-    };
-    let transfers = rows.iter().map(create_transfer).collect();
-    cluster.block_on(cluster.client.transfer(transfers, Wait::Credited)).unwrap();
+/// Starts a cluster in which version 0.1.0 has just paid the batches of `scenario`, which
+/// `create_payroll_fixtures.py` lists.
+fn start_upgraded_cluster(scenario: &str) -> TestCluster {
+    launch_copy(unpack_fixture(&format!("payroll-format-1-{scenario}"), 1, "."))
 }
 
 #[test]
@@ -198,13 +192,7 @@ fn concurrent_runs_with_other_references_or_names_pay_each_payee_once() {
 
 #[test]
 fn a_batch_of_version_0_1_0_is_guarded_and_adopted() {
-    let cluster = start_cluster("");
-    pay_unrecorded(
-        &cluster,
-        "2027-01",
-        &[("E-1", 1, 10_000), ("E-2", 2, 20_000), ("E-3", 3, 30_000)],
-    );
-    pay_unrecorded(&cluster, "bonus", &[("a", 1, 1), ("b", 2, 1)]);
+    let cluster = start_upgraded_cluster("complete");
     let cases = [
         ("2027-01", "E-1,1,100\nE-2,2,200\nE3,3,300\n", "may have already paid account 3"),
         ("2027-1", JANUARY, "same name as batch \"2027-01\""),
@@ -227,9 +215,7 @@ fn a_batch_of_version_0_1_0_is_guarded_and_adopted() {
 
 #[test]
 fn a_run_that_version_0_1_0_left_unfinished_is_resumed() {
-    let cluster = start_cluster("");
-    pay_unrecorded(&cluster, "dec", &[("E-1", 1, 10_000), ("E-2", 2, 20_000), ("E-3", 3, 30_000)]);
-    pay_unrecorded(&cluster, "jan", &[("E-2", 2, 20_000)]);
+    let cluster = start_upgraded_cluster("unfinished");
     run_payroll(&cluster, "run", "jan", JANUARY)
         .assert_code(0)
         .assert_contains("2 paid now, 1 already");
@@ -533,18 +519,36 @@ fn resend_withholds_a_row_whose_other_id_an_earlier_resend_has_paid() {
     assert_eq!(get_balances(&cluster), [0, 20_000]);
 }
 
-/// The listed id stands for one that a rewind lost over 7 days before the latest.
-#[test]
-#[should_panic(expected = "the row is paid twice")]
-fn known_issue_resend_pays_a_row_whose_rerun_precedes_the_recent_rewinds() {
+/// Returns a cluster that paid row `a` of batch `jan` before its only known rewind.
+fn rewind_after_paid_row() -> TestCluster {
     let flags = "--shards 2 --accounts 6 --block-interval-ms 100";
     let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
     cluster.run_json("mint --to 0 --amount 10000", 0);
     run_payroll(&cluster, "run", "jan", "a,2,200\n").assert_code(0);
     rewind_shard(&mut cluster, |_| {});
+    cluster
+}
+
+/// The listed id stands for one that was paid in a history of which the shard has no record.
+#[test]
+fn resend_withholds_a_row_whose_rerun_precedes_the_rewind() {
+    let cluster = rewind_after_paid_row();
     list_row_ids(&cluster, "sent.csv", &[(1, 200)]);
+    cluster.run_command("resend sent.csv").assert_code(1).assert_contains("payee_already_paid");
+    assert_eq!(get_balances(&cluster), [0, 20_000]);
+
+    let id = derive_row_id("bonus", "a", 0);
+    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{id},0,2,5\n"));
+    cluster.run_command("resend sent.csv").assert_code(0);
+}
+
+#[test]
+#[should_panic(expected = "the row is paid twice")]
+fn known_issue_resend_pays_a_row_of_another_history_whose_amount_was_corrected() {
+    let cluster = rewind_after_paid_row();
+    list_row_ids(&cluster, "sent.csv", &[(1, 250)]);
     cluster.run_command("resend sent.csv");
-    assert_ne!(get_balances(&cluster), [0, 40_000], "the row is paid twice");
+    assert_ne!(get_balances(&cluster), [0, 45_000], "the row is paid twice");
 }
 
 #[test]
@@ -648,8 +652,7 @@ fn each_file_of_a_batch_claims_its_restored_debits() {
 }
 
 #[test]
-#[should_panic(expected = "the payee stays blocked")]
-fn known_issue_a_restored_second_payment_of_a_batch_blocks_its_payee() {
+fn a_second_file_releases_its_restored_payment_to_a_claimed_payee() {
     let pay_overtime = |cluster: &TestCluster| {
         run_payroll(cluster, "run --allow-repeated-payee", "jan", "b,1,7\n").assert_code(0);
     };
@@ -658,11 +661,14 @@ fn known_issue_a_restored_second_payment_of_a_batch_blocks_its_payee() {
         pay_overtime(cluster);
     });
     run_payroll(&cluster, "run", "jan", "a,1,100\n").assert_code(0);
-    pay_overtime(&cluster);
-    let exit_code = run_payroll(&cluster, "run", "feb", "a,1,110\n").code;
-    run_payroll(&cluster, "run --allow-repeated-payee", "feb", "a,1,110\n").assert_code(0);
+    // Repeating the first file does not release the debit of the second.
+    run_payroll(&cluster, "run", "jan", "a,1,100\n").assert_code(0);
+    run_payroll(&cluster, "run", "feb", "a,1,110\n").assert_code(1);
+    (0..2).for_each(|_| pay_overtime(&cluster));
+    let batch = cluster.run_json("payroll show --from 0 --batch jan", 0);
+    assert_eq!(batch["paid"], json!({"rows": 2, "amount": "10700"}));
+    run_payroll(&cluster, "run", "feb", "a,1,110\n").assert_code(0);
     assert_eq!(get_balances(&cluster), [21_700]);
-    assert_eq!(exit_code, 0, "the payee stays blocked");
 }
 
 /// Returns a cluster that has lost the rejection of the second of `rows`, and has resent the
@@ -693,12 +699,32 @@ fn a_cancel_replaces_the_lost_rejection_of_a_row() {
 }
 
 #[test]
-#[should_panic(expected = "the rejected row is paid")]
-fn known_issue_a_rerun_pays_a_row_whose_rejection_was_lost() {
+fn a_rerun_refuses_a_replaced_row_whose_rejection_was_lost() {
     let rows = "a,1,100\nb,2,200\n";
     let cluster = lose_rejection_of_replaced_row(rows);
-    run_payroll(&cluster, "run", "jan", rows);
-    assert_ne!(get_balances(&cluster), [10_000, 40_000], "the rejected row is paid");
+    let advice = format!("bursa cancel 0 {}", derive_row_id("jan", "b", 0));
+    for action in ["check", "run", "run --allow-partial"] {
+        run_payroll(&cluster, action, "jan", rows).assert_code(1).assert_contains(&advice);
+    }
+    // The batch predates the recovery, so the amounts need not match.
+    run_payroll(&cluster, "run", "jan", "a,1,100\nb,2,210\n").assert_code(1);
+    // For a batch that may be new, they must.
+    run_payroll(&cluster, "run", "other", "b,2,200\n").assert_code(1).assert_contains("cancel");
+    assert_eq!(get_balances(&cluster), [10_000, 20_000]);
+    run_payroll(&cluster, "run", "bonus", "b,2,5\n").assert_code(0);
+    run_payroll(&cluster, "run --allow-repeated-payee", "jan", rows).assert_code(0);
+    assert_eq!(get_balances(&cluster), [10_000, 40_500]);
+}
+
+#[test]
+#[should_panic(expected = "the cancelled row is paid")]
+fn known_issue_a_rerun_pays_a_row_whose_cancel_was_lost_without_a_replacement() {
+    let cluster = recover_after(10_000, |cluster| {
+        cluster.run_json(&format!("cancel 0 {}", derive_row_id("jan", "b", 0)), 0);
+        run_payroll(cluster, "run", "jan", "a,1,100\nb,2,200\n").assert_code(1);
+    });
+    run_payroll(&cluster, "run", "jan", "a,1,100\nb,2,200\n");
+    assert_ne!(get_balances(&cluster), [10_000, 20_000], "the cancelled row is paid");
 }
 
 #[test]
@@ -735,15 +761,42 @@ fn a_file_beyond_the_memory_limit_stores_no_chunk() {
     }
 }
 
-#[test]
-#[should_panic(expected = "an ordinary transfer blocks the payroll")]
-fn known_issue_an_ordinary_transfer_with_a_version_8_id_counts_as_a_payroll_debit() {
-    let cluster = start_cluster("");
+/// Pays 12.50 to account 1, and returns whether the result is a replay.
+fn send_version_8_transfer(cluster: &TestCluster) -> bool {
     let id = uuid::Builder::from_custom_bytes([7; 16]).into_uuid();
-    let transfer = Transfer { id, from: 0, to: 1, amount: 1250, max_fee: 0 };
-    cluster.block_on(cluster.client.transfer(vec![transfer], Wait::Credited)).unwrap();
-    let output = run_payroll(&cluster, "run", "jan", "E-1,1,12.50\n");
-    assert_eq!(output.code, 0, "an ordinary transfer blocks the payroll");
+    let command = format!("transfer --from 0 --to 1 --amount 12.50 --id {id} --wait credited");
+    cluster.run_json(&command, 0)["replayed"] == true
+}
+
+#[test]
+fn an_ordinary_transfer_with_a_version_8_id_is_no_payroll_debit() {
+    let cluster = start_cluster("");
+    assert_eq!([(); 2].map(|()| send_version_8_transfer(&cluster)), [false, true]);
+    run_payroll(&cluster, "run", "jan", "E-1,1,12.50\n").assert_code(0);
+    assert_eq!(get_balances(&cluster), [2500]);
+}
+
+#[test]
+fn a_restored_ordinary_transfer_with_a_version_8_id_is_no_payroll_debit() {
+    let cluster = recover_after(10_000, |cluster| {
+        send_version_8_transfer(cluster);
+        run_payroll(cluster, "run", "dec", "E-3,3,5\n").assert_code(0);
+    });
+    assert!(send_version_8_transfer(&cluster));
+    run_payroll(&cluster, "run", "jan", "E-3,3,1000\n").assert_code(1);
+    run_payroll(&cluster, "run", "jan", "E-1,1,1000\n").assert_code(0);
+    assert_eq!(get_balances(&cluster), [101_250, 0, 500]);
+}
+
+#[test]
+#[should_panic(expected = "the resent transfer blocks the payroll")]
+fn known_issue_resend_takes_an_ordinary_transfer_with_a_version_8_id_for_a_payroll_row() {
+    let cluster = recover_after(10_000, |_| {});
+    let id = uuid::Builder::from_custom_bytes([7; 16]).into_uuid();
+    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{id},0,2,12.50\n"));
+    cluster.run_command("resend sent.csv").assert_code(0);
+    let output = run_payroll(&cluster, "run", "jan", "E-2,2,1000\n");
+    assert_eq!(output.code, 0, "the resent transfer blocks the payroll");
 }
 
 #[test]
@@ -901,15 +954,7 @@ fn of_concurrent_runs_those_that_overlap_pay_once_and_the_others_all_pay() {
 
 #[test]
 fn a_corrected_file_does_not_repeat_a_batch_of_version_0_1_0() {
-    let cluster = start_cluster("");
-    let references = Vec::from_iter((0..=1000).map(|payee| format!("E-{payee}")));
-    let pay_accounts = |name, payees: std::ops::RangeInclusive<AccountId>| {
-        let rows = payees.map(|payee| (&references[payee as usize][..], payee, 100 + payee % 100));
-        pay_unrecorded(&cluster, name, &Vec::from_iter(rows));
-    };
-    pay_accounts("2027-01", 1..=200);
-    std::thread::sleep(Duration::from_millis(500));
-    pay_accounts("contractors", 301..=1000);
+    let cluster = start_upgraded_cluster("large");
     let corrected = create_rows("e", 1..=199) + "e200,200,9\n";
     assert_repeat(&cluster, "2027-01", &corrected, 199, "an unrecorded batch");
 

@@ -167,6 +167,8 @@ fn list_payroll_cases() -> Vec<(LedgerOperation, &'static str)> {
             (List { limit: 1 }, read),
             (Check(opening.clone()), read),
             (FindClaims { includes_restored_debits: true, payees: vec![3] }, read),
+            (FindRestoredDebits { debits: Vec::new() }, read),
+            (ClaimRestoredDebits { debits: Vec::new() }, write),
             (ReadChunks { compared_revision: 0, first_key: ChunkKey::default() }, read),
             (CheckMemory { digest: [0; 32], chunk_count: 1, row_bytes: 2 }, read),
             (StoreChunk { digest: [0; 32], index: 0, rows: vec![3, 1].into() }, write),

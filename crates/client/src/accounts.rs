@@ -118,7 +118,7 @@ impl Client {
         result.map_err(|error| log.qualify_error(error))
     }
 
-    /// Returns the forms of all padded numeric external ids. Needs every shard.
+    /// Returns the forms of all padded external ids. Needs every shard.
     pub async fn get_id_paddings(&self) -> Result<Vec<IdPadding>, ClientError> {
         let read_shard = |shard| async move {
             let response = self.execute_ledger(shard, LedgerOperation::GetIdPaddings).await?;

@@ -1,17 +1,21 @@
 //! Recording and reading payroll batches. The `bursa-payroll` crate builds a payout from these.
 
 use bursa_protocol::{
-    AccountId, BATCH_LENGTH_MAX, ChunkKey, ContentDigest, DetailedTransfer, EncodedRows,
-    LedgerOperation, PAYROLL_PAGE_LENGTH_MAX, PayrollAction, PayrollBatch, PayrollOpening,
-    PayrollPage, PayrollRequest, PayrollResponse, PayrollReview, Response, RowChunk, Transfer,
-    Wait,
+    AccountId, BATCH_LENGTH_MAX, ChunkKey, ContentDigest, DebitKey, DetailedTransfer, EncodedRows,
+    Event, LedgerOperation, PAYROLL_PAGE_LENGTH_MAX, PayrollAction, PayrollBatch, PayrollOpening,
+    PayrollPage, PayrollRequest, PayrollResponse, PayrollReview, RequestError, Response, RowChunk,
+    StatementCursor, Transfer, Wait,
 };
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::error::match_response;
 use crate::{Client, ClientError, TransferOutcomes};
 
 const CONCURRENT_CHUNK_COUNT: usize = 16;
+
+/// Each step of a search by time waits for a commit, so it reads this many positions at once.
+const SEEK_PROBE_COUNT: u64 = 16;
 
 /// A handle to one batch of one payer, which need not be recorded yet.
 #[derive(Clone)]
@@ -41,6 +45,60 @@ impl Client {
         };
         let transfers = rows.iter().map(|row| row.transfer).collect();
         self.collect_outcomes(transfers, Wait::Credited, &create_operation).await
+    }
+
+    /// Returns a cursor after the events of `payer`'s shard that precede `unix_ms`. Its balance is not set.
+    /// The archive is needed only if it holds the first event from then on, or the one before.
+    pub async fn seek_statement(
+        &self,
+        payer: AccountId,
+        unix_ms: u64,
+    ) -> Result<StatementCursor, ClientError> {
+        let status = self.get_shard_status(self.get_shard(payer)).await?;
+        let (mut start, mut end, mut start_error) = (0, status.event_count, None);
+        while start < end {
+            let probes = (start..end).step_by((end - start).div_ceil(SEEK_PROBE_COUNT) as usize);
+            let read_probe = |probe| self.get_event_stamp(payer, probe);
+            for (probe, stamp) in probes.clone().zip(join_all(probes.map(read_probe)).await) {
+                match stamp {
+                    Err(error @ ClientError::Request(RequestError::HistoryUnavailable(_))) => {
+                        (start, start_error) = (probe + 1, Some(error));
+                    }
+                    Err(error) => return Err(error),
+                    Ok(Some(stamp)) if stamp.unix_ms < unix_ms => {
+                        (start, start_error) = (probe + 1, None)
+                    }
+                    Ok(_) => {
+                        end = probe;
+                        break;
+                    }
+                }
+            }
+        }
+        start_error.map_or(Ok(StatementCursor { event_index: start, balance: 0 }), Err)
+    }
+
+    /// Passes each debit of `payer` from `cursor` on to `visit`, until one's time is `end_unix_ms`
+    /// or later.
+    pub async fn visit_debits(
+        &self,
+        payer: AccountId,
+        cursor: StatementCursor,
+        end_unix_ms: u64,
+        mut visit: impl FnMut(Event),
+    ) -> Result<(), ClientError> {
+        let mut pages = Box::pin(self.stream_statement(payer, Some(cursor)).await?);
+        while let Some(page) = pages.try_next().await? {
+            for event in page.events {
+                if event.stamp.unix_ms >= end_unix_ms {
+                    return Ok(());
+                }
+                if event.record.from == payer && event.record.kind.debits_payer() {
+                    visit(event);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the payer's batches in the order of their names.
@@ -162,6 +220,28 @@ impl PayrollClient {
             let payment_count = (chunks.len() == 0).then_some(payment_count);
             self.execute(PayrollAction::RestoreClaims { payees: chunk.into(), payment_count })
                 .await?;
+        }
+        Ok(())
+    }
+
+    /// Returns those of `debits` that were restored, and that no batch has claimed.
+    pub async fn find_restored_debits(
+        &self,
+        debits: &[DebitKey],
+    ) -> Result<Vec<DebitKey>, ClientError> {
+        let mut restored = Vec::new();
+        for debits in debits.chunks(BATCH_LENGTH_MAX) {
+            let action = PayrollAction::FindRestoredDebits { debits: debits.into() };
+            let response = self.execute(action).await?;
+            restored.extend(match_response!(response, Response::Payroll(PayrollResponse::RestoredDebits(found)) => found)?);
+        }
+        Ok(restored)
+    }
+
+    /// See [`PayrollAction::ClaimRestoredDebits`]. The batch must be open.
+    pub async fn claim_restored_debits(&self, debits: &[DebitKey]) -> Result<(), ClientError> {
+        for debits in debits.chunks(BATCH_LENGTH_MAX) {
+            self.execute(PayrollAction::ClaimRestoredDebits { debits: debits.into() }).await?;
         }
         Ok(())
     }

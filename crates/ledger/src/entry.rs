@@ -15,8 +15,8 @@ use crate::payroll::{BatchKey, BatchUpdate, Cutoffs};
 use crate::receipt::{EncodedReceipts, Position, Receipt, encode_receipts, take_column};
 
 /// Format 2 adds [`NO_DIGEST`] and the updates that store payroll rows. Format 3 adds
-/// details.
-pub const FORMAT_VERSION: u8 = 3;
+/// details. Format 4 adds `Details::is_non_payroll`, and restores payroll debits with their ids.
+pub const FORMAT_VERSION: u8 = 4;
 
 /// The leader had not applied the previous entry. Each block starts with an entry that has a digest.
 pub const NO_DIGEST: u64 = 0;
@@ -140,6 +140,7 @@ pub fn encode_entry(
 
 /// The records of an entry. They are unpacked a part at a time, which stays in the CPU cache.
 pub struct EncodedRecords<'a> {
+    pub format_version: u8,
     pub transfers: EncodedReceipts<'a>,
     kinds: KindColumn<'a>,
     fees: Column<'a>,
@@ -149,7 +150,7 @@ pub struct EncodedRecords<'a> {
 }
 
 pub fn decode_entry(mut input: &[u8]) -> Result<(Header, EncodedRecords<'_>), DecodeError> {
-    take_version(&mut input)?;
+    let format_version = take_version(&mut input)?;
     let header = take_value(&mut input)?;
     let transfers = EncodedReceipts::take(&mut input, SECTION_LENGTH_MAX)?;
     let kinds = KindColumn::new(take_column(&mut input, transfers.length)?, transfers.length)?;
@@ -165,7 +166,15 @@ pub fn decode_entry(mut input: &[u8]) -> Result<(Header, EncodedRecords<'_>), De
     }
     Ok((
         header,
-        EncodedRecords { transfers, kinds, fees, transfer_details, receipts, receipt_details },
+        EncodedRecords {
+            format_version,
+            transfers,
+            kinds,
+            fees,
+            transfer_details,
+            receipts,
+            receipt_details,
+        },
     ))
 }
 
@@ -195,9 +204,9 @@ fn fill_column<T: Clone>(column: &mut Vec<T>, length: usize, value: T) {
     column.resize(length, value);
 }
 
-fn take_version(input: &mut &[u8]) -> Result<(), DecodeError> {
+fn take_version(input: &mut &[u8]) -> Result<u8, DecodeError> {
     match take_value(input)? {
-        1..=FORMAT_VERSION => Ok(()),
+        version @ 1..=FORMAT_VERSION => Ok(version),
         version => Err(DecodeError(format!("format {version}, expected 1 to {FORMAT_VERSION}"))),
     }
 }

@@ -3,6 +3,7 @@
 //! A batch's record is small and stays for ever. Its claims and rows grow with its payees, so they
 //! expire. A batch without all its claims pays nobody until a client restores them from the history.
 
+mod restored;
 mod rows;
 mod timeline;
 mod unrecorded;
@@ -17,6 +18,7 @@ use bursa_protocol::*;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
+use self::restored::{RestoredDebit, RestoredDebits};
 pub use self::rows::{StoredRows, get_chunk_bytes};
 pub use self::timeline::Cutoffs;
 use self::timeline::Timeline;
@@ -77,15 +79,6 @@ struct Claims {
     used_unix_ms: u64,
 }
 
-/// The payroll debits that a recovery or `resend` has restored. Neither knows a debit's batch, so
-/// each counts for every batch of the payer, until one of them restores its claim on the payee.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct RestoredDebits {
-    counts_by_payee: BTreeMap<AccountId, u64>,
-    first_unix_ms: u64,
-    last_unix_ms: u64,
-}
-
 /// Account ids are dense, so a payee takes between one bit and a few bytes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PayeeSet(pub RoaringTreemap);
@@ -110,9 +103,17 @@ pub enum BatchUpdate {
     AcceptRows {
         digest: ContentDigest,
     },
-    /// Has one element per resent row. Only the payer of its key is used.
+    /// Only in logs of format 3. Like the next variant, with only the payees.
     AddRestoredDebits {
         payees: Vec<AccountId>,
+    },
+    /// Has the key and the amount of each resent row. Only the payer of the batch's key is used.
+    AddResentDebits {
+        debits: Vec<(DebitKey, Amount)>,
+    },
+    /// Makes those of `debits` that are still restored debits payments of the batch.
+    ClaimRestoredDebits {
+        debits: Vec<DebitKey>,
     },
 }
 
@@ -129,6 +130,7 @@ impl PayrollBatches {
     pub fn encode(&self, output: &mut Vec<u8>) {
         encode_value(&(self, &self.timeline, &self.batchless_debits), output);
         encode_value(&(&self.restored_counts, &self.rewinds), output);
+        self.restored_debits.values().for_each(|restored| encode_value(&restored.debits, output));
     }
 
     /// Reads its part of a ledger snapshot of format `version`. Those before 3 do not say which
@@ -149,6 +151,11 @@ impl PayrollBatches {
         } else {
             for (&payer, debits) in &batches.restored_debits {
                 batches.batchless_debits.add_debit(payer, debits.last_unix_ms);
+            }
+        }
+        if version >= 6 {
+            for restored in batches.restored_debits.values_mut() {
+                restored.debits = take_value(input)?;
             }
         }
         Ok(batches)
@@ -212,17 +219,37 @@ impl PayrollBatches {
 
     pub fn has_restored_debit(&self, payer: AccountId, payee: AccountId) -> bool {
         let debits = self.restored_debits.get(&payer);
-        debits.is_some_and(|debits| debits.counts_by_payee.contains_key(&payee))
+        debits.is_some_and(|debits| debits.has_payee(payee))
     }
 
-    pub fn add_restored_debit(&mut self, payer: AccountId, payee: AccountId, unix_ms: u64) {
-        let create_debits = || RestoredDebits { first_unix_ms: unix_ms, ..Default::default() };
-        let debits = self.restored_debits.entry(payer).or_insert_with(create_debits);
-        *debits.counts_by_payee.entry(payee).or_default() += 1;
-        debits.last_unix_ms = unix_ms;
+    /// Whether the debit with `key` was restored with its id, and no batch has claimed it.
+    pub fn is_restored_debit(&self, payer: AccountId, key: &DebitKey) -> bool {
+        self.restored_debits.get(&payer).is_some_and(|restored| restored.debits.contains_key(key))
+    }
+
+    pub fn add_restored_debit(
+        &mut self,
+        payer: AccountId,
+        key: DebitKey,
+        amount: Amount,
+        unix_ms: u64,
+    ) {
+        let restored = self.count_restored_debit(payer, unix_ms);
+        restored.debits.insert(key, RestoredDebit { amount, unix_ms });
+    }
+
+    /// Adds a restored debit without its id, for an entry of a format before 4.
+    pub fn add_unidentified_debit(&mut self, payer: AccountId, payee: AccountId, unix_ms: u64) {
+        self.count_restored_debit(payer, unix_ms).add_unidentified_debit(payee);
+    }
+
+    fn count_restored_debit(&mut self, payer: AccountId, unix_ms: u64) -> &mut RestoredDebits {
         *self.restored_counts.entry(payer).or_default() += 1;
         self.unrecorded_debits.add_debit(payer, unix_ms);
         self.batchless_debits.add_debit(payer, unix_ms);
+        let restored = self.restored_debits.entry(payer).or_insert(RestoredDebits::new(unix_ms));
+        restored.last_unix_ms = unix_ms;
+        restored
     }
 
     pub fn get_restored_count(&self, payer: AccountId) -> u64 {
@@ -241,10 +268,9 @@ impl PayrollBatches {
         self.rewinds.last().map(|&(_, reopened_unix_ms)| reopened_unix_ms)
     }
 
-    /// Returns where the rewinds within the claim retention time began.
-    pub fn get_rewind_points(&self, cutoffs: Cutoffs) -> impl Iterator<Item = HistoryPoint> {
-        let recent = self.rewinds.iter().filter(move |it| it.1 >= cutoffs.claims_unix_ms);
-        recent.map(|&(point, _)| point)
+    /// Returns the rewinds, oldest first.
+    pub fn get_rewinds(&self) -> impl Iterator<Item = Rewind> {
+        self.rewinds.iter().map(|&(point, reopened_unix_ms)| Rewind { point, reopened_unix_ms })
     }
 
     /// Returns by payer how many rows its batches pay in the entry with `updates`.
@@ -322,7 +348,13 @@ impl PayrollBatches {
             }
             BatchUpdate::AcceptRows { digest } => self.rows.accept_file(key, *digest, unix_ms),
             BatchUpdate::AddRestoredDebits { payees } => {
-                payees.iter().for_each(|&payee| self.add_restored_debit(key.0, payee, unix_ms));
+                payees.iter().for_each(|&payee| self.add_unidentified_debit(key.0, payee, unix_ms));
+                Ok(())
+            }
+            BatchUpdate::AddResentDebits { debits } => {
+                for &(debit_key, amount) in debits {
+                    self.add_restored_debit(key.0, debit_key, amount, unix_ms);
+                }
                 Ok(())
             }
             _ => {
@@ -355,7 +387,19 @@ impl PayrollBatches {
             BatchUpdate::Open(_)
             | BatchUpdate::StoreChunk { .. }
             | BatchUpdate::AcceptRows { .. }
-            | BatchUpdate::AddRestoredDebits { .. } => {}
+            | BatchUpdate::AddRestoredDebits { .. }
+            | BatchUpdate::AddResentDebits { .. } => {}
+            BatchUpdate::ClaimRestoredDebits { debits } => {
+                let Some(restored) = self.restored_debits.get_mut(&key.0) else { return Ok(()) };
+                for debit_key in debits {
+                    if let Some(debit) = restored.debits.remove(debit_key) {
+                        claims.payees.0.insert(debit_key.payee);
+                        batch.paid.add_payments(1, debit.amount.into(), debit.unix_ms);
+                        record.active_unix_ms = record.active_unix_ms.max(debit.unix_ms);
+                    }
+                }
+                self.restored_debits.retain(|_, debits| !debits.is_empty());
+            }
             BatchUpdate::RestoreClaims { payees, payment_count } => {
                 // A restored debit has the time of its recovery, so an older batch owns none.
                 let mut restored = (self.restored_debits.get_mut(&key.0))
@@ -364,10 +408,10 @@ impl PayrollBatches {
                     if claims.payees.0.insert(payments[0])
                         && let Some(debits) = &mut restored
                     {
-                        payments.iter().for_each(|&payee| debits.remove_debit(payee));
+                        payments.iter().for_each(|&payee| debits.remove_unidentified_debit(payee));
                     }
                 }
-                self.restored_debits.retain(|_, debits| !debits.counts_by_payee.is_empty());
+                self.restored_debits.retain(|_, debits| !debits.is_empty());
                 batch.has_all_claims |= *payment_count == Some(batch.paid.count);
             }
             BatchUpdate::Pay(debits) => {
@@ -477,15 +521,6 @@ impl PayeeSet {
         let overheads =
             container_counts.map(|count| BITMAP_BYTES + CONTAINER_BYTES * u64::from(count));
         overheads.sum::<u64>() + self.0.serialized_size() as u64
-    }
-}
-
-impl RestoredDebits {
-    fn remove_debit(&mut self, payee: AccountId) {
-        match self.counts_by_payee.get_mut(&payee) {
-            Some(count @ 2..) => *count -= 1,
-            _ => drop(self.counts_by_payee.remove(&payee)),
-        }
     }
 }
 

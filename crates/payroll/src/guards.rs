@@ -5,15 +5,13 @@
 
 use bursa_client::ClientError;
 use bursa_protocol::{
-    AccountId, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, PayrollOpening, PayrollPayments,
-    PayrollReview,
+    AccountId, Amount, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, PayrollOpening, PayrollReview,
 };
 use foldhash::{HashMap, HashSet};
 use rayon::slice::ParallelSliceMut;
 
 use crate::lookalikes::{could_have_lookalike, find_lookalikes};
 use crate::normalize::normalize_batch_name;
-use crate::payroll::compute_content;
 use crate::results::format_date;
 use crate::{Entry, Payee, Payroll, Problem, Row, RowState};
 
@@ -53,6 +51,7 @@ impl Payroll {
             let mut repeats = self.find_repeated_payees();
             repeats.extend(self.find_claimed_payees().await?);
             repeats.extend(self.find_unrecorded_payees().await?);
+            repeats.extend(self.find_replaced_rows().await?);
             repeats.sort_by_key(|problem| problem.line);
             repeats.dedup_by_key(|problem| problem.line);
             problems.extend(repeats);
@@ -89,59 +88,12 @@ impl Payroll {
             }
         }
         self.is_open = true;
-        self.restore_claims(opening.paid.count).await?;
+        let payments = self.entries.iter().filter_map(Entry::get_earlier_payment);
+        self.restore_claims(payments, opening.paid.count).await?;
         Ok(Vec::new())
     }
 
-    /// Claims the payees of the rows that a recovery or `resend` has restored, which releases them
-    /// for the payer's other batches. It precedes the guards, since two batches may each be refused
-    /// for the other's debits.
-    pub async fn claim_restored_debits(&mut self) -> Result<(), ClientError> {
-        if !self.has_restored_debits || self.get_earlier_payments().count == 0 {
-            return Ok(());
-        }
-        let paid = self.sum_batch_payments().await?;
-        if self.batch.as_ref().is_some_and(|batch| paid.count <= batch.paid.count) {
-            return Ok(());
-        }
-        // The stored rows guard the released payees against other batches. The pending rows have
-        // passed no guard, so they must not become the batch's content.
-        let payments = self.entries.iter().filter_map(Entry::get_earlier_payment);
-        let (content, chunks) =
-            compute_content(payments.map(|(payee, amount, _)| (payee, amount)).collect());
-        self.batch_client.store_chunks(content.digest, &chunks).await?;
-        let opening = PayrollOpening {
-            content,
-            paid,
-            has_pending_rows: false,
-            ..self.create_opening(Overrides::default())
-        };
-        // Otherwise a concurrent run has opened the batch, and restores the claims.
-        if self.send_opening(opening, chunks.len() as u32).await?.is_none() {
-            self.is_open = true;
-            self.restore_claims(paid.count).await?;
-        }
-        Ok(())
-    }
-
-    /// Sums the payments of the batch's record and of this file. A record that has all its claims
-    /// lacks every payment to another payee.
-    async fn sum_batch_payments(&self) -> Result<PayrollPayments, ClientError> {
-        let file_payments = self.get_earlier_payments();
-        let Some(batch) = self.batch.as_ref().filter(|batch| batch.has_all_claims) else {
-            return Ok(file_payments);
-        };
-        let payments = self.entries.iter().filter_map(Entry::get_earlier_payment);
-        let payees = Vec::from_iter(payments.clone().map(|(payee, ..)| payee));
-        let claimed = HashSet::from_iter(self.batch_client.find_claims(&payees, false).await?);
-        let mut paid = batch.paid;
-        for (_, amount, unix_ms) in payments.filter(|(payee, ..)| !claimed.contains(payee)) {
-            paid.add_payments(1, amount.into(), unix_ms);
-        }
-        Ok(if paid.count > file_payments.count { paid } else { file_payments })
-    }
-
-    async fn send_opening(
+    pub(crate) async fn send_opening(
         &self,
         opening: PayrollOpening,
         chunk_count: u32,
@@ -150,11 +102,13 @@ impl Payroll {
         self.batch_client.open_batch(opening, chunk_count, revision, self.batch_version).await
     }
 
-    /// Gives the open batch the payees of its earlier payments, unless it has all its claims.
-    async fn restore_claims(&self, payment_count: u64) -> Result<(), ClientError> {
-        let mut payees = Vec::from_iter(
-            self.entries.iter().filter_map(|entry| Some(entry.get_earlier_payment()?.0)),
-        );
+    /// Gives the open batch the payees of `payments`, unless it has all its claims.
+    pub(crate) async fn restore_claims(
+        &self,
+        payments: impl Iterator<Item = (AccountId, Amount, u64)>,
+        payment_count: u64,
+    ) -> Result<(), ClientError> {
+        let mut payees = Vec::from_iter(payments.map(|(payee, ..)| payee));
         if !payees.is_empty() {
             let page = self.batch_client.get_batch().await?;
             if !page.batches.iter().all(|batch| batch.has_all_claims) {
@@ -209,7 +163,7 @@ impl Payroll {
             || self.local_unix_ms.saturating_sub(unix_ms) > PAYROLL_REPEAT_INTERVAL_MS
     }
 
-    fn create_opening(&self, overrides: Overrides) -> PayrollOpening {
+    pub(crate) fn create_opening(&self, overrides: Overrides) -> PayrollOpening {
         PayrollOpening {
             normalized_name: normalize_batch_name(self.batch_client.get_batch_name()),
             content: self.content,

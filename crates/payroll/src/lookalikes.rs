@@ -1,11 +1,11 @@
 //! Finds accounts whose external id a spreadsheet or an editor turns into another one.
 
 use bursa_client::{Client, ClientError};
-use bursa_protocol::{AccountId, EXTERNAL_ID_BYTES_MAX, IdPadding};
+use bursa_protocol::{AccountId, EXTERNAL_ID_BYTES_MAX, IdPadding, count_padding_bytes};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::payroll::LOOKUP_ROW_COUNT;
-use crate::spreadsheet::{is_padding, normalize_external_id, trim_cell, unescape_cell};
+use crate::spreadsheet::{normalize_external_id, trim_cell, unescape_cell};
 use crate::{AccountRow, Problem};
 
 /// Returns the index of each of `external_ids` that could be a rewritten form of another
@@ -43,10 +43,20 @@ pub async fn find_lookalikes(
 /// Each comes with its cell's index and its external id, in the order of `cells`.
 pub async fn find_padded_accounts<'a>(
     client: &Client,
-    cells: impl Iterator<Item = (usize, &'a str)>,
+    cells: impl Iterator<Item = (usize, &'a str)> + Clone,
 ) -> Result<Vec<(usize, &'a str, AccountId)>, ClientError> {
-    let mut remaining =
-        cells.flat_map(|(index, cell)| list_readings(cell).into_iter().map(move |id| (index, id)));
+    // Trying every trim takes the product of the two sides, but asking for those in use needs every shard.
+    let has_many_trims = |text| {
+        let (leading_bytes, trailing_bytes) = count_padding_bytes(text);
+        leading_bytes * trailing_bytes > leading_bytes + trailing_bytes
+    };
+    let paddings = match cells.clone().flat_map(|(_, cell)| list_texts(cell)).any(has_many_trims) {
+        true => Some(list_whitespace_paddings(&client.get_id_paddings().await?)),
+        false => None,
+    };
+    let mut remaining = cells.flat_map(|(index, cell)| {
+        list_readings(cell, paddings.as_deref()).into_iter().map(move |id| (index, id))
+    });
     let mut found = Vec::new();
     loop {
         let candidates = Vec::from_iter(remaining.by_ref().take(LOOKUP_ROW_COUNT));
@@ -64,10 +74,26 @@ pub fn is_exact_reading(cell: &str, id: &str) -> bool {
     [cell, trim_cell(cell)].into_iter().any(|text| id == text || id == unescape_cell(text))
 }
 
-/// Returns the external ids that `cell` could name, other than its normalized one.
-fn list_readings(cell: &str) -> Vec<&str> {
-    let unescaped = unescape_cell(&cell[count_leading_padding_bytes(cell)..]);
-    let mut ids = Vec::from_iter([cell, unescaped].into_iter().flat_map(list_partial_trims));
+/// Returns the leading and trailing bytes of padding that an account's id can have.
+fn list_whitespace_paddings(paddings: &[IdPadding]) -> Vec<(usize, usize)> {
+    let lengths = paddings.iter().filter_map(|padding| match *padding {
+        IdPadding::Whitespace { leading_bytes, trailing_bytes } => {
+            Some((leading_bytes.into(), trailing_bytes.into()))
+        }
+        IdPadding::Number { .. } => None,
+    });
+    lengths.chain([(0, 0)]).collect()
+}
+
+/// Returns `cell` with its apostrophe and without.
+fn list_texts(cell: &str) -> [&str; 2] {
+    [cell, unescape_cell(&cell[count_padding_bytes(cell).0..])]
+}
+
+/// Returns the external ids that `cell` could name, other than its normalized one. They have one of
+/// `paddings`, if those are known.
+fn list_readings<'a>(cell: &'a str, paddings: Option<&[(usize, usize)]>) -> Vec<&'a str> {
+    let mut ids = list_texts(cell).map(|text| list_partial_trims(text, paddings)).concat();
     let normalized_id = normalize_external_id(cell);
     ids.retain(|id| *id != normalized_id);
     ids.sort_unstable();
@@ -76,17 +102,21 @@ fn list_readings(cell: &str) -> Vec<&str> {
 }
 
 /// Returns `text` with each part of its white space that fits into an external id.
-fn list_partial_trims(text: &str) -> impl Iterator<Item = &str> {
-    let trimmed_start = count_leading_padding_bytes(text);
-    let trimmed_end = trimmed_start + trim_cell(text).len();
-    (trimmed_end.saturating_sub(EXTERNAL_ID_BYTES_MAX)..=trimmed_start).flat_map(move |start| {
-        let ends = trimmed_end..=text.len().min(start + EXTERNAL_ID_BYTES_MAX);
-        ends.filter_map(move |end| text.get(start..end))
-    })
-}
-
-fn count_leading_padding_bytes(text: &str) -> usize {
-    text.len() - text.trim_start_matches(is_padding).len()
+fn list_partial_trims<'a>(text: &'a str, paddings: Option<&[(usize, usize)]>) -> Vec<&'a str> {
+    let (leading_bytes, trailing_bytes) = count_padding_bytes(text);
+    let get_trim = |(leading, trailing): (usize, usize)| {
+        let start = leading_bytes.checked_sub(leading)?;
+        let id = text.get(start..text.len() - trailing_bytes + trailing)?;
+        (id.len() <= EXTERNAL_ID_BYTES_MAX).then_some(id)
+    };
+    let list_lengths = |bytes: usize| 0..=bytes.min(EXTERNAL_ID_BYTES_MAX);
+    match paddings {
+        Some(paddings) => paddings.iter().copied().filter_map(get_trim).collect(),
+        None => list_lengths(leading_bytes)
+            .flat_map(|leading| list_lengths(trailing_bytes).map(move |it| (leading, it)))
+            .filter_map(get_trim)
+            .collect(),
+    }
 }
 
 /// Whether another account's id could have been rewritten to `id`.

@@ -7,7 +7,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use bursa_client::{Client, ClientError, PayrollClient};
 use bursa_protocol::{
     Account, AccountId, AccountStatus, Amount, EncodedRows, PayrollBatch, PayrollContent,
-    PayrollPayments, TransferId, TransferResult, TransferStatus,
+    PayrollPayments, RetryReason, Rewind, TransferId, TransferResult, TransferStatus,
+    UnknownReason,
 };
 use compact_str::CompactString;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,6 +16,9 @@ use rayon::prelude::*;
 use ring::digest::{Context, SHA256};
 
 use crate::lookalikes::{find_padded_accounts, is_exact_reading};
+use crate::payees::{
+    UnavailableShards, find_unpayable_accounts, get_id_shard, resolve_external_ids,
+};
 use crate::reference::derive_transfer_id;
 use crate::rows::{Payment, encode_chunks};
 use crate::{Payee, PayrollFile, Problem, Row, SkippedRow};
@@ -32,6 +36,13 @@ const PROBE_DEPTH_MAX: usize = 4096;
 
 /// Stands for the payee of a row that has no account.
 const UNRESOLVED: AccountId = AccountId::MAX;
+
+/// The state of an unpaid row whose external id could not be looked up.
+const POSTPONED: RowState = RowState::Sent(TransferResult::RetryLater {
+    reason: RetryReason::DestinationUnavailable,
+    current_fee: 0,
+    retry_after_ms: 0,
+});
 
 pub struct Payroll {
     pub(crate) client: Client,
@@ -55,6 +66,10 @@ pub struct Payroll {
     pub(crate) has_restored_debits: bool,
     /// The payer's count of restored debits, from before the rows were looked up.
     pub(crate) restored_count: u64,
+    /// The rewinds of the payer's shard, oldest first.
+    pub(crate) rewinds: Vec<Rewind>,
+    /// A rewind that ended from this time on may have lost any batch.
+    pub(crate) guarded_since_unix_ms: u64,
     /// The version of `batch`.
     pub(crate) batch_version: u64,
     /// A batch that was active from this time on counts as recent.
@@ -65,6 +80,7 @@ pub struct Payroll {
     pub(crate) local_unix_ms: u64,
     /// Whether this process has opened the batch.
     pub(crate) is_open: bool,
+    unavailable_shards: UnavailableShards,
     /// See [`PayrollFile::exact_cells`].
     pub(crate) exact_cells: Vec<(u64, CompactString)>,
     /// By line, the external id of another account that the padded or escaped cell names.
@@ -83,6 +99,8 @@ pub struct Entry {
     generation: u32,
     /// The time of the debit, if the lookup found one.
     paid_unix_ms: Option<NonZeroU64>,
+    /// Whether the shard of the row's external id was unavailable.
+    is_unresolved: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,6 +133,7 @@ impl Payroll {
             state: RowState::Pending,
             generation: 0,
             paid_unix_ms: None,
+            is_unresolved: false,
             row,
         };
         // From the back, so that `rows` shrinks while `entries` grows.
@@ -125,10 +144,16 @@ impl Payroll {
             rows.shrink_to_fit();
         }
         entries.reverse();
-        for entries in entries.chunks_mut(LOOKUP_ROW_COUNT) {
-            resolve_external_ids(&client, entries).await?;
-        }
+        let mut unavailable_shards = UnavailableShards::new();
+        resolve_external_ids(&client, &mut entries, &mut unavailable_shards).await?;
         let padded_lookalikes = resolve_padded_ids(&client, &mut entries, &exact_cells).await?;
+        if !unavailable_shards.is_empty() {
+            for entry in &mut entries {
+                let shard = get_id_shard(&client, entry);
+                entry.is_unresolved = shard.is_some_and(|it| unavailable_shards.contains_key(&it));
+                entry.account = entry.account.filter(|_| !entry.is_unresolved);
+            }
+        }
         let get_payment = |entry: &Entry| (entry.account.unwrap_or(UNRESOLVED), entry.row.amount);
         let local_unix_ms = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         let (content, chunks) = compute_content(entries.par_iter().map(get_payment).collect());
@@ -142,11 +167,14 @@ impl Payroll {
             first_recorded_unix_ms: page.first_recorded_unix_ms,
             has_restored_debits: page.has_restored_debits,
             restored_count: page.restored_count,
+            rewinds: page.rewinds,
+            guarded_since_unix_ms: page.guarded_since_unix_ms,
             batch_version: page.batch_version,
             recent_since_unix_ms: page.recent_since_unix_ms,
             unix_ms: page.unix_ms.max(local_unix_ms),
             local_unix_ms,
             is_open: false,
+            unavailable_shards,
             exact_cells,
             padded_lookalikes,
             unambiguous_lines: Vec::new(),
@@ -160,6 +188,7 @@ impl Payroll {
         if page.may_have_batchless_debits {
             payroll.probe_later_ids().await?;
         }
+        payroll.entries.iter_mut().for_each(Entry::postpone_if_unresolved);
         Ok(payroll)
     }
 
@@ -257,31 +286,40 @@ impl Payroll {
             entry.generation += 1;
             entry.id = derive_transfer_id(batch_name, &entry.row.get_key(), entry.generation);
             entry.state = RowState::Pending;
+            entry.postpone_if_unresolved();
         }
     }
 
-    /// Returns the reasons why paying the pending rows now would not settle the whole file.
-    pub async fn find_problems(&self) -> Result<Vec<Problem>, ClientError> {
-        let mut problems = Vec::from_iter(self.check_payer());
-        for entries in self.entries.chunks(LOOKUP_ROW_COUNT) {
-            let get_payee =
-                |entry: &Entry| entry.account.filter(|_| entry.state == RowState::Pending);
-            let payees = entries.iter().filter_map(get_payee).collect();
-            let mut statuses = self.client.resolve_accounts(payees).await?.into_iter();
-            for entry in entries {
-                let message =
-                    self.check_entry(entry, get_payee(entry).and_then(|_| statuses.next()?));
-                problems.extend(message.map(|message| Problem::for_line(entry.row.line, message)));
-            }
-        }
-        Ok(problems)
+    /// Returns the shards whose payees could not be looked up. Their rows are unchecked.
+    pub const fn get_unavailable_shards(&self) -> &UnavailableShards {
+        &self.unavailable_shards
+    }
+
+    /// Returns the reasons why paying the pending rows now would not settle the whole file, other
+    /// than [unavailable shards](Self::get_unavailable_shards).
+    pub async fn find_problems(&mut self) -> Result<Vec<Problem>, ClientError> {
+        let pending = self.entries.iter().filter(|entry| entry.state == RowState::Pending);
+        let payees = pending.filter_map(|entry| entry.account);
+        let unpayable =
+            find_unpayable_accounts(&self.client, payees, &mut self.unavailable_shards).await?;
+        let check_entry = |entry: &Entry| {
+            let status = entry.account.and_then(|account| unpayable.get(&account).copied());
+            let message = self.check_entry(entry, status.unwrap_or(Some(AccountStatus::Open)))?;
+            Some(Problem::for_line(entry.row.line, message))
+        };
+        Ok(self
+            .check_payer()
+            .into_iter()
+            .chain(self.entries.iter().filter_map(check_entry))
+            .collect())
     }
 
     fn check_payer(&self) -> Option<Problem> {
         let (Account { id, held, frozen, status, .. }, available) =
             (&self.payer, self.payer.get_available());
         let currency = self.client.get_currency();
-        let pending = self.entries.iter().filter(|entry| entry.state == RowState::Pending);
+        let pending =
+            self.entries.iter().filter(|it| [RowState::Pending, POSTPONED].contains(&it.state));
         let outstanding: u128 = pending.map(|entry| u128::from(entry.row.amount)).sum();
         if *status != AccountStatus::Open && outstanding > 0 {
             return Some(Problem::for_file(format!(
@@ -364,6 +402,18 @@ impl Entry {
         matches!(self.state, RowState::Sent(TransferResult::Rejected { reason, .. }) if reason.is_recorded())
     }
 
+    /// Without its account, a row can be neither sent nor compared with its debit.
+    fn postpone_if_unresolved(&mut self) {
+        match self.state {
+            RowState::Pending if self.is_unresolved => self.state = POSTPONED,
+            RowState::Conflict { .. } if self.is_unresolved => {
+                self.state =
+                    RowState::Sent(TransferResult::Unknown { reason: UnknownReason::Timeout });
+            }
+            _ => {}
+        }
+    }
+
     fn apply_status(&mut self, TransferStatus { event, result }: &TransferStatus) {
         let (account, amount) = (event.record.to, event.record.amount);
         let is_paid = !matches!(result, TransferResult::Rejected { .. });
@@ -391,16 +441,6 @@ pub(crate) fn compute_content(mut payments: Vec<Payment>) -> (PayrollContent, Ve
     };
     payments.truncate(payments.partition_point(|&(payee, _)| payee < UNRESOLVED));
     (content, encode_chunks(&payments))
-}
-
-async fn resolve_external_ids(client: &Client, entries: &mut [Entry]) -> Result<(), ClientError> {
-    let external_ids = entries.iter().filter_map(|entry| entry.row.payee.get_external_id());
-    let accounts = client.resolve_external_ids(external_ids.map(String::from).collect()).await?;
-    let entries = entries.iter_mut().filter(|entry| entry.row.payee.get_external_id().is_some());
-    for (entry, found) in entries.zip(accounts) {
-        entry.account = found.filter(|&found| entry.account.is_none_or(|given| given == found));
-    }
-    Ok(())
 }
 
 /// Gives a row without an account the one that its padded or escaped cell names. Returns a second

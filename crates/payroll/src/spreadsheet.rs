@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 pub use bursa_client::{escape_cell, unescape_cell};
-use bursa_protocol::EXTERNAL_ID_BYTES_MAX;
+use bursa_protocol::{EXTERNAL_ID_BYTES_MAX, is_padding};
 use compact_str::CompactString;
 use regex::Regex;
 
@@ -32,10 +32,6 @@ const TOTAL_WORDS: [&str; 5] = ["total", "totals", "subtotal", "summe", "gesamt"
 
 pub(crate) fn trim_cell(cell: &str) -> &str {
     cell.trim_matches(is_padding)
-}
-
-pub(crate) const fn is_padding(character: char) -> bool {
-    character.is_whitespace() || matches!(character, '\u{200B}' | '\u{FEFF}' | '\u{1A}')
 }
 
 pub(crate) const SCIENTIFIC_NOTATION_CAUSE: &str = "is in scientific notation, so a spreadsheet \

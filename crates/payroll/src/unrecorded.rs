@@ -5,12 +5,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bursa_client::ClientError;
-use bursa_protocol::{
-    Event, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, RequestError, StatementCursor, is_payroll_id,
-};
+use bursa_protocol::{DetailedRecord, Event, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch};
 use foldhash::{HashMap, HashSet};
-use futures::TryStreamExt;
-use futures::future::join_all;
 use regex::Captures;
 
 use crate::guards::REPEATED_PAYEE_ADVICE;
@@ -22,9 +18,6 @@ use crate::{Payroll, Problem};
 
 /// How many rows are probed under each spelling of the batch's name.
 const PROBED_ROW_COUNT: usize = 16;
-
-/// Each step of a search by time waits for a commit, so it reads this many positions at once.
-const SEEK_PROBE_COUNT: u64 = 16;
 
 /// A debit names no batch, so a longer pause between two debits is taken for the end of one.
 const BATCH_GAP_MS: u64 = 200;
@@ -170,54 +163,18 @@ impl Payroll {
         if period.is_empty() {
             return Ok(debits);
         }
-        let cursor = self.seek_statement(period.start).await?;
-        let mut pages = Box::pin(self.client.stream_statement(self.payer.id, Some(cursor)).await?);
-        while let Some(page) = pages.try_next().await? {
-            let is_last = page.events.last().is_none_or(|event| event.stamp.unix_ms >= period.end);
-            debits.extend(page.events.into_iter().filter(
-                |Event { record, stamp, details, .. }| {
-                    record.from == self.payer.id
-                        && is_payroll_id(record.id)
-                        && details.is_empty()
-                        && period.contains(&stamp.unix_ms)
-                },
-            ));
-            if is_last {
-                break;
-            }
-        }
+        let cursor = self.client.seek_statement(self.payer.id, period.start).await?;
+        let add_debit = |event: Event| {
+            let is_row = DetailedRecord::from(&event).is_payroll_debit()
+                && event.details.reference.is_none();
+            debits.extend((is_row && period.contains(&event.stamp.unix_ms)).then_some(event));
+        };
+        self.client.visit_debits(self.payer.id, cursor, period.end, add_debit).await?;
         if !debits.is_empty() {
             let own_ids = HashSet::from_iter(self.entries.iter().map(|entry| entry.id));
             debits.retain(|event| !own_ids.contains(&event.record.id));
         }
         Ok(debits)
-    }
-
-    /// Returns a cursor after the shard's events that precede `unix_ms`. Its balance is not set.
-    /// The archive is needed only if it holds the first event from then on, or the one before.
-    async fn seek_statement(&self, unix_ms: u64) -> Result<StatementCursor, ClientError> {
-        let status = self.client.get_shard_status(self.client.get_shard(self.payer.id)).await?;
-        let (mut start, mut end, mut start_error) = (0, status.event_count, None);
-        while start < end {
-            let probes = (start..end).step_by((end - start).div_ceil(SEEK_PROBE_COUNT) as usize);
-            let read_probe = |probe| self.client.get_event_stamp(self.payer.id, probe);
-            for (probe, stamp) in probes.clone().zip(join_all(probes.map(read_probe)).await) {
-                match stamp {
-                    Err(error @ ClientError::Request(RequestError::HistoryUnavailable(_))) => {
-                        (start, start_error) = (probe + 1, Some(error));
-                    }
-                    Err(error) => return Err(error),
-                    Ok(Some(stamp)) if stamp.unix_ms < unix_ms => {
-                        (start, start_error) = (probe + 1, None)
-                    }
-                    Ok(_) => {
-                        end = probe;
-                        break;
-                    }
-                }
-            }
-        }
-        start_error.map_or(Ok(StatementCursor { event_index: start, balance: 0 }), Err)
     }
 }
 

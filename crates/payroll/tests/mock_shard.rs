@@ -1,7 +1,7 @@
 //! Payroll against a mock shard, whose clock and refusals a test controls. Time is virtual.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
 use bursa_client::{Client, Connection, Connector, DEFAULT_TIMEOUT, create_transfer_id};
@@ -24,12 +24,19 @@ struct MockShard {
     recent_since_unix_ms: u64,
     /// Until then, payments get no response.
     silent_until: Instant,
+    /// The external ids that were looked up.
+    resolved_ids: Arc<Mutex<Vec<String>>>,
 }
 
 impl MockShard {
     fn new() -> Self {
         let recent_since_unix_ms = NOW_UNIX_MS - DAY_MS;
-        Self { unix_ms: NOW_UNIX_MS, recent_since_unix_ms, silent_until: Instant::now() }
+        Self {
+            unix_ms: NOW_UNIX_MS,
+            recent_since_unix_ms,
+            silent_until: Instant::now(),
+            resolved_ids: Arc::default(),
+        }
     }
 
     async fn load_payroll(self, text: &str) -> Payroll {
@@ -58,7 +65,11 @@ impl MockShard {
                 Some(Response::TransferStatuses(vec![None; ids.len()]))
             }
             Operation::Ledger(LedgerOperation::ResolveExternalIds { external_ids }) => {
+                self.resolved_ids.lock().unwrap().extend(external_ids.iter().cloned());
                 Some(Response::ResolvedExternalIds(vec![None; external_ids.len()]))
+            }
+            Operation::Ledger(LedgerOperation::GetIdPaddings) => {
+                Some(Response::IdPaddings(Vec::from_iter(IdPadding::from_external_id("  bob "))))
             }
             Operation::Ledger(LedgerOperation::Payroll(request)) => match request.action {
                 PayrollAction::List { .. } => {
@@ -81,7 +92,8 @@ impl MockShard {
             unrecorded_until_unix_ms: None,
             has_restored_debits: false,
             restored_count: 0,
-            rewind_points: Vec::new(),
+            rewinds: Vec::new(),
+            guarded_since_unix_ms: 0,
             may_have_batchless_debits: false,
             unix_ms: self.unix_ms,
             recent_since_unix_ms: self.recent_since_unix_ms,
@@ -149,4 +161,12 @@ async fn the_clock_of_a_shard_ages_a_batch_only_if_its_block_count_agrees() {
         let refusals = payroll.find_refusals(Overrides::default()).await.unwrap();
         assert_eq!(refusals.len(), refusal_count, "{refusals:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_centered_external_id_is_looked_up_only_with_the_paddings_that_accounts_have() {
+    let shard = MockShard::new();
+    let text = format!("reference,external_id,amount\na,{:^50},1.00\n", "ann");
+    shard.clone().load_payroll(&text).await;
+    assert_eq!(*shard.resolved_ids.lock().unwrap(), ["ann", "  ann "]);
 }

@@ -98,26 +98,46 @@ pub struct CreatedAccount {
     pub status: AccountStatus,
 }
 
-/// The form of an external id such as `00123` or `+4412`, which a spreadsheet reads as a number
-/// and saves without its prefix.
+/// The form of an external id that a spreadsheet or an editor shortens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct IdPadding {
-    has_plus: bool,
-    digit_count: u8,
+pub enum IdPadding {
+    /// Such as `00123` or `+4412`, which a spreadsheet reads as a number and saves without its prefix.
+    Number { has_plus: bool, digit_count: u8 },
+    /// The bytes of [padding](is_padding) around an id that has any.
+    Whitespace { leading_bytes: u8, trailing_bytes: u8 },
+}
+
+/// Whether `character` is trimmed from the ends of a file's cell.
+pub const fn is_padding(character: char) -> bool {
+    character.is_whitespace() || matches!(character, '\u{200B}' | '\u{FEFF}' | '\u{1A}')
+}
+
+/// Returns the bytes of padding at the start and at the end of `text`.
+pub fn count_padding_bytes(text: &str) -> (usize, usize) {
+    let rest = text.trim_start_matches(is_padding);
+    (text.len() - rest.len(), rest.len() - rest.trim_end_matches(is_padding).len())
 }
 
 impl IdPadding {
     pub fn from_external_id(external_id: &str) -> Option<Self> {
+        let (leading_bytes, trailing_bytes) = count_padding_bytes(external_id);
+        if leading_bytes + trailing_bytes > 0 {
+            return Some(Self::Whitespace {
+                leading_bytes: leading_bytes.try_into().ok()?,
+                trailing_bytes: trailing_bytes.try_into().ok()?,
+            });
+        }
         let digits = external_id.strip_prefix('+').unwrap_or(external_id);
-        let padding =
-            Self { has_plus: digits != external_id, digit_count: digits.len().try_into().ok()? };
-        let is_padded = padding.has_plus || (digits.len() > 1 && digits.starts_with('0'));
-        (is_padded && digits.bytes().all(|byte| byte.is_ascii_digit())).then_some(padding)
+        let (has_plus, digit_count) = (digits != external_id, digits.len().try_into().ok()?);
+        let is_padded = has_plus || (digits.len() > 1 && digits.starts_with('0'));
+        (is_padded && digits.bytes().all(|byte| byte.is_ascii_digit()))
+            .then_some(Self::Number { has_plus, digit_count })
     }
 
     /// Returns the id of this form that a spreadsheet saves as `digits`.
     pub fn pad_number(self, digits: &str) -> Option<String> {
-        let (sign, width) = (if self.has_plus { "+" } else { "" }, usize::from(self.digit_count));
+        let Self::Number { has_plus, digit_count } = self else { return None };
+        let (sign, width) = (if has_plus { "+" } else { "" }, usize::from(digit_count));
         (digits.len() < width + sign.len()).then(|| format!("{sign}{digits:0>width$}"))
     }
 }

@@ -45,7 +45,7 @@ impl TransferDetails {
     pub fn get_record_details(&self, leg_index: usize) -> Details {
         let position = LegPosition { index: leg_index as u8, count: self.legs.len() as u8 };
         let leg = (!self.legs.is_empty()).then_some(position);
-        Details { reference: self.reference, refund_of: self.refund_of, leg }
+        Details { reference: self.reference, refund_of: self.refund_of, leg, ..Details::NONE }
     }
 
     /// Checks that these can be the details of `transfer`.

@@ -9,17 +9,32 @@ use std::str::FromStr;
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Record, TransferId};
+use crate::{Event, Record, TransferId, is_payroll_id};
 
 pub const REFERENCE_BYTES_MAX: usize = 64;
 
 /// Its encoding is part of the formats of log entries, snapshots and segments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "EncodedDetails", into = "EncodedDetails")]
 pub struct Details {
     pub reference: Option<Reference>,
     /// The id of a transfer that the record's payee has paid to its payer.
     pub refund_of: Option<TransferId>,
     pub leg: Option<LegPosition>,
+    /// Set by the payer's shard on a payment that no payroll request has made, if it would otherwise
+    /// [count as a row](DetailedRecord::is_payroll_debit). Formats before 6 never set it.
+    pub is_non_payroll: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedDetails(Option<Reference>, Option<TransferId>, EncodedRole);
+
+/// The first two variants have the encoding of `Option<LegPosition>`, which earlier formats store.
+#[derive(Serialize, Deserialize)]
+enum EncodedRole {
+    None,
+    Leg(LegPosition),
+    NonPayroll,
 }
 
 /// The legs of a split are records with the same payer and id.
@@ -49,11 +64,48 @@ pub struct ReferenceLengthError(usize);
 pub struct DetailList(Vec<(usize, Details)>);
 
 impl Details {
-    pub const NONE: Self = Self { reference: None, refund_of: None, leg: None };
+    pub const NONE: Self =
+        Self { reference: None, refund_of: None, leg: None, is_non_payroll: false };
 
     #[inline]
     pub const fn is_empty(&self) -> bool {
-        self.reference.is_none() && self.refund_of.is_none() && self.leg.is_none()
+        self.reference.is_none()
+            && self.refund_of.is_none()
+            && self.leg.is_none()
+            && !self.is_non_payroll
+    }
+
+    /// Returns the details that the client has sent.
+    #[inline]
+    pub const fn get_client_fields(&self) -> Self {
+        Self { is_non_payroll: false, ..*self }
+    }
+}
+
+impl From<Details> for EncodedDetails {
+    fn from(Details { reference, refund_of, leg, is_non_payroll }: Details) -> Self {
+        let role = if is_non_payroll { EncodedRole::NonPayroll } else { EncodedRole::None };
+        Self(reference, refund_of, leg.map_or(role, EncodedRole::Leg))
+    }
+}
+
+impl From<EncodedDetails> for Details {
+    fn from(EncodedDetails(reference, refund_of, role): EncodedDetails) -> Self {
+        let leg = if let EncodedRole::Leg(leg) = role { Some(leg) } else { None };
+        Self { reference, refund_of, leg, is_non_payroll: matches!(role, EncodedRole::NonPayroll) }
+    }
+}
+
+impl DetailedRecord {
+    /// Whether the record may be the debit of a payroll row. A row has no reference, unless `resend`
+    /// has paid it.
+    pub const fn is_payroll_debit(&self) -> bool {
+        let Details { refund_of, leg, is_non_payroll, .. } = &self.details;
+        self.record.kind.debits_payer()
+            && is_payroll_id(self.record.id)
+            && refund_of.is_none()
+            && leg.is_none()
+            && !*is_non_payroll
     }
 }
 
@@ -172,10 +224,19 @@ mod tests {
             reference: "ab".parse().ok(),
             refund_of: Some(TransferId::from_u128(7)),
             leg: Some(LegPosition { index: 2, count: 3 }),
+            is_non_payroll: false,
         };
         let mut encoded = Vec::new();
         encode_value(&DetailList::from_iter([&Details::NONE, &details]), &mut encoded);
         let expected = [&[1, 1, 1, 2, b'a', b'b', 1, 16][..], &7_u128.to_be_bytes(), &[1, 2, 3]];
         assert_eq!(encoded, expected.concat());
+
+        let non_payroll = Details { is_non_payroll: true, ..Details::NONE };
+        for (details, expected) in [(Details::NONE, [0, 0, 0]), (non_payroll, [0, 0, 2])] {
+            let mut encoded = Vec::new();
+            encode_value(&details, &mut encoded);
+            assert_eq!(encoded, expected);
+            assert_eq!(decode_value::<Details>(&encoded).unwrap(), details);
+        }
     }
 }

@@ -107,6 +107,34 @@ pub enum PayrollAction {
     /// Fails unless the payer's memory limit has room for the file with `digest`, whose chunks have
     /// `row_bytes` in total, and for the batch's record. Changes nothing. Answered with `Done`.
     CheckMemory { digest: ContentDigest, chunk_count: u32, row_bytes: u64 },
+    /// Returns those of `debits` that a recovery or `resend` has restored, and that no batch has
+    /// claimed. Answered with `RestoredDebits`.
+    FindRestoredDebits {
+        #[serde(deserialize_with = "decode_batch")]
+        debits: Vec<DebitKey>,
+    },
+    /// Adds the same debits to the batch's payments, which releases their payees for the payer's
+    /// other batches. Answered with `Done`.
+    ClaimRestoredDebits {
+        #[serde(deserialize_with = "decode_batch")]
+        debits: Vec<DebitKey>,
+    },
+}
+
+/// Identifies a debit among those of its payer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DebitKey {
+    pub payee: AccountId,
+    #[serde(with = "uuid::serde::compact")]
+    pub id: TransferId,
+}
+
+/// A recovery or a restore of a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rewind {
+    /// The end of the intact history, which is its start if that is unknown.
+    pub point: HistoryPoint,
+    pub reopened_unix_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -174,6 +202,7 @@ pub enum PayrollResponse {
         chunks: Vec<RowChunk>,
         next_key: Option<ChunkKey>,
     },
+    RestoredDebits(Vec<DebitKey>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -187,8 +216,10 @@ pub struct PayrollPage {
     pub has_restored_debits: bool,
     /// How many payroll debits of the payer were ever restored or resent.
     pub restored_count: u64,
-    /// Where the shard's latest rewind began, and each one within the claim retention time.
-    pub rewind_points: Vec<HistoryPoint>,
+    /// All rewinds of the shard, oldest first.
+    pub rewinds: Vec<Rewind>,
+    /// The start of the claim retention time, by the same rule as `recent_since_unix_ms`.
+    pub guarded_since_unix_ms: u64,
     /// Whether a row of the payer may be paid under a later id while an earlier one has no record,
     /// because the shard lost that rejection.
     pub may_have_batchless_debits: bool,
@@ -229,7 +260,12 @@ impl PayrollRequest {
         use PayrollAction::*;
         !matches!(
             self.action,
-            List { .. } | Check(_) | FindClaims { .. } | ReadChunks { .. } | CheckMemory { .. }
+            List { .. }
+                | Check(_)
+                | FindClaims { .. }
+                | ReadChunks { .. }
+                | CheckMemory { .. }
+                | FindRestoredDebits { .. }
         )
     }
 
@@ -240,6 +276,7 @@ impl PayrollRequest {
             List { limit } => *limit as usize,
             FindClaims { payees, .. } | RestoreClaims { payees, .. } => payees.len(),
             Pay { transfers, .. } | Resend { transfers, .. } => transfers.len(),
+            FindRestoredDebits { debits } | ClaimRestoredDebits { debits } => debits.len(),
             Check(_)
             | Open { .. }
             | Complete { .. }

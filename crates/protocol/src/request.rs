@@ -115,7 +115,7 @@ pub enum LedgerOperation {
     Audit { epoch: u64 },
     /// Answered with `Payroll`, or like `Transfer` if it pays rows.
     Payroll(Box<PayrollRequest>),
-    /// Answered with `IdPaddings`: the forms of the shard's padded numeric external ids.
+    /// Answered with `IdPaddings`: the forms of the shard's padded external ids.
     GetIdPaddings,
     /// Answered with `RecoveryDetails`.
     GetRecoveryDetails,

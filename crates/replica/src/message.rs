@@ -18,7 +18,7 @@ use crate::recovery::Containment;
 use crate::router::Direction;
 
 /// Changes whenever the encoding of [`Packet`] does.
-pub const PEER_PROTOCOL_VERSION: u32 = 3;
+pub const PEER_PROTOCOL_VERSION: u32 = 4;
 
 pub const PACKET_BYTES_MAX: usize = 128 << 20;
 

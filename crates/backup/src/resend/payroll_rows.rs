@@ -5,17 +5,21 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    AccountId, DetailedTransfer, PayrollBatch, RejectReason, StatementCursor, Transfer,
-    TransferResult, Wait, is_payroll_id,
+    AccountId, Amount, DetailedRecord, DetailedTransfer, Event, PAYROLL_REPEAT_INTERVAL_MS,
+    PayrollBatch, RejectReason, Transfer, TransferResult, Wait, is_payroll_id,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Attempt, CONCURRENT_LOOKUPS_MAX, ResendOutcome, Resender};
 
-/// What one payer's batches may have paid since the recent rewinds.
+/// What one payer's batches may have paid.
+#[derive(Default)]
 struct BatchActivity {
     paid_row_count: u64,
+    /// Since the first rewind.
     payees: BTreeSet<AccountId>,
+    /// In the day before it. A run would refuse to repeat them too.
+    earlier_payments: BTreeSet<(AccountId, Amount)>,
 }
 
 /// A row has no reference, but a list that is made from a results file may give it one.
@@ -45,8 +49,12 @@ impl Resender<'_> {
         indexes.iter().for_each(|&index| *counts.entry(get_parties(index)).or_default() += 1);
         indexes.retain(|&index| {
             let parties @ (from, to) = get_parties(index);
-            (activities[&from].as_ref())
-                .is_some_and(|it| it.payees.contains(&to) || counts[&parties] > 1)
+            let payment = (to, transfers[index].transfer.amount);
+            activities[&from].as_ref().is_some_and(|it| {
+                it.payees.contains(&to)
+                    || it.earlier_payments.contains(&payment)
+                    || counts[&parties] > 1
+            })
         });
         for &index in &indexes {
             self.outcomes[index] = ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid);
@@ -92,25 +100,37 @@ async fn read_activity(
     payer: AccountId,
 ) -> Result<Option<BatchActivity>, ClientError> {
     let page = client.create_payroll_client(payer, "").get_batch().await?;
-    let Some(rewind_point) = page.rewind_points.iter().min_by_key(|it| it.event_count) else {
+    // A list may have a row that any rewind has lost, however long ago.
+    let Some(rewind_point) = page.rewinds.iter().map(|it| it.point).min_by_key(|it| it.event_count)
+    else {
         return Ok(None);
     };
+    // A rewind that the shard has not listed by itself repeats the next one, and began earlier.
+    let is_start_known = page.rewinds.get(1) != page.rewinds.first();
+    let rewind_point = is_start_known.then_some(rewind_point);
+    let (event_index, rewind_unix_ms) =
+        rewind_point.map_or((0, 0), |point| (point.event_count, point.last_entry.unix_ms));
     // Read before the statement, so that a debit which the statement lacks changes the count.
     let batches = client.list_payroll_batches(payer).await?;
     let paid_row_count = batches.iter().map(|it| it.paid.count).fold(0, u64::wrapping_add);
-    let has_paid =
-        |batch: &PayrollBatch| batch.paid.last_unix_ms >= rewind_point.last_entry.unix_ms;
-    let mut payees = BTreeSet::new();
+    let mut activity = BatchActivity { paid_row_count, ..Default::default() };
+    let start_unix_ms = rewind_unix_ms.saturating_sub(PAYROLL_REPEAT_INTERVAL_MS);
+    let has_paid = |batch: &PayrollBatch| batch.paid.last_unix_ms >= start_unix_ms;
     // A restored or resent debit may be a rerun's, whose batch another rewind has lost.
     if batches.iter().any(has_paid) || page.has_restored_debits {
-        let cursor = StatementCursor { event_index: rewind_point.event_count, balance: 0 };
-        let mut pages = Box::pin(client.stream_statement(payer, Some(cursor)).await?);
-        while let Some(page) = pages.try_next().await? {
-            let debits = page.events.iter().map(|event| event.record).filter(|record| {
-                record.from == payer && record.kind.debits_payer() && is_payroll_id(record.id)
-            });
-            payees.extend(debits.map(|record| record.to));
-        }
+        let mut cursor = client.seek_statement(payer, start_unix_ms).await?;
+        cursor.event_index = cursor.event_index.min(event_index);
+        let add_debit = |event: Event| {
+            if !DetailedRecord::from(&event).is_payroll_debit() {
+                return;
+            }
+            if event.index >= event_index {
+                activity.payees.insert(event.record.to);
+            } else {
+                activity.earlier_payments.insert((event.record.to, event.record.amount));
+            }
+        };
+        client.visit_debits(payer, cursor, u64::MAX, add_debit).await?;
     }
-    Ok(Some(BatchActivity { paid_row_count, payees }))
+    Ok(Some(activity))
 }

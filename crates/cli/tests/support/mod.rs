@@ -2,6 +2,8 @@
 
 #![allow(dead_code, reason = "each test binary uses its own subset")]
 
+pub mod fixtures;
+
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};

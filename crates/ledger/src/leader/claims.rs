@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bursa_protocol::{
-    AccountId, PayrollAction, PayrollRequest, Record, RejectReason, Transfer, TransferDetails, Wait,
+    AccountId, Amount, DebitKey, PayrollAction, PayrollRequest, Record, RejectReason, Transfer,
+    TransferDetails, Wait,
 };
 
 use crate::entry::AccountUpdate;
@@ -15,6 +16,9 @@ use crate::payroll::{BatchDebits, BatchKey, BatchUpdate, MemoryUsage};
 /// The encoding of a batch's update without its name and claims, and that of an isolated claim.
 const UPDATE_BYTES_MAX: usize = 64;
 const CLAIM_BYTES_MAX: usize = 24;
+
+/// The encoding of the key and the amount of a resent row.
+const RESENT_DEBIT_BYTES_MAX: usize = 36;
 
 /// Marks the transfers of a request as rows of a payroll batch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -36,8 +40,8 @@ enum Precondition {
 #[derive(Default)]
 pub struct EntryClaims {
     debits: BTreeMap<BatchKey, BatchDebits>,
-    /// By payer, the payee of each resent row.
-    resent_payees: BTreeMap<AccountId, Vec<AccountId>>,
+    /// By payer, the key and the amount of each resent row.
+    resent_debits: BTreeMap<AccountId, Vec<(DebitKey, Amount)>>,
     /// Caches each payer's applied count of paid rows, which takes a scan of its batches.
     paid_counts: RefCell<BTreeMap<AccountId, u64>>,
     /// The memory that the entry's other payroll updates may take.
@@ -87,7 +91,7 @@ impl EntryClaims {
         match tag.precondition {
             Precondition::Pay { restored_count }
                 if restored_count == ledger.payroll.get_restored_count(payer)
-                    && !self.resent_payees.contains_key(&payer) => {}
+                    && !self.resent_debits.contains_key(&payer) => {}
             Precondition::Resend { paid_count }
                 if self.has_paid_count(ledger, payer, paid_count) =>
             {
@@ -127,13 +131,14 @@ impl EntryClaims {
 
     /// `is_first` is from [`Self::check_payee`].
     pub fn add_debit(&mut self, tag: &BatchTag, record: &Record, is_first: bool) {
-        self.encoded_bytes += CLAIM_BYTES_MAX;
         if let Precondition::Resend { .. } = tag.precondition {
-            let payees = self.resent_payees.entry(tag.key.0).or_default();
-            self.encoded_bytes += if payees.is_empty() { UPDATE_BYTES_MAX } else { 0 };
-            payees.push(record.to);
+            let debits = self.resent_debits.entry(tag.key.0).or_default();
+            self.encoded_bytes += if debits.is_empty() { UPDATE_BYTES_MAX } else { 0 };
+            self.encoded_bytes += RESENT_DEBIT_BYTES_MAX;
+            debits.push((DebitKey { payee: record.to, id: record.id }, record.amount));
             return;
         }
+        self.encoded_bytes += CLAIM_BYTES_MAX;
         let debits = match self.debits.get_mut(&tag.key) {
             Some(debits) => debits,
             None => {
@@ -150,8 +155,8 @@ impl EntryClaims {
     /// account updates.
     pub fn prepend_updates(self, updates: &mut Vec<AccountUpdate>) {
         let payments = self.debits.into_iter().map(|(key, debits)| (key, BatchUpdate::Pay(debits)));
-        let resends = self.resent_payees.into_iter().map(|(payer, payees)| {
-            ((payer, String::new()), BatchUpdate::AddRestoredDebits { payees })
+        let resends = self.resent_debits.into_iter().map(|(payer, debits)| {
+            ((payer, String::new()), BatchUpdate::AddResentDebits { debits })
         });
         let create_update = |(key, update)| AccountUpdate::PayrollBatch(key, Box::new(update));
         updates.splice(..0, payments.chain(resends).map(create_update));

@@ -565,8 +565,8 @@ impl<'a> Decisions<'a> {
         let Transfer { id, from, to, amount, .. } = *transfer;
         let record = Record { kind, id, from, to, amount, fee, sequence };
         self.records.push(record, &self.key);
-        if self.details.is_some() {
-            self.record_details(transfer, kind);
+        if self.details.is_some() || is_payroll_id(id) {
+            self.record_details(&record);
         }
         record
     }

@@ -64,7 +64,7 @@ pub(super) fn has_same_fields(
     details: &Details,
 ) -> bool {
     (settled.record.to, settled.record.amount) == (transfer.to, transfer.amount)
-        && settled.details == *details
+        && settled.details.get_client_fields() == *details
         && !settled.record.kind.is_hold()
 }
 

@@ -90,7 +90,8 @@ pub fn plan_request(
                 unrecorded_until_unix_ms: batches.get_unrecorded_until(key.0),
                 has_restored_debits: batches.has_restored_debits(key.0),
                 restored_count: batches.get_restored_count(key.0),
-                rewind_points: list_rewind_points(ledger, header),
+                rewinds: list_rewinds(ledger),
+                guarded_since_unix_ms: get_cutoffs(ledger, header).claims_unix_ms,
                 may_have_batchless_debits: batches.may_have_batchless_debits(key.0),
                 unix_ms: header.unix_ms,
                 recent_since_unix_ms: cutoff_unix_ms,
@@ -104,6 +105,10 @@ pub fn plan_request(
                     || includes_restored_debits && batches.has_restored_debit(key.0, payee)
             });
             return Ok(PayrollResponse::Claims(payees));
+        }
+        PayrollAction::FindRestoredDebits { mut debits } => {
+            debits.retain(|debit| batches.is_restored_debit(key.0, debit));
+            return Ok(PayrollResponse::RestoredDebits(debits));
         }
         PayrollAction::ReadChunks { compared_revision, first_key } => {
             let is_selected = |other: &BatchKey| {
@@ -157,7 +162,11 @@ pub fn plan_request(
             let acceptance = (chunk_count > 0).then_some(BatchUpdate::AcceptRows { digest });
             [BatchUpdate::Open(opening)].into_iter().chain(acceptance).collect()
         }
-        PayrollAction::RestoreClaims { .. } | PayrollAction::Complete { .. } if !is_open => {
+        PayrollAction::RestoreClaims { .. }
+        | PayrollAction::ClaimRestoredDebits { .. }
+        | PayrollAction::Complete { .. }
+            if !is_open =>
+        {
             return Err(format!("batch {:?} is not open", key.1));
         }
         PayrollAction::RestoreClaims { .. }
@@ -175,6 +184,10 @@ pub fn plan_request(
             }
             reserve_bytes(reserved, bytes)?;
             vec![BatchUpdate::RestoreClaims { payees, payment_count }]
+        }
+        // Each claim frees more memory than it takes.
+        PayrollAction::ClaimRestoredDebits { debits } => {
+            vec![BatchUpdate::ClaimRestoredDebits { debits }]
         }
         PayrollAction::Complete { digest } => vec![BatchUpdate::Complete { digest }],
     };
@@ -195,9 +208,15 @@ pub fn plan_expiry(ledger: &Ledger, header: &mut Header) {
     }
 }
 
-fn list_rewind_points(ledger: &Ledger, header: &Header) -> Vec<HistoryPoint> {
-    let recent = Vec::from_iter(ledger.payroll.get_rewind_points(get_cutoffs(ledger, header)));
-    if recent.is_empty() { Vec::from_iter(ledger.get_rewind_point()) } else { recent }
+/// Formats before 5 did not list their rewinds, and have only the point of the latest.
+fn list_rewinds(ledger: &Ledger) -> Vec<Rewind> {
+    let rewinds = Vec::from_iter(ledger.payroll.get_rewinds());
+    let create_rewind =
+        |point: HistoryPoint| Rewind { point, reopened_unix_ms: point.last_entry.unix_ms };
+    match rewinds.is_empty() {
+        true => Vec::from_iter(ledger.get_rewind_point().map(create_rewind)),
+        false => rewinds,
+    }
 }
 
 fn get_cutoffs(ledger: &Ledger, header: &Header) -> Cutoffs {

@@ -84,6 +84,9 @@ impl Ledger {
         for update in &header.account_updates {
             let mut records = RecordBatch::default();
             self.apply_account_update(update, &mut records)?;
+            if let AccountUpdate::Recovery(_) = update {
+                self.track_restored_debits(&records, encoded.format_version);
+            }
             emit(&records);
         }
         PayrollBatches::track_time(&mut self.payroll, stamp, self.config.block_interval_ms.into());

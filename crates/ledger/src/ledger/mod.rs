@@ -33,8 +33,9 @@ use crate::stream::Side;
 
 /// Format 2 adds the account indexes, `backlogs`, `recovery` and `payroll` to format 1. Format 3
 /// adds to `payroll` and `recovery`. Format 4 adds the state of the wallet operations. Format 5 adds
-/// to `payroll`, and adds the freeze versions.
-const SNAPSHOT_VERSION: u8 = 5;
+/// to `payroll`, and adds the freeze versions. Format 6 adds the ids of restored payroll debits,
+/// and `Details::is_non_payroll`.
+const SNAPSHOT_VERSION: u8 = 6;
 
 const RETAINED_BLOCK_COUNT: usize = 4096;
 

@@ -361,6 +361,27 @@ impl Ledger {
         Ok(())
     }
 
+    /// Guards the payees of the payroll debits that a recovery step has restored as `records`.
+    pub(super) fn track_restored_debits(&mut self, records: &RecordBatch, entry_version: u8) {
+        // A row has no reference, unless `resend` has paid it after an earlier rewind.
+        let (summary, unix_ms) = (&self.recovery.summary, self.get_stamp().unix_ms);
+        let may_be_resent = summary.recovery_count > 1 || summary.last_intact_entry.is_none();
+        for index in 0..records.get_length() {
+            let (record, details) = (records.get_record(index), *records.details.get(index));
+            if (DetailedRecord { record, details }).is_payroll_debit()
+                && (details.reference.is_none() || may_be_resent)
+            {
+                let Record { id, from, to: payee, amount, .. } = record;
+                let batches = Arc::make_mut(&mut self.payroll);
+                // A replay must give the state of a replica that applied the entry before its upgrade.
+                match entry_version {
+                    ..=3 => batches.add_unidentified_debit(from, payee, unix_ms),
+                    _ => batches.add_restored_debit(from, DebitKey { payee, id }, amount, unix_ms),
+                }
+            }
+        }
+    }
+
     fn copy_receipts<'a>(
         &mut self,
         side: Side,
@@ -473,16 +494,6 @@ impl Ledger {
             let payment =
                 Receipt { from: RECOVERY_ACCOUNT, to: receipt.from, amount: shortfall, ..*receipt };
             records.push(payment.to_record(RecordKind::Shortfall, 0));
-        }
-        // A row has no reference, unless `resend` has paid it after an earlier rewind.
-        let summary = &self.recovery.summary;
-        let may_be_resent = summary.recovery_count > 1 || summary.last_intact_entry.is_none();
-        if is_payroll_id(debit.id)
-            && (details.refund_of, details.leg) == (None, None)
-            && (details.reference.is_none() || may_be_resent)
-        {
-            let unix_ms = self.get_stamp().unix_ms;
-            Arc::make_mut(&mut self.payroll).add_restored_debit(receipt.from, receipt.to, unix_ms);
         }
         let pair = &mut self.outgoing[destination as usize];
         records.push_with_details(debit, details);

@@ -8,6 +8,7 @@ use rand::prelude::*;
 use crate::harness::*;
 
 const PAYER: AccountId = 0;
+const RESTORED_ID: TransferId = TransferId::from_u64_pair(0x8000, 1 << 63);
 const SLOW_BLOCK_INTERVAL_MS: u32 = 60_000;
 
 /// The shard samples its elapsed time at this interval.
@@ -336,8 +337,7 @@ fn recover_payment(loses_record: bool) -> Cluster {
     let before_opening = cluster.shards[0].clone();
     cluster.open_batch("a", create_opening("a", 1));
     let backup = if loses_record { before_opening } else { cluster.shards[0].clone() };
-    let id = TransferId::from_u64_pair(0x8000, 1 << 63);
-    let transfers = vec![Transfer { id, ..create_transfer(0, PAYER, 1, 10) }];
+    let transfers = vec![Transfer { id: RESTORED_ID, ..create_transfer(0, PAYER, 1, 10) }];
     let payment = PayrollAction::Pay {
         transfers,
         wait: Wait::Credited,
@@ -374,8 +374,11 @@ fn a_restored_debit_counts_for_every_batch_until_its_own_claims_it() {
         assert_eq!(cluster.open_batch("b", create_opening("b", 3)), []);
         assert_eq!(cluster.pay_rows("b", &[(3, 1)]), ["payee_already_paid"]);
 
-        let unix_ms = cluster.get_time().unix_ms;
-        adopt_payment(&mut cluster, "owner", 4, unix_ms);
+        cluster.start_leader(0);
+        assert_eq!(cluster.open_batch("owner", create_opening("owner", 4)), []);
+        let debits = vec![DebitKey { payee: 1, id: RESTORED_ID }];
+        cluster
+            .execute(0, create_operation("owner", PayrollAction::ClaimRestoredDebits { debits }));
         assert_eq!(cluster.pay_rows("owner", &[(4, 1)]), ["payee_already_paid"]);
         assert_eq!(cluster.pay_rows("b", &[(3, 1)]), ["saved"]);
     }
@@ -495,20 +498,28 @@ fn two_claims_in_one_entry_release_one_restored_debit() {
     for id in [1, 2] {
         cluster.execute(0, create_resend(id, 1, 0));
     }
-    let mut opening = create_opening("a", 1);
-    opening.paid.add_payments(1, 10, cluster.get_time().unix_ms);
-    assert_eq!(cluster.open_batch("a", opening), []);
-    let action = PayrollAction::RestoreClaims { payees: vec![1], payment_count: Some(1) };
-    cluster.submit(0, create_operation("a", action.clone()));
-    cluster.execute(0, create_operation("a", action));
+    assert_eq!(cluster.open_batch("a", create_opening("a", 1)), []);
+    let create_claim = |id| {
+        let debits = vec![DebitKey { payee: 1, id: create_transfer(id, PAYER, 1, 10).id }];
+        create_operation("a", PayrollAction::ClaimRestoredDebits { debits })
+    };
+    cluster.submit(0, create_claim(1));
+    cluster.execute(0, create_claim(1));
+    assert_eq!(cluster.get_page("a").batches[0].paid.count, 1);
     assert_eq!(cluster.open_batch("b", create_opening("b", 2)), []);
     assert_eq!(cluster.pay_rows("b", &[(3, 1)]), ["payee_already_paid"]);
+    cluster.execute(0, create_claim(2));
+    assert!(!cluster.get_page("a").has_restored_debits);
+}
+
+fn list_rewind_points(cluster: &mut Cluster) -> Vec<HistoryPoint> {
+    cluster.get_page("").rewinds.iter().map(|rewind| rewind.point).collect()
 }
 
 #[test]
-fn an_earlier_rewind_counts_for_the_claim_retention_time() {
+fn an_earlier_rewind_is_listed_after_the_claim_retention_time() {
     let mut cluster = create_slow_cluster(create_config(2, 100));
-    assert_eq!(cluster.get_page("").rewind_points, []);
+    assert_eq!(list_rewind_points(&mut cluster), []);
     let points = [1, 2].map(|id| {
         cluster.execute_transfers(&[create_transfer(id, PAYER, 2, 10)], Wait::Credited);
         let point = HistoryPoint { last_entry: cluster.get_ledger(0).get_stamp(), event_count: id };
@@ -518,9 +529,9 @@ fn an_earlier_rewind_counts_for_the_claim_retention_time() {
         point
     });
     cluster.run_for_ms(PAYROLL_CLAIM_RETENTION_MS - PAYROLL_REPEAT_INTERVAL_MS);
-    assert_eq!(cluster.get_page("").rewind_points, points);
+    assert_eq!(list_rewind_points(&mut cluster), points);
     cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS + EXPIRY_DELAY_MS);
-    assert_eq!(cluster.get_page("").rewind_points, points[1..]);
+    assert_eq!(list_rewind_points(&mut cluster), points);
 }
 
 #[test]
@@ -531,7 +542,7 @@ fn a_recovery_that_continues_an_unfinished_one_counts_as_two_rewinds() {
     (0..2).for_each(|_| cluster.shards[0].ledger.mark_recovered(Some(point)));
     cluster.start_leader(0);
     cluster.run_blocks(8);
-    assert_eq!(cluster.get_page("").rewind_points, [point; 2]);
+    assert_eq!(list_rewind_points(&mut cluster), [point; 2]);
 }
 
 #[test]

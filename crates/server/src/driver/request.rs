@@ -227,6 +227,12 @@ impl RequestCost {
                 PayrollAction::StoreChunk { ref rows, .. } => {
                     Self { request_bytes: 2 * rows.len(), ..Self::for_write(256, 0) }
                 }
+                PayrollAction::FindRestoredDebits { ref debits }
+                | PayrollAction::ClaimRestoredDebits { ref debits } => {
+                    let key_bytes = size_of::<bursa_protocol::DebitKey>();
+                    let cost = Self::for_read(debits.len().max(256), key_bytes, key_bytes);
+                    Self { is_write: request.is_write(), ..cost }
+                }
                 PayrollAction::ReadChunks { .. } => {
                     Self::for_page(256, (PAYROLL_READ_BYTES_MAX + PAYROLL_CHUNK_BYTES_MAX) / 256)
                 }

@@ -111,7 +111,8 @@ impl Checker {
         let Some(attempts) =
             self.details.attempts.get(&(record.from, record.id)).filter(|_| !is_cancel)
         else {
-            require!(event.details.is_empty(), "P1", "no client sent the details of {event:?}");
+            let details = event.details.get_client_fields();
+            require!(details.is_empty(), "P1", "no client sent the details of {event:?}");
             return self.check_origin(record);
         };
         let has_origin = attempts.iter().any(|attempt| attempt.is_origin(event));
@@ -322,13 +323,13 @@ impl Checker {
 }
 
 fn get_fields(&Event { record, details, .. }: &Event) -> (Leg, Details) {
-    (Leg { to: record.to, amount: record.amount }, details)
+    (Leg { to: record.to, amount: record.amount }, details.get_client_fields())
 }
 
 /// Returns the fields of each record that pays `sent`.
 fn list_payments(DetailedTransfer { transfer, details }: &DetailedTransfer) -> Vec<(Leg, Details)> {
     let &TransferDetails { reference, refund_of, ref legs } = details;
-    let create_details = |leg| Details { reference, refund_of, leg };
+    let create_details = |leg| Details { reference, refund_of, leg, ..Details::NONE };
     if legs.is_empty() {
         return vec![(Leg { to: transfer.to, amount: transfer.amount }, create_details(None))];
     }

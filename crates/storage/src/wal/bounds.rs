@@ -21,7 +21,7 @@ const MAGIC: [u8; 4] = *b"BRSW";
 
 /// The format of the whole state directory. A node reads this file before it changes any other, so
 /// a build that does not know the version stops there. The copies lie where they did in format 1.
-const STATE_VERSION: u32 = 5;
+const STATE_VERSION: u32 = 6;
 
 const COPY_BYTES: usize = BLOCK_BYTES / 2;
 const SUMMARY_OFFSET: usize = Checksummed::<SlotCopy>::BYTES;

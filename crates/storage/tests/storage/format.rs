@@ -31,8 +31,8 @@ fn the_wal_format_is_unchanged() {
     let mut wal = Wal::create(disk.clone(), WalOptions { file_bytes: 8192 }).unwrap();
     wal.set_group_state(7, &[4, 5]);
     wal.append(&[WalRecord { group: 7, header: vec![1, 2], body: vec![3; 100].into() }]).unwrap();
-    let format_5 = compute_checksums(&*disk);
-    assert_eq!(format_5[2], ("wal-bounds".to_owned(), 1121085449));
+    let format_6 = compute_checksums(&*disk);
+    assert_eq!(format_6[2], ("wal-bounds".to_owned(), 3296720805));
     set_state_version(&disk, 1);
     let expected = [("wal-000000", 2769837457), ("wal-000001", 0), ("wal-bounds", 146583314)];
     assert_eq!(compute_checksums(&*disk), expected.map(|(name, sum)| (name.to_owned(), sum)));
@@ -60,15 +60,15 @@ fn opening_a_wal_raises_an_earlier_state_version_and_refuses_a_later_one() {
     let options = WalOptions { file_bytes: 8192 };
     let mut wal = Wal::create(disk.clone(), options).unwrap();
     wal.append(&[WalRecord { group: 7, header: vec![1], body: vec![3; 100].into() }]).unwrap();
-    for version in 1..=4 {
-        assert_eq!(set_state_version(&disk, version), 5);
+    for version in 1..=5 {
+        assert_eq!(set_state_version(&disk, version), 6);
         assert_eq!(Wal::open(disk.clone(), options).unwrap().1.records.len(), 1);
     }
-    assert_eq!(set_state_version(&disk, 6), 5);
+    assert_eq!(set_state_version(&disk, 7), 6);
 
     let checksums = compute_checksums(&*disk);
     let error = Wal::open(disk.clone(), options).err().unwrap();
-    assert!(matches!(error, StorageError::UnsupportedVersion { version: 6, .. }), "{error}");
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 7, .. }), "{error}");
     assert_eq!(compute_checksums(&*disk), checksums);
 }
 

@@ -277,10 +277,10 @@ impl HistoryModel {
         if self.random.random() {
             let (payer, id) = self.choose_original();
             record.to = payer;
-            return Details { reference, refund_of: Some(id), leg: None };
+            return Details { reference, refund_of: Some(id), ..Details::NONE };
         }
         let leg = self.random.random_bool(0.5).then_some(LegPosition { index: 1, count: 2 });
-        Details { reference, refund_of: None, leg }
+        Details { reference, leg, ..Details::NONE }
     }
 
     fn create_transfer(&mut self) -> Transfer {

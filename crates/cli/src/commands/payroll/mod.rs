@@ -185,6 +185,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             check_payroll(&context, &mut payroll, source, checks).await
         }
         (Ok(payroll), _) => {
+            require_payee_shards(&payroll)?;
             write_results(&payroll, source.prepare_results_file()?)?;
             print_status(&context, &payroll)
         }
@@ -253,6 +254,7 @@ async fn check_payroll(
     let mut problems = checks.find_refusals(payroll).await?;
     problems.extend(payroll.check_replay_age());
     problems.extend(payroll.find_problems().await?);
+    require_payee_shards(payroll)?;
     write_results(payroll, source.prepare_results_file()?)?;
     if !problems.is_empty() {
         return refuse_run(context, problems);
@@ -343,6 +345,9 @@ async fn open_batch(
     if !options.allow_partial {
         problems.extend(payroll.find_problems().await?);
     }
+    for (shard, error) in payroll.get_unavailable_shards() {
+        print_notice(&format!("The payees on shard {shard} are not checked: {error}"));
+    }
     if !problems.is_empty() {
         let exit = refuse_run(context, problems)?;
         if is_partial_safe {
@@ -372,6 +377,15 @@ async fn pay_rows(
     let outcome = interrupts.run_until_second_signal(payments, announce_stop).await;
     progress.finish_and_clear();
     Ok(outcome.unwrap_or(Ok(()))?)
+}
+
+/// Unlike a run, a report has no use for a part of the rows.
+fn require_payee_shards(payroll: &Payroll) -> anyhow::Result<()> {
+    payroll
+        .get_unavailable_shards()
+        .values()
+        .next()
+        .map_or(Ok(()), |error| Err(error.clone().into()))
 }
 
 fn refuse_run(context: &Context, mut problems: Vec<Problem>) -> anyhow::Result<Exit> {

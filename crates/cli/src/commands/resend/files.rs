@@ -107,7 +107,7 @@ fn parse_details(row: &TransferRow) -> anyhow::Result<Details> {
         _ => anyhow::bail!("a leg needs leg_index < leg_count <= {LEG_COUNT_MAX}"),
     };
     ensure!(leg.is_none() || row.refund_of.is_none(), "a leg cannot have refund_of");
-    Ok(Details { reference, refund_of: row.refund_of, leg })
+    Ok(Details { reference, refund_of: row.refund_of, leg, ..Details::NONE })
 }
 
 /// Groups `rows` by payer and id, in order of appearance and without repetitions.
@@ -140,7 +140,7 @@ fn group_rows(
 
 /// Returns `None` for a split that lacks a leg.
 fn join_rows(mut rows: TransferRows) -> Option<DetailedTransfer> {
-    let (first @ Transfer { id, from, max_fee, .. }, Details { reference, refund_of, leg }) =
+    let (first @ Transfer { id, from, max_fee, .. }, Details { reference, refund_of, leg, .. }) =
         rows[0];
     let transfer = match leg {
         None => DetailedTransfer::from(first).with_refund_of(refund_of),

@@ -58,12 +58,18 @@ impl Decisions<'_> {
         original.map_or(Ok(()), |original| self.refunds.check_amount(&original, transfer.amount))
     }
 
-    /// Gives the current details to the last record, which is of `transfer`.
+    /// Gives the current details to `record`, which is the last one.
     #[inline(never)]
-    pub(super) fn record_details(&mut self, transfer: &Transfer, kind: RecordKind) {
-        self.records.set_last_details(self.details.as_ref().unwrap_or(&Details::NONE));
-        if let Some(original) = self.get_original(transfer).filter(|_| kind.debits_payer()) {
-            self.refunds.add_refund(&original, transfer.amount);
+    pub(super) fn record_details(&mut self, record: &Record) {
+        let mut details = self.details.unwrap_or_default();
+        // Only the receipt survives a recovery, so it must say that its id is not a row's.
+        details.is_non_payroll = self.pending_claim.is_none()
+            && DetailedRecord { record: *record, details }.is_payroll_debit();
+        self.records.set_last_details(&details);
+        let Record { kind, id, from, to, amount, .. } = *record;
+        let transfer = Transfer { id, from, to, amount, max_fee: 0 };
+        if let Some(original) = self.get_original(&transfer).filter(|_| kind.debits_payer()) {
+            self.refunds.add_refund(&original, amount);
         }
     }
 

@@ -310,7 +310,7 @@ impl Decisions<'_> {
                 return None;
             }
             // The payment of a capture has no details.
-            (_, IdUse::Transfer(payment)) if !payment.details.is_empty() => {
+            (_, IdUse::Transfer(payment)) if !payment.details.get_client_fields().is_empty() => {
                 create_rejection(RejectReason::IdConflict)
             }
             // The shard may have lost the hold, and restored its capture from the payee's receipt.

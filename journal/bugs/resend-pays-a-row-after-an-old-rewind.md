@@ -1,0 +1,22 @@
+# `resend` paid a retried row twice after an older rewind
+
+**Found by.** The model that fixed [CL9](CL9-resend-pays-twice-after-hidden-rewind.md).
+
+**How it showed.** A rewind lost a row's second id, and a rerun paid its first. After another rewind over 7 days later, `resend` paid the listed second id too.
+
+**Cause.** It looked for a rerun only since the rewinds of the last 7 days.
+
+**Fix.** A shard reports all its rewinds, and `resend` reads from the first. If the start of that one is unknown, it reads the whole statement.
+It also withholds a row whose payee a payroll paid the same amount in the day before that rewind, as a run would.
+
+**Options.** An id shows neither its batch nor its time, so nothing tells an old row from this month's. Withholding after any payroll debit ever
+would leave `resend` no regular salary to pay after a first restore.
+
+**Cost.** From a shard's second rewind on, the rows of regular payees are withheld, and their files pay them. The longer read can need the archive.
+
+**Left open.** A restore can return to a history that an earlier restore had abandoned, and that knows of neither. A row that both histories paid
+under different ids is paid again if the other's list is resent, and the restored payment has another amount or is over a day older than the cut.
+
+**Test.** `resend_withholds_a_row_whose_rerun_precedes_the_rewind` and `resend_withholds_a_retried_row_that_a_rerun_has_paid_before_a_second_rewind` in
+`crates/cli/tests/payroll_batches.rs`, and `an_earlier_rewind_is_listed_after_the_claim_retention_time` in `crates/ledger/tests/ledger/payroll.rs`.
+`known_issue_resend_pays_a_row_of_another_history_whose_amount_was_corrected` shows the rest.
