@@ -144,7 +144,7 @@ impl Router {
                     candidates.push(node);
                     let is_deferred = suspect.is_some() && hint != Some(node);
                     let delay = if is_deferred { FOLLOWER_PROBE_DELAY } else { Duration::ZERO };
-                    probes.push(self.probe_node(shard, node, delay));
+                    probes.push(self.probe_candidate(shard, node, delay));
                 }
             }
             let (node, result) = tokio::select! {
@@ -179,7 +179,7 @@ impl Router {
                 _ => {}
             }
             let delay = (started_at.elapsed() / 10).clamp(PROBE_DELAY_MIN, PROBE_DELAY_MAX);
-            probes.push(self.probe_node(shard, node, delay));
+            probes.push(self.probe_candidate(shard, node, delay));
         }
     }
 
@@ -272,6 +272,23 @@ impl Router {
             probes.insert(node, probe.downgrade().expect("the probe has not been polled"));
             probe
         })
+    }
+
+    /// Like [`Self::probe_node`], but also confirms the leader of a closed shard, which refuses
+    /// every read but that of its status.
+    async fn probe_candidate(
+        &self,
+        shard: ShardId,
+        node: NodeId,
+        delay: Duration,
+    ) -> (NodeId, Option<Result<Response, ClientError>>) {
+        match self.probe_node(shard, node, delay).await {
+            (_, Some(Err(ClientError::Request(RequestError::Unavailable(_))))) => {
+                let request = Request::Shard { shard, operation: Operation::GetShardStatus };
+                (node, timeout(PROBE_TIMEOUT, self.pool.fetch_response(node, request)).await.ok())
+            }
+            outcome => outcome,
+        }
     }
 
     /// Sends a read with an empty result, which only a confirmed leader answers. `None` is a timeout.

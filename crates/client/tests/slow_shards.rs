@@ -79,7 +79,7 @@ impl Shards {
         }
         let latency_ms = self.latencies_ms[shard as usize];
         let response = match *operation {
-            _ if self.closed_shard == Some(shard) => {
+            _ if self.closed_shard == Some(shard) && *operation != Operation::GetShardStatus => {
                 Response::Failed(RequestError::Unavailable("the shard is closed".into()))
             }
             Operation::Ledger(LedgerOperation::Cancel { .. }) => Response::Cancelled(CANCELLED),
@@ -613,4 +613,11 @@ async fn trace_tells_a_slow_destination_from_one_without_a_leader() {
     let (stage, duration) = trace_payment(NO_RESPONSE_MS, vec![1]).await;
     assert_eq!(stage, TraceStage::DestinationUnavailable);
     assert!(duration < Duration::from_millis(2100), "duration is {duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_of_a_closed_shard_is_read_after_it_has_refused_a_request() {
+    let (_, client) = Shards { closed_shard: Some(1), ..Shards::with_latency(2) }.start_cluster();
+    assert!(client.cancel_as_payer(ACCOUNT, create_id(NOW_UNIX_MS)).await.is_err());
+    assert_eq!(client.get_shard_status(1).await.unwrap().leader, 0);
 }
