@@ -69,20 +69,12 @@ impl<'a> ShardSurvey<'a> {
         if let Some(condition) = self.find_working_leader() {
             return condition;
         }
-        let Some((_, best, _)) = self.get_logs().next() else { return ShardCondition::Stateless };
-        let voter_count = Some(best.voter_ids.len()).filter(|&count| count > 0);
-        let is_majority = |count: usize| count > voter_count.unwrap_or(REPLICA_COUNT) / 2;
-        let conditions = Vec::from_iter(self.get_voter_logs(best).map(|end| end.condition));
-        let count_voters = |expected| conditions.iter().filter(|&&it| it == expected).count();
+        let Some((_, best, end)) = self.get_logs().next() else { return ShardCondition::Stateless };
         if is_rewound(best) {
             ShardCondition::Stopped
         } else if self.can_elect_leader() {
             ShardCondition::Electing
-        } else if self.unreached_nodes.is_empty()
-            && voter_count == Some(conditions.len())
-            && count_voters(LogCondition::Incomplete) == 0
-            && is_majority(count_voters(LogCondition::Copied))
-        {
+        } else if self.unreached_nodes.is_empty() && self.are_voters_moved(end) {
             ShardCondition::Moved
         } else {
             ShardCondition::Stopped
@@ -93,12 +85,12 @@ impl<'a> ShardSurvey<'a> {
     /// The caller judges [`Self::get_condition`].
     pub fn plan_recovery(&self, chosen_node: Option<NodeId>) -> Option<(NodeId, RecoveryPlan)> {
         let is_chosen = |node| chosen_node.is_none_or(|chosen| chosen == node);
-        let (node, replica, end) = self.get_logs().find(|&(node, ..)| is_chosen(node))?;
+        let (node, _, end) = self.get_logs().find(|&(node, ..)| is_chosen(node))?;
         let is_best = self.get_logs().all(|(.., other)| other.last_entry <= end.last_entry);
         let commits = self.get_logs().map(|(.., end)| end.last_commit);
         let plan = RecoveryPlan {
             last_entry: end.last_entry,
-            commits: commits.chain(self.find_majority_entry(replica, end)).collect(),
+            commits: commits.chain(self.find_majority_entry(end)).collect(),
             is_lossless: is_best && self.get_condition() == ShardCondition::Moved,
             is_forked: self.replicas.iter().any(|(_, replica)| replica.role == Role::Diverged),
             highest_term: self.highest_term,
@@ -115,10 +107,8 @@ impl<'a> ShardSurvey<'a> {
                 && matches!(replica.role, Role::Follower | Role::Candidate | Role::Learner)
         }));
         let has_majority = |candidate: &LogEnd, voter_ids: &[u64]| {
-            let votes = self.get_logs().filter(|(.., end)| {
-                voter_ids.contains(&end.replica_id)
-                    && end.vote_floor.is_some_and(|floor| floor <= candidate.last_entry)
-            });
+            let floors = self.get_voter_logs(voter_ids).filter_map(|end| end.vote_floor);
+            let votes = floors.filter(|&floor| floor <= candidate.last_entry);
             votes.count() > voter_ids.len() / 2
         };
         // Vote messages carry the commit index, so a candidate learns of a later membership.
@@ -143,25 +133,49 @@ impl<'a> ShardSurvey<'a> {
         })
     }
 
+    /// Whether every voter has a log that lacks nothing, and a majority of some set are copies.
+    fn are_voters_moved(&self, end: LogEnd) -> bool {
+        let is_complete = |voter_ids: &Vec<u64>| {
+            let logs = self.get_voter_logs(voter_ids);
+            logs.filter(|it| it.condition != LogCondition::Incomplete).count() == voter_ids.len()
+        };
+        let is_copied = |voter_ids: &Vec<u64>| {
+            let logs = self.get_voter_logs(voter_ids);
+            logs.filter(|it| it.condition == LogCondition::Copied).count() > voter_ids.len() / 2
+        };
+        let voter_sets = self.find_latest_voter_sets(end);
+        voter_sets.iter().all(is_complete) && voter_sets.iter().any(is_copied)
+    }
+
     /// Returns the last entry that a majority stored in the term of `end`, which commits it
     /// although no replica may have learned that.
-    fn find_majority_entry(&self, replica: &ReplicaStatus, end: LogEnd) -> Option<LogPosition> {
-        let entries = self.get_voter_logs(replica).map(|other| other.last_entry);
-        let mut entries = Vec::from_iter(entries.filter(|it| it.term == end.last_entry.term));
-        entries.sort_by_key(|&entry| Reverse(entry));
-        entries.get(replica.voter_ids.len() / 2).map(|&entry| entry.min(end.last_entry))
+    fn find_majority_entry(&self, end: LogEnd) -> Option<LogPosition> {
+        let mut majority_entries = self.find_latest_voter_sets(end).iter().map(|voter_ids| {
+            let entries = self.get_voter_logs(voter_ids).map(|other| other.last_entry);
+            let mut entries = Vec::from_iter(entries.filter(|it| it.term == end.last_entry.term));
+            entries.sort_by_key(|&entry| Reverse(entry));
+            entries.get(voter_ids.len() / 2).copied()
+        });
+        // A later leader needs a majority of the incoming voters to confirm anything. This term's
+        // leader may have counted either set alone, just before or after the joint configuration.
+        let incoming_entry = majority_entries.next()??;
+        Some(majority_entries.flatten().fold(incoming_entry, Ord::max).min(end.last_entry))
+    }
+
+    /// Returns the newest voters that any replica has applied, up to `end`. Each replica applies a
+    /// change at its own time, so they disagree during a move.
+    fn find_latest_voter_sets(&self, end: LogEnd) -> &'a [Vec<u64>] {
+        let logs = self.get_logs().filter(|(.., other)| other.last_commit <= end.last_entry);
+        let latest = logs.max_by_key(|(_, replica, it)| (it.last_commit, replica.applied_index));
+        latest.map_or(&[], |(_, replica, _)| get_voter_sets(replica))
     }
 
     fn get_logs(&self) -> impl Iterator<Item = (NodeId, &'a ReplicaStatus, LogEnd)> {
         self.replicas.iter().filter_map(|&(node, replica)| Some((node, replica, replica.log_end?)))
     }
 
-    /// Returns the logs of the voters of `replica` that agree with it on who the voters are.
-    fn get_voter_logs(&self, replica: &ReplicaStatus) -> impl Iterator<Item = LogEnd> {
-        self.get_logs().filter_map(|(_, other, end)| {
-            (other.voter_ids == replica.voter_ids && other.voter_ids.contains(&end.replica_id))
-                .then_some(end)
-        })
+    fn get_voter_logs(&self, voter_ids: &[u64]) -> impl Iterator<Item = LogEnd> {
+        self.get_logs().map(|(.., end)| end).filter(|end| voter_ids.contains(&end.replica_id))
     }
 }
 
@@ -248,6 +262,54 @@ mod tests {
             end.vote_floor = floor_index.map(|index| LogPosition { term: 1, index });
             assert_eq!(get_condition([create_replica(1, &[1, 2, 3], 10, 12), copy]), expected);
         }
+    }
+
+    /// Replica 4 replaces replica 3, and replicas 1 to 4 run on copies.
+    fn create_joint_copies(last_indexes: [u64; 4]) -> Vec<ReplicaStatus> {
+        let create_copy = |(replica_id, last_index)| {
+            let mut replica = match replica_id {
+                1 => ReplicaStatus {
+                    joint_voter_ids: Some([vec![1, 2, 4], vec![1, 2, 3]]),
+                    ..create_replica(replica_id, &[], 10, last_index)
+                },
+                _ => create_replica(replica_id, &[1, 2, 3], 8, last_index),
+            };
+            replica.log_end.as_mut().unwrap().condition = LogCondition::Copied;
+            replica
+        };
+        (1..).zip(last_indexes).map(create_copy).collect()
+    }
+
+    fn create_survey(replicas: &[ReplicaStatus]) -> ShardSurvey<'_> {
+        let replicas = (0..).zip(replicas).collect();
+        ShardSurvey { shard: 0, replicas, unreached_nodes: Vec::new(), highest_term: 1 }
+    }
+
+    #[test]
+    fn copies_in_a_joint_configuration_are_moved_only_with_every_voter_complete() {
+        let copies = create_joint_copies([12, 12, 11, 11]);
+        assert_eq!(create_survey(&copies).get_condition(), ShardCondition::Moved);
+        for index in 1..4 {
+            let mut copies = copies.clone();
+            copies[index].log_end.as_mut().unwrap().condition = LogCondition::Incomplete;
+            assert_eq!(create_survey(&copies).get_condition(), ShardCondition::Stopped);
+            copies[index].log_end = None;
+            assert_eq!(create_survey(&copies).get_condition(), ShardCondition::Stopped);
+        }
+    }
+
+    #[test]
+    fn a_recovery_in_a_joint_configuration_keeps_the_last_entry_of_a_majority() {
+        let get_commit_index = |replicas: &[ReplicaStatus]| {
+            let (_, plan) = create_survey(replicas).plan_recovery(None).unwrap();
+            plan.commits.iter().max().unwrap().index
+        };
+        for last_indexes in [[14, 13, 11, 11], [14, 11, 13, 11], [14, 11, 11, 13]] {
+            assert_eq!(get_commit_index(&create_joint_copies(last_indexes)), 13);
+        }
+        // Replicas 2 and 4 may have ended the change, and confirmed other entries in a later term.
+        let copies = create_joint_copies([14, 11, 13, 11]);
+        assert_eq!(get_commit_index(&[copies[0].clone(), copies[2].clone()]), 10);
     }
 
     #[test]

@@ -482,3 +482,84 @@ fn known_issue_the_state_of_another_cluster_from_0_2_0_stops_the_shard() {
     let roles = [1, 2].map(|node| scenario.get_replica(node, 0).role);
     assert!(roles.contains(&Role::Leader), "another cluster's state stopped the shard: {roles:?}");
 }
+
+/// Stops every node once a move has caused `change_count` changes of a replica's voters. Returns
+/// the confirmed transfers, or `None` if the move causes fewer changes.
+fn stop_during_move(scenario: &mut Scenario, change_count: usize) -> Option<Vec<Transfer>> {
+    let voters = scenario.get_replica_nodes(0);
+    let incoming = scenario.cluster.get_node_ids().find(|node| !voters.contains(node)).unwrap();
+    let mut transfers = scenario.settle_new_transfers(0, 1, 8);
+    update_map(scenario, |map| map.placement[0] = vec![voters[0], voters[1], incoming]);
+    let get_memberships = |harness: &Harness| {
+        let replicas = harness.get_replicas(0).into_iter();
+        Vec::from_iter(replicas.map(|(_, replica)| (replica.voter_ids, replica.joint_voter_ids)))
+    };
+    let deadline = scenario.get_time() + Duration::from_secs(2);
+    let mut pending_transfer = None;
+    for _ in 0..change_count {
+        let memberships = get_memberships(scenario);
+        while get_memberships(scenario) == memberships {
+            if scenario.get_time() >= deadline {
+                return None;
+            }
+            if pending_transfer.is_none() {
+                let transfer = scenario.create_transfer(0, 1, 1);
+                scenario.send_transfers(&[transfer], Wait::Credited);
+                pending_transfer = Some(transfer);
+            }
+            let limit = scenario.get_time() + Duration::from_micros(50);
+            if let Some(call) = scenario.run_until_completion(limit).unwrap() {
+                transfers.extend(pending_transfer.take().filter(|_| call.is_settled()));
+            }
+        }
+    }
+    scenario.cluster.get_node_ids().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    Some(transfers)
+}
+
+#[test]
+fn complete_copies_resume_without_loss_at_every_step_of_a_replica_move() {
+    for change_count in 1.. {
+        let mut scenario = Scenario::new(1, 4);
+        let Some(transfers) = stop_during_move(&mut scenario, change_count) else {
+            assert!(change_count > 6, "the move ended at change_count {change_count}");
+            break;
+        };
+        for node in scenario.cluster.get_node_ids() {
+            let disk = scenario.cluster.get_disk(node);
+            disk.copy_image(disk.get_image());
+            scenario.cluster.start_node(node);
+        }
+        scenario.advance(Duration::from_secs(10));
+        let (_, plan) = scenario.plan_recovery(0, &[0, 1, 2, 3]).unwrap();
+        assert!(plan.is_lossless, "change_count {change_count}: {:?}", scenario.get_replicas(0));
+        scenario.expect_loss([0], Loss::Noticed).unwrap();
+        scenario.verify_recovery(TIMEOUT).unwrap();
+        scenario.assert_replayed(&transfers);
+    }
+}
+
+#[test]
+fn a_recovery_during_a_replica_move_keeps_the_entries_of_a_majority() {
+    for change_count in 1.. {
+        let mut scenario = Scenario::new(1, 4);
+        let [leader, _, outgoing] = scenario.get_replica_nodes(0);
+        // The other voters then acknowledge every confirmed entry.
+        scenario.cluster.stop_node(outgoing, Stop::Kill);
+        let Some(transfers) = stop_during_move(&mut scenario, change_count) else {
+            assert!(change_count > 6, "the move ended at change_count {change_count}");
+            break;
+        };
+        for node in scenario.cluster.get_node_ids().filter(|&node| node != outgoing) {
+            let disk = scenario.cluster.get_disk(node);
+            disk.copy_image(disk.get_image());
+            scenario.cluster.start_node(node);
+        }
+        scenario.advance(Duration::from_secs(10));
+        scenario.expect_loss([0], Loss::Noticed).unwrap();
+        scenario.recover_shard_from(0, leader).unwrap();
+        scenario.cluster.start_node(outgoing);
+        scenario.verify_recovery(TIMEOUT).unwrap();
+        scenario.assert_replayed(&transfers);
+    }
+}
