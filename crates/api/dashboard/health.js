@@ -111,7 +111,7 @@ const SHARD_CONDITIONS = [
     name: "leader starting",
     label: "Leader starting",
     severity: "warning",
-    isPresent: (shard) => shard.leader != null && !shard.serving,
+    isPresent: (shard) => shard.leader != null && !shard.serving && shard.health !== "refusing",
     advice: "Transfers wait until the new leader has loaded its state.",
   },
   {

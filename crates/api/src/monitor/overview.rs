@@ -337,7 +337,7 @@ impl<'a> Group<'a> {
             leader: leader.map(|(node, _)| node),
             health,
             awaits_resume: false,
-            serving: load.is_some(),
+            serving: self.get_serving_leader().is_some_and(|(leader, _)| !leader.is_stalled),
             disk_full: leader.is_some_and(|(_, replica)| replica.is_disk_full),
             recovery_phase: summary.recovery.phase.get_name(),
             caught_up_replicas: members.filter(|member| member.caught_up).count(),
@@ -504,6 +504,17 @@ mod tests {
                 expected,
                 "{other:?}"
             );
+        }
+    }
+
+    #[test]
+    fn a_stalled_leader_is_not_serving() {
+        for is_stalled in [false, true] {
+            let load = Some(ShardLoad::default());
+            let leader = ReplicaStatus { is_stalled, load, ..create_replica(Role::Leader, 1, 1) };
+            let group = Group(vec![(0, &leader)]);
+            let overview = group.create_overview(0, ShardHealth::Refusing, None, None);
+            assert_eq!(overview.serving, !is_stalled);
         }
     }
 
