@@ -70,6 +70,12 @@ impl Manifest {
         Ok(manifest)
     }
 
+    /// Returns the field `cluster_id` of `contents`, which may be damaged elsewhere.
+    pub(crate) fn find_cluster_id(contents: &[u8]) -> Option<Uuid> {
+        let text = String::from_utf8_lossy(contents);
+        text.split('"').skip_while(|&token| token != "cluster_id").nth(2)?.parse().ok()
+    }
+
     /// Whether the cluster may have had an archive although `archive_url` is absent.
     pub fn may_omit_archive(&self) -> bool {
         self.format == 1

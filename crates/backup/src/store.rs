@@ -34,23 +34,24 @@ impl BackupStore {
     /// Returns the ids of the backups, oldest first. A mistyped URL is an empty store, which must not
     /// look like a success, so that is an error.
     pub fn list_ids(&self) -> anyhow::Result<Vec<String>> {
-        let ids = self.list_ids_or_empty()?;
+        let names = self.list_objects(DIRECTORY)?;
+        let mut ids =
+            Vec::from_iter(names.iter().filter_map(|it| parse_backup_id(it)).map(String::from));
+        ids.dedup();
         ensure!(!ids.is_empty(), "{} holds no backup", self.url);
         Ok(ids)
     }
 
-    fn list_ids_or_empty(&self) -> anyhow::Result<Vec<String>> {
-        let get_id = |name: &String| Some(name.split_once('/')?.1.split_once('/')?.0.to_owned());
-        let mut ids: Vec<_> = self.list_objects(DIRECTORY)?.iter().filter_map(get_id).collect();
-        ids.dedup();
-        Ok(ids)
-    }
-
-    /// Returns the cluster id of each backup, and fails if a manifest is unreadable.
+    /// Returns the cluster id in each manifest that still shows one. Damage elsewhere in a manifest
+    /// does not matter, so it is neither verified nor decoded.
     pub(crate) fn list_cluster_ids(&self) -> anyhow::Result<Vec<Uuid>> {
-        let ids = self.list_ids_or_empty()?;
-        let cluster_ids = ids.par_iter().map(|id| Ok(self.read_manifest(id)?.cluster_id));
-        crate::create_reader_pool()?.install(|| cluster_ids.collect())
+        let names = self.list_objects(DIRECTORY)?;
+        let manifests = names.par_iter().filter(|name| parse_backup_id(name).is_some());
+        let cluster_ids = manifests.map(|name| {
+            let contents = self.store.get(name).with_context(|| format!("cannot read {name}"))?;
+            Ok(Manifest::find_cluster_id(&contents))
+        });
+        crate::create_reader_pool()?.install(|| cluster_ids.filter_map(Result::transpose).collect())
     }
 
     /// Fails unless the store has the backup `id`.
@@ -185,4 +186,10 @@ impl BackupStore {
     fn list_objects(&self, directory: &str) -> anyhow::Result<Vec<String>> {
         list_objects(&*self.store, directory).with_context(|| format!("cannot list {}", self.url))
     }
+}
+
+/// Returns the id in `backups/ID/DIGEST`. Deeper objects belong to a store that is nested there.
+fn parse_backup_id(object_name: &str) -> Option<&str> {
+    let (directory, _) = object_name.rsplit_once('/')?;
+    directory.split_once('/').map(|(_, id)| id).filter(|id| !id.contains('/'))
 }

@@ -82,3 +82,25 @@ fn a_store_that_is_both_archive_and_backup_store_is_accepted_as_the_old_archive(
     assert_eq!(report["old_archive"]["later_event_count"], later_count);
     create_backup(&cluster, &store);
 }
+
+#[test]
+fn a_nested_backup_store_or_a_damaged_manifest_in_the_archive_does_not_block_an_export() {
+    let [store, archive] = ["backup", "archive"].map(unpack_store);
+    let export_events = || {
+        let directory = TestDirectory::create();
+        let (url, archive_url) = (store.get_url(), archive.get_url());
+        let command = format!("restore {url} --old-archive {archive_url} --export later.csv");
+        directory.run_command(&command).assert_code(0);
+        directory.read_file("later.csv")
+    };
+    let expected = export_events();
+
+    let (source, destination) = (store.0.path().display(), archive.0.path().display());
+    run_script(archive.0.path(), &format!("cp -R {source} {destination}/backups"));
+    assert!(export_events() == expected, "a nested store changed the export");
+
+    fs::remove_dir_all(archive.0.path().join("backups")).unwrap();
+    ["markers", "backups"].into_iter().for_each(|name| store.copy_objects(name, &archive));
+    fs::write(&archive.list_objects("backups")[0], "").unwrap();
+    assert!(export_events() == expected, "a damaged manifest changed the export");
+}

@@ -31,6 +31,7 @@ fn restore_does_not_choose_among_clusters() {
     // Nothing says whose backup a damaged manifest was.
     flip_bit(&store.list_objects("backups")[1]);
     assert_restore_refused(&store, "", &["--backup", &test_copy_id]);
+    assert_restore_refused(&store, &flags, &["it is not an archive"]);
     assert_ledger(&restore_cluster(&store, 1, &format!("--backup {production_id}")).0, &transfers);
 }
 
