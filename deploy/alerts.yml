@@ -140,7 +140,7 @@ groups:
         for: 30s
         labels: { severity: warning }
         annotations:
-          summary: "A WAL write on {{ $labels.instance }} does not complete."
+          summary: "Writes on {{ $labels.instance }} hang or keep failing."
 
       - alert: BursaHistoryCacheOutgrown
         expr: bursa_history_cache_required_bytes > 0.9 * bursa_history_cache_bytes

@@ -16,7 +16,7 @@ pub struct NodeStatus {
     pub disk_free_bytes: u64,
     /// Free space is below the reserve.
     pub disk_full: bool,
-    /// A WAL write has been outstanding for too long.
+    /// A WAL write has been outstanding for too long, or other writes keep failing despite free space.
     pub disk_stalled: bool,
     pub entry_interval_us: u64,
     pub counters: NodeCounters,

@@ -27,6 +27,7 @@ use crate::message::{DiskWatermark, Message};
 use crate::node_file::{FIRST_DISK_INCARNATION, NodeFile, REPLACED_INCARNATIONS_MAX};
 use crate::raft_types::get_recovery_epoch;
 use crate::wal_queue::AppendSequence;
+use crate::write_failures::WriteFailures;
 
 /// How long each phase waits for peers, so that a restart succeeds with any majority.
 const PHASE_TIMEOUT: Duration = Duration::from_millis(1000);
@@ -61,6 +62,7 @@ pub struct Boot {
     write_at: Option<Duration>,
     writing: Option<NodeFile>,
     has_write_failed: bool,
+    write_failures: WriteFailures,
     /// What the last write holds.
     written_watermarks: BTreeMap<NodeId, Vec<DiskWatermark>>,
 }
@@ -108,6 +110,7 @@ impl Boot {
             write_at: None,
             writing: None,
             has_write_failed: false,
+            write_failures: WriteFailures::default(),
             written_watermarks: file.watermarks.clone(),
             file,
         }
@@ -394,6 +397,10 @@ impl Boot {
         }
     }
 
+    pub fn are_writes_failing(&self) -> bool {
+        self.write_failures.is_persistent()
+    }
+
     pub fn complete_write(&mut self, result: Result<(), StorageError>, host: &mut Host) {
         let file = self.writing.take().expect("a write was started");
         if let Err(error) = result {
@@ -403,10 +410,12 @@ impl Boot {
                 self.stored_checks.merge(file.start_checks);
             }
             self.has_write_failed = true;
+            self.write_failures.record_failure(host.get_time());
             self.file.wal_position = file.wal_position;
             self.write_at = Some(host.get_time() + WATERMARK_WRITE_INTERVAL);
             return;
         }
+        self.write_failures.clear();
         self.durable = (file.disk_incarnation, file.boot_epoch);
         let old_checks = std::mem::replace(&mut self.stored_checks, file.start_checks);
         for &peer in self.witnesses.iter().filter(|&&peer| !old_checks.has_answered(peer)) {

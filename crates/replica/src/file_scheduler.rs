@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use crate::raft_types::ReplicaId;
+use crate::write_failures::WriteFailures;
 
 const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -12,6 +13,7 @@ pub struct FileScheduler {
     /// The replica that started the running job.
     running_for: Option<ReplicaId>,
     retry_at: Duration,
+    failures: WriteFailures,
 }
 
 impl FileScheduler {
@@ -31,6 +33,19 @@ impl FileScheduler {
 
     pub fn record_failure(&mut self, now: Duration) {
         self.retry_at = now + FAILURE_RETRY_DELAY;
+        self.failures.record_failure(now);
+    }
+
+    /// Call this after the choice of a job. A success would not show that the failures have ended,
+    /// since snapshots may succeed while segments fail.
+    pub fn clear_failures_if_idle(&mut self) {
+        if self.running_for.is_none() {
+            self.failures.clear();
+        }
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.failures.is_persistent()
     }
 }
 

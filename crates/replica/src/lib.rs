@@ -50,6 +50,7 @@ mod wal_record;
 mod wal_replay;
 mod wal_scrubber;
 mod wal_writer;
+mod write_failures;
 
 pub use checkpoint::Checkpoint;
 pub use inventory::{LogInventory, read_inventories};

@@ -34,6 +34,7 @@ use crate::io::Outcome;
 use crate::message::Message;
 use crate::pacer::Pacer;
 use crate::raft_types::advance_to_epoch;
+use crate::write_failures::WriteFailures;
 
 use crate::slot::ExecutorSlot;
 use crate::{Effect, Input};
@@ -63,6 +64,7 @@ pub struct Node {
     /// By recovery epoch, when its map is adopted unless it has been refused.
     map_refusal_deadlines: BTreeMap<u64, Duration>,
     is_writing_map: bool,
+    map_write_failures: WriteFailures,
     is_measuring_disk: bool,
     fatal_error: Option<StorageError>,
 }
@@ -238,8 +240,14 @@ impl Node {
             Outcome::MapFileWritten { revision, result } => {
                 self.is_writing_map = false;
                 match result {
-                    Ok(()) => self.stored_map_revision = revision,
-                    Err(error) => tracing::warn!(%error, "writing the cluster map failed"),
+                    Ok(()) => {
+                        self.stored_map_revision = revision;
+                        self.map_write_failures.clear();
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "writing the cluster map failed");
+                        self.map_write_failures.record_failure(host.get_time());
+                    }
                 }
             }
             Outcome::Answer { request, response } => host.respond(request, response),
@@ -285,6 +293,9 @@ impl Node {
             Some(_) => map.get_assigned_shards(node).all(is_ready),
             None => map.is_member(node) && map.get_members().any(is_heard),
         };
+        let are_writes_failing = self.boot.are_writes_failing()
+            || self.map_write_failures.is_persistent()
+            || summaries.iter().any(|summary| summary.are_writes_failing);
         NodeStatus {
             node,
             ready: self.boot.is_running() && can_serve,
@@ -292,7 +303,8 @@ impl Node {
             boot_epoch: self.boot.get_epoch(),
             disk_free_bytes: host.context.disk_free_bytes.unwrap_or(0),
             disk_full: host.context.is_disk_full(),
-            disk_stalled: host.context.wal.is_stalled(now.monotonic),
+            disk_stalled: host.context.wal.is_stalled(now.monotonic)
+                || are_writes_failing && !host.context.is_disk_full(),
             entry_interval_us: self.pacer.get_interval().as_micros() as u64,
             counters: host.counters,
             save_latency: host.save_latency,

@@ -36,7 +36,7 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
     ("disk_free_bytes", Gauge, "Free space on the state directory's file system.", |node| node.disk_free_bytes as f64),
     ("disk_used_bytes", Gauge, "Size of the state directory.", |node| node.process.disk_bytes as f64),
     ("disk_full", Gauge, "Free space is below the reserve.", |node| node.disk_full.into()),
-    ("disk_stalled", Gauge, "A WAL write has been outstanding for too long.", |node| node.disk_stalled.into()),
+    ("disk_stalled", Gauge, "A WAL write has been outstanding for too long, or other writes keep failing.", |node| node.disk_stalled.into()),
     ("entry_interval_seconds", Gauge, "Time between a leader's log entries.", |node| node.entry_interval_us as f64 / 1e6),
     ("uptime_seconds", Gauge, "Time since the process started.", |node| node.process.uptime_ms as f64 / 1e3),
     ("resident_memory_bytes", Gauge, "Resident memory of the process.", |node| node.process.rss_bytes as f64),

@@ -117,6 +117,7 @@ fn list_notes(overview: &Overview) -> Vec<String> {
         .filter_map(|(shard, leader)| leader?.summary.recovery.phase.describe_closure(shard));
     notes.extend(closures.map(|closure| format!("Closed: {closure}.")));
     notes.extend(describe_missing_id_indexes(overview));
+    notes.extend(describe_stalled_disks(overview));
     notes.extend(describe_stalled_shards(overview));
     notes.extend(describe_overdue_receipts(overview));
     if overview.health.critical_zones.as_ref().is_some_and(|zones| !zones.is_empty()) {
@@ -189,6 +190,15 @@ fn describe_missing_id_indexes(overview: &Overview) -> Option<String> {
         "The id index of {} is incomplete, and needs the archive or a repair. Such a replica leads \
          only if no other can, and may then answer `unknown` to ids that are not of version 7.",
         format_list(replicas)?
+    ))
+}
+
+fn describe_stalled_disks(overview: &Overview) -> Option<String> {
+    let statuses = overview.nodes.iter().flat_map(|node| &node.status);
+    let nodes = statuses.filter(|it| it.disk_stalled).map(|it| format!("node {}", it.node));
+    Some(format!(
+        "Writes hang or keep failing on {}: check the log, the disk and its free inodes.",
+        format_list(nodes)?
     ))
 }
 

@@ -123,6 +123,7 @@ impl ShardExecutor {
         } else if self.files.is_checkpoint_requested {
             self.start_checkpoint(context);
         }
+        self.file_scheduler.clear_failures_if_idle();
     }
 
     /// Returns whether a job was started.

@@ -29,6 +29,7 @@ pub struct ExecutorSummary {
     /// What the snapshot needs, which a checkpoint advances.
     pub snapshot_wal_position: u64,
     pub is_checkpoint_requested: bool,
+    pub are_writes_failing: bool,
     pub history: HistorySummary,
     pub eviction_priority: Option<(bool, usize)>,
     pub archive_error: Option<String>,
@@ -68,6 +69,7 @@ impl ShardExecutor {
             needed_wal_position: self.get_needed_wal_position(),
             snapshot_wal_position: self.files.wal_position,
             is_checkpoint_requested: self.is_checkpoint_requested(),
+            are_writes_failing: self.file_scheduler.is_failing(),
             history: history.unwrap_or_default(),
             eviction_priority: (self.machine.as_ref().filter(|_| self.consensus.state.is_active()))
                 .and_then(|machine| {

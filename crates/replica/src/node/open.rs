@@ -184,6 +184,7 @@ impl Node {
             map_shard_working_until: Duration::ZERO,
             map_refusal_deadlines: BTreeMap::new(),
             is_writing_map: false,
+            map_write_failures: Default::default(),
             is_measuring_disk: false,
             fatal_error: None,
         };

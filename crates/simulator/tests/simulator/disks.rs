@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{LedgerOperation, Operation, RetryReason, TransferResult, Wait};
+use bursa_protocol::{
+    HealthVerdict, LedgerOperation, Operation, RetryReason, TransferResult, Wait,
+};
 use bursa_replica::NodeOptions;
-use bursa_simulator::{Call, ClusterOptions, Stop};
+use bursa_simulator::{Call, ClusterOptions, Harness, Stop};
 use bursa_storage::Disk;
 
+use crate::membership::update_map;
 use crate::scenario::{
     BLOCK_INTERVAL, INITIAL_BALANCE, Scenario, TIMEOUT, create_options, is_credited,
 };
@@ -88,6 +91,40 @@ fn a_leader_that_cannot_write_segments_gives_up_leadership() {
     scenario.wait_until(|harness| !harness.cluster.get_node_status(leader).unwrap().ready);
     scenario.cluster.get_disk(leader).set_failing_prefix(None);
     scenario.assert_convergence();
+}
+
+#[test]
+fn a_node_is_degraded_while_its_background_writes_keep_failing() {
+    for prefix in ["segment-", "snapshot-", "node", "cluster-map"] {
+        let mut options = create_options(1, 3);
+        options.node.snapshot_interval = Duration::from_secs(2);
+        let mut scenario = Scenario::with_options(options);
+        let [_, follower, _] = scenario.get_replica_nodes(0);
+        scenario.cluster.get_disk(follower).set_failing_prefix(Some(prefix));
+        scenario.settle_new_transfers(0, 1, 100);
+        update_map(&mut scenario, |map| map.tokens[0].name = "renamed".into());
+        scenario.advance(Duration::from_secs(10));
+        for _ in 0..100 {
+            scenario.advance(Duration::from_millis(70));
+            assert_eq!(scenario.get_health().verdict, HealthVerdict::Degraded, "{prefix}");
+        }
+        scenario.cluster.get_disk(follower).set_failing_prefix(None);
+        scenario.wait_until(Harness::is_healthy);
+    }
+}
+
+#[test]
+fn background_writes_that_succeed_on_a_retry_leave_a_node_healthy() {
+    let mut scenario = Scenario::new(1, 3);
+    let [_, follower, _] = scenario.get_replica_nodes(0);
+    for prefix in [Some("segment-"), None].repeat(5) {
+        scenario.cluster.get_disk(follower).set_failing_prefix(prefix);
+        scenario.settle_new_transfers(0, 1, 40);
+        for _ in 0..10 {
+            scenario.advance(Duration::from_millis(100));
+            assert!(scenario.is_healthy());
+        }
+    }
 }
 
 #[test]
