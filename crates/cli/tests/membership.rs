@@ -248,6 +248,28 @@ fn the_removal_of_a_dead_node_moves_no_replica_to_a_full_disk() {
     assert!(after.is_subset(&before), "node 4 had {before:?}, and has {after:?}");
 }
 
+#[test]
+fn the_lost_target_of_a_move_is_removed_while_a_voter_is_down() {
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(3, "--shards 1"));
+    cluster.run_command("status --wait 60s").assert_code(0);
+    let target = cluster.add_node();
+    cluster.nodes.kill_node(target).unwrap();
+    let start_move = cluster.client.update_map(|map| {
+        map.placement[0] = vec![0, 1, target];
+        Ok(())
+    });
+    cluster.block_on(start_move).unwrap();
+    cluster.nodes.kill_node(1).unwrap();
+    for _ in 0..2 {
+        cluster.add_node();
+    }
+    for node in [target, 1] {
+        let removal = format!("cluster remove-node {node}");
+        wait_until("the lost node is removed", || cluster.run_command(&removal).code == 0);
+    }
+    cluster.run_command("status --wait 60s").assert_code(0);
+}
+
 /// Only Linux routes all of 127.0.0.0/8 to the loopback interface.
 #[cfg(target_os = "linux")]
 #[test]

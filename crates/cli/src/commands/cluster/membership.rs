@@ -116,8 +116,17 @@ pub async fn remove_node(
     config_path: &Path,
     node: NodeId,
 ) -> anyhow::Result<()> {
-    let map = update_checked_map(context, |map, overview| apply_removal(map, overview, node));
-    if let Err(error) = record_removed_nodes(config_path, &*map.await?) {
+    let change = |map: &mut ClusterMap, overview: &Overview| apply_removal(map, overview, node);
+    let mut map = update_checked_map(context, change).await?;
+    if map.is_member(node) {
+        // The first change has only redirected the moves to `node`.
+        map = update_checked_map(context, change).await?;
+    }
+    ensure!(
+        !map.is_member(node),
+        Refusal(format!("node {node} was assigned a replica again; stop or drain it first"))
+    );
+    if let Err(error) = record_removed_nodes(config_path, &map) {
         eprintln!("warning: add {node} to removed_nodes in {}: {error:#}", config_path.display());
     }
     print_state(context, node, "removed")

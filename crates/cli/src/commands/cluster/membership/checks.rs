@@ -57,6 +57,8 @@ pub fn apply_drain(
     Ok(())
 }
 
+/// Only reassigns the replicas of `node`, and leaves it a member, if a move to it could still give it
+/// a vote that a majority would depend on. A later overview shows whether that has happened.
 pub fn apply_removal(
     map: &mut ClusterMap,
     overview: &Overview,
@@ -68,22 +70,35 @@ pub fn apply_removal(
     check_member(map, node)?;
     let (held_shards, down_nodes) =
         (find_held_shards(map, overview, node), find_down_nodes(overview));
+    let mut may_gain_vote = false;
     for &shard in &held_shards {
         let voters = get_members(overview, shard)?.iter().filter(|member| member.voter);
         let is_voter = voters.clone().any(|member| member.node == node);
-        // A leader reports a member as caught up for a moment after its death or removal. A node
-        // that does not vote yet may replace a voter that is not placed, at any moment.
-        let is_remaining = |member: &&MemberStatus| {
+        let is_majority = |count: usize| count > voters.clone().count() / 2;
+        // A leader reports a member as caught up for a moment after its death or removal.
+        let remaining_voters = voters.clone().filter(|member| {
             member.caught_up
                 && member.node != node
                 && map.is_member(member.node)
                 && !down_nodes.contains(&member.node)
-                && (is_voter || map.get_replica_nodes(shard).contains(&member.node))
-        };
-        if voters.clone().filter(is_remaining).count() * 2 <= voters.count() {
-            return Err(CheckError::Unhealthy(format!(
-                "the majority of shard {shard} depends on node {node}"
-            )));
+        });
+        if !is_majority(remaining_voters.clone().count()) {
+            return Err(CheckError::Unhealthy(match is_voter {
+                true => format!("the majority of shard {shard} depends on node {node}"),
+                false => format!("no majority of the voters of shard {shard} is up and caught up"),
+            }));
+        }
+        // A node that does not vote yet may replace a voter that is not placed, at any moment.
+        let placement = map.get_replica_nodes(shard);
+        let placed_voters = remaining_voters.filter(|member| placement.contains(&member.node));
+        if !is_voter && !is_majority(placed_voters.count()) {
+            if !placement.contains(&node) {
+                return Err(CheckError::Unhealthy(format!(
+                    "node {node} may yet replace a voter that the majority of shard {shard} \
+                     depends on"
+                )));
+            }
+            may_gain_vote = true;
         }
     }
     if !held_shards.is_empty() && !down_nodes.contains(&node) {
@@ -91,7 +106,9 @@ pub fn apply_removal(
     }
     check_no_retained_history(overview, node)?;
     map.placement = evacuate_node(map, node, &down_nodes, &find_unwritable_nodes(overview))?;
-    map.nodes[node as usize].state = NodeState::Removed;
+    if !may_gain_vote {
+        map.nodes[node as usize].state = NodeState::Removed;
+    }
     Ok(())
 }
 

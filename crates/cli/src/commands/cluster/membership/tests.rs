@@ -52,6 +52,28 @@ fn a_removal_counts_no_voter_that_is_down_or_was_just_removed() {
 }
 
 #[test]
+fn the_target_of_a_move_is_removed_only_once_it_cannot_become_a_voter() {
+    // Node 3 would replace node 2, without which the shard has no majority.
+    let mut overview = create_overview(6, &[1, 3]);
+    let mut map = ClusterMap { placement: vec![vec![3, 0, 1]], ..ClusterMap::clone(&overview.map) };
+    apply_removal(&mut map, &overview, 3).unwrap();
+    assert!(map.is_member(3) && !map.placement[0].contains(&3), "{map:?}");
+
+    for (voter, expected) in [
+        (false, "node 3 may yet replace a voter that the majority of shard 0 depends on"),
+        (true, "the majority of shard 0 depends on node 3"),
+    ] {
+        let members = &mut overview.leaders[0].as_mut().unwrap().replica.members;
+        members.truncate(3);
+        members.push(MemberStatus { node: 3, voter, caught_up: false });
+        let mut map = ClusterMap { placement: vec![vec![4, 0, 1]], ..map.clone() };
+        assert_eq!(apply_removal(&mut map, &overview, 3).unwrap_err().to_string(), expected);
+    }
+    apply_removal(&mut map, &create_overview(6, &[1, 3]), 3).unwrap();
+    assert!(!map.is_member(3));
+}
+
+#[test]
 fn a_shard_without_a_leader_counts_as_held() {
     let overview = create_overview(4, &[0, 2]);
     let map = ClusterMap { placement: vec![vec![0, 1, 3]], ..ClusterMap::clone(&overview.map) };
