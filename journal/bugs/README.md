@@ -232,6 +232,11 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | TL1 | [`statement --csv --to` omitted lines that landed while it waited](TL1-csv-statement-omits-late-lines.md) | Fixed |
 | TL2 | [Payroll paid `1 250,500` 1,000 times over with three currency decimals](TL2-mixed-group-separators.md) | Fixed |
 | TO1 | [After a refused first `set-archive`, `restore --export` omitted archived history](TO1-refused-set-archive-leaves-marker.md) | Narrowed |
+| TC3 | [A node whose background writes kept failing was `healthy`](TC3-failing-writes-are-healthy.md) | Fixed |
+| TC4 | [`/v1/status` said `serving` for a stalled leader](TC4-stalled-leader-is-serving.md) | Fixed |
+| TO2 | [A nested backup store or a damaged manifest blocked `restore --export`](TO2-nested-store-blocks-export.md) | Fixed |
+| TO3 | [After a stop during a replica move, `resume-shard` refused, and `recover-shard` lost a confirmed transfer](TO3-recovery-during-replica-move.md) | Fixed |
+| TO4 | [`remove-node` refused the lost target of a move while a voter was down](TO4-removal-of-move-target-refused.md) | Fixed |
 | TC5 | [A reconciling shard was reported as leaderless](TC5-closed-shard-looks-leaderless.md) | Fixed |
 |  | [A full archive blocks the drain of a restarted node](full-archive-blocks-drain-after-restart.md) | Open |
 |  | [A late first start was suspected of being reported as a rollback](late-first-start-reported-as-rollback.md) | Not a bug; documented |
