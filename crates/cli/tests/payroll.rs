@@ -342,3 +342,41 @@ fn a_report_with_its_own_headers_is_paid_and_its_skipped_rows_are_listed() {
     }
     assert_eq!(get_payee_balances(&cluster)[..4], [5010, 0, 700, 0]);
 }
+
+#[test]
+fn a_row_that_resembles_a_heading_or_a_total_is_refused_if_its_payee_exists() {
+    let cluster = start_cluster("1000", "");
+    let external_ids = ["ann", "suma", "Ann Lee"].map(String::from);
+    cluster.block_on(cluster.client.create_accounts(external_ids.into())).unwrap();
+    let one_column = "--column reference=Id --column external_id=Id";
+    for (text, flags) in [
+        ("Id,amount\nann,20.00\nsuma,20.00\n", one_column),
+        ("reference,external_id,amount\nEMP 001,ann,20.00\nEMP 002,Ann Lee,\n", ""),
+    ] {
+        cluster.directory.write_file("pay.csv", text);
+        let report = cluster.run_json(&format!("payroll run {BATCH} {flags}"), 1);
+        let problem = &report["problems"][0];
+        assert_eq!(problem["line"], 3);
+        assert!(problem["message"].as_str().unwrap().contains("would be skipped"), "{problem}");
+    }
+    assert_eq!(cluster.get_balance(0), 100_000);
+
+    let text = "reference,external_id,amount\nEMP 001,ann,20.00\nApproved by,Ann Lee,\n";
+    cluster.directory.write_file("pay.csv", text);
+    assert_eq!(cluster.run_json(&format!("payroll run {BATCH}"), 0)["paid"]["rows"], 1);
+}
+
+#[test]
+fn a_refused_run_replaces_the_results_of_an_earlier_batch() {
+    let cluster = start_cluster("1000", "");
+    for (batch_name, amount, exit_code, status) in
+        [("january", 600, 0, "credited"), ("february", 700, 1, "pending")]
+    {
+        write_rows(&cluster, [(1, 1, amount)]);
+        let command =
+            format!("payroll run pay.csv --from 0 --batch {batch_name} --results out.csv");
+        cluster.directory.run_command(&command).assert_code(exit_code);
+        let results = std::fs::read_to_string(cluster.directory.get_path().join("out.csv"));
+        assert!(results.as_ref().unwrap().contains(status), "{results:?}");
+    }
+}

@@ -7,8 +7,8 @@ use bursa_protocol::{AccountId, AccountStatus, RequestError, ShardId, get_extern
 use foldhash::HashMap;
 use futures::future::join_all;
 
-use crate::Entry;
 use crate::payroll::LOOKUP_ROW_COUNT;
+use crate::{Entry, Problem, SkippedRow};
 
 /// The error of each shard that has not answered a lookup.
 pub type UnavailableShards = BTreeMap<ShardId, ClientError>;
@@ -29,6 +29,29 @@ pub(crate) async fn resolve_external_ids(
         Ok(())
     };
     look_up_by_shard(rows, resolve_chunk, unavailable_shards).await.map(drop)
+}
+
+/// Returns a problem for each of `rows` that names an account, since it is no heading or total.
+pub(crate) async fn find_skipped_payees(
+    client: &Client,
+    rows: &[SkippedRow],
+    unavailable_shards: &mut UnavailableShards,
+) -> Result<Vec<Problem>, ClientError> {
+    let cells = rows.iter().filter_map(|row| {
+        let id = row.external_id.as_deref()?;
+        Some((get_external_id_shard(id, client.get_shard_count()), (row.line, id)))
+    });
+    let check_chunk = async |cells: &mut [(u64, &str)]| {
+        let ids = cells.iter().map(|&(_, id)| id.into()).collect();
+        let accounts = client.resolve_external_ids(ids).await?;
+        let cause = "has an account, but its row would be skipped as a heading or a total; \
+                     give the row its own reference and an amount, or delete it";
+        let payees = cells.iter().zip(accounts).filter(|(_, account)| account.is_some());
+        let describe = |(&(line, id), _)| Problem::for_cell(line, "external_id", id, cause);
+        Ok(Vec::from_iter(payees.map(describe)))
+    };
+    let chunks = look_up_by_shard(cells, check_chunk, unavailable_shards).await?;
+    Ok(chunks.into_iter().flatten().collect())
 }
 
 /// Returns the shard that knows the external id of `entry`, if it has one.

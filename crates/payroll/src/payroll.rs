@@ -17,7 +17,8 @@ use ring::digest::{Context, SHA256};
 
 use crate::lookalikes::{find_padded_accounts, is_exact_reading};
 use crate::payees::{
-    UnavailableShards, find_unpayable_accounts, get_id_shard, resolve_external_ids,
+    UnavailableShards, find_skipped_payees, find_unpayable_accounts, get_id_shard,
+    resolve_external_ids,
 };
 use crate::reference::derive_transfer_id;
 use crate::rows::{Payment, encode_chunks};
@@ -302,6 +303,9 @@ impl Payroll {
         let payees = pending.filter_map(|entry| entry.account);
         let unpayable =
             find_unpayable_accounts(&self.client, payees, &mut self.unavailable_shards).await?;
+        let skipped_payees =
+            find_skipped_payees(&self.client, &self.skipped_rows, &mut self.unavailable_shards)
+                .await?;
         let check_entry = |entry: &Entry| {
             let status = entry.account.and_then(|account| unpayable.get(&account).copied());
             let message = self.check_entry(entry, status.unwrap_or(Some(AccountStatus::Open)))?;
@@ -311,6 +315,7 @@ impl Payroll {
             .check_payer()
             .into_iter()
             .chain(self.entries.iter().filter_map(check_entry))
+            .chain(skipped_payees)
             .collect())
     }
 

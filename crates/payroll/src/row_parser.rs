@@ -10,7 +10,7 @@ use crate::joined_rows::JoinedRowDetector;
 use crate::reference::create_row_key;
 use crate::results::is_results_file;
 use crate::sheet::{Sheet, SheetRow};
-use crate::skipped_rows::{UsedCells, is_blank};
+use crate::skipped_rows::{UsedCells, is_blank, is_label};
 use crate::split_amount::SplitDetector;
 use crate::spreadsheet::{
     check_identifier, has_digit, has_nonzero_digit, is_error_value, is_total_label,
@@ -102,7 +102,16 @@ impl<'a> RowParser<'a> {
             (Some(SkipReason::ZeroAmount), _) => self.detect_damage(row),
             (Some(_), _) => {}
         }
-        self.file.skipped_rows.extend(skip_reason.map(|reason| SkippedRow::new(row, reason)));
+        if let Some(reason) = skip_reason {
+            // A signature may name an employee.
+            let may_be_payment =
+                reason != SkipReason::ZeroAmount && !is_label(row.get_cell(self.reference_column));
+            let cell = self.external_id_column.map(|column| row.get_cell(column));
+            let external_id = cell
+                .filter(|cell| may_be_payment && !is_blank(cell))
+                .and_then(|cell| parse_external_id(cell).ok());
+            self.file.skipped_rows.push(SkippedRow::new(row, reason, external_id));
+        }
     }
 
     /// `amount` is `None` if the cell does not parse.

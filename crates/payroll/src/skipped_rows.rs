@@ -40,6 +40,8 @@ pub struct SkippedRow {
     pub reason: SkipReason,
     /// The start of the row's cells.
     pub text: CompactString,
+    /// If an account has this id, the row is a payment after all.
+    pub(crate) external_id: Option<CompactString>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,11 +63,15 @@ pub struct UsedCells<'a> {
 }
 
 impl SkippedRow {
-    pub(crate) fn new(row: &SheetRow, reason: SkipReason) -> Self {
+    pub(crate) fn new(
+        row: &SheetRow,
+        reason: SkipReason,
+        external_id: Option<CompactString>,
+    ) -> Self {
         let words = row.get_values().flat_map(|(_, value)| value.split_whitespace());
         let characters = words.flat_map(|word| [" ", word]).flat_map(str::chars).skip(1);
         let text = characters.filter(|c| !c.is_control()).take(TEXT_CHARS_MAX).collect();
-        Self { line: row.line, reason, text }
+        Self { line: row.line, reason, text, external_id }
     }
 }
 
@@ -146,7 +152,7 @@ pub fn is_blank(cell: &str) -> bool {
     !cell.contains(char::is_alphanumeric) || is_error_value(cell)
 }
 
-fn is_label(cell: &str) -> bool {
+pub fn is_label(cell: &str) -> bool {
     let is_label_word = |word: &str| LABEL_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word));
     // A reference such as `Team 4` or `Team lead bonus` only contains one.
     let mut words = cell.split_whitespace();

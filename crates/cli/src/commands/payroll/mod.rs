@@ -295,7 +295,9 @@ async fn run_payroll(
     };
     let opening = open_batch(&context, &mut payroll, checks, options);
     let outcome = match interrupts.run_until_signal(opening).await.transpose()? {
-        Some(Opening::Refused(exit)) => return Ok(exit),
+        Some(Opening::Refused(exit)) => {
+            return write_results(&payroll, results_file).map(|()| exit);
+        }
         Some(Opening::Conflicting(conflicts)) => {
             write_results(&payroll, results_file)?;
             return refuse_run(&context, conflicts);
