@@ -8,6 +8,7 @@
   3. A leader with an overdue entry repeated all its receipts every 0.5 s ([N38](N38-stalled-source-never-retransmits.md)).
   4. A node counted as congested for only 1 s after each slow commit. The controller took the others for idle, and moved leaders to them.
 - **Fix:** The transport tells the core when a part of a packet arrives, and followers put that count into their heartbeat responses. TLS splits only writes above 16 KiB, so a path that loses large packets reports nothing. While the count grows, a leader neither steps down, for up to 60 s, nor repeats receipts. Entries have a write timeout of 300 s. A repeated probe of 4 KiB or more has no entries, and its acknowledgement shows that the first was lost. A sample of congestion lasts for twice its latency, up to 10 s.
+- **The same mistake:** A request for a segment timed out after at most 8 s, so its copies filled the link. A wiped node with 3.7 MB to fetch at 800 kbit/s was not ready after 230 s. A request now waits for up to 300 s while parts arrive from its source, and the node was ready after 38 s.
 - **Options:** The sender's TCP statistics count small packets too, exist only on Linux, and end at a proxy. A field in `Health` would change the peer protocol; earlier builds ignore the field that is used. Undoing [CO6](CO6-snapshot-download-blocks-step-down.md) brings back an outage without an end.
 - **Wrong guess:** That a committed but unapplied entry always shows a local fault. A tick can fall between the commit and its application, which left one step-down per run.
 - **Cost:** A leader whose link alone is slow keeps its shards, and commits at that link's rate. A leader whose own disk stalls repeats receipts after up to 2 s instead of a block and 0.3 s, if its node sends large packets.

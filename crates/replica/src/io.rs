@@ -23,6 +23,7 @@ pub enum Input {
     /// large for a path that carries only small packets.
     PartialPacket {
         peer: NodeId,
+        lane: Lane,
     },
     /// The peer closed or refused its control connection, which starts elections at once.
     PeerDown(NodeId),

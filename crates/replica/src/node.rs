@@ -74,8 +74,8 @@ impl Node {
         self.host.context.now = now;
         match input {
             Input::Packet { peer, packet } => self.receive_packet(peer, packet),
-            Input::PartialPacket { peer } => {
-                self.host.context.peers.get_mut(peer).partial_packet_count += 1
+            Input::PartialPacket { peer, lane } => {
+                self.host.context.peers.get_mut(peer).record_partial_packet(lane, now.monotonic)
             }
             Input::PeerDown(peer) => self.handle_peer_down(peer),
             Input::Request { id, request } => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bursa_protocol::{IdIndexState, NodeId, ShardId};
 
+use crate::Lane;
 use crate::longest_stall::LongestStall;
 use crate::message::Health;
 
@@ -39,6 +40,8 @@ pub struct Peer {
     pub is_congested: bool,
     /// When a part of a snapshot or a segment last arrived from it.
     pub last_part_received: Duration,
+    /// When bytes of an incomplete part last did.
+    pub last_partial_part_received: Option<Duration>,
     /// The number of [`crate::Input::PartialPacket`]s from it. It grows while a slow link delivers.
     pub partial_packet_count: u64,
     can_lead_since: Option<Duration>,
@@ -112,6 +115,13 @@ impl Peer {
         }
         self.is_down &= now < self.down_at + DRAIN_TIME;
         self.last_received = Some(now);
+    }
+
+    pub fn record_partial_packet(&mut self, lane: Lane, now: Duration) {
+        self.partial_packet_count += 1;
+        if lane == Lane::Bulk {
+            self.last_partial_part_received = Some(now);
+        }
     }
 
     pub fn is_reachable(&self, now: Duration) -> bool {

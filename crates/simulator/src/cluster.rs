@@ -436,7 +436,7 @@ impl Cluster {
         }
         if lane != Lane::Control && deliveries[0].is_some() {
             for time in self.options.costs.list_record_times(offset, bytes) {
-                let input = Input::PartialPacket { peer: sender };
+                let input = Input::PartialPacket { peer: sender, lane };
                 self.schedule_input(sent_at - duration + time, receiver, input);
             }
         }

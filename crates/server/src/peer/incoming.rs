@@ -111,7 +111,7 @@ impl Network {
         let mut report_partial_packet = || {
             if lane != Lane::Control && Instant::now() >= next_report {
                 next_report = Instant::now() + PARTIAL_PACKET_REPORT_INTERVAL;
-                self.inbox.push_event(Event::Input(Input::PartialPacket { peer }));
+                self.inbox.push_event(Event::Input(Input::PartialPacket { peer, lane }));
             }
         };
         loop {

@@ -114,20 +114,53 @@ fn a_probe_is_not_repeated_while_a_slow_link_carries_it() {
 #[test]
 fn a_leader_that_waits_for_a_slow_link_repeats_no_receipts() {
     let mut scenario = create_scenario(2, 6);
-    let ([source, ..], [destination, ..]) =
+    let ([source, ..], destinations) =
         (scenario.get_replica_nodes(0), scenario.get_replica_nodes(1));
+    let count_bytes = |scenario: &Scenario| {
+        destinations.map(|node| count_data_bytes(scenario, source, node)).iter().sum::<u64>()
+    };
     scenario.settle_new_transfers(0, 1, 1);
     scenario.cluster.network.drops_pair_messages = true;
     let transfer = send_batch(&mut scenario, 1, 1000);
     scenario.step_until(|harness| is_committed(harness, &transfer));
+    let ledger = scenario.cluster.get_node(source).unwrap().get_ledger(0).unwrap();
+    assert_eq!(ledger.get_summary().outbox_receipts, 1000);
     send_batch(&mut scenario, 2, TRANSFER_COUNT);
     limit_bandwidth(&mut scenario);
     // By then the followers have reported a part of the entry.
     scenario.advance(Duration::from_secs(2));
-    let first_bytes = count_data_bytes(&scenario, source, destination);
+    let first_bytes = count_bytes(&scenario);
     scenario.advance(Duration::from_secs(5));
-    let bytes = count_data_bytes(&scenario, source, destination) - first_bytes;
-    assert!(bytes < 1000, "{bytes} bytes in 5 s");
+    let bytes = count_bytes(&scenario) - first_bytes;
+    assert!(bytes < 28_000, "{bytes} bytes in 5 s, and one copy of the receipts has 28,000");
     scenario.cluster.network.clear_faults();
     scenario.wait_until(|harness| is_credited(harness, &transfer));
+}
+
+#[test]
+fn a_segment_is_requested_once_while_a_slow_link_carries_it() {
+    let mut options = create_options(1, 3);
+    options.node.history.segment_length = 4 * TRANSFER_COUNT;
+    let mut scenario = Scenario::with_options(options);
+    let [leader, follower, returned] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(returned, Stop::Kill);
+    for _ in 0..5 {
+        send_batch(&mut scenario, 1, TRANSFER_COUNT);
+        scenario.advance(Duration::from_secs(2));
+    }
+    limit_bandwidth(&mut scenario);
+    scenario.cluster.start_node(returned);
+    let count_bytes = |scenario: &Scenario| {
+        let network = &scenario.cluster.network;
+        [leader, follower].map(|node| network.get_sent_bytes(node, returned, Lane::Bulk))
+    };
+    // The first bytes arrive only after the first timeout of 1 s.
+    scenario.advance(Duration::from_secs(5));
+    let first_bytes = count_bytes(&scenario);
+    let first_total: u64 = first_bytes.iter().sum();
+    assert!(first_total > 14 * BYTES_PER_SECOND, "the segments have {first_bytes:?} bytes");
+    scenario.advance(Duration::from_secs(9));
+    assert_eq!(count_bytes(&scenario), first_bytes);
+    scenario.advance(Duration::from_secs(120));
+    scenario.assert_convergence();
 }
