@@ -196,10 +196,20 @@ Three seeds failed at `0b6b7a9`, and identically at its parent. Each passes at `
 
 ## Three known issues
 
-The seeds 9600000..9700000 passed at `dfeec79`. Five of 9700000..9800000 failed at `0b6b7a9`, as above. Three of 9800000..9900000 failed at `d314955`, and still do:
+The seeds 9600000..9700000 passed at `dfeec79`. Five of 9700000..9800000 failed at `0b6b7a9`, as above. Three of 9800000..9900000 failed at `d314955`:
 
 | Seed | Violation | Cause |
 |---|---|---|
 | 9839326 | A debit is not credited in time | [Restarts with a log gap delay the election](bugs/restarts-with-log-gap-delay-election.md) |
 | 9843537 | A freeze version returns to 0 | [The first state was redeployed on every witness](bugs/first-state-redeployed-on-every-witness.md) |
 | 9860209 | A shard stays degraded | [Each former replica stops a recovery with a wrong clock](bugs/each-replica-stops-a-recovery.md) |
+
+Each now has a fix in the product and a scripted test, and no check changed. The next 71,000 seeds passed:
+
+| Seeds | Commit |
+|---|---|
+| 10000000..10013000 | `54ecf51` |
+| 10013000..10029000 | `09a17dd` |
+| 10029000..10040000 | `93d6e6a` |
+| 10040000..10056000 | `34f8515` |
+| 10056000..10071000 | `c1c38b4` |
