@@ -301,3 +301,30 @@ def test_a_cancel_stays_on_the_node_that_has_its_search_checkpoint(
 
     assert create_client(handle_request).cancel_transfer(1, ID).status == "rejected"
     assert hosts[0] != hosts[1] == hosts[2] == hosts[3]
+
+
+@pytest.mark.parametrize(
+    ("timeout", "latencies", "expected_host_count"),
+    [(30, [10], 1), (15, [10], 1), (30, [9, math.inf], 2), (5, [math.inf], 2)],
+)
+def test_the_call_after_a_timed_out_cancel_leaves_only_a_silent_node(
+    create_client: CreateClient,
+    monkeypatch: pytest.MonkeyPatch,
+    timeout: float,
+    latencies: list[float],
+    expected_host_count: int,
+) -> None:
+    clock = SlowFeed(monkeypatch, *latencies)
+    hosts = set()
+
+    def handle_request(request: httpx.Request) -> httpx.Response:
+        hosts.add(request.url.host)
+        clock.handle_request(request)
+        return create_problem(503, "as_payer")
+
+    client = create_client(handle_request)
+    client._transport._timeout = timeout
+    for _ in range(2):
+        with pytest.raises(UnavailableError, match="ReadTimeout"):
+            client.cancel_transfer(1, ID)
+    assert len(hosts) == expected_host_count

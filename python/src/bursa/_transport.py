@@ -42,6 +42,8 @@ class Request:
     attempt_timeout: float = ATTEMPT_TIMEOUT_SECONDS
     # Each attempt first asks whether the node responds, so a silent one costs no `attempt_timeout`.
     needs_health_check: bool = False
+    # The node has answered the previous attempt, and has kept its progress.
+    is_resumed: bool = False
 
     @property
     def is_write(self) -> bool:
@@ -156,6 +158,7 @@ class Transport:
                 raise
             except AttemptError as error:
                 errors.append(error)
+                request = replace(request, is_resumed=error.is_resumable)
                 if error.was_sent and not is_idempotent:
                     break
         # The deadline may have cut the last attempt short, so its timeout alone hides the cause.
@@ -225,7 +228,12 @@ class Transport:
             )
         except httpx.TransportError as error:
             was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
-            raise AttemptError(f"{endpoint}: {error!r}", was_sent) from error
+            # A timeout below `attempt_timeout` does not show that the node has become silent.
+            is_truncated = (
+                isinstance(error, httpx.ReadTimeout) and timeout < request.attempt_timeout
+            )
+            is_resumable = request.is_resumed and is_truncated
+            raise AttemptError(f"{endpoint}: {error!r}", was_sent, is_resumable) from error
         if response.is_server_error or response.status_code == httpx.codes.REQUEST_TIMEOUT:
             problem = _decode_problem(response)
             is_resumable = problem.field == "as_payer"
