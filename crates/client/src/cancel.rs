@@ -26,7 +26,7 @@ const SEARCHED_LINE_COUNT_MAX: usize = 1 << 20;
 const FIRST_PAGE_LENGTH: u32 = 1024;
 const PAGE_GROWTH_FACTOR: u32 = 8;
 
-/// The lines from this long before a time-ordered id count as recent.
+/// The lines from this long before a time-ordered id are also read without any older line.
 const USUAL_CLOCK_SKEW_MS: u64 = 10_000;
 
 /// The clock of an id's creator may be further ahead, so the search of the earlier lines goes on
@@ -164,8 +164,7 @@ impl PaymentSearch<'_> {
     /// Requires every line from the id's time on, or the whole statement if the id has no time.
     async fn check_statement(&self) -> Result<(), ClientError> {
         let id_unix_ms = (self.id.get_version_num() == 7).then(|| self.id.as_u64_pair().0 >> 16);
-        let from_unix_ms = id_unix_ms.map(|unix_ms| unix_ms.saturating_sub(USUAL_CLOCK_SKEW_MS));
-        let recent = Period { from_unix_ms, ..Period::ALL };
+        let recent = Period { from_unix_ms: id_unix_ms, ..Period::ALL };
         let newest_check = self.check_period(recent, None, 0, FIRST_PAGE_LENGTH).shared();
         let required_check = self.check_lines_from(id_unix_ms, newest_check.clone()).shared();
         // A credit is found sooner from both ends, and also if older lines are unreadable. A retry
@@ -189,23 +188,26 @@ impl PaymentSearch<'_> {
 
     /// Searches the lines before `unix_ms`, in case the clock of the id's creator was ahead.
     async fn check_lines_before(&self, unix_ms: Option<u64>) -> Result<(), ClientError> {
-        if unix_ms.is_none() {
-            return Ok(());
-        }
-        let period = Period { to_unix_ms: unix_ms, ..Period::ALL };
-        let check_lines = |limit, duration| {
+        let Some(unix_ms) = unix_ms else { return Ok(()) };
+        let check_lines = |from_unix_ms, limit, duration| {
+            let period = Period { from_unix_ms, to_unix_ms: Some(unix_ms) };
             let check = self.check_period(period, None, EARLIER_SPAN_MS, limit);
             run_optional_check(check.map_ok(drop), sleep(duration))
         };
         let duration = self.get_optional_timeout();
-        // A hung archive blocks a whole page, so short pages read the newest lines meanwhile.
+        // A hung archive blocks a whole page, so a short period and short pages read the newest
+        // lines meanwhile.
+        let skew_start_unix_ms = unix_ms.saturating_sub(USUAL_CLOCK_SKEW_MS);
+        let short_period = check_lines(Some(skew_start_unix_ms), FIRST_PAGE_LENGTH, duration);
         let short_pages = async {
             sleep(duration / 2).await;
-            check_lines(1, duration / 2).await
+            check_lines(None, 1, duration / 2).await
         };
         tokio::select! {
-            result = check_lines(FIRST_PAGE_LENGTH, duration) => result,
+            biased;
+            Err(error) = short_period => Err(error),
             Err(error) = short_pages => Err(error),
+            result = check_lines(None, FIRST_PAGE_LENGTH, duration) => result,
         }
     }
 

@@ -42,6 +42,10 @@ struct Shards {
     has_short_pages: bool,
     has_backlog: bool,
     closed_shard: Option<ShardId>,
+    /// Added to the latency of each `GetStatementBefore`.
+    backward_delay_ms: u64,
+    /// The history queries that the nodes have received.
+    queries: Vec<HistoryQuery>,
 }
 
 impl Shards {
@@ -53,7 +57,11 @@ impl Shards {
         let (shards, (cluster, client)) = (Arc::new(Mutex::new(self)), MockCluster::start());
         let state = Arc::clone(&shards);
         cluster.lock_state().shard_handler = Some(Box::new(move |node, shard, operation| {
-            let (latency_ms, response) = state.lock().handle_operation(node, shard, operation);
+            let mut state = state.lock();
+            if let Operation::History(query) = operation {
+                state.queries.push(query.clone());
+            }
+            let (latency_ms, response) = state.handle_operation(node, shard, operation);
             (Duration::from_millis(latency_ms), response)
         }));
         (shards, client)
@@ -131,7 +139,9 @@ impl Shards {
                 let mut events = self.events.clone();
                 events.retain(|event| cursor.is_none_or(|it| event.index < it.event_index));
                 events.retain(|event| times.contains(&event.stamp.unix_ms));
-                create_page(events.split_off(events.len().saturating_sub(limit as usize)))
+                let events = events.split_off(events.len().saturating_sub(limit as usize));
+                let (latency_ms, response) = create_page(events);
+                (latency_ms + self.backward_delay_ms, response)
             }
             HistoryQuery::GetEventStamp { index, .. } => {
                 (latency_ms, Response::EventStamp(get_events(index, 1).first().map(|it| it.stamp)))
@@ -186,14 +196,16 @@ async fn assert_pending_payment_is_found(mut shards: Shards, latency_ms: u64) {
     let payment = create_payment(create_id(NOW_UNIX_MS));
     (shards.pending_payment, shards.latencies_ms[PAYER as usize]) = (Some(payment), latency_ms);
     let (result, _) = shards.run_cancel(payment.id).await;
-    assert_eq!(result, Err(ClientError::NotPayer(payment)), "the pending payment is missed");
+    assert_ne!(result, Ok(CANCELLED), "the pending payment is missed");
+    assert_eq!(result, Err(ClientError::NotPayer(payment)));
 }
 
 /// Cancels `id` as the payee of the credit at `index`.
 async fn assert_credit_is_found(mut shards: Shards, index: usize, id: TransferId) {
     shards.events[index].record = create_payment(id);
     let (result, _) = shards.run_cancel(id).await;
-    assert_eq!(result, Err(ClientError::NotPayer(create_payment(id))), "the credit is missed");
+    assert_ne!(result, Ok(CANCELLED), "the credit is missed");
+    assert_eq!(result, Err(ClientError::NotPayer(create_payment(id))));
 }
 
 #[tokio::test(start_paused = true)]
@@ -300,7 +312,8 @@ async fn cancel_takes_two_round_trips_for_an_account_without_lines() {
 #[should_panic(expected = "the payer's cancel times out")]
 async fn known_issue_cancel_times_out_if_a_read_takes_over_half_of_the_timeout() {
     let (result, _) = Shards::with_latency(6000).run_cancel(create_id(NOW_UNIX_MS)).await;
-    assert_eq!(result, Ok(CANCELLED), "the payer's cancel times out");
+    assert!(!is_check_timeout(&result), "the payer's cancel times out");
+    assert_eq!(result, Ok(CANCELLED));
 }
 
 #[tokio::test(start_paused = true)]
@@ -312,9 +325,29 @@ async fn cancel_as_payer_takes_one_round_trip_and_needs_no_statement_or_other_sh
     assert_eq!(start.elapsed().as_secs(), 6);
 }
 
+/// Returns the cause, if `result` is an incomplete search of `ACCOUNT`.
+fn get_incomplete_cause(result: &Result<TransferResult, ClientError>) -> Option<&ClientError> {
+    match result {
+        Err(ClientError::PayeeCheckIncomplete { account: ACCOUNT, cause, .. }) => Some(cause),
+        _ => None,
+    }
+}
+
+fn is_check_timeout(result: &Result<TransferResult, ClientError>) -> bool {
+    matches!(get_incomplete_cause(result), Some(ClientError::Timeout { .. }))
+}
+
 #[track_caller]
-fn assert_check_is_incomplete(result: Result<TransferResult, ClientError>) {
-    assert!(matches!(result, Err(ClientError::PayeeCheckIncomplete { .. })), "{result:?}");
+fn assert_check_times_out(result: Result<TransferResult, ClientError>) {
+    assert!(is_check_timeout(&result), "{result:?}");
+}
+
+#[track_caller]
+fn assert_check_needs_archive(result: Result<TransferResult, ClientError>) {
+    let cause = get_incomplete_cause(&result);
+    let is_expected =
+        matches!(cause, Some(ClientError::Request(RequestError::HistoryUnavailable(_))));
+    assert!(is_expected, "{result:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -328,7 +361,7 @@ async fn cancel_ends_at_its_timeout() {
     // These searches are incomplete in the lines that can have a credit with a correct id.
     for shards in [create_shards(), Shards { has_backlog: true, ..Shards::with_latency(2) }] {
         let (result, duration_ms) = shards.run_cancel(TransferId::max()).await;
-        assert_check_is_incomplete(result);
+        assert_check_times_out(result);
         assert!(duration_ms <= DEFAULT_TIMEOUT.as_millis() + 20, "duration_ms is {duration_ms}");
     }
 }
@@ -341,7 +374,7 @@ fn create_busy_shards() -> (Shards, TransferId) {
     (Shards { events, ..Shards::with_latency(2000) }, id)
 }
 
-/// Repeats a cancel by `ACCOUNT` while its search is incomplete. Returns the number of calls too.
+/// Repeats a cancel by `ACCOUNT` while its search times out. Returns the number of calls too.
 async fn retry_cancel(
     shards: Shards,
     id: TransferId,
@@ -349,7 +382,7 @@ async fn retry_cancel(
     let (_, client) = shards.start_cluster();
     for call_count in 1..=200 {
         match client.cancel(ACCOUNT, id).await {
-            Err(ClientError::PayeeCheckIncomplete { .. }) => {}
+            result if is_check_timeout(&result) => {}
             result => return (result, call_count),
         }
     }
@@ -366,7 +399,9 @@ async fn cancel_succeeds_on_a_retry_for_a_payer_whose_statement_outlasts_the_tim
 #[should_panic(expected = "the payer's cancel needs a retry")]
 async fn known_issue_cancel_needs_a_retry_if_the_lines_since_its_id_outlast_the_timeout() {
     let (shards, id) = create_shards_with_short_pages(300);
-    assert_eq!(shards.run_cancel(id).await.0, Ok(CANCELLED), "the payer's cancel needs a retry");
+    let (result, call_count) = retry_cancel(shards, id).await;
+    assert_eq!(result, Ok(CANCELLED));
+    assert_eq!(call_count, 1, "the payer's cancel needs a retry");
 }
 
 #[tokio::test(start_paused = true)]
@@ -438,14 +473,54 @@ async fn cancel_resumes_a_search_that_timed_out() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn cancel_keeps_its_checkpoint_if_the_newest_page_times_out() {
+    let (shards, id) = create_shards_with_short_pages(2);
+    let shards = Shards { backward_delay_ms: NO_RESPONSE_MS, ..shards };
+    assert_credit_is_found_by_retries(shards, 22_500, id).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_cancel_reads_only_the_newest_page_backward() {
+    let (shards, id) = create_shards_with_short_pages(2000);
+    let (shards, client) = shards.start_cluster();
+    let is_later_backward_page = |query: &HistoryQuery| {
+        matches!(query, HistoryQuery::GetStatementBefore { period, cursor: Some(_), .. }
+            if period.to_unix_ms.is_none())
+    };
+    for is_resumed in [false, true] {
+        assert_check_times_out(client.cancel(ACCOUNT, id).await);
+        let queries = std::mem::take(&mut shards.lock().queries);
+        assert_eq!(queries.iter().any(is_later_backward_page), !is_resumed, "{queries:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_searches_do_not_evict_a_checkpoint() {
+    let (shards, id) = create_shards_with_short_pages(4000);
+    let (shards, client) = shards.start_cluster();
+    assert_check_times_out(client.cancel(ACCOUNT, id).await);
+
+    let short_shards = Shards { events: create_events(1, 1), ..Shards::with_latency(2) };
+    let mut long_shards = std::mem::replace(&mut *shards.lock(), short_shards);
+    // A client keeps 1,024 checkpoints.
+    for age_ms in 1..=2048 {
+        assert_eq!(client.cancel(ACCOUNT, create_id(NOW_UNIX_MS - age_ms)).await, Ok(CANCELLED));
+    }
+    // A call that starts again has no time for this page.
+    long_shards.events[21_500].record = create_payment(id);
+    *shards.lock() = long_shards;
+    assert_eq!(client.cancel(ACCOUNT, id).await, Err(ClientError::NotPayer(create_payment(id))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn cancel_restarts_its_search_after_a_rewind() {
     let (shards, id) = create_shards_with_short_pages(4000);
     let (shards, client) = shards.start_cluster();
-    assert_check_is_incomplete(client.cancel(ACCOUNT, id).await);
+    assert_check_times_out(client.cancel(ACCOUNT, id).await);
     shards.lock().events[20_500..].iter_mut().for_each(|event| event.stamp.height += 1);
     shards.lock().events[20_500].record = create_payment(id);
     // This call only has time to discard the checkpoint.
-    assert_check_is_incomplete(client.cancel(ACCOUNT, id).await);
+    assert_check_times_out(client.cancel(ACCOUNT, id).await);
     assert_eq!(client.cancel(ACCOUNT, id).await, Err(ClientError::NotPayer(create_payment(id))));
 }
 
@@ -454,7 +529,7 @@ async fn cancel_of_an_archived_id_searches_the_local_lines_before_it_fails() {
     let id = create_id(NOW_UNIX_MS - 3 * HOUR_MS);
     assert_credit_is_found(create_archived_shards(2), 100, id).await;
     let (result, _) = create_archived_shards(2).run_cancel(id).await;
-    assert_check_is_incomplete(result);
+    assert_check_needs_archive(result);
 }
 
 fn create_archived_shards(archive_latency_ms: u64) -> Shards {
@@ -473,6 +548,27 @@ async fn cancel_of_a_recent_id_needs_no_archive() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn cancel_needs_no_archived_line_that_directly_precedes_its_id() {
+    for archive_latency_ms in [2, 4000, NO_RESPONSE_MS] {
+        for later_line_count in [0, 50, 100] {
+            let events = create_events(200, 1);
+            let shards = Shards { events, ..create_archived_shards(archive_latency_ms) };
+            let id = create_id(NOW_UNIX_MS - later_line_count);
+            let (result, duration_ms) = shards.run_cancel(id).await;
+            assert_eq!(result, Ok(CANCELLED), "archive_latency_ms is {archive_latency_ms}");
+            assert!(duration_ms <= 5020, "duration_ms is {duration_ms}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_searches_the_ten_seconds_before_its_id_while_the_archive_hangs() {
+    let events = create_events(200, 100);
+    let shards = Shards { events, ..create_archived_shards(NO_RESPONSE_MS) };
+    assert_credit_is_found(shards, 100, create_id(NOW_UNIX_MS)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn cancel_searches_the_newest_lines_while_the_archive_hangs() {
     let shards = create_archived_shards(NO_RESPONSE_MS);
     assert_credit_is_found(shards, 150, create_id(NOW_UNIX_MS + 25 * HOUR_MS)).await;
@@ -484,7 +580,7 @@ async fn cancel_searches_every_local_line_while_the_archive_is_down() {
         assert_credit_is_found(create_archived_shards(2), 100, id).await;
     }
     let (result, _) = create_archived_shards(2).run_cancel(TransferId::max()).await;
-    assert_check_is_incomplete(result);
+    assert_check_needs_archive(result);
 }
 
 /// Reads the feed from `cursor` until it has `event_count` events, in at most 20 pages.
