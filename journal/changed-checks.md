@@ -135,4 +135,5 @@ That node stays the target until it has repaired the file, as after a flip in an
 | `a_recovery_waits_for_a_node_that_fails_immediately_until_its_port_refuses_connections` | Required that a refused connection ends the wait, which was [the bug](bugs/recovery-skips-cut-off-node.md). Two tests replace its three cases. Other tests and the promise check pass their stopped nodes as `--lost-nodes`, which keeps their timing. |
 | `a_merged_change_survives_the_late_refusal_of_a_drills_map` | A voter that is down [no longer delays a refusal](bugs/clone-map-adopted.md), so an unrecognized clone and a later one cause it. It also runs with a witness that returns after the adoption. |
 | `a_replica_outside_the_placement_is_retained_and_removed_after_its_recovery_is_interrupted` | Restarts its node with `--recover`, since a plain start now [completes the recovery](bugs/recovery-not-durable.md). Its assertions are the same. |
-| `cancel_succeeds_for_a_payer_whose_statement_outlasts_the_timeout`, `cancel_by_a_payer_reads_short_pages_concurrently` | They required `cancelled` from an incomplete search, which was [the wrong answer](bugs/cancel-skips-statement-lines.md) for a payee. The first now takes exactly two calls, and the second is replaced by a test of `cancel_as_payer` and a known issue. Other cancel tests expect `PayeeCheckIncomplete` for a timeout, and may retry to find a credit in short pages. |
+| `cancel_succeeds_for_a_payer_whose_statement_outlasts_the_timeout`, `cancel_by_a_payer_reads_short_pages_concurrently` | They required `cancelled` from an incomplete search, which was [the wrong answer](bugs/cancel-skips-statement-lines.md) for a payee. The first now takes exactly two calls, and the second is replaced by a test of `cancel_as_payer` and a known issue. Other cancel tests expect `PayeeCheckIncomplete` for a timeout, and may retry to find a credit in short pages. A second model has read both replacements, and found the gaps of the next row. |
+| The `known_issue_cancel_*` tests of `slow_shards.rs`, `assert_check_is_incomplete` | The first passed on any unexpected result, even a false `NotPayer`, and the second ignored the cause. Each now requires its own result or cause. New tests cover the checkpoints, and the field `as_payer` of a real node's 503. |

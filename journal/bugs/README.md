@@ -265,6 +265,9 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [A cancel searched about 1,000 of its 8,192 required lines if they were archived](cancel-short-archived-page.md) | Fixed |
 |  | [Concurrent cancels skipped a shard that had a majority](concurrent-cancels-skip-live-shard.md) | Fixed, except for CL7's limit of 5 s |
 |  | [A payer's cancel of its own payroll row reported only another payer's transfer](cancel-of-own-payroll-row.md) | Fixed with `--as-payer` |
+| TF1 | [Python's next cancel restarted its search on another node](TF1-python-cancel-leaves-checkpoint-node.md) | Fixed for a `timeout` above 10 s |
+| TF2 | [A payer's cancel needed archived lines from before its id](TF2-cancel-needs-archived-lines-before-id.md) | Fixed |
+|  | [A `mint` token's cancel of `issuer` misses a burn](mint-token-cancel-misses-burn.md) | Open |
 | CL12 | [The feed took an outage for a shard's latency](CL12-feed-records-outage-as-latency.md) | Fixed |
 | OP4 | [A former replica counted toward an intact majority](OP4-former-replica-blocks-recovery.md) | Fixed |
 | OP5 | [A follower with a full disk lost history in a move, and made a backup that did not restore (OP5, OP6)](OP5-copy-by-full-follower.md) | Fixed |

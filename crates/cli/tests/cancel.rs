@@ -8,8 +8,12 @@ use serde_json::{Value, json};
 use support::{TestCluster, TestDirectory, wait_until};
 
 fn cancel_over_http(cluster: &TestCluster, account: &str, id: TransferId) -> (u16, Value) {
+    send_post(cluster, &format!("/v1/accounts/{account}/transfers/{id}/cancel"))
+}
+
+fn send_post(cluster: &TestCluster, path: &str) -> (u16, Value) {
     let config = cluster.nodes.get_client_config();
-    let url = format!("{}/v1/accounts/{account}/transfers/{id}/cancel", config.endpoints[0]);
+    let url = format!("{}{path}", config.endpoints[0]);
     let request = ureq::post(url).config().http_status_as_error(false).proxy(None).build();
     let request = request.header("Authorization", format!("Bearer {}", config.token));
     let mut response = request.send_empty().unwrap();
@@ -95,6 +99,28 @@ fn cancel_finds_an_old_credit_whatever_its_id() {
 }
 
 #[test]
+fn an_incomplete_search_is_a_503_with_the_field_as_payer() {
+    let archive = TestDirectory::create();
+    let cluster = TestCluster::start(&format!(
+        "--shards 1 --accounts 2 --initial-balance 1000000 --archive file://{} \
+         --local-history-mib 0",
+        archive.get_path().display()
+    ));
+    // These fill one segment.
+    let transfers = (0..140_000).map(|_| create_transfer(0, 1)).collect();
+    cluster.block_on(cluster.client.transfer(transfers, Wait::Credited)).unwrap();
+    cluster.wait_for_eviction(1);
+    drop(archive);
+
+    // An id without a time needs the whole statement.
+    let path = format!("/v1/accounts/1/transfers/{}/cancel", TransferId::new_v4());
+    let (status, problem) = send_post(&cluster, &path);
+    assert_eq!((status, &problem["field"]), (503, &json!("as_payer")), "{problem}");
+    let (status, result) = send_post(&cluster, &format!("{path}?as_payer=true"));
+    assert_eq!((status, &result["reason"]), (200, &json!("cancelled")), "{result}");
+}
+
+#[test]
 fn cancel_finds_a_transfer_that_waits_in_the_backlog_of_its_payee() {
     let cluster =
         TestCluster::start("--shards 2 --accounts 4 --initial-balance 100 --receipt-quota 5");
@@ -137,20 +163,37 @@ fn cancel_that_names_the_payee_of_an_open_hold_reports_the_payer() {
     }
 }
 
+/// Creates the token `name`, and a client configuration file of the same name.
+fn create_token_config(cluster: &TestCluster, name: &str, scope_flags: &str) {
+    let endpoints = &cluster.nodes.get_client_config().endpoints;
+    let created = cluster.run_json(&format!("token create {name} --scope {scope_flags}"), 0);
+    let text = format!("endpoints = {endpoints:?}\ntoken = {}\n", created["token"]);
+    cluster.directory.write_file(name, text);
+}
+
 #[test]
 fn limited_tokens_cancel_without_reading_other_accounts() {
     let cluster = TestCluster::start("--shards 4 --accounts 8 --initial-balance 1000");
     let [mint, unused] = [(); 2].map(|()| create_transfer_id());
     cluster.run_json(&format!("mint --to 1 --amount 5 --id {mint}"), 0);
-    let config = cluster.nodes.get_client_config();
-    for (name, flags) in [("employer", "transfer --account 1"), ("minter", "mint")] {
-        let created = cluster.run_json(&format!("token create {name} --scope {flags}"), 0);
-        let text = format!("endpoints = {:?}\ntoken = {}\n", config.endpoints, created["token"]);
-        cluster.directory.write_file(name, text);
-    }
+    create_token_config(&cluster, "employer", "transfer --account 1");
+    create_token_config(&cluster, "minter", "mint");
     cluster.run_json(&format!("cancel 1 {unused} --config employer"), 0);
     cluster.run_json(&format!("cancel 1 {mint} --config employer"), 1);
     cluster.run_json(&format!("cancel issuer {unused} --config minter"), 0);
+}
+
+#[test]
+#[should_panic(expected = "the mint token's cancel reports a burn as cancelled")]
+fn known_issue_cancel_with_a_mint_token_misses_a_burn() {
+    let cluster = TestCluster::start("--shards 1 --accounts 2 --initial-balance 1000");
+    let id = create_transfer_id();
+    cluster.run_json(&format!("burn --from 1 --amount 5 --id {id}"), 0);
+    create_token_config(&cluster, "minter", "mint");
+    let output = cluster.run_command(&format!("cancel issuer {id} --config minter"));
+    let is_cancelled = output.code == 0 && output.stdout.contains("cancelled");
+    assert!(!is_cancelled, "the mint token's cancel reports a burn as cancelled");
+    output.assert_code(1);
 }
 
 #[test]
