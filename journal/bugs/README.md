@@ -313,6 +313,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | CL8 | [A leader's clock jump made a fresh batch count as a day old](CL8-clock-jump-ages-payroll-batch.md) | Fixed |
 | CL4 | [A run that the memory limit refused left chunks that blocked the next batch](CL4-refused-payroll-blocks-later-batches.md) | Fixed |
 |  | [A recovery of shard 0 reverted the archive and the removal of a node](recovery-reverts-map-changes.md) | Narrowed |
+|  | [`recover-shard --all` skipped shards that had just lost their majority](recovery-skips-shard-with-stale-leader.md) | Fixed |
 |  | [`recover-shard` exited with 3 when the chosen node was still starting](recovery-on-starting-node-exits-3.md) | Fixed |
 |  | [External ids with padding on both sides slowed payroll down](centered-ids-slow-payroll.md) | Fixed |
 |  | [`recover-shard` did not wait for a cut-off node, and lost a payment](recovery-skips-cut-off-node.md) | Fixed |

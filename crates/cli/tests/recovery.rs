@@ -226,3 +226,23 @@ fn the_shard_of_the_cluster_map_can_be_recovered_and_its_lost_nodes_removed() {
     }
     wait_for_three_voters(&cluster, 0);
 }
+
+#[test]
+fn a_recovery_of_all_shards_right_after_a_loss_includes_those_that_still_name_a_leader() {
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(5, "--shards 8"));
+    (0..8).for_each(|shard| wait_for_three_voters(&cluster, shard));
+    let map = cluster.block_on(cluster.client.fetch_map()).unwrap();
+    // A surviving leader takes an election timeout to step down.
+    let leader = cluster.get_leader(1);
+    let mut lost_nodes = map.get_replica_nodes(1).to_vec();
+    lost_nodes.retain(|&node| node != leader);
+    let is_stopped =
+        |&shard: &ShardId| lost_nodes.iter().all(|it| map.get_replica_nodes(shard).contains(it));
+    let expected_shards = Vec::from_iter((0..8).filter(is_stopped).map(u64::from));
+
+    lost_nodes.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
+    let command = "cluster recover-shard --all --accept-data-loss --timeout 60s";
+    let report = cluster.run_json(&cluster.append_lost_nodes(command), 0);
+    let items = report["recovered"].as_array().unwrap().iter();
+    assert_eq!(Vec::from_iter(items.map(|it| it["shard"].as_u64().unwrap())), expected_shards);
+}

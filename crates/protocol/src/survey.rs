@@ -81,6 +81,22 @@ impl<'a> ShardSurvey<'a> {
         }
     }
 
+    /// Whether the condition may change within an election timeout. A replica goes on naming a leader
+    /// for that long after the leader, or its quorum, is gone.
+    pub fn is_condition_transient(&self) -> bool {
+        let leader = match self.get_condition() {
+            ShardCondition::Open { leader } | ShardCondition::Reconciling { leader } => leader,
+            condition => return condition == ShardCondition::Electing,
+        };
+        let followers = || self.replicas.iter().filter(|(_, it)| it.leader == Some(leader));
+        let has_majority = |voter_ids: &Vec<u64>| {
+            let is_following =
+                |&&id: &&u64| followers().any(|&(node, _)| node == get_replica_node(id));
+            voter_ids.iter().filter(is_following).count() > voter_ids.len() / 2
+        };
+        !followers().any(|(_, replica)| get_voter_sets(replica).iter().all(has_majority))
+    }
+
     /// Returns the node to recover from, which is `chosen_node` or else the best, and its request.
     /// The caller judges [`Self::get_condition`].
     pub fn plan_recovery(&self, chosen_node: Option<NodeId>) -> Option<(NodeId, RecoveryPlan)> {
@@ -224,6 +240,22 @@ mod tests {
         let replicas = (0..).zip(&replicas).collect();
         ShardSurvey { shard: 0, replicas, unreached_nodes: vec![2], highest_term: 1 }
             .get_condition()
+    }
+
+    #[test]
+    fn a_leader_is_transient_unless_a_majority_of_voters_names_it() {
+        for (nodes, expected) in [(&[1][..], true), (&[2], true), (&[2, 4], true), (&[2, 3], false)]
+        {
+            let replica = ReplicaStatus {
+                leader: Some(1),
+                voter_ids: vec![1, 2, 3],
+                ..ReplicaStatus::default()
+            };
+            let replicas = nodes.iter().map(|&node| (node, &replica)).collect();
+            let survey =
+                ShardSurvey { shard: 0, replicas, unreached_nodes: Vec::new(), highest_term: 1 };
+            assert_eq!(survey.is_condition_transient(), expected, "nodes are {nodes:?}");
+        }
     }
 
     /// Replica 4 has replaced replica 3 at index 10.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, bail};
 use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT};
-use bursa_protocol::NodeId;
+use bursa_protocol::{NodeId, ShardId};
 use bursa_server::{Discovery, OperatorKey};
 
 use super::Refusal;
@@ -37,7 +37,12 @@ pub struct KeySession {
 }
 
 impl KeyOptions {
-    pub async fn connect(&self, options: &ClientOptions) -> anyhow::Result<KeySession> {
+    /// Also waits while the condition of a shard that passes `is_selected` is transient.
+    pub async fn connect(
+        &self,
+        options: &ClientOptions,
+        is_selected: impl Fn(ShardId) -> bool,
+    ) -> anyhow::Result<KeySession> {
         let key = match &self.data_dir {
             Some(directory) => OperatorKey::from_node_directory(directory),
             None => OperatorKey::from_authority(&options.config),
@@ -47,7 +52,8 @@ impl KeyOptions {
         )?;
         // A short timeout must not hide a replica, or leave the outcome of a request unknown.
         let timeout = options.timeout.max(DEFAULT_TIMEOUT);
-        let (client, overview) = wait_for_nodes(&key, &self.lost_nodes, timeout).await?;
+        let (client, overview) =
+            wait_for_nodes(&key, &self.lost_nodes, is_selected, timeout).await?;
         let client = client.with_timeout(timeout);
         let unknown_nodes = overview.map.nodes.len() as NodeId..key.get_node_count() as NodeId;
         let context = Context { currency: client.get_currency(), client, is_json: options.json };
@@ -56,23 +62,31 @@ impl KeyOptions {
     }
 }
 
-/// Repeats the survey until every node outside `lost_nodes` has answered it, or `timeout` has passed.
+/// Repeats the survey until every node outside `lost_nodes` has answered it and no selected
+/// shard's condition is transient, or `timeout` has passed.
 /// No error ends the wait: a node that restarts refuses connections, like one that is gone.
 /// Fails if the last survey lacks such a node that has answered, since it may have the newest replica.
 async fn wait_for_nodes(
     key: &OperatorKey,
     lost_nodes: &[NodeId],
+    is_selected: impl Fn(ShardId) -> bool,
     timeout: Duration,
 ) -> anyhow::Result<(Client, Overview)> {
     let mut reached_nodes = BTreeSet::new();
     let (start, mut reported_nodes) = (Instant::now(), BTreeSet::new());
+    let mut reported_shards = BTreeSet::new();
     // The first survey is short, so that the operator learns early which nodes are missing.
     let mut node_timeout = DEFAULT_TIMEOUT;
     loop {
         let (result, mut failures) = survey_nodes(key, node_timeout, &mut reached_nodes).await;
         failures.retain(|(node, _)| !lost_nodes.contains(node));
         let remaining_time = timeout.saturating_sub(start.elapsed());
-        if failures.is_empty() || remaining_time.is_zero() {
+        let mut transient_shards = result.as_ref().map_or(Vec::new(), |(_, overview)| {
+            let shards = overview.get_shards().map(|(shard, _)| shard);
+            shards.filter(|&shard| overview.survey_shard(shard).is_condition_transient()).collect()
+        });
+        transient_shards.retain(|&shard| is_selected(shard));
+        if (failures.is_empty() && transient_shards.is_empty()) || remaining_time.is_zero() {
             let (client, overview) = result?;
             if let Some((node, _)) = failures.iter().find(|(node, _)| reached_nodes.contains(node))
             {
@@ -91,7 +105,17 @@ async fn wait_for_nodes(
                  --lost-nodes: {error}"
             );
         }
-        node_timeout = remaining_time.max(DEFAULT_TIMEOUT);
+        transient_shards.retain(|&shard| reported_shards.insert(shard));
+        if !transient_shards.is_empty() {
+            eprintln!(
+                "waiting for shards {transient_shards:?}, for up to {} (--timeout): they hold an \
+                 election, or only a minority of their voters names a leader",
+                humantime::format_duration(timeout)
+            );
+        }
+        if !failures.is_empty() {
+            node_timeout = remaining_time.max(DEFAULT_TIMEOUT);
+        }
         tokio::time::sleep(SURVEY_INTERVAL).await;
     }
 }

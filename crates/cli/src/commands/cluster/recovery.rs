@@ -37,6 +37,12 @@ pub struct ShardSelection {
     key: KeyOptions,
 }
 
+impl ShardSelection {
+    async fn connect(&self, options: &ClientOptions) -> anyhow::Result<KeySession> {
+        self.key.connect(options, |shard| self.shard.is_none_or(|it| it == shard)).await
+    }
+}
+
 #[derive(clap::Args)]
 pub struct RecoverArguments {
     #[command(flatten)]
@@ -71,7 +77,7 @@ pub async fn recover_shards(
     options: &ClientOptions,
     arguments: RecoverArguments,
 ) -> anyhow::Result<Exit> {
-    let session = arguments.selection.key.connect(options).await?;
+    let session = arguments.selection.connect(options).await?;
     let surveys = select_shards(&session.overview, arguments.selection.shard)?;
     let steps =
         surveys.into_iter().map(|survey| plan_step(&session.unknown_nodes, survey, arguments.node));
@@ -94,7 +100,7 @@ pub async fn resume_shards(
     options: &ClientOptions,
     selection: ShardSelection,
 ) -> anyhow::Result<Exit> {
-    let session = selection.key.connect(options).await?;
+    let session = selection.connect(options).await?;
     let mut steps = Vec::new();
     for survey in select_shards(&session.overview, selection.shard)? {
         let is_lossless = match survey.get_condition() {
@@ -128,6 +134,15 @@ fn select_shards(
         return Ok(vec![overview.survey_shard(shard)]);
     }
     let mut surveys = Vec::from_iter((0..shard_count).map(|shard| overview.survey_shard(shard)));
+    for survey in surveys.iter().filter(|survey| survey.is_condition_transient()) {
+        if let ShardCondition::Open { leader } = survey.get_condition() {
+            eprintln!(
+                "skipping shard {}: a replica still names node {leader} as its leader, although the \
+                 command reached no majority that does",
+                survey.shard
+            );
+        }
+    }
     surveys.retain(|survey| !matches!(survey.get_condition(), ShardCondition::Open { .. }));
     ensure!(!surveys.is_empty(), Refusal("every shard has a leader, and none is rewound".into()));
     Ok(surveys)

@@ -47,7 +47,7 @@ struct RetainedHistory<'a> {
 }
 
 pub async fn run(options: &ClientOptions, arguments: Arguments) -> anyhow::Result<Exit> {
-    let KeySession { context, overview, .. } = &arguments.key.connect(options).await?;
+    let KeySession { context, overview, .. } = &arguments.key.connect(options, |_| false).await?;
     let histories = overview.get_retained_histories();
     let mut histories =
         histories.map(|(node, id)| RetainedHistory { client: &context.client, node, id });
