@@ -6,9 +6,12 @@
 - **Options:** Taking the superseded map's URL would undo every ordinary move. Ordering two URLs needs a version in the archive's setting, which changes the stored layout. Merging the removal of a node that the map assigns shards gives an invalid placement, and can disconnect the only replica of a recovered shard.
 - **Fix:** Nodes also merge the archive into a map that has none. It counts in the map's revision, so it spreads. Merging the removal of an unassigned node caused [CO4](CO4-merged-removal-disconnects-survivor.md), and was reverted. A node with archived segments and no archive reports an archive error, and `set-archive` then requires a complete store. The recovery report names both commands.
 - **Cost:** The first `set-archive` also reads every node's status. A cluster that has lost both the setting and an archived object stays `degraded`, and cannot set an archive until a backup supplies the object.
+- **Second fix:** A reverted move sent uploads to the former store, which the operator had been told to delete. `set-archive` now retires that store by writing both URLs into its marker. Every upload and eviction already reads the marker, and fails if it is retired under the node's URL, so this needs no node that knows of the move, no further request and no new layout of the map. The error names the new URL.
+- **Its cost:** A move sends two more requests. A drill on copies that moves its archive away from the live store stops the live uploads, until `set-archive` names the current URL. For that reason the nodes do not follow the marker by themselves.
 - **Further options,** reasoned through and not built:
   - Versioning the archive's setting orders the URLs, but changes the stored and the wire layout. Switching back by itself would also strand the segments that went to the former store meanwhile; only the copy of `set-archive` completes a store.
-  - A record of the move in the former store would stop uploads there without a witness. A drill that shares the store could stop the live uploads in the same way.
+  - The recovery's plan could carry the newest map that the command reaches. But the survivor already continues from the newest map that it has heard of, and connected nodes send it theirs. In each open case, the nodes that know are down.
+  - Deleting the former store's marker needs a permission that the nodes lack, names no URL, and would stop a move between two URLs of one store.
   - The leader of shard 0 could commit a reverted removal once no shard has the node as a voter, which avoids CO4. But no map records its ancestry, so the map of a drill or of a losing recovery would remove live nodes. The nodes' reports also do not show retained histories, which forbid a removal.
-- **Open:** A move of the archive, and the removal of a node, stay reverted. [The manual](../../docs/recovery.md#the-cluster-map) has the steps.
-- **Test:** `recovered_map.rs` in the simulator, with three `known_issue_` tests, and `a_map_that_lost_its_archive_accepts_only_a_complete_store`.
+- **Open:** The archive's URL, and the removal of a node, stay reverted until the operator repeats the command. A store is not retired if it cannot be written, which the command reports, or if the command is interrupted between the switch and that write. [The manual](../../docs/recovery.md#the-cluster-map) has the steps.
+- **Test:** `recovered_map.rs` in the simulator, with three `known_issue_` tests, `a_map_that_lost_its_archive_accepts_only_a_complete_store` and `a_recovery_that_reverts_a_move_uploads_nothing_to_the_former_store`.

@@ -43,6 +43,10 @@ pub enum ArchiveStep {
     /// Like [`UploadTarget::Archive`], for the node's retained histories. Answered with `Backup`. The
     /// client repeats it with the same `copy` until it is no longer pending.
     CopyRetained { copy: uuid::Uuid, source: ArchiveConfig, check: ObjectCheck },
+    /// Rewrites the store's existing marker. With `next_url` it retires the store, so that a cluster
+    /// map from before the move cannot upload to it. Without, it reverts that. Answered with
+    /// `ArchiveProbed`.
+    UpdateMarker { next_url: Option<String> },
 }
 
 /// What a probed store is to the cluster.

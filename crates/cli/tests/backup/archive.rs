@@ -145,6 +145,46 @@ fn a_map_that_lost_its_archive_accepts_only_a_complete_store() {
 }
 
 #[test]
+fn a_recovery_that_reverts_a_move_uploads_nothing_to_the_former_store() {
+    let [archive, new_archive] = [(); 2].map(|()| Store::create());
+    let (mut cluster, mut transfers) = start_archived_cluster(&archive, 1, 140_000, 1);
+    let survivor_directory = cluster.directory.get_data_directory().join("node-0");
+    cluster.nodes.kill_node(0).unwrap();
+    run_script(&survivor_directory, "cp -a state copy");
+    cluster.nodes.start_node(0).unwrap();
+    cluster.run_command("status --wait 60s").assert_code(0);
+    run_documented_move(&cluster, &archive, &new_archive);
+
+    // No node is left that knows of the move.
+    (0..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+    run_script(&survivor_directory, "rm -r state && mv copy state");
+    (1..3).for_each(|node| cluster.nodes.wipe_node(node).unwrap());
+    (0..3).for_each(|node| cluster.nodes.start_node(node).unwrap());
+    wait_until("the survivor has booted and recovered shard 0", || {
+        cluster.run_command("cluster recover-shard 0 --accept-data-loss --timeout 60s").code == 0
+    });
+    cluster.wait_until_ready();
+    // The copy may lack the last entries.
+    cluster.block_on(cluster.client.transfer(transfers.clone(), Wait::Credited)).unwrap();
+    transfers.extend(send_credited_transfers(&cluster, 140_000));
+    let expected_error = format!("the archive has moved to {}", new_archive.get_url());
+    wait_until("status names the new store", || {
+        cluster.run_command("status").stdout.contains(&expected_error)
+    });
+
+    cluster.run_command(&format!("cluster set-archive {}", new_archive.get_url())).assert_code(0);
+    cluster.wait_for_eviction(2);
+    assert_eq!(archive.list_objects("segments").len(), 1);
+
+    // A move back makes the retired store the archive again.
+    cluster.run_command(&format!("cluster set-archive {}", archive.get_url())).assert_code(0);
+    drop(new_archive);
+    transfers.extend(send_credited_transfers(&cluster, 140_000));
+    cluster.wait_for_eviction(3);
+    assert_history(&cluster, &transfers);
+}
+
+#[test]
 fn the_store_of_the_backups_cannot_become_the_archive() {
     let (cluster, store) = (start_cluster(""), Store::create());
     create_backup(&cluster, &store);

@@ -157,6 +157,8 @@ fn answer_request(
         (_, Some(contents), Some(range)) => {
             let (first, last) = range.trim_start_matches("bytes=").split_once('-').unwrap();
             let [first, last] = [first, last].map(|it| it.parse::<usize>().unwrap());
+            // As in S3, a range may extend beyond the object.
+            let last = last.min(contents.len() - 1);
             let header = format!("content-range: bytes {first}-{last}/{}\r\n", contents.len());
             (206, header, contents[first..=last].into())
         }

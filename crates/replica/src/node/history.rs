@@ -87,7 +87,11 @@ impl Node {
                 self.history.probe.restart_sharing_check();
             }
             self.history.archive_config = context.map.archive.clone();
-            let open = |config| open_archive(&context.options.open_store, config);
+            // A recovery of the map's shard can revert a move, and the former store may be deleted.
+            let open = |config| {
+                let archive = open_archive(&context.options.open_store, config);
+                archive.map(|archive| archive.with_retirement_check(&config.url))
+            };
             let result = context.map.archive.as_ref().map(open).transpose();
             let result =
                 result.inspect_err(|error| tracing::error!(%error, "opening the archive failed"));
@@ -214,7 +218,32 @@ impl Node {
                 self.host.respond(request, Response::Backup(progress));
                 Ok(())
             }
+            ArchiveStep::UpdateMarker { next_url } => self.update_marker(request, config, next_url),
         }
+    }
+
+    fn update_marker(
+        &mut self,
+        request: RequestId,
+        config: ArchiveConfig,
+        next_url: Option<String>,
+    ) -> Result<(), RequestError> {
+        let context = &self.host.context;
+        // The request may be delayed beyond a move back to this store.
+        if next_url.is_some() && context.map.archive.as_ref().is_some_and(|it| it.url == config.url)
+        {
+            let message = format!("{} is the archive of node {}", config.url, context.node);
+            return Err(RequestError::Invalid(message));
+        }
+        let open_store = context.options.open_store.clone();
+        self.run_archive_job(request, move || {
+            let archive = open_archive(&open_store, &config)?;
+            archive.check_marker()?;
+            match next_url {
+                Some(next_url) => archive.retire_store(&config.url, &next_url),
+                None => archive.write_marker(),
+            }
+        })
     }
 
     /// Checks that the store of `config` suits `role`, and that this node can upload to it.
@@ -227,11 +256,10 @@ impl Node {
         is_first: bool,
     ) -> Result<(), RequestError> {
         let context = &self.host.context;
-        let permit = context.limits.archive_reads.try_acquire().ok_or(RequestError::Overloaded)?;
         let open_store = context.options.open_store.clone();
         let (node, cluster_id) = (context.node, context.map.cluster_id.as_u128());
-        let probe = move || -> Result<(), StorageError> {
-            let (_permit, archive) = (permit, open_archive(&open_store, &config)?);
+        self.run_archive_job(request, move || {
+            let archive = open_archive(&open_store, &config)?;
             if matches!(role, StoreRole::Current | StoreRole::Next) {
                 archive.check_marker()?;
             }
@@ -255,9 +283,20 @@ impl Node {
                 StoreRole::First if is_first => archive.write_marker(),
                 _ => archive.write_probe(node),
             }
-        };
+        })
+    }
+
+    /// Answers `request` with the error of `work`, if any.
+    fn run_archive_job(
+        &mut self,
+        request: RequestId,
+        work: impl FnOnce() -> Result<(), StorageError> + Send + 'static,
+    ) -> Result<(), RequestError> {
+        let permits = &self.host.context.limits.archive_reads;
+        let permit = permits.try_acquire().ok_or(RequestError::Overloaded)?;
         self.host.run_job(JobClass::Archive, move || {
-            let error = probe().err().map(|error| error.to_string());
+            let _permit = permit;
+            let error = work().err().map(|error| error.to_string());
             Outcome::Answer { request, response: Response::ArchiveProbed { error } }
         });
         Ok(())

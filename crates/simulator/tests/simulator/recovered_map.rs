@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, ClusterMap, HealthVerdict, NodeId, NodeState, Scope, TokenInfo, Transfer,
+    ArchiveConfig, ArchiveStep, CLUSTER_MAP_SHARD, ClusterMap, HealthVerdict, NodeId, NodeState,
+    Request, RequestError, Response, Scope, TokenInfo, Transfer,
 };
 use bursa_simulator::{Harness, Loss, RecoveredClone, Stop, create_archive_config};
 use bursa_storage::Disk;
@@ -11,6 +12,8 @@ use bursa_storage::Disk;
 use crate::membership::update_map;
 use crate::rewinds::assert_recovery;
 use crate::scenario::{Scenario, create_options};
+
+const MOVED_URL: &str = "memory:moved";
 
 /// Stops the replica that will survive, and commits `change` without it.
 fn update_map_without_survivor(scenario: &mut Scenario, change: impl FnOnce(&mut ClusterMap)) {
@@ -95,21 +98,69 @@ fn archived_segments_without_an_archive_make_the_cluster_degraded() {
     scenario.assert_replayed(&transfers);
 }
 
-#[test]
-#[should_panic(expected = "the recovery reverted the archive's URL")]
-fn known_issue_a_recovery_reverts_a_move_of_the_archive() {
+/// Has `node` retire the store of the first URL, or revert that.
+fn update_marker(scenario: &mut Scenario, node: NodeId, next_url: Option<&str>) -> Response {
+    let step = ArchiveStep::UpdateMarker { next_url: next_url.map(String::from) };
+    let request =
+        Request::ProbeArchive { config: create_archive_config(0), nonce: Default::default(), step };
+    scenario.request_node(node, request).unwrap()
+}
+
+fn move_archive(map: &mut ClusterMap) {
+    map.archive = Some(ArchiveConfig { url: MOVED_URL.into(), ..create_archive_config(0) });
+}
+
+/// Returns a cluster whose recovered map has the archive's URL from before a move.
+fn revert_archive_move() -> Scenario {
     let mut options = create_options(2, 6);
     options.local_history_mib = Some(0);
     let mut scenario = Scenario::with_options(options);
     let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
-    let url = "memory:moved";
-    update_map_without_survivor(&mut scenario, |map| {
-        map.archive.as_mut().unwrap().url = url.into()
-    });
+    update_map_without_survivor(&mut scenario, move_archive);
+    let response = update_marker(&mut scenario, leader, Some(MOVED_URL));
+    assert_eq!(response, Response::ArchiveProbed { error: None });
     recover_map_shard(&mut scenario, survivor, [leader, follower]);
     start_nodes(&mut scenario, 0..6);
+    assert_recovery(&mut scenario);
+    scenario
+}
+
+#[test]
+fn a_retired_store_gets_no_uploads_until_the_operator_chooses_a_store() {
+    for is_move_repeated in [true, false] {
+        let mut scenario = revert_archive_move();
+        let transfers = scenario.settle_new_transfers(1, 3, 330);
+        scenario.advance(Duration::from_secs(20));
+        let nodes = scenario.get_replica_nodes(1);
+        for node in nodes {
+            let history = scenario.cluster.get_node_status(node).unwrap().history;
+            assert_eq!(history.archived_segment_count, 0);
+            assert!(history.archive_error.is_some_and(|error| error.contains(MOVED_URL)));
+        }
+        assert_eq!(scenario.get_health().verdict, HealthVerdict::Degraded);
+        let response = update_marker(&mut scenario, nodes[0], Some(MOVED_URL));
+        assert!(matches!(response, Response::Failed(RequestError::Invalid(_))), "{response:?}");
+
+        // Every URL of the simulator names the same store.
+        match is_move_repeated {
+            true => update_map(&mut scenario, move_archive),
+            false => drop(update_marker(&mut scenario, nodes[0], None)),
+        }
+        scenario.wait_until(|harness| {
+            let get_history = |node| harness.cluster.get_node_status(node).unwrap().history;
+            let histories = nodes.map(get_history);
+            histories.iter().all(|it| it.archived_segment_count > 0 && it.archive_error.is_none())
+        });
+        scenario.assert_replayed(&transfers);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the recovery reverted the archive's URL")]
+fn known_issue_a_recovery_reverts_a_move_of_the_archive() {
+    let scenario = revert_archive_move();
     let archive = scenario.cluster.get_map().archive.as_ref().unwrap();
-    assert_eq!(archive.url, url, "the recovery reverted the archive's URL");
+    assert_eq!(archive.url, MOVED_URL, "the recovery reverted the archive's URL");
 }
 
 #[test]

@@ -21,6 +21,9 @@ use crate::overview::format_mebibytes;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// One node may be down, and each attempt on a silent store takes a timeout.
+const RETIREMENT_ATTEMPT_COUNT: usize = 2;
+
 const INCOMPLETE_REPLACEMENT: &str = "The store has no marker, so the nodes do not use it. If the real \
     archive is only unmounted, mount it. Otherwise repeat this with a later backup, or with --accept-data-loss.";
 
@@ -125,10 +128,19 @@ async fn set_first_archive(store: &ProbedStore<'_>) -> anyhow::Result<u64> {
 async fn move_archive(store: &ProbedStore<'_>, old: &ArchiveConfig) -> anyhow::Result<u64> {
     let (context, url) = (store.context, &store.config.url);
     let is_move = old.url != *url;
-    let copied_bytes = if is_move { store.require_complete_history(old).await? } else { 0 };
+    let mut copied_bytes = 0;
+    if is_move {
+        copied_bytes = store.require_complete_history(old).await?;
+        store.activate_store().await?;
+    }
     let finish_move = async {
         let version = commit_archive_config(context, Some(old), store.config).await?;
-        wait_for_map_version(context, version).await?;
+        let switch_result = wait_for_map_version(context, version).await;
+        // Also after a timeout: a repeated command no longer knows `old`.
+        if is_move {
+            store.retire_former_store(old).await;
+        }
+        switch_result?;
         store.complete_history(old, ObjectCheck::Presence).await?.map_err(|error| {
             Refusal(format!("{url} is the archive, but is incomplete: {error}")).into()
         })
@@ -139,7 +151,8 @@ async fn move_archive(store: &ProbedStore<'_>, old: &ArchiveConfig) -> anyhow::R
         "Keep any former store, and run `bursa cluster repair-archive --all --from '{source}'`"
     );
     match result {
-        Ok(late_bytes) => Ok(copied_bytes + late_bytes),
+        Ok(late_bytes) if is_move => Ok(copied_bytes + late_bytes),
+        Ok(late_bytes) => store.activate_store().await.map(|()| late_bytes),
         Err(error) if error.is::<Refusal>() => bail!(Refusal(format!("{error}. {advice}"))),
         Err(error) => Err(error.context("keep any former store, and repeat this command")),
     }
@@ -198,15 +211,53 @@ impl<'a> ProbedStore<'a> {
         is_first: bool,
     ) -> anyhow::Result<()> {
         let step = ArchiveStep::Probe { role, is_first };
-        let request =
-            Request::ProbeArchive { config: self.config.clone(), nonce: self.nonce, step };
+        self.run_step(node, self.config, step, "must confirm the store; nothing was changed").await
+    }
+
+    /// Lets the nodes upload to this store although an earlier move has retired it.
+    async fn activate_store(&self) -> anyhow::Result<()> {
+        let step = ArchiveStep::UpdateMarker { next_url: None };
+        self.run_step(
+            self.nodes[0],
+            self.config,
+            step,
+            "must write the marker; repeat this command",
+        )
+        .await
+    }
+
+    /// Stops the uploads to `old` of a cluster map that is reverted to before the move. A failure is
+    /// only a warning, since a move may replace a store that is lost.
+    async fn retire_former_store(&self, old: &ArchiveConfig) {
+        let mut errors = Vec::new();
+        for &node in self.nodes.iter().take(RETIREMENT_ATTEMPT_COUNT) {
+            let step = ArchiveStep::UpdateMarker { next_url: Some(self.config.url.clone()) };
+            match self.run_step(node, old, step, "did not write the marker").await {
+                Ok(()) => return,
+                Err(error) => errors.push(error),
+            }
+        }
+        eprintln!(
+            "warning: {} was not marked as retired, so a recovery of shard 0 could return uploads \
+             to it. Once the move is complete, delete it or make it read-only. Cause: {:#}",
+            old.url, errors[0]
+        );
+    }
+
+    /// `failure_message` follows the node's name if the request fails.
+    async fn run_step(
+        &self,
+        node: NodeId,
+        config: &ArchiveConfig,
+        step: ArchiveStep,
+        failure_message: &str,
+    ) -> anyhow::Result<()> {
+        let request = Request::ProbeArchive { config: config.clone(), nonce: self.nonce, step };
         let response = self.context.client.request_node(node, request).await;
-        match response
-            .with_context(|| format!("node {node} must confirm the store; nothing was changed"))?
-        {
+        match response.with_context(|| format!("node {node} {failure_message}"))? {
             Response::ArchiveProbed { error: None } => Ok(()),
             Response::ArchiveProbed { error: Some(error) } => {
-                bail!(Refusal(format!("node {node} cannot use {}: {error}", self.config.url)))
+                bail!(Refusal(format!("node {node} cannot use {}: {error}", config.url)))
             }
             response => bail!("node {node} answered with {response:?}"),
         }

@@ -27,11 +27,16 @@ use crate::{ObjectDigest, ObjectStore, StorageError};
 /// A header takes at most 40 KB of memory.
 const CACHED_NODES_MAX: NonZeroUsize = NonZeroUsize::new(512).unwrap();
 
+/// How much of a retired marker's `next_url` an error shows.
+const NEXT_URL_BYTES_MAX: usize = 1024;
+
 /// One per node, shared by its shards.
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     marker: String,
     requires_marker: bool,
+    /// The start of a marker that [`Self::check_marker`] refuses.
+    retired_prefix: Option<String>,
     nodes: Mutex<LruCache<ObjectDigest, Arc<Node>>>,
 }
 
@@ -39,7 +44,14 @@ impl Archive {
     /// Does no I/O. `id` names the marker object that identifies the store.
     pub fn new(store: Arc<dyn ObjectStore>, id: u128) -> Self {
         let nodes = Mutex::new(LruCache::new(CACHED_NODES_MAX));
-        Self { store, marker: format!("markers/{id:032x}"), requires_marker: true, nodes }
+        let marker = format!("markers/{id:032x}");
+        Self { store, marker, requires_marker: true, retired_prefix: None, nodes }
+    }
+
+    /// Makes [`Self::check_marker`], and so every upload and eviction, fail if the store was retired
+    /// as `url`. The URL is compared because a move may lead to another URL of the same store.
+    pub fn with_retirement_check(self, url: &str) -> Self {
+        Self { retired_prefix: Some(format_retired_prefix(url)), ..self }
     }
 
     /// For reading a backup, whose store need not have a marker.
@@ -62,6 +74,13 @@ impl Archive {
         self.store.replace(&self.marker, contents).map_err(StorageError::StoreUnavailable)
     }
 
+    /// Records in the marker that the archive has moved from `url`, this store, to `next_url`.
+    /// [`Self::write_marker`] reverts that.
+    pub fn retire_store(&self, url: &str, next_url: &str) -> Result<(), StorageError> {
+        let contents = format!("{}{next_url}\n", format_retired_prefix(url));
+        self.store.replace(&self.marker, contents.into()).map_err(StorageError::StoreUnavailable)
+    }
+
     /// Checks that `node` can write. Call [`Self::check_marker`] first.
     pub fn write_probe(&self, node: NodeId) -> Result<(), StorageError> {
         let contents = Bytes::from_static(b"Shows that a node can write. It may be deleted.\n");
@@ -73,17 +92,28 @@ impl Archive {
     /// Fails unless the store is the one that the cluster shares. An unmounted directory, for
     /// example, would accept uploads that no other node can read.
     pub fn check_marker(&self) -> Result<(), StorageError> {
+        let prefix = self.retired_prefix.as_ref().map(String::as_bytes);
+        let range = 0..prefix.map_or(1, |prefix| prefix.len() + NEXT_URL_BYTES_MAX) as u64;
         // A ranged read has the shorter timeout, so a silent store is reported sooner.
-        self.require_marker(self.store.get_ranges(&[(&self.marker, 0..1)]).remove(0))
+        let contents =
+            self.require_marker(self.store.get_ranges(&[(&self.marker, range)]).remove(0))?;
+        let Some(next_url) = prefix.and_then(|prefix| contents.strip_prefix(prefix)) else {
+            return Ok(());
+        };
+        Err(StorageError::StoreUnavailable(io::Error::other(format!(
+            "the archive has moved to {}, so nothing is uploaded or evicted. Run `bursa cluster \
+             set-archive` with that URL, or with the current one if a clone of the cluster moved it",
+            String::from_utf8_lossy(next_url).trim_end()
+        ))))
     }
 
     /// Like [`Self::check_marker`], with the longer timeout, for a store that a copy may saturate.
     pub fn download_marker(&self) -> Result<(), StorageError> {
-        self.require_marker(self.store.get(&self.marker))
+        self.require_marker(self.store.get(&self.marker)).map(drop)
     }
 
-    fn require_marker(&self, result: io::Result<Bytes>) -> Result<(), StorageError> {
-        result.map(drop).map_err(|error| {
+    fn require_marker(&self, result: io::Result<Bytes>) -> Result<Bytes, StorageError> {
+        result.map_err(|error| {
             StorageError::StoreUnavailable(match error.kind() {
                 io::ErrorKind::NotFound => io::Error::other(format!(
                     "it lacks the object {}, so it is not the store that the cluster shares",
@@ -140,4 +170,9 @@ impl Archive {
     fn lock_nodes(&self) -> MutexGuard<'_, LruCache<ObjectDigest, Arc<Node>>> {
         self.nodes.lock().expect("no holder of the lock panics")
     }
+}
+
+/// Part of the archive's format: it is followed by the next URL.
+fn format_retired_prefix(url: &str) -> String {
+    format!("This Bursa archive has moved.\nFrom: {url}\nTo: ")
 }
