@@ -129,6 +129,7 @@ That node stays the target until it has repaired the file, as after a flip in an
 | The pinned checksum and version of `wal-bounds` | Follow format 6 |
 | `an_earlier_rewind_counts_for_the_claim_retention_time` | Required the [bug](bugs/resend-pays-a-row-after-an-old-rewind.md). The rewind must now stay listed. |
 | The simulator's check of an event's details | Compares the client's fields, without the shard's mark on version 8 ids |
+| `an_external_id_on_a_dead_shard_delays_only_its_own_row` | Required the mechanism that [paid twice](bugs/TP3-dead-shard-splits-guards.md). Its case is now `known_issue_a_dead_shard_stops_a_run_with_external_ids`, which replaces the one for numeric ids. |
 | `known_issue_resend_pays_two_listed_ids_of_one_lost_row` | [Fixed](bugs/CL9-resend-pays-twice-after-hidden-rewind.md), and now a regression test with exact balances |
 | `resend_pays_ordinary_transfers_and_mints_with_version_8_ids`, `resent_rows_are_guarded_until_their_own_batch_claims_them` | Since CL9, `resend` withholds two lost rows to one payee. The first gives one transfer another payee. The second requires that refusal, and sends its second batch through the client. Both still check exact balances. |
 | `a_run_that_exceeds_the_memory_limit_after_its_first_chunk_exits_as_bad_input` | Since CL4 the run stops before its first chunk, so the name omits that. It also asserts that a chunk is no write. A second reader found that slightly weaker: it no longer shows exit code 2 end to end after a stored chunk, which now takes a concurrent run. |

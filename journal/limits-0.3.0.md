@@ -51,5 +51,5 @@ the documents of 0.3.0, by reading. Pages are in `docs/`.
 | L23 | `retry_later` after `unknown`; a cancel by another account | Narrowed: 409 for a payee | promises, api | An earlier attempt may still arrive, and ids are scoped to the payer |
 | L24 | Damaged payroll files | Narrowed | payroll | They are byte for byte ordinary files |
 | L25 | Payroll guards expire, and flags override them | Narrowed: no clock ends one early | payroll | Equal pay recurs legitimately, and every replica holds the rows in memory |
-| L26 | A dead payee shard stops a payroll | [Narrowed](bugs/dead-payee-shard-stops-payroll.md) | payroll | Any shard may hold a look-alike of a numeric external id |
+| L26 | A dead payee shard stops a payroll | [Narrowed](bugs/dead-payee-shard-stops-payroll.md) | payroll | The guards need the account of every external id |
 | L27 | One or two nodes; the CA; `removed_nodes` | The first is now reported as `no_redundancy` | operating, deploying | A majority of two is both, and no node is trusted to report its removal. **CA rotation is not built.** |

@@ -240,6 +240,8 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | TC5 | [A reconciling shard was reported as leaderless](TC5-closed-shard-looks-leaderless.md) | Fixed |
 | TL3 | [A refused `payroll run` left an earlier batch's results](TL3-refused-run-keeps-old-results.md) | Fixed |
 | TL4 | [Payroll skipped an existing payee as a heading or a total](TL4-payee-skipped-as-heading.md) | Fixed |
+| TP1, TP3 | [With a dead shard, payroll paid people twice, or an ambiguous payee](TP3-dead-shard-splits-guards.md) | Fixed |
+| TP2 | [A dead shard or `--allow-partial` hid a skipped payee](TL4-payee-skipped-as-heading.md) | Fixed |
 |  | [A full archive blocks the drain of a restarted node](full-archive-blocks-drain-after-restart.md) | Open |
 |  | [A late first start was suspected of being reported as a rollback](late-first-start-reported-as-rollback.md) | Not a bug; documented |
 |  | [`remove-node` gave a dead node's replicas to full disks](lead-removal-targets-full-disks.md) | Fixed |

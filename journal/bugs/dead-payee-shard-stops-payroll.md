@@ -7,13 +7,13 @@ should delay only its own rows.
 
 **Cause.** The lookups of the payees' statuses and external ids failed as a whole if any shard did not answer.
 
-**Fix.** Each shard is asked separately. A run names one that does not answer, checks the other payees and the funds for all rows, and pays.
-A row whose external id is unresolved is not sent. `check` still exits with 4.
+**Fix.** Each shard is asked separately for the statuses. A run names one that does not answer, checks the other payees and the funds for all rows, and pays.
+`check` still exits with 4.
 
 **Cost.** The other rows wait for one `--timeout`. An unknown or closed payee on the dead shard no longer stops them; the ledger still rejects its row.
 
-**Left open.** The check for look-alike ids needs every shard for an id such as `123`, since any shard may hold `00123`. Skipping it could pay the wrong
-person. Payees that are given by account, or by an id with an ASCII letter and no padding, need no such check.
+**Left open.** A failed lookup of an external id still stops the run. An attempt postponed only those rows, and was removed: the digest and the guards
+then saw a part of the file, and [paid people twice, or the wrong person](TP3-dead-shard-splits-guards.md). Payees that are given by account alone need no lookup for any guard.
 
-**Test.** In `crates/cli/tests/payroll.rs`: `a_run_checks_and_pays_the_rows_of_the_available_shards`, `an_external_id_on_a_dead_shard_delays_only_its_own_row`,
-and `known_issue_a_dead_shard_stops_a_run_with_numeric_external_ids` for the rest.
+**Test.** In `crates/cli/tests/payroll.rs`: `a_run_checks_and_pays_the_rows_of_the_available_shards`, and
+`known_issue_a_dead_shard_stops_a_run_with_external_ids` for the rest.

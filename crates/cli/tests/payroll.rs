@@ -200,7 +200,7 @@ fn the_results_file_holds_no_formula_and_is_the_same_payroll() {
 /// Returns the cluster, the killed nodes, and three accounts: the payer, a payee on another
 /// available shard, and a payee on the dead shard.
 fn start_cluster_with_dead_shard(
-    prepare: impl FnOnce(&TestCluster),
+    prepare: impl FnOnce(&TestCluster, [AccountId; 3]),
 ) -> (TestCluster, Vec<NodeId>, [AccountId; 3]) {
     let flags = "--shards 8 --accounts 8 --initial-balance 1000000 --block-interval-ms 100 --receipt-quota 25";
     let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
@@ -221,7 +221,7 @@ fn start_cluster_with_dead_shard(
         let status = cluster.block_on(cluster.client.get_shard_status(payer as u32));
         status.is_ok_and(|status| status.leader == placement[payer as usize][0])
     });
-    prepare(&cluster);
+    prepare(&cluster, [payer, alive, dead]);
     // Opens the pair, so that the source holds a window when the destination dies.
     cluster.run_json(&format!("transfer --from {payer} --to {dead} --amount 1"), 0);
     killed.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
@@ -232,7 +232,7 @@ fn start_cluster_with_dead_shard(
 
 #[test]
 fn a_run_checks_and_pays_the_rows_of_the_available_shards() {
-    let (cluster, _, [payer, alive, dead]) = start_cluster_with_dead_shard(|_| {});
+    let (cluster, _, [payer, alive, dead]) = start_cluster_with_dead_shard(|_, _| {});
     let arguments = format!("pay.csv --from {payer} --batch b --timeout 5s");
     let run = format!("payroll run {arguments} --stall-timeout 1s");
     write_rows(&cluster, [(1, alive, 1), (2, dead, 20_000), (3, alive + 800, 1)]);
@@ -261,43 +261,82 @@ fn create_external_ids(cluster: &TestCluster, prefix: &str) {
     cluster.block_on(cluster.client.create_accounts(ids.collect())).unwrap();
 }
 
+fn get_external_id(prefix: &str, shard: AccountId) -> String {
+    list_external_ids(prefix, shard).next().unwrap()
+}
+
+/// Runs `rows` as batch `b`, and requires that the dead shard stops it before any payment.
+fn assert_run_is_stopped(cluster: &TestCluster, payer: AccountId, rows: &str, flags: &str) {
+    cluster.directory.write_file("pay.csv", format!("reference,external_id,amount\n{rows}"));
+    let balance = cluster.get_balance(payer);
+    let run = format!("payroll run pay.csv --from {payer} --batch b --timeout 5s {flags}");
+    cluster.run_command(&run).assert_code(4);
+    assert_eq!(cluster.get_balance(payer), balance);
+}
+
 #[test]
-fn an_external_id_on_a_dead_shard_delays_only_its_own_row() {
+fn a_dead_shard_does_not_split_the_rows_that_repeat_another_batch() {
     let (mut cluster, killed, [payer, alive, dead]) =
-        start_cluster_with_dead_shard(|cluster| create_external_ids(cluster, "e"));
-    let [first, second] = [alive, dead].map(|shard| list_external_ids("e", shard).next().unwrap());
-    let rows = format!("reference,external_id,amount\na,{first},1\nb,{second},2\n");
-    cluster.directory.write_file("pay.csv", rows);
-    let run = format!("payroll run pay.csv --from {payer} --batch b");
-    let report = cluster.run_json(&format!("{run} --timeout 5s"), 3);
-    assert_eq!(report["paid_now"]["rows"], 1);
+        start_cluster_with_dead_shard(|cluster, [payer, alive, dead]| {
+            create_external_ids(cluster, "e");
+            let [first, second] = [alive, dead].map(|shard| get_external_id("e", shard));
+            let third = get_external_id("e", payer);
+            let rows =
+                format!("reference,external_id,amount\na,{first},1\nb,{second},1\nc,{third},1\n");
+            cluster.directory.write_file("early.csv", rows);
+            let run = format!("payroll run early.csv --from {payer} --batch early");
+            cluster.run_command(&run).assert_code(0);
+        });
+    // Both shards' rows together repeat 2 of the 3 rows of `early`, and each shard's only 1.
+    let ids = [alive, dead].into_iter().flat_map(|shard| list_external_ids("e", shard).take(2));
+    let rows = String::from_iter(ids.map(|id| format!("r{id},{id},1\n")));
+    assert_run_is_stopped(&cluster, payer, &rows, "");
 
     killed.iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
     cluster.wait_until_ready();
-    cluster.run_command(&run).assert_code(0).assert_contains("1 paid now, 1 already paid");
-    assert_eq!(cluster.get_balance(payer), 1_000_000 - 100 - 300);
+    let run = format!("payroll run pay.csv --from {payer} --batch b");
+    cluster.run_command(&run).assert_code(1).assert_contains("--allow-same-content");
+}
 
-    // The paid row is neither a conflict nor pending while its payee cannot be compared.
-    killed.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
-    [payer, alive].iter().for_each(|&account| _ = cluster.get_balance(account));
-    let report = cluster.run_json(&format!("{run} --timeout 5s"), 4);
-    assert_eq!(report["results"][1]["status"], "unknown");
+#[test]
+fn a_dead_shard_does_not_hide_an_ambiguous_padded_id() {
+    let get_padded_id = |[_, alive, dead]: [AccountId; 3]| {
+        let mut padded_ids = list_external_ids("e", dead).map(|id| format!("{id} "));
+        padded_ids.find(|id| AccountId::from(get_external_id_shard(id, 8)) == alive).unwrap()
+    };
+    let (cluster, _, accounts) = start_cluster_with_dead_shard(|cluster, accounts| {
+        let id = get_padded_id(accounts);
+        cluster.block_on(cluster.client.create_accounts(vec![id.trim().into(), id])).unwrap();
+    });
+    assert_run_is_stopped(&cluster, accounts[0], &format!("a,{},1\n", get_padded_id(accounts)), "");
+}
+
+#[test]
+fn a_dead_shard_does_not_hide_a_skipped_payee() {
+    let (cluster, _, [payer, alive, dead]) =
+        start_cluster_with_dead_shard(|cluster, _| create_external_ids(cluster, "Ann Lee"));
+    let [paid, skipped] = [alive, dead].map(|shard| get_external_id("Ann Lee", shard));
+    let rows = format!("EMP 001,{paid},1\nEMP 002,{skipped},\n");
+    for flags in ["", "--allow-partial"] {
+        assert_run_is_stopped(&cluster, payer, &rows, flags);
+    }
 }
 
 #[test]
 #[should_panic(expected = "a dead shard stops the rows of other shards")]
-fn known_issue_a_dead_shard_stops_a_run_with_numeric_external_ids() {
-    let (cluster, _, [payer, alive, _]) =
-        start_cluster_with_dead_shard(|cluster| create_external_ids(cluster, ""));
-    let id = list_external_ids("", alive).next().unwrap();
-    cluster.directory.write_file("pay.csv", format!("reference,external_id,amount\na,{id},1\n"));
+fn known_issue_a_dead_shard_stops_a_run_with_external_ids() {
+    let (cluster, _, [payer, alive, dead]) =
+        start_cluster_with_dead_shard(|cluster, _| create_external_ids(cluster, "e"));
+    let [first, second] = [alive, dead].map(|shard| get_external_id("e", shard));
+    let rows = format!("reference,external_id,amount\na,{first},1\nb,{second},2\n");
+    cluster.directory.write_file("pay.csv", rows);
     let run = format!("payroll run pay.csv --from {payer} --batch b --timeout 3s");
     assert_ne!(cluster.run_command(&run).code, 4, "a dead shard stops the rows of other shards");
 }
 
 #[test]
 fn a_dead_destination_delays_only_its_own_rows() {
-    let (mut cluster, killed, [payer, alive, dead]) = start_cluster_with_dead_shard(|_| {});
+    let (mut cluster, killed, [payer, alive, dead]) = start_cluster_with_dead_shard(|_, _| {});
     write_rows(&cluster, (0..600).map(|index| (index, if index < 100 { alive } else { dead }, 1)));
     let run = format!("payroll run pay.csv --from {payer} --batch b --allow-repeated-payee");
     let report =
@@ -352,6 +391,7 @@ fn a_row_that_resembles_a_heading_or_a_total_is_refused_if_its_payee_exists() {
     for (text, flags) in [
         ("Id,amount\nann,20.00\nsuma,20.00\n", one_column),
         ("reference,external_id,amount\nEMP 001,ann,20.00\nEMP 002,Ann Lee,\n", ""),
+        ("reference,external_id,amount\nEMP 001,ann,20.00\nEMP 002,Ann Lee,\n", "--allow-partial"),
     ] {
         cluster.directory.write_file("pay.csv", text);
         let report = cluster.run_json(&format!("payroll run {BATCH} {flags}"), 1);

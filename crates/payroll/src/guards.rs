@@ -12,6 +12,7 @@ use rayon::slice::ParallelSliceMut;
 
 use crate::lookalikes::{could_have_lookalike, find_lookalikes};
 use crate::normalize::normalize_batch_name;
+use crate::payees::find_skipped_payees;
 use crate::results::format_date;
 use crate::{Entry, Payee, Payroll, Problem, Row, RowState};
 
@@ -37,12 +38,14 @@ impl Payroll {
         if let Some(problem) = self.check_batch_age().filter(|_| !overrides.reopens_batch) {
             return Ok(vec![problem]);
         }
+        // A skipped row has no result, so a run that went on would report the file as paid.
+        let mut problems = find_skipped_payees(&self.client, self.get_skipped_rows()).await?;
         if self.get_pending_entries().next().is_none() {
-            return Ok(Vec::new());
+            return Ok(problems);
         }
         let review = self.batch_client.check_batch(self.create_opening(overrides)).await?;
         self.has_stored_rows = review.has_rows;
-        let mut problems = self.find_conflicts(&review).await?;
+        problems.extend(self.find_conflicts(&review).await?);
         if review.similar_batch.is_none() && !overrides.allows_similar_name {
             problems.extend(self.probe_similar_names().await?);
         }

@@ -7,8 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use bursa_client::{Client, ClientError, PayrollClient};
 use bursa_protocol::{
     Account, AccountId, AccountStatus, Amount, EncodedRows, PayrollBatch, PayrollContent,
-    PayrollPayments, RetryReason, Rewind, TransferId, TransferResult, TransferStatus,
-    UnknownReason,
+    PayrollPayments, Rewind, TransferId, TransferResult, TransferStatus,
 };
 use compact_str::CompactString;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,10 +15,7 @@ use rayon::prelude::*;
 use ring::digest::{Context, SHA256};
 
 use crate::lookalikes::{find_padded_accounts, is_exact_reading};
-use crate::payees::{
-    UnavailableShards, find_skipped_payees, find_unpayable_accounts, get_id_shard,
-    resolve_external_ids,
-};
+use crate::payees::{UnavailableShards, find_unpayable_accounts, resolve_external_ids};
 use crate::reference::derive_transfer_id;
 use crate::rows::{Payment, encode_chunks};
 use crate::{Payee, PayrollFile, Problem, Row, SkippedRow};
@@ -37,13 +33,6 @@ const PROBE_DEPTH_MAX: usize = 4096;
 
 /// Stands for the payee of a row that has no account.
 const UNRESOLVED: AccountId = AccountId::MAX;
-
-/// The state of an unpaid row whose external id could not be looked up.
-const POSTPONED: RowState = RowState::Sent(TransferResult::RetryLater {
-    reason: RetryReason::DestinationUnavailable,
-    current_fee: 0,
-    retry_after_ms: 0,
-});
 
 pub struct Payroll {
     pub(crate) client: Client,
@@ -100,8 +89,6 @@ pub struct Entry {
     generation: u32,
     /// The time of the debit, if the lookup found one.
     paid_unix_ms: Option<NonZeroU64>,
-    /// Whether the shard of the row's external id was unavailable.
-    is_unresolved: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,7 +121,6 @@ impl Payroll {
             state: RowState::Pending,
             generation: 0,
             paid_unix_ms: None,
-            is_unresolved: false,
             row,
         };
         // From the back, so that `rows` shrinks while `entries` grows.
@@ -145,16 +131,11 @@ impl Payroll {
             rows.shrink_to_fit();
         }
         entries.reverse();
-        let mut unavailable_shards = UnavailableShards::new();
-        resolve_external_ids(&client, &mut entries, &mut unavailable_shards).await?;
-        let padded_lookalikes = resolve_padded_ids(&client, &mut entries, &exact_cells).await?;
-        if !unavailable_shards.is_empty() {
-            for entry in &mut entries {
-                let shard = get_id_shard(&client, entry);
-                entry.is_unresolved = shard.is_some_and(|it| unavailable_shards.contains_key(&it));
-                entry.account = entry.account.filter(|_| !entry.is_unresolved);
-            }
+        // The digest and the guards need the accounts of all rows, so a failed lookup is an error.
+        for entries in entries.chunks_mut(LOOKUP_ROW_COUNT) {
+            resolve_external_ids(&client, entries).await?;
         }
+        let padded_lookalikes = resolve_padded_ids(&client, &mut entries, &exact_cells).await?;
         let get_payment = |entry: &Entry| (entry.account.unwrap_or(UNRESOLVED), entry.row.amount);
         let local_unix_ms = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         let (content, chunks) = compute_content(entries.par_iter().map(get_payment).collect());
@@ -175,7 +156,7 @@ impl Payroll {
             unix_ms: page.unix_ms.max(local_unix_ms),
             local_unix_ms,
             is_open: false,
-            unavailable_shards,
+            unavailable_shards: UnavailableShards::new(),
             exact_cells,
             padded_lookalikes,
             unambiguous_lines: Vec::new(),
@@ -189,7 +170,6 @@ impl Payroll {
         if page.may_have_batchless_debits {
             payroll.probe_later_ids().await?;
         }
-        payroll.entries.iter_mut().for_each(Entry::postpone_if_unresolved);
         Ok(payroll)
     }
 
@@ -287,11 +267,10 @@ impl Payroll {
             entry.generation += 1;
             entry.id = derive_transfer_id(batch_name, &entry.row.get_key(), entry.generation);
             entry.state = RowState::Pending;
-            entry.postpone_if_unresolved();
         }
     }
 
-    /// Returns the shards whose payees could not be looked up. Their rows are unchecked.
+    /// Returns the shards from which [`Self::find_problems`] could not read the payees' statuses.
     pub const fn get_unavailable_shards(&self) -> &UnavailableShards {
         &self.unavailable_shards
     }
@@ -301,11 +280,9 @@ impl Payroll {
     pub async fn find_problems(&mut self) -> Result<Vec<Problem>, ClientError> {
         let pending = self.entries.iter().filter(|entry| entry.state == RowState::Pending);
         let payees = pending.filter_map(|entry| entry.account);
-        let unpayable =
-            find_unpayable_accounts(&self.client, payees, &mut self.unavailable_shards).await?;
-        let skipped_payees =
-            find_skipped_payees(&self.client, &self.skipped_rows, &mut self.unavailable_shards)
-                .await?;
+        let unpayable;
+        (unpayable, self.unavailable_shards) =
+            find_unpayable_accounts(&self.client, payees).await?;
         let check_entry = |entry: &Entry| {
             let status = entry.account.and_then(|account| unpayable.get(&account).copied());
             let message = self.check_entry(entry, status.unwrap_or(Some(AccountStatus::Open)))?;
@@ -315,7 +292,6 @@ impl Payroll {
             .check_payer()
             .into_iter()
             .chain(self.entries.iter().filter_map(check_entry))
-            .chain(skipped_payees)
             .collect())
     }
 
@@ -323,8 +299,7 @@ impl Payroll {
         let (Account { id, held, frozen, status, .. }, available) =
             (&self.payer, self.payer.get_available());
         let currency = self.client.get_currency();
-        let pending =
-            self.entries.iter().filter(|it| [RowState::Pending, POSTPONED].contains(&it.state));
+        let pending = self.entries.iter().filter(|entry| entry.state == RowState::Pending);
         let outstanding: u128 = pending.map(|entry| u128::from(entry.row.amount)).sum();
         if *status != AccountStatus::Open && outstanding > 0 {
             return Some(Problem::for_file(format!(
@@ -405,18 +380,6 @@ impl Entry {
     /// perhaps a payment.
     fn has_committed_rejection(&self) -> bool {
         matches!(self.state, RowState::Sent(TransferResult::Rejected { reason, .. }) if reason.is_recorded())
-    }
-
-    /// Without its account, a row can be neither sent nor compared with its debit.
-    fn postpone_if_unresolved(&mut self) {
-        match self.state {
-            RowState::Pending if self.is_unresolved => self.state = POSTPONED,
-            RowState::Conflict { .. } if self.is_unresolved => {
-                self.state =
-                    RowState::Sent(TransferResult::Unknown { reason: UnknownReason::Timeout });
-            }
-            _ => {}
-        }
     }
 
     fn apply_status(&mut self, TransferStatus { event, result }: &TransferStatus) {

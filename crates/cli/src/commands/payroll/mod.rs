@@ -185,7 +185,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             check_payroll(&context, &mut payroll, source, checks).await
         }
         (Ok(payroll), _) => {
-            require_payee_shards(&payroll)?;
             write_results(&payroll, source.prepare_results_file()?)?;
             print_status(&context, &payroll)
         }
@@ -381,7 +380,7 @@ async fn pay_rows(
     Ok(outcome.unwrap_or(Ok(()))?)
 }
 
-/// Unlike a run, a report has no use for a part of the rows.
+/// Unlike a run, a check has no use for a part of the rows.
 fn require_payee_shards(payroll: &Payroll) -> anyhow::Result<()> {
     payroll
         .get_unavailable_shards()
