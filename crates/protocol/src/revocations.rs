@@ -55,6 +55,22 @@ impl ClusterMap {
         Some(map)
     }
 
+    /// Returns this map without the token changes from `base` to `changed`, from which it descends.
+    /// Later changes stay. Returns `None` if the result is invalid, as without an admin token.
+    pub fn revert_token_changes(&self, base: &Self, changed: &Self) -> Option<Self> {
+        let mut map = self.clone();
+        map.tokens.retain(|token| base.tokens.contains(token) || !changed.tokens.contains(token));
+        for token in base.tokens.iter().filter(|token| !changed.tokens.contains(token)) {
+            let is_conflict = |other: &TokenInfo| {
+                other.digest == token.digest || other.name == token.name && !token.name.is_empty()
+            };
+            if !map.tokens.iter().any(is_conflict) {
+                map.add_token(token.clone());
+            }
+        }
+        map.validate_tokens().is_ok().then_some(map)
+    }
+
     /// Reduces the revoked tokens named `name` to their digests, which frees the name.
     pub fn clear_revoked_name(&mut self, name: &str) {
         for token in self.tokens.iter_mut().filter(|it| it.is_revoked && it.name == name) {
@@ -98,6 +114,20 @@ mod tests {
             archive: None,
             last_backup_unix_ms: None,
         }
+    }
+
+    #[test]
+    fn reverting_token_changes_keeps_later_changes_and_an_admin_token() {
+        let base = create_map(7, &[(1, false), (2, false), (3, false)]);
+        let changed = create_map(900, &[(1, false), (2, true), (4, false)]);
+        let later = create_map(901, &[(1, true), (2, true), (4, false), (5, false)]);
+        let expected = create_map(901, &[(1, true), (5, false), (2, false), (3, false)]);
+        assert_eq!(later.revert_token_changes(&base, &changed), Some(expected));
+
+        let base = create_map(7, &[(1, false)]);
+        let changed = create_map(900, &[(1, false), (4, false)]);
+        let later = create_map(901, &[(1, true), (4, false)]);
+        assert_eq!(later.revert_token_changes(&base, &changed), None);
     }
 
     #[test]

@@ -51,6 +51,8 @@ pub struct NodeContext {
     pub now: Time,
     pub options: NodeOptions,
     pub map: Arc<ClusterMap>,
+    /// The map of the node's configuration.
+    pub initial_map: Arc<ClusterMap>,
     pub store: StateStore,
     /// Absent if the cluster has none, or if this node cannot open it.
     pub archive: Option<Arc<Archive>>,

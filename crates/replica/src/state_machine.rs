@@ -11,7 +11,7 @@ use bursa_protocol::{
 use bursa_storage::{Disk, History, HistoryCache, HistoryOptions, HistoryView, StorageError};
 
 use crate::checkpoint::Checkpoint;
-use crate::raft_types::{EntryKind, LogEntry};
+use crate::raft_types::{EntryKind, LogEntry, get_recovery_epoch};
 use crate::stored_map::{SnapshotMap, decode_map};
 
 pub struct StateMachine {
@@ -19,8 +19,17 @@ pub struct StateMachine {
     pub history: History,
     /// The last map that the shard's log committed.
     pub map: Option<Arc<ClusterMap>>,
+    /// The last change of the map's recovery epoch that was applied from the log. Not in snapshots.
+    pub map_adoption: Option<MapAdoption>,
     /// Not replicated. They go with this state machine if a snapshot replaces it.
     pub cuts: BTreeMap<BackupKey, Cut>,
+}
+
+/// The commit of a map from a recovery epoch that this log did not start.
+pub struct MapAdoption {
+    /// `None` stands for the initial map.
+    pub previous: Option<Arc<ClusterMap>>,
+    pub adopted: Arc<ClusterMap>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +83,7 @@ impl StateMachine {
                 ledger,
                 history: open_history(None)?,
                 map: None,
+                map_adoption: None,
                 cuts: BTreeMap::new(),
             });
         }
@@ -85,6 +95,7 @@ impl StateMachine {
             ledger,
             history: open_history(Some(history))?,
             map: map.into_map(),
+            map_adoption: None,
             cuts: BTreeMap::new(),
         })
     }
@@ -99,7 +110,12 @@ impl StateMachine {
                 self.history.sample_balances(|id| Some(self.ledger.get_account(id)?.balance));
             }
             EntryKind::ClusterMap => {
-                self.map = Some(decode_map(&entry.data).map_err(|error| error.to_string())?);
+                let map = decode_map(&entry.data).map_err(|error| error.to_string())?;
+                if self.is_before_epoch_of(&map) {
+                    let (previous, adopted) = (self.map.take(), map.clone());
+                    self.map_adoption = Some(MapAdoption { previous, adopted });
+                }
+                self.map = Some(map);
             }
             EntryKind::Manifest => {
                 let update = decode_value(&entry.data).map_err(|error| error.to_string())?;
@@ -118,6 +134,12 @@ impl StateMachine {
                 *cut = Cut::Taken(Box::new(Checkpoint { ledger, history }));
             }
         }
+    }
+
+    /// Whether the committed map is of an earlier recovery epoch than `map`.
+    pub fn is_before_epoch_of(&self, map: &ClusterMap) -> bool {
+        let version = self.map.as_ref().map_or(0, |committed| committed.version);
+        get_recovery_epoch(version) < get_recovery_epoch(map.version)
     }
 
     /// Returns the newer of the committed map and `node_map`, which may not reflect the output yet.

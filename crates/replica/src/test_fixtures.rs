@@ -60,6 +60,7 @@ pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
         is_missing_appends: false,
         limits: Default::default(),
         options,
+        initial_map: map.clone(),
         map,
     }
 }

@@ -105,7 +105,9 @@ impl Node {
         file.iter().try_for_each(|file| file.check_owner(initial_map.cluster_id, node))?;
         let stored_map = read_map(&*disk, initial_map.cluster_id)?;
         let stored_map_revision = stored_map.as_ref().map(|map| map.get_revision());
-        let map = stored_map.filter(|map| map.version > initial_map.version).unwrap_or(initial_map);
+        let map = stored_map
+            .filter(|map| map.version > initial_map.version)
+            .unwrap_or_else(|| initial_map.clone());
         remove_temporary_files(&*disk)?;
         let (wal, recovery) = open_wal(&disk, options.wal)?;
         let origin = read_origin(&*disk, file, wal.get_position(), &recovery, recover)?;
@@ -136,6 +138,7 @@ impl Node {
             limits: SharedLimits::default(),
             options,
             map: map.clone(),
+            initial_map,
         };
         let mut host = Host {
             context,

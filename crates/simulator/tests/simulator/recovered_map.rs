@@ -275,6 +275,77 @@ fn a_merged_change_survives_the_late_refusal_of_a_drills_map() {
     }
 }
 
+/// Has the cluster adopt the map of a drill, which adds admin token 9 and revokes the tokens `revoked_names`.
+fn adopt_drill_map(scenario: &mut Scenario, revoked_names: &[&str]) {
+    scenario.advance(Duration::from_secs(2));
+    let map = scenario.cluster.get_map();
+    let spare = (0..7).find(|&node| map.get_assigned_shards(node).next().is_none()).unwrap();
+    let [.., follower] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    scenario.cluster.stop_node(follower, Stop::Kill);
+    let clone = scenario.cluster.recover_clone_with_map(spare, |map| {
+        map.tokens.iter_mut().for_each(|it| it.is_revoked |= revoked_names.contains(&&*it.name));
+        map.tokens.push(create_admin_token(9));
+    });
+    replace_after_drill(scenario, clone);
+    scenario.advance(Duration::from_secs(25));
+    start_nodes(scenario, [follower]);
+    assert!(list_maps(scenario).iter().all(|map| map.find_token(&[9; 32]).is_some()));
+}
+
+fn create_admin_token(byte: u8) -> TokenInfo {
+    TokenInfo::new(format!("token-{byte}"), Scope::Admin, [byte; 32])
+}
+
+/// Has another clone refused, and requires the valid tokens whose digests repeat `expected_bytes`.
+#[track_caller]
+fn assert_tokens_after_refusal(scenario: &mut Scenario, expected_bytes: &[u8]) {
+    let [node, ..] = scenario.get_replica_nodes(1);
+    let clone = scenario.cluster.recover_clone(node);
+    replace_after_drill(scenario, clone);
+    scenario.advance(Duration::from_secs(10));
+    for map in list_maps(scenario) {
+        let bytes = Vec::from_iter((0..10).filter(|&byte| map.find_token(&[byte; 32]).is_some()));
+        assert_eq!(bytes, expected_bytes, "the valid tokens differ after the refusal");
+    }
+}
+
+#[test]
+fn a_late_refusal_drops_the_drills_token_from_a_map_that_had_never_changed() {
+    for is_changed_later in [false, true] {
+        let mut scenario = Scenario::new(2, 7);
+        adopt_drill_map(&mut scenario, &[]);
+        if is_changed_later {
+            update_map(&mut scenario, |_| {});
+        }
+        assert_tokens_after_refusal(&mut scenario, &[0]);
+    }
+}
+
+#[test]
+fn a_late_refusal_reverts_the_drills_token_changes_and_keeps_later_ones() {
+    let mut scenario = Scenario::new(2, 7);
+    update_map(&mut scenario, |map| map.tokens.extend([1, 2].map(create_admin_token)));
+    adopt_drill_map(&mut scenario, &["token-1"]);
+    update_map(&mut scenario, |map| map.tokens[2].is_revoked = true);
+    update_map(&mut scenario, |map| map.tokens.push(create_admin_token(3)));
+    assert_tokens_after_refusal(&mut scenario, &[0, 1, 3]);
+}
+
+/// A snapshot does not hold the map from before the adoption.
+#[test]
+#[should_panic(expected = "the valid tokens differ after the refusal")]
+fn known_issue_a_late_refusal_keeps_the_drills_token_after_a_map_change_and_a_rebuild() {
+    let mut scenario = Scenario::new(2, 7);
+    adopt_drill_map(&mut scenario, &[]);
+    update_map(&mut scenario, |_| {});
+    for node in scenario.get_replica_nodes(CLUSTER_MAP_SHARD) {
+        scenario.cluster.stop_node(node, Stop::Kill);
+        scenario.cluster.recover_node(node);
+        scenario.assert_convergence();
+    }
+    assert_tokens_after_refusal(&mut scenario, &[0]);
+}
+
 fn replace_after_drill(scenario: &mut Scenario, clone: RecoveredClone) {
     let drill_duration = clone.end_time - scenario.get_time();
     scenario.advance(drill_duration);

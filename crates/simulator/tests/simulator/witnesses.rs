@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bursa_protocol::{NodeId, ShardId};
 use bursa_replica::NodeOptions;
-use bursa_simulator::{ClusterOptions, Harness, Loss, Stop, create_node_info};
+use bursa_simulator::{ClusterOptions, Harness, Loss, RecoveredClone, Stop, create_node_info};
 use bursa_storage::{CopyMode, DiskImage, MemoryDisk};
 
 use crate::membership::update_map;
@@ -268,6 +268,79 @@ fn a_witness_that_returns_after_the_recovery_costs_no_vote() {
     scenario.wait_until(|harness| harness.cluster.get_node_status(witness).unwrap().ready);
     scenario.advance(REPORT_TIME);
     scenario.assert_replayed(&transfers);
+}
+
+fn deliver_drill_packets(scenario: &mut Scenario) {
+    scenario.advance(REPORT_TIME);
+    let packets = scenario.cluster.capture_drill_packets(Duration::from_millis(300));
+    let drill_duration = packets.end_time - scenario.get_time();
+    scenario.advance(drill_duration);
+    scenario.cluster.deliver_drill_packets(packets);
+}
+
+/// Returns the clone of a node without replicas, from a drill on copies of all nodes.
+fn recover_spare_clone(scenario: &mut Scenario) -> RecoveredClone {
+    scenario.advance(REPORT_TIME);
+    let nodes = scenario.get_replica_nodes(0);
+    let spare = scenario.cluster.get_node_ids().find(|node| !nodes.contains(node)).unwrap();
+    let clone = scenario.cluster.recover_clone_with_map(spare, |_| {});
+    let drill_duration = clone.end_time - scenario.get_time();
+    scenario.advance(drill_duration);
+    clone
+}
+
+#[track_caller]
+fn assert_restart_keeps_majority(scenario: &mut Scenario) {
+    let nodes = Vec::from_iter(scenario.cluster.get_node_ids());
+    stop_nodes(scenario, &nodes);
+    start_nodes(scenario, &nodes);
+    scenario.advance(Duration::from_secs(10));
+    assert!(scenario.cluster.find_leader(0).is_some(), "shard 0 has no majority after a restart");
+    scenario.assert_convergence();
+}
+
+#[test]
+fn running_clones_cost_their_originals_no_vote() {
+    let mut scenario = Scenario::new(1, 3);
+    for _ in 0..2 {
+        deliver_drill_packets(&mut scenario);
+        scenario.advance(REPORT_TIME);
+        assert_restart_keeps_majority(&mut scenario);
+    }
+}
+
+#[test]
+fn a_rollback_is_detected_after_running_clones_have_reached_the_cluster() {
+    for is_image_before_drill in [true, false] {
+        let mut scenario = Scenario::new(1, 3);
+        let mut image = scenario.cluster.get_disk(0).get_image();
+        deliver_drill_packets(&mut scenario);
+        scenario.advance(REPORT_TIME);
+        if !is_image_before_drill {
+            image = scenario.cluster.get_disk(0).get_image();
+        }
+        assert_rollback_is_detected(scenario, |it| it.cluster.get_disk(0).restore_image(image));
+    }
+}
+
+#[test]
+fn a_clone_without_replicas_costs_the_running_nodes_no_vote() {
+    let mut scenario = Scenario::new(1, 4);
+    let clone = recover_spare_clone(&mut scenario);
+    scenario.replace_with_clone(clone);
+    scenario.advance(REPORT_TIME);
+    assert_restart_keeps_majority(&mut scenario);
+}
+
+/// To the starting nodes, this equals a return to the originals of moved files.
+#[test]
+#[should_panic(expected = "shard 0 has no majority after a restart")]
+fn known_issue_a_clone_takes_the_votes_of_nodes_that_were_down_when_it_arrived() {
+    let mut scenario = Scenario::new(1, 4);
+    let clone = recover_spare_clone(&mut scenario);
+    stop_nodes(&mut scenario, &[0, 1, 2, 3]);
+    scenario.replace_with_clone(clone);
+    assert_restart_keeps_majority(&mut scenario);
 }
 
 #[test]
