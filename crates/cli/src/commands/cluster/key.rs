@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context as _, bail};
 use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT};
 use bursa_protocol::{NodeId, ShardId};
 use bursa_server::{Discovery, OperatorKey};
+use tokio::time::Instant;
 
 use super::Refusal;
 use crate::context::{ClientOptions, Context};
@@ -73,30 +74,42 @@ async fn wait_for_nodes(
     timeout: Duration,
 ) -> anyhow::Result<(Client, Overview)> {
     let mut reached_nodes = BTreeSet::new();
-    let (start, mut reported_nodes) = (Instant::now(), BTreeSet::new());
-    let mut reported_shards = BTreeSet::new();
-    // The first survey is short, so that the operator learns early which nodes are missing.
-    let mut node_timeout = DEFAULT_TIMEOUT;
-    loop {
+    let survey = async |node_timeout| {
         let (result, mut failures) = survey_nodes(key, node_timeout, &mut reached_nodes).await;
         failures.retain(|(node, _)| !lost_nodes.contains(node));
-        let remaining_time = timeout.saturating_sub(start.elapsed());
         let mut transient_shards = result.as_ref().map_or(Vec::new(), |(_, overview)| {
             let shards = overview.get_shards().map(|(shard, _)| shard);
             shards.filter(|&shard| overview.survey_shard(shard).is_condition_transient()).collect()
         });
         transient_shards.retain(|&shard| is_selected(shard));
-        if (failures.is_empty() && transient_shards.is_empty()) || remaining_time.is_zero() {
-            let (client, overview) = result?;
-            if let Some((node, _)) = failures.iter().find(|(node, _)| reached_nodes.contains(node))
-            {
-                bail!(Refusal(format!(
-                    "node {node} answered at first, but no longer does. Nothing was changed. Start \
-                     it if you can, and repeat the command. If it keeps failing, add it to \
-                     --lost-nodes."
-                )));
-            }
-            return Ok((client, overview));
+        (result, failures, transient_shards)
+    };
+    let (result, failures) = repeat_survey(timeout, survey).await;
+    let (client, overview) = result?;
+    if let Some((node, _)) = failures.iter().find(|(node, _)| reached_nodes.contains(node)) {
+        bail!(Refusal(format!(
+            "node {node} answered at first, but no longer does. Nothing was changed. Start it if \
+             you can, and repeat the command. If it keeps failing, add it to --lost-nodes."
+        )));
+    }
+    Ok((client, overview))
+}
+
+/// Calls `survey` with a timeout for each node, until it has no failed node and no transient shard,
+/// or has started after `timeout`. An earlier one can miss a node that returns while another hangs.
+async fn repeat_survey<T>(
+    timeout: Duration,
+    mut survey: impl AsyncFnMut(Duration) -> (T, Vec<(NodeId, String)>, Vec<ShardId>),
+) -> (T, Vec<(NodeId, String)>) {
+    let (start, mut reported_nodes) = (Instant::now(), BTreeSet::new());
+    let mut reported_shards = BTreeSet::new();
+    // The first survey is short, so that the operator learns early which nodes are missing.
+    let mut node_timeout = DEFAULT_TIMEOUT;
+    loop {
+        let is_last = start.elapsed() >= timeout;
+        let (result, failures, mut transient_shards) = survey(node_timeout).await;
+        if (failures.is_empty() && transient_shards.is_empty()) || is_last {
+            return (result, failures);
         }
         for (node, error) in failures.iter().filter(|(node, _)| reported_nodes.insert(*node)) {
             let timeout = humantime::format_duration(timeout);
@@ -114,7 +127,7 @@ async fn wait_for_nodes(
             );
         }
         if !failures.is_empty() {
-            node_timeout = remaining_time.max(DEFAULT_TIMEOUT);
+            node_timeout = timeout.saturating_sub(start.elapsed()).max(DEFAULT_TIMEOUT);
         }
         tokio::time::sleep(SURVEY_INTERVAL).await;
     }
@@ -145,4 +158,24 @@ async fn survey_nodes(
         }
     }
     (result, failures)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_returns_during_the_survey_at_the_deadline_is_reached() {
+        let timeout = Duration::from_secs(14);
+        for (return_second, failure_count) in [(13, 0), (60, 1)] {
+            let return_time = Instant::now() + Duration::from_secs(return_second);
+            let survey = async |_| {
+                let failure = (Instant::now() < return_time).then(|| (2, "refused".into()));
+                // Another node hangs.
+                tokio::time::sleep(Duration::from_secs(7)).await;
+                ((), Vec::from_iter(failure), Vec::new())
+            };
+            assert_eq!(repeat_survey(timeout, survey).await.1.len(), failure_count);
+        }
+    }
 }
