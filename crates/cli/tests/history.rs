@@ -365,7 +365,6 @@ fn set_archive_changes_nothing_unless_every_node_shares_the_store() {
     let output = cluster.run_command(&format!("cluster set-archive {url}"));
     output.assert_code(4).assert_contains("node 2 must confirm");
     assert!(cluster.run_json("status", 0)["archive"].is_null());
-    // `restore --export` would take a second marker for another cluster's.
     assert!(!cluster.directory.get_path().join("archive/markers").exists());
 
     cluster.nodes.start_node(2).unwrap();
@@ -374,4 +373,19 @@ fn set_archive_changes_nothing_unless_every_node_shares_the_store() {
         cluster.run_json(&format!("cluster set-archive {url}"), 0)["local_history_mib"],
         4096
     );
+}
+
+/// `restore --export` would take a second marker for another cluster's.
+#[test]
+fn concurrent_first_archive_commands_write_one_marker() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let (directory, archive) = (&cluster.directory, cluster.directory.get_path().join("archive"));
+    let command = format!("cluster set-archive file://{}", archive.display());
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| directory.run_command(&command));
+        }
+    });
+    cluster.run_command(&command).assert_code(0);
+    assert_eq!(std::fs::read_dir(archive.join("markers")).unwrap().count(), 1);
 }

@@ -60,7 +60,11 @@ pub async fn set_archive(context: &Context, arguments: SetArguments) -> anyhow::
     let SetArguments { url, local_history_mib } = arguments;
     url.parse::<StoreLocation>()?;
     let map = context.client.fetch_map().await?;
-    let base = map.archive.clone().unwrap_or_else(|| create_archive_config(url.clone(), None));
+    // Concurrent or interrupted attempts write one marker, since a second would pass for another
+    // cluster's. The cluster's own id marks the stores of its backups.
+    let id = Uuid::from_u128(!map.cluster_id.as_u128());
+    let first_config = ArchiveConfig { id, ..create_archive_config(url.clone(), None) };
+    let base = map.archive.clone().unwrap_or(first_config);
     let local_history_mib = local_history_mib.unwrap_or(base.local_history_mib);
     let config = ArchiveConfig { url, local_history_mib, id: base.id };
 
@@ -192,7 +196,7 @@ impl<'a> ProbedStore<'a> {
     ) -> anyhow::Result<Self> {
         let nodes = Vec::from_iter(map.get_members().map(|(node, _)| node));
         let store = Self { context, config, nonce: Uuid::new_v4(), nodes };
-        // The marker of a refused attempt would later pass for that of another cluster.
+        // A refused attempt must leave no marker, since its store may be a bare mount point.
         let check_role = if role == StoreRole::First { StoreRole::Replacement } else { role };
         store.probe_from_node(store.nodes[0], check_role, true).await?;
         let probe_from_node = |&node| store.probe_from_node(node, check_role, false);
