@@ -15,3 +15,8 @@ all three. Objects that could not be copied are checked again at the end. `set-a
 **Cost.** A failed attempt lasts until its slowest upload ends. The next attempt keeps what those wrote.
 
 **Test.** `a_lost_archive_is_refilled_if_any_replica_has_each_segment` failed 3 of 3 runs without the fix. It does not cover the last check.
+
+**An interrupted attempt.** That test then failed 5 of about 40 runs on starved cores. One run showed that an election can end an attempt. Of three attempts, too few then remained, and the only replica
+with the segment was never asked. Attempts now continue until a shard has failed on all three replicas, or three of them have ruled out no further replica
+(`an_interrupted_attempt_leaves_every_replica_its_turn`). A cluster of one or two nodes makes up to five attempts before it fails. The first guess, that a lagging replica had
+never written its file, was wrong: a listing showed all 48 files.

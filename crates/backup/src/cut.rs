@@ -6,13 +6,13 @@ use std::time::{Duration, SystemTime};
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
     BackupProgress, BackupRequest, BackupStep, LedgerOperation, NodeId, ObjectCheck, Operation,
-    Request, Response, Role, ShardId, UploadTarget,
+    REPLICA_COUNT, Request, Response, Role, ShardId, UploadTarget,
 };
 use futures::future::{join_all, try_join_all};
 use uuid::Uuid;
 
-/// Each takes a new cut, and keeps the history that the earlier ones have written.
-const ATTEMPT_COUNT_MAX: usize = 3;
+/// Of the attempts that rule out no further replica, as when an election interrupts them.
+const INCONCLUSIVE_ATTEMPT_COUNT_MAX: usize = 3;
 
 /// Leaves room for the audits that run while the replicas are being armed.
 const AUDIT_EPOCH_MARGIN: u64 = 1024;
@@ -40,6 +40,22 @@ pub(crate) struct UploadedCut {
 struct Failures {
     replicas: BTreeSet<(ShardId, NodeId)>,
     nodes: BTreeSet<NodeId>,
+    inconclusive_attempt_count: usize,
+}
+
+impl Failures {
+    /// Takes an attempt that failed at `node`, and the length of `replicas` before it.
+    fn record_attempt(&mut self, node: NodeId, failed_replica_count: usize) {
+        self.nodes.insert(node);
+        self.inconclusive_attempt_count += usize::from(self.replicas.len() == failed_replica_count);
+    }
+
+    /// Only one replica may have a segment, so an interrupted attempt must not use up its turn.
+    fn is_final(&self) -> bool {
+        let count_replicas = |shard| self.replicas.range((shard, 0)..=(shard, NodeId::MAX)).count();
+        self.inconclusive_attempt_count >= INCONCLUSIVE_ATTEMPT_COUNT_MAX
+            || self.replicas.iter().any(|&(shard, _)| count_replicas(shard) >= REPLICA_COUNT)
+    }
 }
 
 struct Attempt<'a> {
@@ -53,14 +69,20 @@ pub(crate) async fn upload_cut(
     target: UploadTarget,
     check: ObjectCheck,
 ) -> anyhow::Result<UploadedCut> {
-    let (upload, mut failures) = (BackupStep::Upload { target, check }, Failures::default());
-    for _ in 1..ATTEMPT_COUNT_MAX {
-        match run_attempt(client, &upload, &mut failures).await {
+    let upload = BackupStep::Upload { target, check };
+    let mut failures = Failures::default();
+    // Each attempt takes a new cut, and keeps the history that the earlier ones have written.
+    loop {
+        let failed_replica_count = failures.replicas.len();
+        let failure = match run_attempt(client, &upload, &mut failures).await {
             Ok(cut) => return Ok(cut),
-            Err(error) => failures.nodes.insert(error.downcast::<UploadFailure>()?.node),
+            Err(error) => error.downcast::<UploadFailure>()?,
         };
+        failures.record_attempt(failure.node, failed_replica_count);
+        if failures.is_final() {
+            return Err(failure.into());
+        }
     }
-    run_attempt(client, &upload, &mut failures).await
 }
 
 async fn run_attempt(
@@ -172,4 +194,29 @@ async fn choose_nodes(client: &Client, failures: &Failures) -> anyhow::Result<Ve
         Ok(node)
     };
     (0..).zip(candidates).map(choose_node).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how many attempts run if each fails at its node, in the upload or else before it.
+    fn count_attempts(attempts: &[(NodeId, bool)]) -> Option<usize> {
+        let mut failures = Failures::default();
+        let index = attempts.iter().position(|&(node, is_upload_failure)| {
+            let failed_replica_count = failures.replicas.len();
+            failures.replicas.extend(is_upload_failure.then_some((5, node)));
+            failures.record_attempt(node, failed_replica_count);
+            failures.is_final()
+        });
+        Some(index? + 1)
+    }
+
+    #[test]
+    fn an_interrupted_attempt_leaves_every_replica_its_turn() {
+        assert_eq!(count_attempts(&[(0, true), (0, false), (1, true), (1, true)]), None);
+        assert_eq!(count_attempts(&[(0, true), (0, false), (1, true), (2, true)]), Some(4));
+        assert_eq!(count_attempts(&[(0, false); 9]), Some(3));
+        assert_eq!(count_attempts(&[(0, true); 9]), Some(4));
+    }
 }
