@@ -139,3 +139,4 @@ That node stays the target until it has repaired the file, as after a flip in an
 | `cancel_succeeds_for_a_payer_whose_statement_outlasts_the_timeout`, `cancel_by_a_payer_reads_short_pages_concurrently` | They required `cancelled` from an incomplete search, which was [the wrong answer](bugs/cancel-skips-statement-lines.md) for a payee. The first now takes exactly two calls, and the second is replaced by a test of `cancel_as_payer` and a known issue. Other cancel tests expect `PayeeCheckIncomplete` for a timeout, and may retry to find a credit in short pages. A second model has read both replacements, and found the gaps of the next row. |
 | The `known_issue_cancel_*` tests of `slow_shards.rs`, `assert_check_is_incomplete` | The first passed on any unexpected result, even a false `NotPayer`, and the second ignored the cause. Each now requires its own result or cause. New tests cover the checkpoints, and the field `as_payer` of a real node's 503. |
 | The mock S3 server | Shortens a range that extends beyond its object, as S3 does, instead of panicking. Nodes now read the [whole marker](bugs/recovery-reverts-map-changes.md). No assertion changed. |
+| The bulk loads of the backup and statement tests | They resend transfers that get `destination_unavailable`, [as a client must](bugs/test-bulk-load-meets-silent-destination.md). Every transfer must still be credited. |

@@ -6,7 +6,7 @@ mod support;
 
 use bursa_client::{Client, ClientConfig, StatementLine, create_transfer_id, format_time};
 use bursa_protocol::{
-    AccountId, ISSUER_ACCOUNT, Period, Scope, StatementOrder, Transfer, TransferResult, Wait,
+    AccountId, ISSUER_ACCOUNT, Period, Scope, StatementOrder, Transfer, TransferResult,
 };
 use serde_json::{Value, json};
 use support::{TestCluster, TestDirectory, wait_until};
@@ -25,10 +25,8 @@ fn send_credited_transfers(
         amount,
         max_fee: 0,
     });
-    let results = cluster.block_on(cluster.client.transfer(transfers.collect(), Wait::Credited));
-    assert!(
-        results.unwrap().iter().all(|result| matches!(result, TransferResult::Credited { .. }))
-    );
+    let results = cluster.send_bulk_transfers(&Vec::from_iter(transfers));
+    assert!(results.iter().all(|result| matches!(result, TransferResult::Credited { .. })));
 }
 
 /// Reads up to the first empty page, and calls `between_pages` after each other one.

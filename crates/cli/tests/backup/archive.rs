@@ -105,8 +105,8 @@ fn a_map_that_lost_its_archive_accepts_only_a_complete_store() {
     cluster.run_command(&set_archive).assert_code(0);
     let create_transfer =
         |_| Transfer { id: create_transfer_id(), from: 1, to: 3, amount: 1, max_fee: 0 };
-    let transfers = (0..3 * 131_072 + 100).map(create_transfer).collect();
-    cluster.block_on(cluster.client.transfer(transfers, Wait::Credited)).unwrap();
+    let transfers = Vec::from_iter((0..3 * 131_072 + 100).map(create_transfer));
+    cluster.send_bulk_transfers(&transfers);
     wait_until("shard 1 has evicted 3 segments", || {
         intact_nodes.iter().all(|&node| cluster.has_evicted(node, 3))
     });

@@ -164,9 +164,8 @@ fn create_transfers(count: u64) -> Vec<Transfer> {
 
 fn send_credited_transfers(cluster: &TestCluster, count: u64) -> Vec<Transfer> {
     let transfers = create_transfers(count);
-    let results =
-        cluster.block_on(cluster.client.transfer(transfers.clone(), Wait::Credited)).unwrap();
-    assert!(results.iter().all(|result| matches!(result, TransferResult::Credited { .. })));
+    let results = cluster.send_bulk_transfers(&transfers);
+    assert_eq!(results.iter().find(|it| !matches!(it, TransferResult::Credited { .. })), None);
     transfers
 }
 
