@@ -58,6 +58,17 @@ mutation below. Two checks had become weaker than they needed to be, and are tig
   the hold preceded the refusal.
 - **The wait for a leader's ledger** replaces a panic, precedes the same checks, and reports a liveness violation at its timeout. This was read, not mutated.
 
+## Second reading of `ae058e2`
+
+A model that did not write it read its changed tests, and found these gaps.
+
+| Gap | Now |
+|---|---|
+| The simulator stripped `is_non_payroll` from every event, so a wrong or missing mark passed | It checks the mark of each event that settles an id. It sends no payroll rows, so it never checks that a row has none. |
+| Nothing tested the expiry of `guarded_since_unix_ms` | `a_rewind_guards_new_batches_for_the_claim_retention_time_despite_a_clock_jump` for the shard, and `a_new_batch_is_checked_for_replaced_rows_until_the_rewind_expires` for the client |
+| Nothing replayed `AddRestoredDebits`, or a recovery entry of format 3 | `only_an_entry_of_format_4_restores_a_payroll_debit_with_its_id`. Its entries come from the current encoder with the earlier version byte; no fixture has them. |
+| The fixtures of 0.1.0 have no batches within 200 ms of each other | `an_unrecorded_batch_is_guarded_if_the_next_one_follows_without_a_pause`, against a mock shard. The fixtures still lack the case. |
+
 ## Tied recoveries and late witnesses
 
 Both checks rejected [correct runs](rare-seeds.md#a-tie-and-a-late-witness). Each test has a run that the old check rejects, and one that the new check must reject.
@@ -128,7 +139,7 @@ That node stays the target until it has repaired the file, as after a flip in an
 | `two_claims_in_one_entry_release_one_restored_debit`, `a_restored_debit_counts_for_every_batch_until_its_own_claims_it` | Claim by id. Their assertions on a claim by payee, which earlier formats still need, are in `each_later_batch_releases_one_debit_that_has_no_id`. |
 | The pinned checksum and version of `wal-bounds` | Follow format 6 |
 | `an_earlier_rewind_counts_for_the_claim_retention_time` | Required the [bug](bugs/resend-pays-a-row-after-an-old-rewind.md). The rewind must now stay listed. |
-| The simulator's check of an event's details | Compares the client's fields, without the shard's mark on version 8 ids |
+| The simulator's check of an event's details | Compares the client's fields, and separately requires the shard's mark on exactly the debits that resemble payroll rows |
 | `an_external_id_on_a_dead_shard_delays_only_its_own_row` | Required the mechanism that [paid twice](bugs/TP3-dead-shard-splits-guards.md). Its case is now `known_issue_a_dead_shard_stops_a_run_with_external_ids`, which replaces the one for numeric ids. |
 | `known_issue_resend_pays_two_listed_ids_of_one_lost_row` | [Fixed](bugs/CL9-resend-pays-twice-after-hidden-rewind.md), and now a regression test with exact balances |
 | `resend_pays_ordinary_transfers_and_mints_with_version_8_ids`, `resent_rows_are_guarded_until_their_own_batch_claims_them` | Since CL9, `resend` withholds two lost rows to one payee. The first gives one transfer another payee. The second requires that refusal, and sends its second batch through the client. Both still check exact balances. |

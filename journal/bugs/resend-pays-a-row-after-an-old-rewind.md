@@ -14,6 +14,9 @@ would leave `resend` no regular salary to pay after a first restore.
 
 **Cost.** From a shard's second rewind on, the rows of regular payees are withheld, and their files pay them. The longer read can need the archive.
 
+**Follow-up.** A model that read this fix found that `resend` skipped the statement if a second rewind had lost the rerun's batch, and its restored debits
+had expired. It now asks whether the payer ever had such a debit. `resend_withholds_a_row_whose_rerun_has_left_only_an_expired_restored_debit` shows it against a mock shard.
+
 **Left open.** A restore can return to a history that an earlier restore had abandoned, and that knows of neither. A row that both histories paid
 under different ids is paid again if the other's list is resent, and the restored payment has another amount or is over a day older than the cut.
 

@@ -91,14 +91,16 @@ impl Payroll {
         let first_unix_ms = (self.batch.iter().map(|batch| batch.recorded_unix_ms))
             .chain((paid.count > 0).then_some(paid.first_unix_ms))
             .min();
-        let start_unix_ms = first_unix_ms.unwrap_or(u64::MAX).min(self.guarded_since_unix_ms);
-        let Some(rewind) = self.rewinds.iter().find(|it| it.reopened_unix_ms >= start_unix_ms)
+        let is_interruption = |rewind: &&Rewind| {
+            first_unix_ms.is_some_and(|first| first <= self.get_reopening_bound(rewind))
+        };
+        let is_recent = |rewind: &&Rewind| rewind.reopened_unix_ms >= self.guarded_since_unix_ms;
+        let Some(rewind) = self.rewinds.iter().find(|it| is_interruption(it) || is_recent(it))
         else {
             return Ok(Vec::new());
         };
         // The first rewind that the batch predates. It can be later than `rewind`.
-        let interruption = (self.rewinds.iter())
-            .find(|it| first_unix_ms.is_some_and(|first| first <= it.reopened_unix_ms));
+        let interruption = self.rewinds.iter().find(is_interruption);
         let mut pending = HashMap::<_, Vec<_>>::default();
         for (account, entry) in self.get_pending_entries() {
             pending.entry(account).or_default().push(entry);
@@ -124,6 +126,15 @@ impl Payroll {
         let cursor = self.seek_rewind(rewind).await?;
         self.client.visit_debits(self.payer.id, cursor, u64::MAX, check_debit).await?;
         Ok(problems)
+    }
+
+    /// Returns an upper bound on the time of the payer's debits that `rewind` has restored.
+    fn get_reopening_bound(&self, rewind: &Rewind) -> u64 {
+        // Version 0.2.0 stored no `reopened_unix_ms`, so the shard reports the time of the cut. It
+        // stored no rows either, so `unrecorded_until_unix_ms` covers the debits that it restored.
+        let is_reopening_unknown = rewind.reopened_unix_ms == rewind.point.last_entry.unix_ms;
+        let unrecorded_unix_ms = self.unrecorded_until_unix_ms.filter(|_| is_reopening_unknown);
+        rewind.reopened_unix_ms.max(unrecorded_unix_ms.unwrap_or(0))
     }
 
     /// Returns a cursor before the debits that were restored, resent or made after `rewind`.

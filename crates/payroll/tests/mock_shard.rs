@@ -4,6 +4,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
+use bursa_backup::{ResendOutcome, resend_transfers};
 use bursa_client::{Client, Connection, Connector, DEFAULT_TIMEOUT, create_transfer_id};
 use bursa_payroll::{FileOptions, Overrides, PaymentOptions, Payroll, read_rows};
 use bursa_protocol::wire::{RequestFrame, ResponseFrame};
@@ -17,7 +18,7 @@ const DAY_MS: u64 = PAYROLL_REPEAT_INTERVAL_MS;
 /// The real time, which is also that of the last payment of the recorded batch.
 const NOW_UNIX_MS: u64 = 20_000 * DAY_MS;
 
-/// Has a completed batch `jan`, no transfer and no external id. It sheds every payment.
+/// Has a completed batch `jan`, no row of a file and no external id. It sheds every payment.
 #[derive(Clone)]
 struct MockShard {
     unix_ms: u64,
@@ -26,6 +27,10 @@ struct MockShard {
     silent_until: Instant,
     /// The external ids that were looked up.
     resolved_ids: Arc<Mutex<Vec<String>>>,
+    /// The payer's statement.
+    debits: Vec<Event>,
+    /// Changes the answer to a listing of the batches.
+    update_page: Arc<dyn Fn(&mut PayrollPage) + Send + Sync>,
 }
 
 impl MockShard {
@@ -36,24 +41,16 @@ impl MockShard {
             recent_since_unix_ms,
             silent_until: Instant::now(),
             resolved_ids: Arc::default(),
+            debits: Vec::new(),
+            update_page: Arc::new(|_| {}),
         }
     }
 
     async fn load_payroll(self, text: &str) -> Payroll {
         let client = Client::with_connector(create_map(), Arc::new(self));
         let file = read_rows(text.as_bytes(), &FileOptions::new(client.get_currency())).unwrap();
-        let payer = Account {
-            id: 0,
-            balance: 1000,
-            held: 0,
-            frozen: false,
-            freeze_version: 0,
-            status: AccountStatus::Open,
-            external_id: None,
-            height: 0,
-        };
         let now = UNIX_EPOCH + Duration::from_millis(NOW_UNIX_MS);
-        Payroll::load(client, payer, "jan", file, now).await.unwrap()
+        Payroll::load(client, create_account(0), "jan", file, now).await.unwrap()
     }
 
     fn handle_request(&self, request: Request) -> Option<Response> {
@@ -68,12 +65,37 @@ impl MockShard {
                 self.resolved_ids.lock().unwrap().extend(external_ids.iter().cloned());
                 Some(Response::ResolvedExternalIds(vec![None; external_ids.len()]))
             }
+            Operation::Ledger(LedgerOperation::GetAccounts { accounts }) => Some(
+                Response::Accounts(accounts.into_iter().map(create_account).map(Some).collect()),
+            ),
+            Operation::GetShardStatus => Some(Response::ShardStatus(Box::new(ShardStatus {
+                shard: 0,
+                leader: 0,
+                term: 1,
+                event_count: 0,
+                summary: ShardSummary::default(),
+                members: Vec::new(),
+                pairs: Vec::new(),
+            }))),
+            Operation::History(HistoryQuery::GetAnchoredStatement { .. }) => {
+                let next_cursor = StatementCursor { event_index: 0, balance: 0 };
+                let events = self.debits.clone();
+                let page = Some(StatementPage { opening_balance: 0, events, next_cursor });
+                let statement = AnchoredStatement { start_stamp: None, page, end_stamp: None };
+                Some(Response::AnchoredStatement(statement.into()))
+            }
             Operation::Ledger(LedgerOperation::GetIdPaddings) => {
                 Some(Response::IdPaddings(Vec::from_iter(IdPadding::from_external_id("  bob "))))
             }
             Operation::Ledger(LedgerOperation::Payroll(request)) => match request.action {
                 PayrollAction::List { .. } => {
-                    Some(Response::Payroll(PayrollResponse::Page(self.create_page())))
+                    let mut page = self.create_page();
+                    (self.update_page)(&mut page);
+                    Some(Response::Payroll(PayrollResponse::Page(page)))
+                }
+                PayrollAction::Check(_) => {
+                    let review = PayrollReview { needs_comparison: true, ..Default::default() };
+                    Some(Response::Payroll(PayrollResponse::Review(review.into())))
                 }
                 _ => (Instant::now() >= self.silent_until)
                     .then_some(Response::Failed(RequestError::Shed { retry_after_ms: 100 })),
@@ -115,6 +137,19 @@ impl Connector for MockShard {
             }
         });
         Box::pin(async { Ok(Connection { requests, responses }) })
+    }
+}
+
+fn create_account(id: AccountId) -> Account {
+    Account {
+        id,
+        balance: 1000,
+        held: 0,
+        frozen: false,
+        freeze_version: 0,
+        status: AccountStatus::Open,
+        external_id: None,
+        height: 0,
     }
 }
 
@@ -169,4 +204,94 @@ async fn a_centered_external_id_is_looked_up_only_with_the_paddings_that_account
     let text = format!("reference,external_id,amount\na,{:^50},1.00\n", "ann");
     shard.clone().load_payroll(&text).await;
     assert_eq!(*shard.resolved_ids.lock().unwrap(), ["ann", "  ann "]);
+}
+
+const CUT_UNIX_MS: u64 = NOW_UNIX_MS - 10 * DAY_MS;
+
+fn create_rewind(reopened_unix_ms: u64) -> Rewind {
+    let last_entry = Stamp { height: 1, unix_ms: CUT_UNIX_MS };
+    Rewind { point: HistoryPoint { last_entry, event_count: 1 }, reopened_unix_ms }
+}
+
+fn create_row_id(index: u64) -> TransferId {
+    TransferId::from_u64_pair(0x8000, (1 << 63) + index)
+}
+
+fn create_debit(id: TransferId, to: AccountId, amount: Amount) -> Event {
+    let record = Record { id, amount, ..Record::new(RecordKind::Local, 0, to) };
+    let stamp = Stamp { height: 2, unix_ms: NOW_UNIX_MS };
+    Event { index: 1, stamp, record, details: Details::NONE }
+}
+
+/// Returns the reasons to refuse a payment of 1.00 to each of the accounts 1 and 2.
+async fn find_refusals(
+    debits: Vec<Event>,
+    update_page: impl Fn(&mut PayrollPage) + Send + Sync + 'static,
+) -> Vec<String> {
+    let shard = MockShard { debits, update_page: Arc::new(update_page), ..MockShard::new() };
+    let mut payroll = shard.load_payroll("reference,account,amount\na,1,1.00\nb,2,1.00\n").await;
+    let refusals = payroll.find_refusals(Overrides::default()).await.unwrap();
+    refusals.into_iter().map(|problem| problem.message).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_from_before_the_upgrade_predates_a_rewind_without_a_reopening_time() {
+    let upgrade_unix_ms = CUT_UNIX_MS + DAY_MS;
+    for (reopened_unix_ms, recorded_unix_ms, refusal_count) in [
+        (CUT_UNIX_MS, upgrade_unix_ms, 1),
+        (CUT_UNIX_MS, upgrade_unix_ms + 1, 0),
+        (CUT_UNIX_MS + 1, upgrade_unix_ms, 0),
+    ] {
+        let refusals =
+            find_refusals(vec![create_debit(create_transfer_id(), 1, 110)], move |page| {
+                page.batches = vec![PayrollBatch {
+                    name: "jan".into(),
+                    recorded_unix_ms,
+                    ..Default::default()
+                }];
+                page.rewinds = vec![create_rewind(reopened_unix_ms)];
+                page.unrecorded_until_unix_ms = Some(upgrade_unix_ms);
+            });
+        assert_eq!(refusals.await.len(), refusal_count, "{reopened_unix_ms}, {recorded_unix_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_batch_is_checked_for_replaced_rows_until_the_rewind_expires() {
+    for (guarded_since_unix_ms, refusal_count) in [(CUT_UNIX_MS + 1, 1), (CUT_UNIX_MS + 2, 0)] {
+        let refusals =
+            find_refusals(vec![create_debit(create_transfer_id(), 1, 100)], move |page| {
+                page.batches.clear();
+                page.rewinds = vec![create_rewind(CUT_UNIX_MS + 1)];
+                page.guarded_since_unix_ms = guarded_since_unix_ms;
+            });
+        assert_eq!(refusals.await.len(), refusal_count, "{guarded_since_unix_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unrecorded_batch_is_guarded_if_the_next_one_follows_without_a_pause() {
+    let debits = (1..=10).map(|payee| create_debit(create_row_id(payee), payee, 100)).collect();
+    let refusals = find_refusals(debits, |page| {
+        page.batches.clear();
+        page.unrecorded_until_unix_ms = Some(NOW_UNIX_MS);
+    });
+    assert!(refusals.await[0].contains("as an unrecorded batch"));
+}
+
+/// A second rewind has lost the batch of the rerun, and has restored its debit over 7 days ago.
+#[tokio::test(start_paused = true)]
+async fn resend_withholds_a_row_whose_rerun_has_left_only_an_expired_restored_debit() {
+    let update_page = Arc::new(|page: &mut PayrollPage| {
+        page.batches.clear();
+        page.rewinds = vec![create_rewind(CUT_UNIX_MS + 1), create_rewind(CUT_UNIX_MS + 2)];
+        page.may_have_batchless_debits = true;
+    });
+    let debits = vec![create_debit(create_row_id(0), 1, 100)];
+    let shard = MockShard { debits, update_page, ..MockShard::new() };
+    let client = Client::with_connector(create_map(), Arc::new(shard));
+    let transfer = Transfer { id: create_row_id(1), from: 0, to: 1, amount: 100, max_fee: 0 };
+    let transfers = [DetailedTransfer { transfer, details: TransferDetails::default() }];
+    let outcomes = resend_transfers(&client, &transfers).await.unwrap();
+    assert_eq!(outcomes, [ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid)]);
 }

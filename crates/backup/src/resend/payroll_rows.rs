@@ -117,7 +117,8 @@ async fn read_activity(
     let start_unix_ms = rewind_unix_ms.saturating_sub(PAYROLL_REPEAT_INTERVAL_MS);
     let has_paid = |batch: &PayrollBatch| batch.paid.last_unix_ms >= start_unix_ms;
     // A restored or resent debit may be a rerun's, whose batch another rewind has lost.
-    if batches.iter().any(has_paid) || page.has_restored_debits {
+    // `has_restored_debits` would miss it once it has expired.
+    if batches.iter().any(has_paid) || page.may_have_batchless_debits {
         let mut cursor = client.seek_statement(payer, start_unix_ms).await?;
         cursor.event_index = cursor.event_index.min(event_index);
         let add_debit = |event: Event| {

@@ -395,6 +395,20 @@ fn a_restored_debit_expires_like_a_claim() {
 }
 
 #[test]
+fn a_rewind_guards_new_batches_for_the_claim_retention_time_despite_a_clock_jump() {
+    for clock_jump_ms in [0, 2 * PAYROLL_CLAIM_RETENTION_MS] {
+        let mut cluster = recover_payment(true);
+        let is_guarded =
+            |page: PayrollPage| page.rewinds[0].reopened_unix_ms >= page.guarded_since_unix_ms;
+        cluster.clock_offset_ms += clock_jump_ms;
+        cluster.run_for_ms(PAYROLL_CLAIM_RETENTION_MS - PAYROLL_REPEAT_INTERVAL_MS);
+        assert!(is_guarded(cluster.get_page("")));
+        cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS + 3 * EXPIRY_DELAY_MS);
+        assert!(!is_guarded(cluster.get_page("")));
+    }
+}
+
+#[test]
 fn a_clock_jump_expires_no_restored_debit() {
     let mut cluster = recover_payment(true);
     cluster.clock_offset_ms += 2 * PAYROLL_CLAIM_RETENTION_MS;

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 
 use bursa_ledger::RequestId;
 use bursa_protocol::{
-    AccountId, DetailedTransfer, Details, Event, HistoryQuery, LedgerOperation, Leg, LegPosition,
-    Operation, RecordKind, RejectReason, Response, SUPPLY_MAX, Transfer, TransferDetails,
-    TransferResult, TransferUpdates,
+    AccountId, DetailedRecord, DetailedTransfer, Details, Event, HistoryQuery, LedgerOperation,
+    Leg, LegPosition, Operation, RecordKind, RejectReason, Response, SUPPLY_MAX, Transfer,
+    TransferDetails, TransferResult, TransferUpdates,
 };
 
 use super::transfers::get_counter_name;
@@ -107,6 +107,11 @@ impl Checker {
     /// Checks that a client asked for the settling `event`, in an attempt that was not refused.
     pub(super) fn check_event_origin(&self, event: &Event) -> Verdict {
         let record = &event.record;
+        // No simulated client sends payroll rows, so each debit that resembles one needs the mark.
+        let unmarked =
+            DetailedRecord { record: *record, details: event.details.get_client_fields() };
+        let is_mark_correct = event.details.is_non_payroll == unmarked.is_payroll_debit();
+        require!(is_mark_correct, "P1", "{event:?} has the wrong is_non_payroll");
         let is_cancel = record.kind == RecordKind::Rejected(RejectReason::Cancelled);
         let Some(attempts) =
             self.details.attempts.get(&(record.from, record.id)).filter(|_| !is_cancel)

@@ -4,6 +4,9 @@ use super::*;
 use crate::entry::{CreditRun, encode_entry};
 use crate::ledger::{ENTRY_COPIES_MAX, RecoveryStep};
 use crate::pair::Halt;
+use crate::payroll::BatchUpdate;
+use crate::receipt::CopiedReceipt;
+use crate::stream::Side;
 
 const BALANCE: Amount = 100;
 const QUOTA: u32 = 4;
@@ -206,4 +209,26 @@ fn a_recovery_step_must_fit_the_phase_and_its_pair() {
     }
     let steps = [Stop { witness: PEER }, Begin, FinishCopying { first_account_index: 2 }, Reopen];
     assert_violation(steps.map(create_step), "reopens with a halted pair");
+}
+
+#[test]
+fn only_an_entry_of_format_4_restores_a_payroll_debit_with_its_id() {
+    let receipt = Receipt { id: (0x8000, 1 << 63), ..create_receipt(0, 1, 1) };
+    let key = DebitKey { payee: 1, id: TransferId::from_u64_pair(receipt.id.0, receipt.id.1) };
+    let create_recovery = || {
+        let receipts = vec![CopiedReceipt::new(receipt, &Details::NONE)];
+        create_step(RecoveryStep::CopyReceipts { side: Side::Source, peer: PEER, receipts })
+    };
+    let resend = BatchUpdate::AddRestoredDebits { payees: vec![1] };
+    let resend = create_account_update(AccountUpdate::PayrollBatch((0, "".into()), resend.into()));
+    for (entry, version) in [(resend, 3), (create_recovery(), 3), (create_recovery(), 4)] {
+        let mut ledger = create_ledger();
+        ledger.mark_recovered(None);
+        let mut bytes = encode_entry(&entry.header, &RecordBatch::default(), &[], &Vec::new());
+        bytes[0] = version;
+        ledger.apply(&bytes, &mut |_, _| {}).unwrap();
+        assert!(ledger.payroll.has_restored_debit(0, 1), "{:?}", entry.header);
+        assert_eq!(ledger.payroll.get_restored_count(0), 1);
+        assert_eq!(ledger.payroll.is_restored_debit(0, &key), version == 4);
+    }
 }
