@@ -11,7 +11,7 @@
 - **The same mistake:** A request for a segment timed out after at most 8 s, so its copies filled the link. A wiped node with 3.7 MB to fetch at 800 kbit/s was not ready after 230 s. A request now waits for up to 300 s while parts arrive from its source, and the node was ready after 38 s.
 - **Options:** The sender's TCP statistics count small packets too, exist only on Linux, and end at a proxy. A field in `Health` would change the peer protocol; earlier builds ignore the field that is used. Undoing [CO6](CO6-snapshot-download-blocks-step-down.md) brings back an outage without an end.
 - **Wrong guess:** That a committed but unapplied entry always shows a local fault. A tick can fall between the commit and its application, which left one step-down per run.
-- **Cost:** A leader whose link alone is slow keeps its shards, and commits at that link's rate. A leader whose own disk stalls repeats receipts after up to 2 s instead of a block and 0.3 s, if its node sends large packets.
+- **Cost:** A leader whose outbound link alone is slow keeps its shards, and commits at that link's rate. The fix also caused [TK1](TK1-slow-inbound-link-delays-credits.md) and [TK3](TK3-leaderships-move-to-slow-node.md). A leader whose own disk stalls repeats receipts after up to 2 s instead of a block and 0.3 s, if its node sends large packets.
 - **Test:** `crates/simulator/tests/simulator/slow_links.rs`, `only_new_bytes_of_an_incomplete_frame_are_reported`, `a_write_of_entries_completes_at_16_kb_per_second` and `congestion_lasts_between_commits_that_take_seconds`.
 
 Three real nodes, each behind `tc` with 800 kbit/s and a queue of 30 KB, on a loaded machine. Each client sends one batch of 8,000 after another for 120 s.

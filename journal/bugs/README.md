@@ -296,6 +296,9 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | CO7 | [On slow disks, the handover to the preferred leader fails repeatedly](CO7-slow-sync-handover-loop.md) | Fixed |
 | HO1 | [After a failover on slow disks, no client found the new leader](HO1-slow-leader-is-never-found.md) | Fixed |
 | HO2 | [Healthy leaders stepped down on saturated links](HO2-step-down-on-saturated-links.md) | Fixed |
+| TK1 | [A node behind a slow inbound link kept its leaderships, and credits took over a minute](TK1-slow-inbound-link-delays-credits.md) | Fixed |
+| TK2 | [Disk stalls that had ended delayed the step-down for a network fault](TK2-past-disk-stalls-delay-step-down.md) | Fixed |
+| TK3 | [Leaderships moved to a node with a slow outbound link](TK3-leaderships-move-to-slow-node.md) | Fixed |
 |  | [The recovery survey waited only 2 s for a node](lead-survey-ignores-timeout.md) | Fixed |
 |  | [The recovery survey ignored the votes of compared copies and of logs with a gap](lead-survey-ignores-restricted-voters.md) | Fixed |
 |  | [The check for a replaced machine made witnesses answer too late](identity-check-delays-witnesses.md) | Fixed |

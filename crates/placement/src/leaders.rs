@@ -26,6 +26,10 @@ const HOT_LOAD_FACTOR: u64 = 2;
 const START_MARGIN_PERCENT: u64 = 15;
 const STOP_MARGIN_PERCENT: u64 = 4;
 
+/// A leader moves to no node whose slowdown exceeds that of its own by more than this. Slow commits
+/// lower a node's load, so it would seem to have room.
+const SLOWDOWN_MARGIN_PERCENT: u64 = 20;
+
 struct Balancer<'a, 'b> {
     layout: &'a mut Layout<'b>,
     observation: &'a Observation,
@@ -125,8 +129,11 @@ impl<'a, 'b> Balancer<'a, 'b> {
     fn move_leader(&mut self, shard: ShardId, margin_percent: u64) -> bool {
         let (members, load) = (self.layout.get_members(shard), self.get_leader_load(shard));
         let usage_limit = self.estimate_usage(members[0], 0) / 100 * (100 - margin_percent);
+        let get_slowdown = |node| *self.observation.slowdown_percents.get(&node).unwrap_or(&0);
+        let slowdown_limit = get_slowdown(members[0]) + SLOWDOWN_MARGIN_PERCENT;
         let successor = (1..members.len())
             .filter(|&rank| self.layout.is_eligible(members[rank]))
+            .filter(|&rank| get_slowdown(members[rank]) <= slowdown_limit)
             .map(|rank| (self.estimate_usage(members[rank], load), rank))
             .min();
         let Some((_, rank)) = successor.filter(|&(usage, _)| usage < usage_limit) else {

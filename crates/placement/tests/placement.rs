@@ -308,6 +308,18 @@ fn the_nodes_that_replace_a_silent_leader_give_up_other_leaderships() {
 }
 
 #[test]
+fn a_slow_node_gets_no_leadership_although_its_load_is_low() {
+    let map = create_map(6, 3, 0);
+    let mut observation = create_observation(&map);
+    // Both leaders of node 1 are hot.
+    observation.load = map.placement.iter().map(|it| if it[0] == 1 { 80_000 } else { 0 }).collect();
+    observation.are_cold_leaders_pinned = true;
+    assert!(plan_placement(&map, &observation).is_some());
+    observation.slowdown_percents = [(0, 60), (2, 60)].into();
+    assert_eq!(plan_placement(&map, &observation), None);
+}
+
+#[test]
 fn a_slow_node_gives_up_leaderships_only_under_load() {
     let mut map = create_map(64, 6, 0);
     let mut observation = create_observation(&map);

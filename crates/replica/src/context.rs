@@ -64,7 +64,7 @@ pub struct NodeContext {
     /// Absent until it has been measured.
     pub disk_free_bytes: Option<u64>,
     pub is_shutting_down: bool,
-    /// Whether the entries of some shard fail to arrive, and so receipts would too.
+    /// Whether the entries of some shard arrive late or never, and so receipts would too.
     pub is_missing_appends: bool,
     pub limits: SharedLimits,
 }

@@ -42,6 +42,8 @@ pub struct Peer {
     pub last_part_received: Duration,
     /// When bytes of an incomplete part last did.
     pub last_partial_part_received: Option<Duration>,
+    /// The same for any packet on [`Lane::Data`], which receipts take.
+    pub last_partial_data_received: Option<Duration>,
     /// The number of [`crate::Input::PartialPacket`]s from it. It grows while a slow link delivers.
     pub partial_packet_count: u64,
     can_lead_since: Option<Duration>,
@@ -119,8 +121,10 @@ impl Peer {
 
     pub fn record_partial_packet(&mut self, lane: Lane, now: Duration) {
         self.partial_packet_count += 1;
-        if lane == Lane::Bulk {
-            self.last_partial_part_received = Some(now);
+        match lane {
+            Lane::Bulk => self.last_partial_part_received = Some(now),
+            Lane::Data => self.last_partial_data_received = Some(now),
+            _ => {}
         }
     }
 

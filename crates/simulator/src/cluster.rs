@@ -411,8 +411,11 @@ impl Cluster {
         // A node handles its peers before its clients, so their work only delays requests.
         let cpu_time = self.options.costs.get_packet_cpu_time(bytes);
         self.machines[receiver as usize].cpu.schedule_work(cpu_time, self.now);
-        let (connection, duration) =
-            ((sender, receiver, lane), self.options.costs.get_transmission_time(bytes));
+        let mut costs = self.options.costs;
+        if let Some(&bandwidth) = self.network.link_bandwidths.get(&(sender, receiver)) {
+            costs.link_bytes_per_second = Some(bandwidth);
+        }
+        let (connection, duration) = ((sender, receiver, lane), costs.get_transmission_time(bytes));
         let offset = self.network.get_sent_bytes(sender, receiver, lane);
         self.network.sent_bytes.insert(connection, offset + bytes as u64);
         let sent_at = self.network.transmit_packet(connection, duration, self.now);
@@ -435,7 +438,7 @@ impl Cluster {
             }
         }
         if lane != Lane::Control && deliveries[0].is_some() {
-            for time in self.options.costs.list_record_times(offset, bytes) {
+            for time in costs.list_record_times(offset, bytes) {
                 let input = Input::PartialPacket { peer: sender, lane };
                 self.schedule_input(sent_at - duration + time, receiver, input);
             }

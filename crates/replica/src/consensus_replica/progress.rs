@@ -14,6 +14,9 @@ pub(super) const STALL_TICKS: u32 = 50;
 /// without a commit, an election costs little.
 const SLOW_LINK_TICKS_MAX: u32 = 600;
 
+/// An entry that has waited this long for a slow link counts as a slow commit already.
+const SLOW_COMMIT_TICKS: u32 = 10;
+
 #[derive(Default)]
 pub struct Progress {
     applied_index: u64,
@@ -21,6 +24,8 @@ pub struct Progress {
     waiting_ticks: u32,
     /// Those of them at which the entry was committed, and so waited only for this node.
     pub committed_ticks: u32,
+    /// Whether this node's WAL was stalled at one of the `waiting_ticks`.
+    has_wal_stalled: bool,
 }
 
 impl ConsensusReplica {
@@ -42,7 +47,16 @@ impl ConsensusReplica {
         let waiting_ticks = if is_waiting { self.progress.waiting_ticks + 1 } else { 0 };
         let is_committed = is_waiting && applied_index < self.raft.get_commit_index();
         let committed_ticks = if is_committed { self.progress.committed_ticks + 1 } else { 0 };
-        self.progress = Progress { applied_index, waiting_ticks, committed_ticks };
+        let has_wal_stalled = is_waiting
+            && (self.progress.has_wal_stalled || context.wal.is_stalled(context.get_time()));
+        self.progress = Progress { applied_index, waiting_ticks, committed_ticks, has_wal_stalled };
+        // Otherwise the node would seem idle until the commit, and be handed more leaderships.
+        if self.raft.is_leader()
+            && waiting_ticks >= SLOW_COMMIT_TICKS
+            && self.is_waiting_for_slow_link(TICK_INTERVAL * STALL_TICKS, context)
+        {
+            output.push(Action::RecordCommit { latency: TICK_INTERVAL * waiting_ticks });
+        }
         if !self.raft.is_leader() || !self.is_stalled() {
             return false;
         }
@@ -57,10 +71,12 @@ impl ConsensusReplica {
         // Missing appends and snapshots do not count, since this node may be their sender, in any shard.
         let is_fit = |&&voter: &&ReplicaId| {
             let peer = context.peers.get(get_node(voter));
+            let comparison_period = context.get_comparison_period(get_node(voter));
             voter != self.raft.get_id()
                 && self.is_live(voter)
                 && peer.is_locally_fit_for(TICK_INTERVAL * STALL_TICKS, context.get_time())
-                && TICK_INTERVAL * waiting_ticks >= context.get_comparison_period(get_node(voter))
+                // Earlier disk stalls excuse only another disk stall.
+                && (!has_wal_stalled || TICK_INTERVAL * waiting_ticks >= comparison_period)
         };
         let voters = &self.raft.get_membership().voters;
         if voters.iter().filter(is_fit).count() <= voters.len() / 2 {

@@ -33,6 +33,9 @@ impl ShardExecutor {
         }
         if let RaftMessageKind::Append | RaftMessageKind::Heartbeat = message.kind {
             self.consensus.record_leader_commit(&message);
+            if message.kind == RaftMessageKind::Append {
+                self.consensus.record_append_commit(message.commit.index);
+            }
             if !message.entries.is_empty() {
                 self.consensus.record_append_arrival();
             }

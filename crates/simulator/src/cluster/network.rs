@@ -1,6 +1,7 @@
 //! Decides whether and when a packet arrives.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ pub struct Network {
     pub control_only_receiver: Option<NodeId>,
     /// The same for single links, as (sender, receiver).
     pub control_only_links: BTreeSet<(NodeId, NodeId)>,
+    /// Replaces the cost model's bytes per second on single links, as (sender, receiver).
+    pub link_bandwidths: BTreeMap<(NodeId, NodeId), NonZeroU64>,
     /// The sender, shard and term of every vote request so far.
     pub vote_requests: BTreeSet<(NodeId, ShardId, u64)>,
     /// Directed, as (sender, receiver).
@@ -63,6 +66,7 @@ impl Network {
             control_only_sender: None,
             control_only_receiver: None,
             control_only_links: BTreeSet::new(),
+            link_bandwidths: BTreeMap::new(),
             vote_requests: BTreeSet::new(),
             blocked_links: BTreeSet::new(),
             last_arrivals: BTreeMap::new(),

@@ -246,6 +246,21 @@ fn measure_handover_after_slow_disks(is_slow: fn(bool) -> bool) -> Duration {
 }
 
 #[test]
+fn disk_stalls_that_have_ended_do_not_delay_the_step_down_for_a_network_fault() {
+    let mut scenario = Scenario::new(1, 3);
+    for is_stalled in [false, true, false, true, false] {
+        for node in scenario.cluster.get_node_ids() {
+            scenario.cluster.set_disk_stalled(node, is_stalled);
+        }
+        scenario.advance(Duration::from_secs(15));
+    }
+    let leader = scenario.cluster.find_leader(0).expect("shard 0 has a leader");
+    scenario.cluster.network.control_only_sender = Some(leader);
+    scenario.advance(Duration::from_secs(7));
+    assert_ne!(scenario.cluster.find_leader(0), Some(leader), "the leader did not step down");
+}
+
+#[test]
 fn a_disk_that_stops_gives_up_leadership_although_the_others_have_been_slow() {
     let delay = measure_handover_after_slow_disks(|is_leader| !is_leader);
     assert!(delay < Duration::from_secs(6), "the fast disk led for {delay:?}");

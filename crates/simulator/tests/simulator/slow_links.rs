@@ -25,14 +25,24 @@ fn create_scenario(shard_count: u32, node_count: u32) -> Scenario {
     scenario
 }
 
-/// Sends `count` transfers from account 0 at full speed, and returns the last one.
-fn send_batch(scenario: &mut Scenario, payee: AccountId, count: usize) -> Transfer {
-    let mut transfers = scenario.create_transfers(0, payee, count);
+fn create_batch(
+    scenario: &mut Scenario,
+    payer: AccountId,
+    payee: AccountId,
+    count: usize,
+) -> Vec<Transfer> {
+    let mut transfers = scenario.create_transfers(payer, payee, count);
     // Consecutive ids would be encoded in a byte or two.
     for transfer in &mut transfers {
         let (serial, _) = transfer.id.as_u64_pair();
         transfer.id = TransferId::from_u64_pair(serial, serial.wrapping_mul(0xD6E8_FEB8_6659_FD93));
     }
+    transfers
+}
+
+/// Sends `count` transfers from account 0 at full speed, and returns the last one.
+fn send_batch(scenario: &mut Scenario, payee: AccountId, count: usize) -> Transfer {
+    let transfers = create_batch(scenario, 0, payee, count);
     scenario.cluster.set_link_bandwidth(None);
     scenario.send_transfers(&transfers, Wait::Saved);
     transfers[count - 1]
@@ -82,7 +92,6 @@ fn a_leader_steps_down_after_a_minute_although_its_links_deliver() {
 #[test]
 fn a_follower_that_receives_a_slow_entry_keeps_its_leaderships() {
     let mut scenario = create_scenario(3, 3);
-    let get_terms = |scenario: &Scenario| [0, 1, 2].map(|it| scenario.get_replica(0, it).term);
     let (terms, [leader, _, follower]) = (get_terms(&scenario), scenario.get_replica_nodes(0));
     scenario.cluster.network.set_blocked(leader, follower, true);
     let transfer = send_batch(&mut scenario, 3, 2 * TRANSFER_COUNT);
@@ -92,6 +101,86 @@ fn a_follower_that_receives_a_slow_entry_keeps_its_leaderships() {
     scenario.advance(Duration::from_secs(8));
     assert_eq!(scenario.get_replica(follower, 0).event_count, 0, "the entry took under 8 s");
     scenario.advance(Duration::from_secs(30));
+    assert_eq!(get_terms(&scenario), terms);
+}
+
+/// Sends about 25 KB of local transfers per second to each of `shards`, of which there are three.
+fn run_local_load(scenario: &mut Scenario, shards: &[AccountId], duration_seconds: u32) {
+    for _ in 0..duration_seconds {
+        for &shard in shards {
+            let transfers = create_batch(scenario, shard, shard + 3, 2000);
+            scenario.send_transfers(&transfers, Wait::Saved);
+        }
+        scenario.advance(Duration::from_secs(1));
+    }
+}
+
+fn get_terms(scenario: &Scenario) -> [u64; 3] {
+    [0, 1, 2].map(|shard| scenario.get_replica(0, shard).term)
+}
+
+#[test]
+fn a_node_behind_the_only_slow_inbound_link_hands_over_and_its_receipts_are_credited() {
+    let mut scenario = create_scenario(3, 3);
+    let [slow_node, senders @ ..] = scenario.get_replica_nodes(0);
+    let bandwidth = NonZeroU64::new(BYTES_PER_SECOND).unwrap();
+    scenario.cluster.network.link_bandwidths =
+        senders.map(|it| ((it, slow_node), bandwidth)).into();
+    run_local_load(&mut scenario, &[1, 2], 20);
+    assert_ne!(scenario.cluster.find_leader(0), Some(slow_node), "the slow node still leads");
+
+    let terms = get_terms(&scenario);
+    let transfer = scenario.create_transfer(1, 0, 5);
+    scenario.send_transfers(&[transfer], Wait::Saved);
+    run_local_load(&mut scenario, &[1, 2], 2);
+    assert!(is_credited(&scenario, &transfer), "the credit took over 2 s");
+    run_local_load(&mut scenario, &[1, 2], 20);
+    assert_eq!(get_terms(&scenario), terms);
+
+    scenario.cluster.network.link_bandwidths.clear();
+    scenario.advance(Duration::from_secs(120));
+    assert_eq!(scenario.cluster.find_leader(0), Some(slow_node));
+    scenario.assert_convergence();
+}
+
+/// The slow node's only entry takes 20 s, so its shards have no load and no finished slow commit.
+#[test]
+fn no_leadership_moves_to_a_node_behind_a_slow_outbound_link() {
+    let mut scenario = create_scenario(6, 3);
+    let [slow_node, receivers @ ..] = scenario.get_replica_nodes(1);
+    assert_ne!(scenario.cluster.find_leader(0), Some(slow_node), "the controller would be slow");
+    let bandwidth = NonZeroU64::new(BYTES_PER_SECOND).unwrap();
+    scenario.cluster.network.link_bandwidths =
+        receivers.map(|it| ((slow_node, it), bandwidth)).into();
+    let transfers = create_batch(&mut scenario, 1, 7, 2 * TRANSFER_COUNT);
+    scenario.send_transfers(&transfers, Wait::Saved);
+    let busy_shards: Vec<u32> =
+        (1..6).filter(|&shard| scenario.cluster.find_leader(shard) != Some(slow_node)).collect();
+    for _ in 0..18 {
+        for &shard in &busy_shards {
+            assert_ne!(scenario.cluster.find_leader(shard), Some(slow_node), "shard {shard} moved");
+            let payer = AccountId::from(shard);
+            let transfers = create_batch(&mut scenario, payer, payer + 6, TRANSFER_COUNT);
+            scenario.send_transfers(&transfers, Wait::Saved);
+        }
+        scenario.advance(Duration::from_secs(1));
+    }
+}
+
+/// Node 0 falls behind, since its links are a fifth slower, but every commit is late.
+#[test]
+fn leaderships_stay_while_every_link_is_saturated() {
+    let mut scenario = create_scenario(3, 3);
+    let terms = get_terms(&scenario);
+    for (sender, receiver) in [(1, 0), (2, 0), (0, 1), (2, 1), (0, 2), (1, 2)] {
+        let bandwidth = BYTES_PER_SECOND * if receiver == 0 { 4 } else { 5 } / 5;
+        let bandwidth = NonZeroU64::new(bandwidth).unwrap();
+        scenario.cluster.network.link_bandwidths.insert((sender, receiver), bandwidth);
+    }
+    for _ in 0..25 {
+        run_local_load(&mut scenario, &[0, 1, 2], 1);
+        scenario.advance(Duration::from_secs(1));
+    }
     assert_eq!(get_terms(&scenario), terms);
 }
 
