@@ -6,5 +6,5 @@
 - **Options:** Repeating each refusal to a starting node would race with the clone's messages.
 - **Fix:** A node that learns that its own replica is refused forgets its peers' watermarks, and sends no message with a term of that epoch.
 - **Cost:** That node is no witness until its peers have reported again, which they do at every tick.
-- **What remains:** A node that starts before the clone is refused, or beside a clone that is never refused, is still rebuilt, unless it [was running when the clone arrived](clone-marks-original-as-replaced.md).
+- **What remains:** A node that starts before the clone is refused, or beside a clone that is never refused, is [still rebuilt](clone-marks-original-as-replaced.md).
 - **Test:** `the_map_of_a_drill_is_ignored_although_a_replica_of_its_shard_is_down_since` fails without either part.

@@ -4,8 +4,7 @@
 //! node asks for those watermarks, and one above its own proves that it has lost writes. It keeps
 //! asking a witness that is down, also after further restarts. It raises its boot epoch and has the
 //! witnesses persist that, so that any earlier image is behind from then on. A node that continues
-//! on a copy of its files has them record that the original is behind as well. An original that
-//! is still running then takes a new disk incarnation, since that copy was a clone.
+//! on a copy of its files has them record that the original is behind as well.
 
 mod start_checks;
 mod witnesses;
@@ -36,9 +35,6 @@ const PHASE_TIMEOUT: Duration = Duration::from_millis(1000);
 /// Above what `init` and `restore` write, and below any disk that has started from that.
 const FIRST_START_WATERMARK: DiskWatermark =
     DiskWatermark { disk_incarnation: FIRST_DISK_INCARNATION, boot_epoch: 1, wal_position: 0 };
-
-/// The `boot_epoch` with which a witness records a replaced disk incarnation.
-const REPLACED_BOOT_EPOCH: u64 = u64::MAX;
 
 const WATERMARK_WRITE_INTERVAL: Duration = Duration::from_millis(500);
 const DISK_INCARNATIONS_PER_PEER_MAX: usize = 2 * REPLACED_INCARNATIONS_MAX;
@@ -264,26 +260,18 @@ impl Boot {
     }
 
     /// Records the watermark of `peer`, and that any disk of `replaced_incarnations` is behind.
-    /// Tells `peer` if the incarnation of `watermark` is recorded as replaced.
     pub fn record_peer_report(
         &mut self,
         peer: NodeId,
         watermark: DiskWatermark,
         replaced_incarnations: &[u64],
-        host: &mut Host,
+        host: &Host,
     ) {
-        let boot_epoch = REPLACED_BOOT_EPOCH;
         for &disk_incarnation in replaced_incarnations {
-            let end = DiskWatermark { disk_incarnation, boot_epoch, wal_position: 0 };
+            let end = DiskWatermark { disk_incarnation, boot_epoch: u64::MAX, wal_position: 0 };
             self.record_peer_watermark(peer, end, host);
         }
         self.record_peer_watermark(peer, watermark, host);
-        let disk_incarnation = watermark.disk_incarnation;
-        let known = find_watermark(&self.file.watermarks[&peer], disk_incarnation);
-        if watermark != FIRST_START_WATERMARK && known.is_some_and(|it| it.boot_epoch == boot_epoch)
-        {
-            host.send(peer, Message::WatermarkPersisted { disk_incarnation, boot_epoch });
-        }
     }
 
     fn record_peer_watermark(&mut self, peer: NodeId, watermark: DiskWatermark, host: &Host) {
@@ -325,28 +313,7 @@ impl Boot {
         }
     }
 
-    pub fn receive_persisted(
-        &mut self,
-        peer: NodeId,
-        disk_incarnation: u64,
-        boot_epoch: u64,
-        host: &mut Host,
-    ) {
-        // `peer` found no rollback at this start, so the replacement is a clone of a running node.
-        // The record stays, and still rejects any earlier image of this disk.
-        if boot_epoch == REPLACED_BOOT_EPOCH
-            && disk_incarnation == self.file.disk_incarnation
-            && self.is_running()
-            && !self.is_rolling_back
-            && self.file.start_checks.has_answered(peer)
-        {
-            tracing::warn!(
-                peer,
-                "a witness has heard from an active copy of this node; stop that copy"
-            );
-            self.file.replace_incarnation(host.rng.random());
-            self.write_at = Some(host.get_time());
-        }
+    pub fn receive_persisted(&mut self, peer: NodeId, disk_incarnation: u64, boot_epoch: u64) {
         if let Phase::Announcing { waiting_peers, .. } = &mut self.phase
             && (disk_incarnation, boot_epoch) == self.durable
         {

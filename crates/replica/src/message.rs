@@ -84,8 +84,7 @@ pub enum Message {
         /// The node's replicas have continued from these, so any disk of one is behind.
         replaced_incarnations: Vec<u64>,
     },
-    /// The peer has persisted a watermark of this boot epoch. With `u64::MAX`, it has recorded the
-    /// incarnation as replaced, and repeats this for each report of that incarnation.
+    /// The peer has persisted a watermark of this boot epoch.
     WatermarkPersisted {
         disk_incarnation: u64,
         boot_epoch: u64,

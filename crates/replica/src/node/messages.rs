@@ -71,7 +71,7 @@ impl Node {
                 self.boot.record_peer_report(peer, watermark, &replaced_incarnations, host)
             }
             Message::WatermarkPersisted { disk_incarnation, boot_epoch } => {
-                self.boot.receive_persisted(peer, disk_incarnation, boot_epoch, host)
+                self.boot.receive_persisted(peer, disk_incarnation, boot_epoch)
             }
             Message::EpochReports(reports) => {
                 reports.iter().for_each(|report| self.receive_epoch_report(peer, report))
