@@ -20,6 +20,7 @@ the node draws a new incarnation. No record is lowered, so every earlier image o
 **Why it was undone.** A second tester lost a confirmed payment with it (TS1). The paused original of a moved node resumed, reached one witness and drew a new incarnation.
 It was then trusted after a restart, although its copy had voted meanwhile. A running node cannot tell whether it or its copy is the clone, and a stopped shard is better than a lost payment.
 A fix would have to treat the original's replicas as suspect until a leader confirms them. That was not tried.
+Its test `a_rollback_is_detected_after_running_clones_have_reached_the_cluster` needed the originals to keep their votes, and was removed with it.
 
 **Tests.** In the simulator, expected to fail: `known_issue_running_clones_take_the_votes_of_their_originals`, `known_issue_a_clone_without_replicas_takes_the_votes_of_running_nodes` and
 `known_issue_a_clone_takes_the_votes_of_nodes_that_were_down_when_it_arrived`.

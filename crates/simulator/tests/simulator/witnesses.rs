@@ -311,20 +311,6 @@ fn known_issue_running_clones_take_the_votes_of_their_originals() {
 }
 
 #[test]
-fn a_rollback_is_detected_after_running_clones_have_reached_the_cluster() {
-    for is_image_before_drill in [true, false] {
-        let mut scenario = Scenario::new(1, 3);
-        let mut image = scenario.cluster.get_disk(0).get_image();
-        deliver_drill_packets(&mut scenario);
-        scenario.advance(REPORT_TIME);
-        if !is_image_before_drill {
-            image = scenario.cluster.get_disk(0).get_image();
-        }
-        assert_rollback_is_detected(scenario, |it| it.cluster.get_disk(0).restore_image(image));
-    }
-}
-
-#[test]
 #[should_panic(expected = "shard 0 has no majority after a restart")]
 fn known_issue_a_clone_without_replicas_takes_the_votes_of_running_nodes() {
     let mut scenario = Scenario::new(1, 4);
