@@ -27,16 +27,18 @@ use crate::{ObjectDigest, ObjectStore, StorageError};
 /// A header takes at most 40 KB of memory.
 const CACHED_NODES_MAX: NonZeroUsize = NonZeroUsize::new(512).unwrap();
 
-/// How much of a retired marker's `next_url` an error shows.
-const NEXT_URL_BYTES_MAX: usize = 1024;
+const RETIRED_MARKER_PREFIX: &str = "This Bursa archive has moved.\n";
+
+/// How much of a retired marker is read. It holds two URLs.
+const MARKER_BYTES_MAX: u64 = 16 << 10;
 
 /// One per node, shared by its shards.
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
     marker: String,
     requires_marker: bool,
-    /// The start of a marker that [`Self::check_marker`] refuses.
-    retired_prefix: Option<String>,
+    /// The URL by which the store was opened, if [`Self::check_marker`] refuses a retired store.
+    url: Option<String>,
     nodes: Mutex<LruCache<ObjectDigest, Arc<Node>>>,
 }
 
@@ -45,13 +47,13 @@ impl Archive {
     pub fn new(store: Arc<dyn ObjectStore>, id: u128) -> Self {
         let nodes = Mutex::new(LruCache::new(CACHED_NODES_MAX));
         let marker = format!("markers/{id:032x}");
-        Self { store, marker, requires_marker: true, retired_prefix: None, nodes }
+        Self { store, marker, requires_marker: true, url: None, nodes }
     }
 
     /// Makes [`Self::check_marker`], and so every upload and eviction, fail if the store was retired
-    /// as `url`. The URL is compared because a move may lead to another URL of the same store.
+    /// for another URL than `url`. A move may lead to another URL of the same store.
     pub fn with_retirement_check(self, url: &str) -> Self {
-        Self { retired_prefix: Some(format_retired_prefix(url)), ..self }
+        Self { url: Some(url.into()), ..self }
     }
 
     /// For reading a backup, whose store need not have a marker.
@@ -77,7 +79,7 @@ impl Archive {
     /// Records in the marker that the archive has moved from `url`, this store, to `next_url`.
     /// [`Self::write_marker`] reverts that.
     pub fn retire_store(&self, url: &str, next_url: &str) -> Result<(), StorageError> {
-        let contents = format!("{}{next_url}\n", format_retired_prefix(url));
+        let contents = format!("{RETIRED_MARKER_PREFIX}From: {url}\nTo: {next_url}\n");
         self.store.replace(&self.marker, contents.into()).map_err(StorageError::StoreUnavailable)
     }
 
@@ -92,18 +94,17 @@ impl Archive {
     /// Fails unless the store is the one that the cluster shares. An unmounted directory, for
     /// example, would accept uploads that no other node can read.
     pub fn check_marker(&self) -> Result<(), StorageError> {
-        let prefix = self.retired_prefix.as_ref().map(String::as_bytes);
-        let range = 0..prefix.map_or(1, |prefix| prefix.len() + NEXT_URL_BYTES_MAX) as u64;
+        let range = 0..if self.url.is_some() { MARKER_BYTES_MAX } else { 1 };
         // A ranged read has the shorter timeout, so a silent store is reported sooner.
         let contents =
             self.require_marker(self.store.get_ranges(&[(&self.marker, range)]).remove(0))?;
-        let Some(next_url) = prefix.and_then(|prefix| contents.strip_prefix(prefix)) else {
+        let Some(next_url) = parse_next_url(&contents).filter(|it| Some(it) != self.url.as_ref())
+        else {
             return Ok(());
         };
         Err(StorageError::StoreUnavailable(io::Error::other(format!(
-            "the archive has moved to {}, so nothing is uploaded or evicted. Run `bursa cluster \
-             set-archive` with that URL, or with the current one if a clone of the cluster moved it",
-            String::from_utf8_lossy(next_url).trim_end()
+            "the archive has moved to {next_url}, so nothing is uploaded or evicted. Run `bursa cluster \
+             set-archive` with that URL, or with the current one if a clone of the cluster moved it"
         ))))
     }
 
@@ -173,6 +174,9 @@ impl Archive {
 }
 
 /// Part of the archive's format: it is followed by the next URL.
-fn format_retired_prefix(url: &str) -> String {
-    format!("This Bursa archive has moved.\nFrom: {url}\nTo: ")
+/// Returns the URL that the archive has moved to, if `marker` is that of a retired store.
+fn parse_next_url(marker: &[u8]) -> Option<String> {
+    let text = String::from_utf8_lossy(marker);
+    let (_, next_url) = text.strip_prefix(RETIRED_MARKER_PREFIX)?.split_once("\nTo: ")?;
+    Some(next_url.trim_end_matches('\n').into())
 }
