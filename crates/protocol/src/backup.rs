@@ -58,7 +58,7 @@ pub enum StoreRole {
     /// The destination of a move, which has a copy of the marker.
     Next,
     /// A store that gets the marker later: the replacement of a lost one, or a first archive that
-    /// some node has yet to confirm.
+    /// has yet to pass its checks.
     Replacement,
 }
 

@@ -139,6 +139,7 @@ fn a_map_that_lost_its_archive_accepts_only_a_complete_store() {
 
     let output = cluster.run_command(&format!("cluster set-archive {}", empty_store.get_url()));
     output.assert_code(1).assert_contains("is incomplete, so nothing was changed");
+    assert!(!empty_store.0.path().join("markers").exists());
     cluster.run_command(&set_archive).assert_code(0);
     cluster.run_command("status --wait 60s").assert_code(0);
     assert_eq!(cluster.block_on(cluster.client.get_events(1, 0, 1)).unwrap()[0].index, 0);

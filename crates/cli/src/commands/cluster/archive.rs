@@ -69,7 +69,7 @@ pub async fn set_archive(context: &Context, arguments: SetArguments) -> anyhow::
     let config = ArchiveConfig { url, local_history_mib, id: base.id };
 
     let role = match &map.archive {
-        None => StoreRole::First,
+        None => StoreRole::Replacement,
         Some(current) if current.url == config.url => StoreRole::Current,
         Some(_) => StoreRole::Next,
     };
@@ -122,6 +122,8 @@ async fn set_first_archive(store: &ProbedStore<'_>) -> anyhow::Result<u64> {
         true => store.require_complete_history(store.config).await?,
         false => 0,
     };
+    // A refused attempt must leave no marker, since its store may be a bare mount point.
+    store.probe_from_node(store.nodes[0], StoreRole::First, true).await?;
     commit_archive_config(store.context, None, store.config).await?;
     Ok(copied_bytes)
 }
@@ -196,15 +198,9 @@ impl<'a> ProbedStore<'a> {
     ) -> anyhow::Result<Self> {
         let nodes = Vec::from_iter(map.get_members().map(|(node, _)| node));
         let store = Self { context, config, nonce: Uuid::new_v4(), nodes };
-        // A refused attempt must leave no marker, since its store may be a bare mount point.
-        let check_role = if role == StoreRole::First { StoreRole::Replacement } else { role };
-        store.probe_from_node(store.nodes[0], check_role, true).await?;
-        let probe_from_node = |&node| store.probe_from_node(node, check_role, false);
-        let probes = store.nodes[1..].iter().map(probe_from_node);
+        store.probe_from_node(store.nodes[0], role, true).await?;
+        let probes = store.nodes[1..].iter().map(|&node| store.probe_from_node(node, role, false));
         join_all(probes).await.into_iter().collect::<anyhow::Result<()>>()?;
-        if role != check_role {
-            store.probe_from_node(store.nodes[0], role, true).await?;
-        }
         Ok(store)
     }
 
