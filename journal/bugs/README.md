@@ -217,6 +217,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [The clone of a moved replica stopped the live shard](clone-of-moved-replica.md) | Narrowed |
 |  | [A refused clone took the votes of a node that started later](refused-clone-stops-returning-node.md) | Fixed |
 |  | [Clones made the live nodes lose their votes at the next restart](clone-marks-original-as-replaced.md) | Open; its fix was undone |
+| TS1 | [The resumed original of a moved node voted, and a confirmed payment was lost](TS1-resumed-original-votes.md) | Open; the loss after a restart is fixed |
 |  | [The late refusal of a drill's map kept the drill's tokens](late-refusal-keeps-drill-tokens.md) | Narrowed |
 |  | [Live nodes refused a clone, but took its cluster map](clone-map-adopted.md) | Narrowed |
 |  | [A search by payee showed a paid transfer as cancelled](dashboard-paid-shown-as-cancelled.md) | Fixed |

@@ -7,4 +7,4 @@
 - **Failed attempt:** With only the second change, a shard still moved after 8 and 12 s in two runs.
 - **Measured:** No shard moved to the slow node in three runs on real nodes, against a move in each of three before. The healthy nodes' shards saved 784,000 to 832,000 transfers each, as without the fault.
 - **Cost:** A node that has had slow commits gets leaders from balancing later. The effect on peak throughput was not measured. A node that has sent nothing large shows no slow link, so it can still get a leader, and keeps it.
-- **Test:** `no_leadership_moves_to_a_node_behind_a_slow_outbound_link` and `a_slow_node_gets_no_leadership_although_its_load_is_low`.
+- **Test:** `no_leadership_moves_to_a_node_behind_a_slow_outbound_link` and `a_slow_node_gets_no_leadership_although_its_load_is_low`. Expected to fail: `known_issue_a_node_that_has_sent_no_large_entry_gets_a_leader_behind_a_slow_outbound_link`.

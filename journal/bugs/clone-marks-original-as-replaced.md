@@ -17,7 +17,7 @@ the node draws a new incarnation. No record is lowered, so every earlier image o
 | Ignore or undo the reports of a refused clone | They precede the refusal, and a clone without replicas is never refused |
 | A clone without replicas forgets its watermarks when its map is refused | Its map may never be refused |
 
-**Why it was undone.** A second tester lost a confirmed payment with it (TS1). The paused original of a moved node resumed, reached one witness and drew a new incarnation.
+**Why it was undone.** A second tester lost a confirmed payment with it ([TS1](TS1-resumed-original-votes.md)). The paused original of a moved node resumed, reached one witness and drew a new incarnation.
 It was then trusted after a restart, although its copy had voted meanwhile. A running node cannot tell whether it or its copy is the clone, and a stopped shard is better than a lost payment.
 A fix would have to treat the original's replicas as suspect until a leader confirms them. That was not tried.
 Its test `a_rollback_is_detected_after_running_clones_have_reached_the_cluster` needed the originals to keep their votes, and was removed with it.

@@ -7,7 +7,7 @@ use bursa_protocol::{AccountId, NodeId, Transfer, TransferId, Wait};
 use bursa_replica::Lane;
 use bursa_simulator::Stop;
 
-use crate::scenario::{Scenario, create_options, is_committed, is_credited};
+use crate::scenario::{BLOCK_INTERVAL, Scenario, create_options, is_committed, is_credited};
 
 const BYTES_PER_SECOND: u64 = 10_000;
 
@@ -50,6 +50,13 @@ fn send_batch(scenario: &mut Scenario, payee: AccountId, count: usize) -> Transf
 
 fn limit_bandwidth(scenario: &mut Scenario) {
     scenario.cluster.set_link_bandwidth(NonZeroU64::new(BYTES_PER_SECOND));
+}
+
+fn limit_inbound_bandwidth(scenario: &mut Scenario, receiver: NodeId) {
+    let bandwidth = NonZeroU64::new(BYTES_PER_SECOND).unwrap();
+    let senders = scenario.cluster.get_node_ids().filter(|&node| node != receiver);
+    scenario.cluster.network.link_bandwidths =
+        senders.map(|it| ((it, receiver), bandwidth)).collect();
 }
 
 fn count_data_bytes(scenario: &Scenario, sender: NodeId, receiver: NodeId) -> u64 {
@@ -122,10 +129,8 @@ fn get_terms(scenario: &Scenario) -> [u64; 3] {
 #[test]
 fn a_node_behind_the_only_slow_inbound_link_hands_over_and_its_receipts_are_credited() {
     let mut scenario = create_scenario(3, 3);
-    let [slow_node, senders @ ..] = scenario.get_replica_nodes(0);
-    let bandwidth = NonZeroU64::new(BYTES_PER_SECOND).unwrap();
-    scenario.cluster.network.link_bandwidths =
-        senders.map(|it| ((it, slow_node), bandwidth)).into();
+    let [slow_node, ..] = scenario.get_replica_nodes(0);
+    limit_inbound_bandwidth(&mut scenario, slow_node);
     run_local_load(&mut scenario, &[1, 2], 20);
     assert_ne!(scenario.cluster.find_leader(0), Some(slow_node), "the slow node still leads");
 
@@ -143,19 +148,63 @@ fn a_node_behind_the_only_slow_inbound_link_hands_over_and_its_receipts_are_cred
     scenario.assert_convergence();
 }
 
-/// The slow node's only entry takes 20 s, so its shards have no load and no finished slow commit.
 #[test]
-fn no_leadership_moves_to_a_node_behind_a_slow_outbound_link() {
-    let mut scenario = create_scenario(6, 3);
+#[should_panic(expected = "the credit exceeded the delay bound")]
+fn known_issue_a_slow_inbound_link_delays_credits_until_the_handover() {
+    let mut scenario = create_scenario(3, 3);
+    let [slow_node, ..] = scenario.get_replica_nodes(0);
+    limit_inbound_bandwidth(&mut scenario, slow_node);
+    run_local_load(&mut scenario, &[1, 2], 3);
+    let transfer = scenario.create_transfer(1, 0, 5);
+    scenario.submit_transfers(&[transfer]);
+    let bound = BLOCK_INTERVAL * scenario.checker.get_delay_bound_blocks() as u32;
+    scenario.advance(bound);
+    let is_on_time = is_credited(&scenario, &transfer);
+    scenario.wait_until(|harness| is_credited(harness, &transfer));
+    assert!(is_on_time, "the credit exceeded the delay bound of {bound:?}");
+}
+
+/// Receipts alone saturate the link, and the leader's own entries commit on time.
+#[test]
+#[should_panic(expected = "the node behind the slow inbound link still leads")]
+fn known_issue_a_leader_behind_a_slow_inbound_link_stays_if_its_node_follows_no_shard() {
+    let mut scenario = create_scenario(2, 6);
+    let [slow_node, ..] = scenario.get_replica_nodes(0);
+    limit_inbound_bandwidth(&mut scenario, slow_node);
+    let mut batches = Vec::new();
+    for _ in 0..30 {
+        let transfers = create_batch(&mut scenario, 1, 0, 2000);
+        scenario.send_transfers(&transfers, Wait::Saved);
+        scenario.advance(Duration::from_secs(1));
+        batches.push(transfers);
+    }
+    let transfer = &batches[20][0];
+    assert!(is_committed(&scenario, transfer), "shard 1 did not save batch 20");
+    assert!(
+        is_credited(&scenario, transfer) || scenario.cluster.find_leader(0) != Some(slow_node),
+        "the node behind the slow inbound link still leads, and a credit has taken 10 s"
+    );
+}
+
+/// Limits the links out of shard 1's leader. Returns that node, and the shards from 1 to 5 that it
+/// does not lead.
+fn limit_outbound_bandwidth(scenario: &mut Scenario) -> (NodeId, Vec<u32>) {
     let [slow_node, receivers @ ..] = scenario.get_replica_nodes(1);
     assert_ne!(scenario.cluster.find_leader(0), Some(slow_node), "the controller would be slow");
     let bandwidth = NonZeroU64::new(BYTES_PER_SECOND).unwrap();
     scenario.cluster.network.link_bandwidths =
         receivers.map(|it| ((slow_node, it), bandwidth)).into();
+    let shards = (1..6).filter(|&shard| scenario.cluster.find_leader(shard) != Some(slow_node));
+    (slow_node, shards.collect())
+}
+
+/// The slow node's only entry takes 20 s, so its shards have no load and no finished slow commit.
+#[test]
+fn no_leadership_moves_to_a_node_behind_a_slow_outbound_link() {
+    let mut scenario = create_scenario(6, 3);
+    let (slow_node, busy_shards) = limit_outbound_bandwidth(&mut scenario);
     let transfers = create_batch(&mut scenario, 1, 7, 2 * TRANSFER_COUNT);
     scenario.send_transfers(&transfers, Wait::Saved);
-    let busy_shards: Vec<u32> =
-        (1..6).filter(|&shard| scenario.cluster.find_leader(shard) != Some(slow_node)).collect();
     for _ in 0..18 {
         for &shard in &busy_shards {
             assert_ne!(scenario.cluster.find_leader(shard), Some(slow_node), "shard {shard} moved");
@@ -164,6 +213,35 @@ fn no_leadership_moves_to_a_node_behind_a_slow_outbound_link() {
             scenario.send_transfers(&transfers, Wait::Saved);
         }
         scenario.advance(Duration::from_secs(1));
+    }
+}
+
+/// The slow node's shards commit only seals, which its link carries on time.
+#[test]
+#[should_panic(expected = "the node behind the slow outbound link got and kept")]
+fn known_issue_a_node_that_has_sent_no_large_entry_gets_a_leader_behind_a_slow_outbound_link() {
+    let mut scenario = create_scenario(6, 3);
+    let (slow_node, busy_shards) = limit_outbound_bandwidth(&mut scenario);
+    let mut delayed_seconds = [0; 6];
+    for _ in 0..50 {
+        let mut last_transfers = Vec::new();
+        for &shard in &busy_shards {
+            let payer = AccountId::from(shard);
+            let transfers = create_batch(&mut scenario, payer, payer + 6, TRANSFER_COUNT);
+            scenario.send_transfers(&transfers, Wait::Saved);
+            last_transfers.push((shard, transfers[TRANSFER_COUNT - 1]));
+        }
+        scenario.advance(Duration::from_secs(1));
+        for (shard, transfer) in last_transfers {
+            let is_delayed = scenario.cluster.find_leader(shard) == Some(slow_node)
+                && !is_committed(&scenario, &transfer);
+            let seconds = &mut delayed_seconds[shard as usize];
+            *seconds = if is_delayed { *seconds + 1 } else { 0 };
+            assert!(
+                *seconds < 30,
+                "the node behind the slow outbound link got and kept shard {shard} for 30 s"
+            );
+        }
     }
 }
 

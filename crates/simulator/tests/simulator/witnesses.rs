@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, ShardId};
+use bursa_protocol::{Amount, LedgerOperation, NodeId, Operation, Request, Response, ShardId};
 use bursa_replica::NodeOptions;
-use bursa_simulator::{ClusterOptions, Harness, Loss, RecoveredClone, Stop, create_node_info};
+use bursa_simulator::{
+    Cluster, ClusterOptions, Harness, Loss, RecoveredClone, Step, Stop, create_node_info,
+};
 use bursa_storage::{CopyMode, DiskImage, MemoryDisk};
 
 use crate::membership::update_map;
@@ -70,6 +72,91 @@ fn the_original_of_moved_files_is_not_trusted() {
         }
         scenario.wait_until(Harness::is_healthy);
         assert_rollback_is_detected(scenario, |it| it.cluster.get_disk(0).restore_image(original));
+    }
+}
+
+/// Returns a cluster that runs only a node without replicas and the resumed original of a moved
+/// voter, and its voters as `[moved, current, lagging]`. Only `current` holds a confirmed payment
+/// of 1 to account 1, which it committed with the copy.
+///
+/// A simulated node has one process, so the copy runs in a second scenario with the same seed, whose
+/// disks the other nodes then receive. The checker has not seen those commits, so it cannot run.
+fn resume_original_after_move() -> (Scenario, [NodeId; 3]) {
+    let [mut scenario, mut copy_scenario] = [(); 2].map(|()| {
+        let mut scenario = Scenario::new(1, 4);
+        scenario.advance(REPORT_TIME);
+        scenario
+    });
+    let voters @ [moved, _, lagging] = scenario.get_replica_nodes(0);
+    let other_nodes = Vec::from_iter((0..4).filter(|&node| node != moved));
+    scenario.cluster.set_paused(moved, true);
+    other_nodes.iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::PowerLoss));
+
+    move_files(&mut copy_scenario, moved);
+    copy_scenario.wait_until(Harness::is_healthy);
+    copy_scenario.settle_new_transfers(0, 2, 8);
+    copy_scenario.advance(REPORT_TIME);
+    stop_nodes(&mut copy_scenario, &[lagging]);
+    copy_scenario.settle_new_transfers(0, 1, 1);
+    stop_nodes(&mut copy_scenario, &[0, 1, 2, 3]);
+
+    let pause_duration = copy_scenario.get_time() - scenario.get_time();
+    let cluster = &mut scenario.cluster;
+    run_without_checker(cluster, pause_duration);
+    for node in other_nodes {
+        cluster.get_disk(node).restore_image(copy_scenario.cluster.get_disk(node).get_image());
+        if !voters.contains(&node) {
+            cluster.start_node(node);
+        }
+    }
+    cluster.set_paused(moved, false);
+    run_without_checker(cluster, 2 * REPORT_TIME);
+    (scenario, voters)
+}
+
+fn run_without_checker(cluster: &mut Cluster, duration: Duration) {
+    let limit = cluster.get_time() + duration;
+    while cluster.step(limit).is_some() {}
+}
+
+/// Returns the balance of account 1 after 10 s, or `None` if shard 0 has no leader then.
+fn read_payee_balance(cluster: &mut Cluster) -> Option<Amount> {
+    run_without_checker(cluster, Duration::from_secs(10));
+    let operation = Operation::Ledger(LedgerOperation::GetAccounts { accounts: vec![1] });
+    cluster.send_request(cluster.find_leader(0)?, Request::Shard { shard: 0, operation });
+    let deadline = cluster.get_time() + TIMEOUT;
+    loop {
+        match cluster.step(deadline).expect("the leader answers within TIMEOUT") {
+            Step::Polled(_) => {}
+            Step::Response(_, Response::Accounts(accounts)) => {
+                return Some(accounts[0].as_ref().expect("account 1 exists").balance);
+            }
+            step => panic!("expected accounts, but got {step:?}"),
+        }
+    }
+}
+
+#[test]
+fn the_resumed_original_of_a_moved_node_is_not_trusted_after_a_restart() {
+    let (mut scenario, [moved, current, lagging]) = resume_original_after_move();
+    stop_nodes(&mut scenario, &[moved]);
+    let cluster = &mut scenario.cluster;
+    cluster.start_node(moved);
+    run_without_checker(cluster, REPORT_TIME);
+    cluster.start_node(lagging);
+    assert_eq!(read_payee_balance(cluster), None, "a rolled-back shard has a leader");
+    cluster.start_node(current);
+    assert_eq!(read_payee_balance(cluster), Some(INITIAL_BALANCE + 1));
+}
+
+/// A node queries its witnesses only when it starts.
+#[test]
+#[should_panic(expected = "the shard lost a confirmed payment")]
+fn known_issue_the_resumed_original_of_a_moved_node_votes_until_it_restarts() {
+    let (mut scenario, [_, _, lagging]) = resume_original_after_move();
+    scenario.cluster.start_node(lagging);
+    if let Some(balance) = read_payee_balance(&mut scenario.cluster) {
+        assert_eq!(balance, INITIAL_BALANCE + 1, "the shard lost a confirmed payment");
     }
 }
 
