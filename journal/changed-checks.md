@@ -140,7 +140,7 @@ That node stays the target until it has repaired the file, as after a flip in an
 | The pinned checksum and version of `wal-bounds` | Follow format 6 |
 | `an_earlier_rewind_counts_for_the_claim_retention_time` | Required the [bug](bugs/resend-pays-a-row-after-an-old-rewind.md). The rewind must now stay listed. |
 | The simulator's check of an event's details | Compares the client's fields, and separately requires the shard's mark on exactly the debits that resemble payroll rows |
-| `an_external_id_on_a_dead_shard_delays_only_its_own_row` | Required the mechanism that [paid twice](bugs/TP3-dead-shard-splits-guards.md). Its case is now `known_issue_a_dead_shard_stops_a_run_with_external_ids`, which replaces the one for numeric ids. |
+| `an_external_id_on_a_dead_shard_delays_only_its_own_row` | Required the mechanism that [paid twice](bugs/TP3-dead-shard-splits-guards.md). Its case is now `known_issue_a_dead_shard_stops_a_run_with_external_ids`. A second reader found that the one for numeric ids had to stay; see below. |
 | `known_issue_resend_pays_two_listed_ids_of_one_lost_row` | [Fixed](bugs/CL9-resend-pays-twice-after-hidden-rewind.md), and now a regression test with exact balances |
 | `resend_pays_ordinary_transfers_and_mints_with_version_8_ids`, `resent_rows_are_guarded_until_their_own_batch_claims_them` | Since CL9, `resend` withholds two lost rows to one payee. The first gives one transfer another payee. The second requires that refusal, and sends its second batch through the client. Both still check exact balances. |
 | `a_run_that_exceeds_the_memory_limit_after_its_first_chunk_exits_as_bad_input` | Since CL4 the run stops before its first chunk, so the name omits that. It also asserts that a chunk is no write. A second reader found that slightly weaker: it no longer shows exit code 2 end to end after a stored chunk, which now takes a concurrent run. |
@@ -151,3 +151,24 @@ That node stays the target until it has repaired the file, as after a flip in an
 | The `known_issue_cancel_*` tests of `slow_shards.rs`, `assert_check_is_incomplete` | The first passed on any unexpected result, even a false `NotPayer`, and the second ignored the cause. Each now requires its own result or cause. New tests cover the checkpoints, and the field `as_payer` of a real node's 503. |
 | The mock S3 server | Shortens a range that extends beyond its object, as S3 does, instead of panicking. Nodes now read the [whole marker](bugs/recovery-reverts-map-changes.md). No assertion changed. |
 | The bulk loads of the backup and statement tests | They resend transfers that get `destination_unavailable`, [as a client must](bugs/test-bulk-load-meets-silent-destination.md). Every transfer must still be credited. |
+
+## Second readings of the later changes
+
+A model that did not write `131e5a6` read it. Two things that still hold had lost their tests:
+
+| Lost check | Now |
+|---|---|
+| A numeric id on an available shard stops a run, since the check for look-alike ids needs every shard. The new known issue has an id on the dead shard, so it never reaches that check. | `known_issue_a_dead_shard_stops_a_run_with_numeric_external_ids` is restored |
+| After the shard's return, a rerun with external ids pays each row once. If the shard dies again, the paid rows are no conflict, and the run exits with 4. | `a_run_that_a_dead_shard_has_stopped_pays_each_row_once_after_its_return` |
+
+The other assertions of the removed test required the removed mechanism.
+
+Another model read these rows:
+
+| Change | Verdict |
+|---|---|
+| `990122d`, the wait for a node that refuses connections | Nearly as strict. Exit code 4 is tested only with every node in `--lost-nodes`, and the promise check no longer waits for stopped nodes. |
+| `e87e586`, the interrupted recovery | As strict |
+| `09a17dd`, the late refusal of a drill's map | Nearly as strict. Nothing asserts that the merge preceded the drill. It also made `a_recovery_survives_a_power_loss_at_the_moment_of_its_answer` stricter. |
+| The mock S3 server | Slightly weaker, but it matches S3 |
+| The bulk loads | Weaker, since a spurious `destination_unavailable` passes there |

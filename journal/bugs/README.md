@@ -247,8 +247,10 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | TP2 | [A dead shard or `--allow-partial` hid a skipped payee](TL4-payee-skipped-as-heading.md) | Fixed |
 | TR3 | [`recover-shard` omitted a node that returned in the last seconds of `--timeout`](TR3-recovery-misses-node-at-deadline.md) | Fixed |
 |  | [A test's bulk load was refused on a starved machine](test-bulk-load-meets-silent-destination.md) | Fixed |
-| TP4 | [After a recovery under 0.2.0 and an upgrade, a rerun paid a replaced row](TP4-replaced-row-after-0.2.0-recovery.md) | Fixed |
+| TP4 | [After a recovery under 0.2.0 and an upgrade, a rerun paid a replaced row](TP4-replaced-row-after-0.2.0-recovery.md) | Narrowed |
 | TS3 | [A second move made a retired store usable under its first URL](TS3-second-move-unretires-first-url.md) | Fixed |
+| TS4 | [`restore --export` reports 0 later events from a retired store](TS4-export-ignores-retired-marker.md) | Open |
+| TS5 | [Shard 0 cannot open without an archive that only an open shard 0 can set](TS5-reverted-archive-blocks-recovery.md) | Open |
 |  | [A full archive blocks the drain of a restarted node](full-archive-blocks-drain-after-restart.md) | Open |
 |  | [A late first start was suspected of being reported as a rollback](late-first-start-reported-as-rollback.md) | Not a bug; documented |
 |  | [`remove-node` gave a dead node's replicas to full disks](lead-removal-targets-full-disks.md) | Fixed |

@@ -8,4 +8,5 @@
 - **Options:** Reporting the upgrade as the reopening would also check every new batch against a statement of any age, for 7 days.
 - **Cost:** A batch that began between the recovery and the upgrade gets the stricter guard too.
 - **What remains:** For a batch that left no trace, the 7 days start at the cut, and do not apply if 0.2.0 did not know the cut.
-- **Test:** `a_batch_from_before_the_upgrade_predates_a_rewind_without_a_reopening_time`, against a mock shard.
+- **Test:** `a_batch_from_before_the_upgrade_predates_a_rewind_without_a_reopening_time`, against a mock shard. The remainder has
+  `known_issue_a_batch_without_a_trace_is_unguarded_if_0_2_0_did_not_know_the_cut`.

@@ -16,4 +16,4 @@ should delay only its own rows.
 then saw a part of the file, and [paid people twice, or the wrong person](TP3-dead-shard-splits-guards.md). Payees that are given by account alone need no lookup for any guard.
 
 **Test.** In `crates/cli/tests/payroll.rs`: `a_run_checks_and_pays_the_rows_of_the_available_shards`, and
-`known_issue_a_dead_shard_stops_a_run_with_external_ids` for the rest.
+`known_issue_a_dead_shard_stops_a_run_with_external_ids` and `known_issue_a_dead_shard_stops_a_run_with_numeric_external_ids` for the rest.

@@ -334,6 +334,36 @@ fn known_issue_a_dead_shard_stops_a_run_with_external_ids() {
     assert_ne!(cluster.run_command(&run).code, 4, "a dead shard stops the rows of other shards");
 }
 
+/// The id itself is on an available shard, but the check for look-alike ids needs every shard.
+#[test]
+#[should_panic(expected = "a dead shard stops the rows of other shards")]
+fn known_issue_a_dead_shard_stops_a_run_with_numeric_external_ids() {
+    let (cluster, _, [payer, alive, _]) =
+        start_cluster_with_dead_shard(|cluster, _| create_external_ids(cluster, ""));
+    let id = get_external_id("", alive);
+    cluster.directory.write_file("pay.csv", format!("reference,external_id,amount\na,{id},1\n"));
+    let run = format!("payroll run pay.csv --from {payer} --batch b --timeout 3s");
+    assert_ne!(cluster.run_command(&run).code, 4, "a dead shard stops the rows of other shards");
+}
+
+#[test]
+fn a_run_that_a_dead_shard_has_stopped_pays_each_row_once_after_its_return() {
+    let (mut cluster, killed, [payer, alive, dead]) =
+        start_cluster_with_dead_shard(|cluster, _| create_external_ids(cluster, "e"));
+    let [first, second] = [alive, dead].map(|shard| get_external_id("e", shard));
+    let rows = format!("a,{first},1\nb,{second},2\n");
+    assert_run_is_stopped(&cluster, payer, &rows, "");
+
+    killed.iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
+    cluster.wait_until_ready();
+    cluster.run_command(&format!("payroll run pay.csv --from {payer} --batch b")).assert_code(0);
+    assert_eq!(cluster.get_balance(payer), 1_000_000 - 100 - 300);
+
+    // A paid row is no conflict while its payee cannot be looked up.
+    killed.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
+    assert_run_is_stopped(&cluster, payer, &rows, "");
+}
+
 #[test]
 fn a_dead_destination_delays_only_its_own_rows() {
     let (mut cluster, killed, [payer, alive, dead]) = start_cluster_with_dead_shard(|_, _| {});

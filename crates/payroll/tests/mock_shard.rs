@@ -269,6 +269,24 @@ async fn a_new_batch_is_checked_for_replaced_rows_until_the_rewind_expires() {
     }
 }
 
+/// Version 0.2.0 has just reopened the shard, which reports the start of its history for both times.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the replaced row is not refused")]
+async fn known_issue_a_batch_without_a_trace_is_unguarded_if_0_2_0_did_not_know_the_cut() {
+    let find_refusals_after_rewind = |reopened_unix_ms| {
+        find_refusals(vec![create_debit(create_transfer_id(), 1, 100)], move |page| {
+            let point =
+                HistoryPoint { last_entry: Stamp { height: 0, unix_ms: 0 }, event_count: 0 };
+            page.batches.clear();
+            page.rewinds = vec![Rewind { point, reopened_unix_ms }];
+            page.guarded_since_unix_ms = NOW_UNIX_MS - 7 * DAY_MS;
+            page.unrecorded_until_unix_ms = Some(NOW_UNIX_MS);
+        })
+    };
+    assert_eq!(find_refusals_after_rewind(NOW_UNIX_MS).await.len(), 1);
+    assert_eq!(find_refusals_after_rewind(0).await.len(), 1, "the replaced row is not refused");
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_unrecorded_batch_is_guarded_if_the_next_one_follows_without_a_pause() {
     let debits = (1..=10).map(|payee| create_debit(create_row_id(payee), payee, 100)).collect();

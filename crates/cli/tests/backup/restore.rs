@@ -177,6 +177,36 @@ fn restore_reports_later_history_only_of_the_same_cluster() {
 }
 
 #[test]
+#[should_panic(expected = "the export from the retired store is empty")]
+fn known_issue_restore_exports_nothing_from_a_retired_store_without_a_warning() {
+    let [archive, new_archive, store] = [(); 3].map(|()| Store::create());
+    let (cluster, _) = start_archived_cluster(&archive, 1, 1000, 0);
+    create_backup(&cluster, &store);
+    let new_url = new_archive.get_url();
+    archive.copy_objects("markers", &new_archive);
+    cluster.run_command(&format!("cluster set-archive {new_url}")).assert_code(0);
+    send_credited_transfers(&cluster, 140_000);
+    cluster.wait_for_eviction(1);
+    drop(cluster);
+
+    let directory = TestDirectory::create();
+    let command = format!("restore {} --dry-run --export", store.get_url());
+    let count_rows = |file: &str| {
+        let text = fs::read_to_string(directory.get_path().join(file)).unwrap_or_default();
+        text.lines().skip(1).count()
+    };
+    directory.run_command(&format!("{command} new.csv --old-archive {new_url}")).assert_code(0);
+    assert_eq!(count_rows("new.csv"), 131_072 - 1000);
+
+    let output = directory.run_command(&format!("{command} old.csv"));
+    let is_move_reported = format!("{output:?}").contains(&new_url);
+    assert!(
+        is_move_reported || count_rows("old.csv") > 0,
+        "the export from the retired store is empty, and the output omits {new_url}: {output:?}"
+    );
+}
+
+#[test]
 fn restore_omits_the_segments_of_a_test_copy_of_a_later_backup() {
     let [archive, store, later_store] = [(); 3].map(|()| Store::create());
     let (cluster, _) = start_archived_cluster(&archive, 1, 1000, 0);

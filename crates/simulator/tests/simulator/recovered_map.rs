@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    ArchiveConfig, ArchiveStep, CLUSTER_MAP_SHARD, ClusterMap, HealthVerdict, NodeId, NodeState,
-    Request, RequestError, Response, Scope, TokenInfo, Transfer,
+    ArchiveConfig, ArchiveStep, CLUSTER_MAP_SHARD, ClusterMap, HealthVerdict, LedgerOperation,
+    NodeId, NodeState, Operation, RecoveryPhase, Request, RequestError, Response, Scope, TokenInfo,
+    Transfer,
 };
-use bursa_simulator::{Harness, Loss, RecoveredClone, Stop, create_archive_config};
+use bursa_simulator::{Call, Harness, Loss, RecoveredClone, Stop, create_archive_config};
 use bursa_storage::Disk;
 
 use crate::membership::update_map;
 use crate::rewinds::assert_recovery;
-use crate::scenario::{Scenario, create_options};
+use crate::scenario::{Scenario, TIMEOUT, create_options};
 
 const MOVED_URL: &str = "memory:moved";
 
@@ -161,6 +162,105 @@ fn known_issue_a_recovery_reverts_a_move_of_the_archive() {
     let scenario = revert_archive_move();
     let archive = scenario.cluster.get_map().archive.as_ref().unwrap();
     assert_eq!(archive.url, MOVED_URL, "the recovery reverted the archive's URL");
+}
+
+/// Calls `change_archive`, has shard 1 evict its receipts from the map's shard, and
+/// recovers that shard. The nodes of shard 1 are down.
+fn recover_after_eviction(scenario: &mut Scenario, change_archive: impl FnOnce(&mut Scenario)) {
+    // Shard 1 logs this map, and no later one with the same tokens.
+    update_map(scenario, |_| {});
+    let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    change_archive(scenario);
+    scenario.settle_new_transfers(0, 1, 330);
+    let nodes = scenario.get_replica_nodes(1);
+    scenario.wait_until(|harness| {
+        let get_history = |node| harness.cluster.get_node_status(node).unwrap().history;
+        nodes.map(get_history).iter().all(|it| it.archived_segment_count > 0 && it.local_bytes == 0)
+    });
+    recover_map_shard(scenario, survivor, [leader, follower]);
+}
+
+/// Returns a cluster whose recovered map names a retired store that lacks the lost receipts.
+fn revert_archive_move_after_eviction() -> Scenario {
+    let mut options = create_options(2, 6);
+    options.local_history_mib = Some(0);
+    options.node.scrub.pass_interval = Duration::from_secs(1);
+    let mut scenario = Scenario::with_options(options);
+    let [leader, ..] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    recover_after_eviction(&mut scenario, |scenario| {
+        update_map_without_survivor(scenario, move_archive);
+        let response = update_marker(scenario, leader, Some(MOVED_URL));
+        assert_eq!(response, Response::ArchiveProbed { error: None });
+    });
+    // Every URL of the simulator names the same store, so hide the uploads since the move.
+    let store = &scenario.cluster.store;
+    let objects = store.list_undamaged_objects().into_iter();
+    for (name, _) in objects.filter(|(name, _)| !name.starts_with("markers/")) {
+        store.damage_object(&name, None);
+    }
+    start_nodes(&mut scenario, 0..6);
+    assert!(list_maps(&scenario).iter().all(|map| map.archive == Some(create_archive_config(0))));
+    scenario
+}
+
+fn set_archive(map: &mut ClusterMap) {
+    map.archive = Some(create_archive_config(0));
+}
+
+fn get_map_shard_phase(scenario: &Scenario) -> RecoveryPhase {
+    let [leader, ..] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    scenario.get_replica(leader, CLUSTER_MAP_SHARD).summary.unwrap().recovery.phase
+}
+
+/// Requires an answer to the audit with which `set-archive` starts its check of the store.
+#[track_caller]
+fn assert_store_check_can_start(scenario: &mut Scenario) {
+    scenario.advance(3 * TIMEOUT);
+    let audit = Operation::Ledger(LedgerOperation::Audit { epoch: 1 });
+    let result = scenario.execute_all(vec![(CLUSTER_MAP_SHARD, audit)], TIMEOUT, Call::is_answered);
+    if let Err(violation) = result {
+        assert_eq!(violation.promise, "liveness", "{violation:?}");
+        panic!("shard 0 answers no audit in phase {:?}", get_map_shard_phase(scenario));
+    }
+}
+
+#[test]
+#[should_panic(expected = "shard 0 answers no audit in phase Copying")]
+fn known_issue_a_reverted_move_keeps_the_map_shard_closed_if_it_needs_the_new_store() {
+    assert_store_check_can_start(&mut revert_archive_move_after_eviction());
+}
+
+/// Follows "If shard 0 stays closed" in docs/recovery.md.
+#[test]
+fn the_map_shard_opens_once_the_former_store_has_the_objects_of_the_new_one() {
+    let mut scenario = revert_archive_move_after_eviction();
+    assert_ne!(get_map_shard_phase(&scenario), RecoveryPhase::Open);
+    scenario.cluster.store.restore_objects();
+    assert_store_check_can_start(&mut scenario);
+    update_map(&mut scenario, move_archive);
+    assert_recovery(&mut scenario);
+}
+
+#[test]
+#[should_panic(expected = "shard 0 answers no audit in phase Copying")]
+fn known_issue_a_lost_first_archive_keeps_the_map_shard_closed_if_it_needs_archived_receipts() {
+    let mut scenario = Scenario::new(2, 6);
+    recover_after_eviction(&mut scenario, |it| update_map_without_survivor(it, set_archive));
+    for &node in scenario.cluster.get_map().clone().get_replica_nodes(1) {
+        scenario.cluster.get_disk(node).remove_file("cluster-map").unwrap();
+    }
+    start_nodes(&mut scenario, 0..6);
+    assert!(list_maps(&scenario).iter().all(|map| map.archive.is_none()));
+    assert_store_check_can_start(&mut scenario);
+}
+
+#[test]
+fn the_map_shard_reads_archived_receipts_once_a_returning_node_restores_the_archive() {
+    let mut scenario = Scenario::new(2, 6);
+    recover_after_eviction(&mut scenario, |it| update_map_without_survivor(it, set_archive));
+    start_nodes(&mut scenario, 0..6);
+    assert_store_check_can_start(&mut scenario);
+    assert_recovery(&mut scenario);
 }
 
 #[test]
