@@ -414,3 +414,14 @@ An earlier alternation on one machine, by the [same method](../docs/performance.
 | The same, in alternation | 0.2.0 | 3 | **Sustained in two**; the other was 96.3% on time. 444,000 to 516,000 per CPU-second, with 22 elections |
 | Normal day | `9adf278`, of 0.3.0 | 3 | 30,100 to 32,200 per CPU-second, with a p99 of 31.7 to 34.3 ms |
 | The same, in alternation | 0.2.0 | 3 | 24,400 to 35,500 per CPU-second, with a p99 of 27.9 to 36.6 ms |
+
+## The comparison with `d314955`
+
+By the same method, in a later alternation:
+
+| Workload | Version | Runs | Result |
+|---|---|---|---|
+| Payday at 2,700,000/s | `d314955`, of 0.3.0 | 3 | **Sustained in two**; the other credited 2,642,000/s, and its worst stream was 93.58% on time. 366,000 to 481,000 per CPU-second, with 63 to 145 elections |
+| The same, in alternation | 0.2.0 | 3 | Sustained in all, at 437,000 to 486,000 per CPU-second, with 11 to 22 elections |
+| Normal day | `d314955`, of 0.3.0 | 3 | 26,700 to 32,800 per CPU-second |
+| The same, in alternation | 0.2.0 | 3 | 23,300 to 33,300 per CPU-second |
