@@ -151,6 +151,7 @@ That node stays the target until it has repaired the file, as after a flip in an
 | The `known_issue_cancel_*` tests of `slow_shards.rs`, `assert_check_is_incomplete` | The first passed on any unexpected result, even a false `NotPayer`, and the second ignored the cause. Each now requires its own result or cause. New tests cover the checkpoints, and the field `as_payer` of a real node's 503. |
 | The mock S3 server | Shortens a range that extends beyond its object, as S3 does, instead of panicking. Nodes now read the [whole marker](bugs/recovery-reverts-map-changes.md). No assertion changed. |
 | The bulk loads of the backup and statement tests | They resend transfers that get `destination_unavailable`, [as a client must](bugs/test-bulk-load-meets-silent-destination.md). Every transfer must still be credited. |
+| `a_rollback_is_detected_after_running_clones_have_reached_the_cluster` | Removed with the [undone fix](bugs/clone-marks-original-as-replaced.md) that it came with. `the_resumed_original_of_a_moved_node_is_not_trusted_after_a_restart`, by another model, checks the rollback that the fix had missed. |
 
 ## Second readings of the later changes
 
