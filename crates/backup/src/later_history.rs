@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bursa_protocol::{Event, ShardId};
-use bursa_storage::{HistoryView, ObjectStore};
+use bursa_storage::{HistoryView, ObjectStore, find_next_url};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -14,6 +14,8 @@ use crate::store::BackupStore;
 /// Every call blocks, and none writes to the archive.
 pub struct LaterHistory {
     archive: Arc<dyn ObjectStore>,
+    /// Where the archive has moved to, if the store is retired. It then lacks the events since.
+    pub next_url: Option<String>,
     /// Indexed by shard.
     shards: Vec<LaterShard>,
 }
@@ -54,6 +56,7 @@ impl LaterHistory {
             !markers.iter().all(is_backup_marker),
             "it has only the markers of backups, so it is not an archive"
         );
+        let next_url = find_next_url(&*archive, &markers, archive_url)?;
         let find_shard = |shard| -> anyhow::Result<LaterShard> {
             let history = store.inspect_checkpoint(manifest, shard)?.history;
             let continuation = history.find_continuation(&*archive)?;
@@ -72,7 +75,7 @@ impl LaterHistory {
         let shards = (0..manifest.ledger.shard_count).into_par_iter().map(find_shard);
         let shards =
             crate::create_reader_pool()?.install(|| shards.collect::<anyhow::Result<_>>())?;
-        Ok(Self { archive, shards })
+        Ok(Self { archive, next_url, shards })
     }
 
     /// Leaves out the shards of which the archive has nothing later.

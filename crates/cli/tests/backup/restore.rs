@@ -177,8 +177,7 @@ fn restore_reports_later_history_only_of_the_same_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "the export from the retired store is empty")]
-fn known_issue_restore_exports_nothing_from_a_retired_store_without_a_warning() {
+fn restore_exports_from_a_retired_store_only_if_old_archive_names_it() {
     let [archive, new_archive, store] = [(); 3].map(|()| Store::create());
     let (cluster, _) = start_archived_cluster(&archive, 1, 1000, 0);
     create_backup(&cluster, &store);
@@ -198,12 +197,17 @@ fn known_issue_restore_exports_nothing_from_a_retired_store_without_a_warning() 
     directory.run_command(&format!("{command} new.csv --old-archive {new_url}")).assert_code(0);
     assert_eq!(count_rows("new.csv"), 131_072 - 1000);
 
-    let output = directory.run_command(&format!("{command} old.csv"));
-    let is_move_reported = format!("{output:?}").contains(&new_url);
-    assert!(
-        is_move_reported || count_rows("old.csv") > 0,
-        "the export from the retired store is empty, and the output omits {new_url}: {output:?}"
-    );
+    let output = directory.run_command(&format!("restore {} --export old.csv", store.get_url()));
+    output.assert_code(2).assert_contains(&new_url).assert_contains("--old-archive");
+    assert_eq!(fs::read_dir(directory.get_path()).unwrap().count(), 1, "only new.csv exists");
+
+    // The retired store is still readable, and every report names the move.
+    let flags = format!("--old-archive {} --json", archive.get_url());
+    let output = directory.run_command(&format!("{command} old.csv {flags}")).assert_code(0);
+    let report = serde_json::from_str::<Value>(&output.stdout).unwrap();
+    assert_eq!(report["old_archive"]["next_url"], new_url, "{report}");
+    let output = directory.run_command(&format!("restore {} --dry-run", store.get_url()));
+    output.assert_code(0).assert_contains(&format!("has moved to {new_url}"));
 }
 
 #[test]

@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use bursa_protocol::{AccountId, Amount, RecordBatch, ShardId, Stamp};
 
-pub use self::archive::{Archive, CopyReport, parse_object_name};
+pub use self::archive::{Archive, CopyReport, find_next_url, parse_object_name};
 pub use self::cache::HistoryCache;
 pub use self::ids::{IdIndexJob, IdIndexOutcome, IdScrubJob, IdScrubPosition, parse_id_index_name};
 use self::ids::{MemoryIndex, MergedIndex, RecentBlocks};

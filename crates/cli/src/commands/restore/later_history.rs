@@ -19,6 +19,8 @@ pub struct ArchiveReport {
     error: Option<String>,
     /// Absent after an error.
     later_event_count: Option<u64>,
+    /// Present if the store is retired, so that it lacks the events since the move.
+    next_url: Option<String>,
     shards: Vec<LaterSummary>,
 }
 
@@ -30,12 +32,13 @@ impl ArchiveReport {
             url: url.into(),
             error: history.as_ref().err().map(|error| format!("{error:#}")),
             later_event_count: history.is_ok().then_some(event_count),
+            next_url: history.as_ref().ok().and_then(|history| history.next_url.clone()),
             shards,
         }
     }
 
     pub fn format_text(&self) -> String {
-        let Self { url, error, later_event_count, shards } = self;
+        let Self { url, error, later_event_count, next_url, shards } = self;
         if let Some(error) = error {
             return format!("The archive {url} may hold later events, but cannot be read: {error}");
         }
@@ -53,6 +56,12 @@ impl ArchiveReport {
             text += &format!(
                 " {count} further segments are not counted: they follow a gap, or another cluster \
                  may have written them."
+            );
+        }
+        if let Some(next_url) = next_url {
+            text += &format!(
+                " It has moved to {next_url}, and lacks the events since then. To include them, \
+                 pass --old-archive with the archive's latest URL."
             );
         }
         text

@@ -94,6 +94,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         let (url, history) = later_history
             .context("the backup names no archive, so --export needs --old-archive URL")?;
         let history = history.with_context(|| format!("cannot export from the archive {url}"))?;
+        // `next_url` is not followed, since a drill can retire the live store.
+        if let Some(next_url) = &history.next_url {
+            ensure!(
+                arguments.old_archive.is_some(),
+                "the archive {url} has moved to {next_url}, so --export would miss the events since \
+                 then; nothing was changed. Pass --old-archive with the archive's latest URL. If \
+                 that store is lost, or another cluster made the move, pass --old-archive '{url}'"
+            );
+        }
         Ok((path, export_events(&history, currency, path)?))
     });
     let export = export.transpose()?;

@@ -27,6 +27,7 @@ use crate::{ObjectDigest, ObjectStore, StorageError};
 /// A header takes at most 40 KB of memory.
 const CACHED_NODES_MAX: NonZeroUsize = NonZeroUsize::new(512).unwrap();
 
+/// Part of the archive's format: it is followed by the next URL.
 const RETIRED_MARKER_PREFIX: &str = "This Bursa archive has moved.\n";
 
 /// How much of a retired marker is read. It holds two URLs.
@@ -173,7 +174,21 @@ impl Archive {
     }
 }
 
-/// Part of the archive's format: it is followed by the next URL.
+/// Returns the URL that an archive has moved to from `store`, if one of its `markers` is retired for
+/// another URL than `url`.
+pub fn find_next_url(
+    store: &dyn ObjectStore,
+    markers: &[String],
+    url: &str,
+) -> io::Result<Option<String>> {
+    for marker in markers {
+        if let Some(next_url) = parse_next_url(&store.get(marker)?).filter(|it| it != url) {
+            return Ok(Some(next_url));
+        }
+    }
+    Ok(None)
+}
+
 /// Returns the URL that the archive has moved to, if `marker` is that of a retired store.
 fn parse_next_url(marker: &[u8]) -> Option<String> {
     let text = String::from_utf8_lossy(marker);
