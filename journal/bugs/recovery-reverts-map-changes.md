@@ -13,5 +13,5 @@
   - The recovery's plan could carry the newest map that the command reaches. But the survivor already continues from the newest map that it has heard of, and connected nodes send it theirs. In each open case, the nodes that know are down.
   - Deleting the former store's marker needs a permission that the nodes lack, names no URL, and would stop a move between two URLs of one store.
   - The leader of shard 0 could commit a reverted removal once no shard has the node as a voter, which avoids CO4. But no map records its ancestry, so the map of a drill or of a losing recovery would remove live nodes. The nodes' reports also do not show retained histories, which forbid a removal.
-- **Open:** The archive's URL, and the removal of a node, stay reverted until the operator repeats the command. A store is not retired if it cannot be written, which the command reports, or if the command is interrupted between the switch and that write. [The manual](../../docs/recovery.md#the-cluster-map) has the steps. `set-archive` cannot run while shard 0 [needs the archive to open](TS5-reverted-archive-blocks-recovery.md).
+- **Open:** The archive's URL, and the removal of a node, stay reverted until the operator repeats the command. A store is not retired if it cannot be written, which the command reports, or if the command is interrupted between the switch and that write. [The manual](../../docs/recovery.md#the-cluster-map) has the steps.
 - **Test:** `recovered_map.rs` in the simulator, with three `known_issue_a_recovery_reverts_*` tests, `a_map_that_lost_its_archive_accepts_only_a_complete_store` and `a_recovery_that_reverts_a_move_uploads_nothing_to_the_former_store`.

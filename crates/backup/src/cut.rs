@@ -1,4 +1,5 @@
-//! Has one replica of every shard upload its state at one consistent cut.
+//! Has one replica of every shard upload its state at one consistent cut, or, for the archive,
+//! without a cut if a shard cannot take part in one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
@@ -6,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
     BackupProgress, BackupRequest, BackupStep, LedgerOperation, NodeId, ObjectCheck, Operation,
-    REPLICA_COUNT, Request, Response, Role, ShardId, UploadTarget,
+    REPLICA_COUNT, RecoveryPhase, Request, Response, Role, ShardId, ShardStatus, UploadTarget,
 };
 use futures::future::{join_all, try_join_all};
 use uuid::Uuid;
@@ -62,6 +63,9 @@ struct Attempt<'a> {
     client: &'a Client,
     backup: Uuid,
     audit_epoch: u64,
+    time: SystemTime,
+    /// Indexed by shard.
+    nodes: Vec<NodeId>,
 }
 
 pub(crate) async fn upload_cut(
@@ -90,18 +94,17 @@ async fn run_attempt(
     upload: &BackupStep,
     failures: &mut Failures,
 ) -> anyhow::Result<UploadedCut> {
-    // This waits for a silent node, and another backup could raise the epoch meanwhile.
-    let nodes = choose_nodes(client, failures).await;
-    // No shard reaches the cut before it has told its epoch.
-    let (time, shards) = (SystemTime::now(), 0..client.get_shard_count());
-    let epochs =
-        try_join_all(shards.clone().map(|shard| raise_audit_epoch(client, shard, 0))).await?;
-    let audit_epoch = epochs.into_iter().fold(0, u64::max) + AUDIT_EPOCH_MARGIN;
-    let (attempt, nodes) = (&Attempt { client, backup: Uuid::new_v4(), audit_epoch }, nodes?);
-    let replicas = || shards.clone().zip(nodes.iter().copied());
-    try_join_all(replicas().map(|(shard, node)| attempt.run_step(shard, node, BackupStep::Arm)))
-        .await?;
-    try_join_all(shards.clone().map(|shard| raise_audit_epoch(client, shard, audit_epoch))).await?;
+    let leaders = match upload {
+        BackupStep::Upload { target: UploadTarget::Archive { .. }, .. } => {
+            find_leaders_if_cut_is_blocked(client).await?
+        }
+        _ => None,
+    };
+    let attempt = &match leaders {
+        Some(leaders) => Attempt::arm_leaders(client, leaders).await?,
+        None => Attempt::take_cut(client, failures).await?,
+    };
+    let replicas = || attempt.get_replicas();
     let uploads = replicas()
         .map(|(shard, node)| wait_for_copy(move || attempt.run_step(shard, node, upload.clone())));
     // All uploads end, so that the next attempt can try another replica of every shard that failed.
@@ -110,10 +113,52 @@ async fn run_attempt(
         failures.replicas.insert((shard, node));
         failures.nodes.insert(node);
     }
-    Ok(UploadedCut { time, results: results.into_iter().collect::<anyhow::Result<_>>()? })
+    let results = results.into_iter().collect::<anyhow::Result<_>>()?;
+    Ok(UploadedCut { time: attempt.time, results })
 }
 
-impl Attempt<'_> {
+/// Returns the node that has answered a read of each shard, if a shard would answer no audit. A
+/// recovered shard can need the archive in order to open, so a copy of that must not wait for it.
+async fn find_leaders_if_cut_is_blocked(client: &Client) -> anyhow::Result<Option<Vec<NodeId>>> {
+    let reads = (0..client.get_shard_count()).map(|shard| client.get_shard_status(shard));
+    let statuses = try_join_all(reads).await?;
+    let is_blocked = statuses.iter().any(|ShardStatus { summary, .. }| {
+        summary.recovery.phase != RecoveryPhase::Open || summary.halted_pair_count > 0
+    });
+    Ok(is_blocked.then(|| statuses.iter().map(|status| status.leader).collect()))
+}
+
+impl<'a> Attempt<'a> {
+    async fn take_cut(client: &'a Client, failures: &Failures) -> anyhow::Result<Self> {
+        // This waits for a silent node, and another backup could raise the epoch meanwhile.
+        let nodes = choose_nodes(client, failures).await;
+        // No shard reaches the cut before it has told its epoch.
+        let (time, shards) = (SystemTime::now(), 0..client.get_shard_count());
+        let epochs =
+            try_join_all(shards.clone().map(|shard| raise_audit_epoch(client, shard, 0))).await?;
+        let audit_epoch = epochs.into_iter().fold(0, u64::max) + AUDIT_EPOCH_MARGIN;
+        let attempt = Self { client, backup: Uuid::new_v4(), audit_epoch, time, nodes: nodes? };
+        attempt.arm_replicas().await?;
+        try_join_all(shards.map(|shard| raise_audit_epoch(client, shard, audit_epoch))).await?;
+        Ok(attempt)
+    }
+
+    async fn arm_leaders(client: &'a Client, nodes: Vec<NodeId>) -> anyhow::Result<Self> {
+        let (audit_epoch, time) = (BackupRequest::NO_CUT_EPOCH, SystemTime::now());
+        let attempt = Self { client, backup: Uuid::new_v4(), audit_epoch, time, nodes };
+        attempt.arm_replicas().await?;
+        Ok(attempt)
+    }
+
+    fn get_replicas(&self) -> impl Iterator<Item = (ShardId, NodeId)> {
+        (0..).zip(self.nodes.iter().copied())
+    }
+
+    async fn arm_replicas(&self) -> anyhow::Result<()> {
+        let arm_replica = |(shard, node)| self.run_step(shard, node, BackupStep::Arm);
+        try_join_all(self.get_replicas().map(arm_replica)).await.map(drop)
+    }
+
     async fn run_step(
         &self,
         shard: ShardId,

@@ -4,6 +4,9 @@
 //! Pair messages carry the audit epoch, so the states from which the shards first reach an epoch
 //! form a consistent cut. The client arms a replica of every shard, raises the epoch, and then has
 //! each replica upload the state that it has kept.
+//!
+//! A shard that is closed or has a halted pair answers no audit. A copy of the archive then does
+//! without a cut: see [`BackupRequest::NO_CUT_EPOCH`].
 
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +18,12 @@ pub struct BackupRequest {
     pub backup: uuid::Uuid,
     pub audit_epoch: u64,
     pub step: BackupStep,
+}
+
+impl BackupRequest {
+    /// As `audit_epoch`, has a serving leader keep its current state. If the node has answered a read
+    /// of the shard, that state has every entry that was committed before the read.
+    pub const NO_CUT_EPOCH: u64 = 0;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

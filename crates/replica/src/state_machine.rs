@@ -44,6 +44,12 @@ pub enum Cut {
     Taken(Box<Checkpoint>),
 }
 
+impl Cut {
+    pub fn take(ledger: &Ledger, history: &History) -> Self {
+        Self::Taken(Box::new(Checkpoint { ledger: ledger.clone(), history: history.get_view() }))
+    }
+}
+
 /// What opening a state machine needs, in a form that a job can own.
 #[derive(Clone)]
 pub struct StateStore {
@@ -130,8 +136,7 @@ impl StateMachine {
         for (key, cut) in &mut self.cuts {
             if matches!(cut, Cut::Armed) && Ledger::reaches_audit_epoch(next_entry, key.audit_epoch)
             {
-                let (ledger, history) = (self.ledger.clone(), self.history.get_view());
-                *cut = Cut::Taken(Box::new(Checkpoint { ledger, history }));
+                *cut = Cut::take(&self.ledger, &self.history);
             }
         }
     }

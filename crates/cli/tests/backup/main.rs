@@ -6,6 +6,7 @@ mod details;
 mod fixture;
 mod holds;
 mod mock_s3;
+mod recovery;
 mod resend;
 mod restore;
 mod runbook;

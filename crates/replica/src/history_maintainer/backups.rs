@@ -11,7 +11,7 @@ use bursa_storage::{Archive, StorageError};
 use uuid::Uuid;
 
 use super::output::{MaintenanceOutcome, MaintenanceOutput};
-use super::replica_view::ReplicaView;
+use super::replica_view::{LeaderPhase, ReplicaView};
 use crate::checkpoint::Checkpoint;
 use crate::context::NodeContext;
 use crate::history_maintainer::ArchiveCopy;
@@ -73,8 +73,13 @@ impl Backups {
         replica: &mut ReplicaView,
         now: Duration,
     ) -> BackupProgress {
+        let has_cut = key.audit_epoch != BackupRequest::NO_CUT_EPOCH;
+        // Any other replica may not have applied the upload of a segment yet.
+        if !has_cut && replica.leader_phase != LeaderPhase::Serving {
+            return BackupProgress::Failed("the replica no longer leads the shard".into());
+        }
         let Some(machine) = replica.machine.as_mut().filter(|machine| {
-            replica.is_active && machine.ledger.get_audit_epoch() < key.audit_epoch
+            replica.is_active && (!has_cut || machine.ledger.get_audit_epoch() < key.audit_epoch)
         }) else {
             return BackupProgress::Failed("the replica has no state before the cut".into());
         };
@@ -84,7 +89,11 @@ impl Backups {
             self.backups.remove(&oldest);
             machine.cuts.remove(&oldest);
         }
-        machine.cuts.insert(key, Cut::Armed);
+        let cut = match has_cut {
+            true => Cut::Armed,
+            false => Cut::take(&machine.ledger, &machine.history),
+        };
+        machine.cuts.insert(key, cut);
         let deadline = now + CLIENT_TIMEOUT;
         self.backups.insert(key, Backup { deadline, polled_index: None, progress: None });
         BackupProgress::Pending

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    ArchiveConfig, ArchiveStep, CLUSTER_MAP_SHARD, ClusterMap, HealthVerdict, LedgerOperation,
-    NodeId, NodeState, Operation, RecoveryPhase, Request, RequestError, Response, Scope, TokenInfo,
-    Transfer,
+    ArchiveConfig, ArchiveStep, BackupProgress, BackupRequest, BackupStep, CLUSTER_MAP_SHARD,
+    ClusterMap, HealthVerdict, LedgerOperation, NodeId, NodeState, ObjectCheck, Operation,
+    RecoveryPhase, Request, RequestError, Response, Scope, StoreRole, TokenInfo, Transfer,
+    UploadTarget,
 };
 use bursa_simulator::{Call, Harness, Loss, RecoveredClone, Stop, create_archive_config};
 use bursa_storage::Disk;
@@ -212,38 +213,56 @@ fn get_map_shard_phase(scenario: &Scenario) -> RecoveryPhase {
     scenario.get_replica(leader, CLUSTER_MAP_SHARD).summary.unwrap().recovery.phase
 }
 
-/// Requires an answer to the audit with which `set-archive` starts its check of the store.
 #[track_caller]
-fn assert_store_check_can_start(scenario: &mut Scenario) {
+fn assert_audit_is_answered(scenario: &mut Scenario) {
     scenario.advance(3 * TIMEOUT);
     let audit = Operation::Ledger(LedgerOperation::Audit { epoch: 1 });
-    let result = scenario.execute_all(vec![(CLUSTER_MAP_SHARD, audit)], TIMEOUT, Call::is_answered);
-    if let Err(violation) = result {
-        assert_eq!(violation.promise, "liveness", "{violation:?}");
-        panic!("shard 0 answers no audit in phase {:?}", get_map_shard_phase(scenario));
-    }
+    scenario.execute_all(vec![(CLUSTER_MAP_SHARD, audit)], TIMEOUT, Call::is_answered).unwrap();
+}
+
+/// Runs the steps with which `set-archive` checks the store while a shard is closed. Returns whether
+/// it is complete.
+fn check_store_without_cut(scenario: &mut Scenario) -> bool {
+    scenario.advance(3 * TIMEOUT);
+    assert_ne!(get_map_shard_phase(scenario), RecoveryPhase::Open);
+    let (nonce, source) = (Default::default(), create_archive_config(0));
+    let step = ArchiveStep::Probe { role: StoreRole::Replacement, is_first: true };
+    let probe = Request::ProbeArchive { config: source.clone(), nonce, step };
+    assert_eq!(scenario.request_node(0, probe).unwrap(), Response::ArchiveProbed { error: None });
+    let target = UploadTarget::Archive { url: MOVED_URL.into(), nonce, source };
+    let upload = BackupStep::Upload { target, check: ObjectCheck::Digest };
+    let backup = uuid::Uuid::from_u128(scenario.get_time().as_nanos());
+    (0..2).all(|shard| {
+        let [leader, follower, _] = scenario.get_replica_nodes(shard);
+        let mut run_step = |node, step| {
+            let request = BackupRequest { backup, audit_epoch: BackupRequest::NO_CUT_EPOCH, step };
+            let request = Request::Backup { shard, request: Box::new(request) };
+            match scenario.request_node(node, request).unwrap() {
+                Response::Backup(progress) => progress,
+                response => panic!("expected progress, but got {response:?}"),
+            }
+        };
+        // A follower may not know of every archived segment.
+        assert!(matches!(run_step(follower, BackupStep::Arm), BackupProgress::Failed(_)));
+        assert_eq!(run_step(leader, BackupStep::Arm), BackupProgress::Pending);
+        let mut results = (0..10_000).map(|_| run_step(leader, upload.clone()));
+        let result = results.find(|it| *it != BackupProgress::Pending).expect("the upload ends");
+        matches!(result, BackupProgress::HistoryCopied { .. })
+    })
 }
 
 #[test]
-#[should_panic(expected = "shard 0 answers no audit in phase Copying")]
-fn known_issue_a_reverted_move_keeps_the_map_shard_closed_if_it_needs_the_new_store() {
-    assert_store_check_can_start(&mut revert_archive_move_after_eviction());
-}
-
-/// Follows "If shard 0 stays closed" in docs/recovery.md.
-#[test]
-fn the_map_shard_opens_once_the_former_store_has_the_objects_of_the_new_one() {
+fn a_closed_map_shard_refuses_an_incomplete_store_and_opens_once_it_has_the_objects() {
     let mut scenario = revert_archive_move_after_eviction();
-    assert_ne!(get_map_shard_phase(&scenario), RecoveryPhase::Open);
+    assert!(!check_store_without_cut(&mut scenario), "the store lacks the evicted segments");
     scenario.cluster.store.restore_objects();
-    assert_store_check_can_start(&mut scenario);
+    assert_audit_is_answered(&mut scenario);
     update_map(&mut scenario, move_archive);
     assert_recovery(&mut scenario);
 }
 
 #[test]
-#[should_panic(expected = "shard 0 answers no audit in phase Copying")]
-fn known_issue_a_lost_first_archive_keeps_the_map_shard_closed_if_it_needs_archived_receipts() {
+fn a_closed_map_shard_can_check_and_set_a_lost_first_archive() {
     let mut scenario = Scenario::new(2, 6);
     recover_after_eviction(&mut scenario, |it| update_map_without_survivor(it, set_archive));
     for &node in scenario.cluster.get_map().clone().get_replica_nodes(1) {
@@ -251,7 +270,9 @@ fn known_issue_a_lost_first_archive_keeps_the_map_shard_closed_if_it_needs_archi
     }
     start_nodes(&mut scenario, 0..6);
     assert!(list_maps(&scenario).iter().all(|map| map.archive.is_none()));
-    assert_store_check_can_start(&mut scenario);
+    assert!(check_store_without_cut(&mut scenario));
+    update_map(&mut scenario, set_archive);
+    assert_recovery(&mut scenario);
 }
 
 #[test]
@@ -259,7 +280,7 @@ fn the_map_shard_reads_archived_receipts_once_a_returning_node_restores_the_arch
     let mut scenario = Scenario::new(2, 6);
     recover_after_eviction(&mut scenario, |it| update_map_without_survivor(it, set_archive));
     start_nodes(&mut scenario, 0..6);
-    assert_store_check_can_start(&mut scenario);
+    assert_audit_is_answered(&mut scenario);
     assert_recovery(&mut scenario);
 }
 
