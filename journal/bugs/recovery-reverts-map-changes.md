@@ -12,6 +12,14 @@
   - Versioning the archive's setting orders the URLs, but changes the stored and the wire layout. Switching back by itself would also strand the segments that went to the former store meanwhile; only the copy of `set-archive` completes a store.
   - The recovery's plan could carry the newest map that the command reaches. But the survivor already continues from the newest map that it has heard of, and connected nodes send it theirs. In each open case, the nodes that know are down.
   - Deleting the former store's marker needs a permission that the nodes lack, names no URL, and would stop a move between two URLs of one store.
-  - The leader of shard 0 could commit a reverted removal once no shard has the node as a voter, which avoids CO4. But no map records its ancestry, so the map of a drill or of a losing recovery would remove live nodes. The nodes' reports also do not show retained histories, which forbid a removal.
+- **Failed attempt at the removal,** built and run in the simulator, and not kept. A node whose superseded map has a removal sent that map to the leader of shard 0. The leader drained
+  the node, and committed the removal once every shard's voters equalled its placement. It took only maps from before any recovery, since those of a drill or a losing recovery can
+  remove live nodes, and only if the address was unchanged. Both known-issue tests of the removal then saw the node removed, and the test of CO4 passed. Three new scenarios failed:
+  - It removed a running node whose retained history had confirmed transfers that the recovery had lost, which is [OP8](OP8-removal-hides-retained-history.md). The nodes' reports do not show retained histories.
+  - It removed a node that was added after the recovery, with the id and address of one whose addition and removal were both reverted. The map has nothing else that identifies a node.
+  - The removal was forgotten if the informed nodes restarted before all shards had converged, since the recovered map replaces the stored one.
+
+  A safe fix needs a pending removal and a unique identity per node in the map, and retained histories in the report, so new stored and wire layouts. It would still miss removals
+  between two recoveries, and could do nothing while every informed node is down. The first two failures are worse than the bug, which `bursa status` shows and one command corrects.
 - **Open:** The archive's URL, and the removal of a node, stay reverted until the operator repeats the command. A store is not retired if it cannot be written, which the command reports, or if the command is interrupted between the switch and that write. [The manual](../../docs/recovery.md#the-cluster-map) has the steps.
-- **Test:** `recovered_map.rs` in the simulator, with three `known_issue_a_recovery_reverts_*` tests, `a_map_that_lost_its_archive_accepts_only_a_complete_store` and `a_recovery_that_reverts_a_move_uploads_nothing_to_the_former_store`.
+- **Test:** `recovered_map.rs` in the simulator, with three `known_issue_a_recovery_reverts_*` tests, two `a_reverted_removal_*` tests that the attempt failed, `a_map_that_lost_its_archive_accepts_only_a_complete_store` and `a_recovery_that_reverts_a_move_uploads_nothing_to_the_former_store`.

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bursa_protocol::{
     ArchiveConfig, ArchiveStep, BackupProgress, BackupRequest, BackupStep, CLUSTER_MAP_SHARD,
-    ClusterMap, HealthVerdict, LedgerOperation, NodeId, NodeState, ObjectCheck, Operation,
-    RecoveryPhase, Request, RequestError, Response, Scope, StoreRole, TokenInfo, Transfer,
-    UploadTarget,
+    ClusterMap, HealthVerdict, LedgerOperation, NodeId, NodeInfo, NodeState, ObjectCheck,
+    Operation, RecoveryPhase, Request, RequestError, Response, Scope, StoreRole, TokenInfo,
+    Transfer, UploadTarget,
 };
 use bursa_simulator::{Call, Harness, Loss, RecoveredClone, Stop, create_archive_config};
 use bursa_storage::Disk;
@@ -350,6 +350,56 @@ fn known_issue_a_recovery_reverts_the_removal_of_a_node_that_it_assigns_a_shard(
     start_nodes(&mut scenario, [witness, other_witness]);
     let is_member = scenario.cluster.get_map().is_member(removed_node);
     assert!(!is_member, "the recovery reverted the removal of node {removed_node}");
+}
+
+/// No command lists the retained histories of a removed node.
+#[test]
+fn a_reverted_removal_does_not_hide_a_retained_history() {
+    let mut scenario = Scenario::new(1, 5);
+    scenario.advance(Duration::from_secs(1));
+    let replicas @ [leader, removed_node, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    let other_nodes = Vec::from_iter((0..5).filter(|node| !replicas.contains(node)));
+    let [replacement, witness] = other_nodes.try_into().unwrap();
+    scenario.cluster.stop_node(survivor, Stop::Kill);
+    scenario.settle_new_transfers(0, 1, 100);
+    scenario.advance(Duration::from_secs(1));
+    // `removed_node` commits its own removal, and is then stopped.
+    scenario.cluster.stop_node(replacement, Stop::Kill);
+    update_map(&mut scenario, |map| {
+        map.placement[0] = vec![leader, replacement, survivor];
+        map.nodes[removed_node as usize].state = NodeState::Removed;
+    });
+    scenario.advance(Duration::from_millis(300));
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    scenario.cluster.get_node_ids().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.get_disk(leader).wipe();
+    start_nodes(&mut scenario, [survivor]);
+    scenario.recover_shard_from(CLUSTER_MAP_SHARD, survivor).unwrap();
+    start_nodes(&mut scenario, [leader, replacement, removed_node]);
+    let status = scenario.cluster.get_node_status(removed_node).unwrap();
+    assert_eq!(status.history.retained_histories.len(), 1);
+    start_nodes(&mut scenario, [witness]);
+    scenario.advance(Duration::from_secs(60));
+    let is_member = scenario.cluster.get_node(survivor).unwrap().get_map().is_member(removed_node);
+    assert!(is_member, "node {removed_node} was removed with a retained history");
+}
+
+#[test]
+fn a_reverted_removal_does_not_apply_to_a_new_node_with_the_same_id() {
+    let mut scenario = Scenario::new(1, 5);
+    let replicas @ [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    let witness = (0..5).find(|node| !replicas.contains(node)).unwrap();
+    let info = NodeInfo { host: "new".into(), ..scenario.cluster.get_map().nodes[0].clone() };
+    let removed = NodeInfo { state: NodeState::Removed, ..info.clone() };
+    update_map_without_survivor(&mut scenario, |map| map.nodes.push(removed));
+    recover_map_shard(&mut scenario, survivor, [leader, follower]);
+    update_map(&mut scenario, |map| map.nodes.push(info));
+    start_nodes(&mut scenario, [witness]);
+    scenario.advance(Duration::from_secs(60));
+    assert!(
+        scenario.cluster.get_map().is_member(5),
+        "a node that was added after the recovery was removed"
+    );
 }
 
 #[test]
