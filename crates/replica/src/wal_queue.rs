@@ -14,8 +14,6 @@ use crate::{Job, JobClass};
 /// An append that takes longer than this makes the node give up its leaderships.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
-const LATENCY_ESTIMATE_MAX: Duration = Duration::from_millis(1500);
-
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Above this, followers drop appends, and their leaders resend them later.
@@ -216,8 +214,8 @@ impl WalQueue {
                     self.damage_end = self.durable_position;
                 }
                 let started_at = self.busy_since.take().expect("an append was started");
-                // A wait for space, like a pause, says nothing about the next append.
-                self.last_latency = (now - started_at).min(LATENCY_ESTIMATE_MAX);
+                self.last_latency = now - started_at;
+                // A wait for space says nothing about the next append.
                 if self.retry_at.take().is_none() {
                     self.longest_append.record_stall(started_at, now);
                 }

@@ -376,6 +376,9 @@ impl Cluster {
                     _ => &self.options.job_latency,
                 };
                 let mut time = self.now + self.rng.random_range(latency.clone());
+                if job.get_class() == JobClass::Wal {
+                    time += self.machines[node as usize].append_delay;
+                }
                 if job.get_class() != JobClass::Shard {
                     time += self.draw_disk_delay(node);
                 }

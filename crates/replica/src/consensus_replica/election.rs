@@ -19,6 +19,11 @@ const EARLY_CAMPAIGN_ATTEMPTS: u32 = 6;
 /// behind another.
 const APPENDS_PER_ELECTION: u32 = 4;
 
+/// One long append may have been a pause or a wait for space, so it counts only up to a limit.
+/// Each failed election doubles that limit, up to [`APPEND_LATENCY_MAX`].
+const FIRST_APPEND_LATENCY_MAX: Duration = Duration::from_millis(1500);
+const APPEND_LATENCY_MAX: Duration = Duration::from_secs(15);
+
 /// Each term that passes without a leader doubles the extra time that the next election gets,
 /// since the voters' disks may be slower than this node's.
 const BACKOFF_MIN: Duration = Duration::from_millis(400);
@@ -52,7 +57,10 @@ impl Election {
         let Some(failure_count) = self.leaderless_term_count.checked_sub(1) else {
             return Duration::ZERO;
         };
-        let backoff = BACKOFF_MIN * ((1 << failure_count.min(BACKOFF_DOUBLINGS_MAX)) - 1);
+        let factor = 1 << failure_count.min(BACKOFF_DOUBLINGS_MAX);
+        let backoff = BACKOFF_MIN * (factor - 1);
+        let latency_max = APPEND_LATENCY_MAX.min(FIRST_APPEND_LATENCY_MAX * factor);
+        let append_latency = append_latency.min(latency_max);
         let jitter = self.jitter * failure_count.min(1);
         self.started_at + backoff.max(append_latency * APPENDS_PER_ELECTION) + jitter
     }
@@ -77,7 +85,23 @@ impl ConsensusReplica {
     }
 
     fn is_election_in_grace(&self, context: &NodeContext) -> bool {
-        context.get_time() < self.election.get_grace_end(context.wal.last_latency)
+        context.get_time() < self.election.get_grace_end(self.estimate_append_latency(context))
+    }
+
+    /// Returns the append latency that the current election must allow for.
+    fn estimate_append_latency(&self, context: &NodeContext) -> Duration {
+        // A voter's stall may be long over, so it counts only once the backoff has not sufficed.
+        if self.election.leaderless_term_count <= BACKOFF_DOUBLINGS_MAX {
+            return context.wal.last_latency;
+        }
+        // The fastest live voter completes the majority, so one that returns ends a long wait.
+        let voter_latency = (self.raft.get_membership().voters.iter())
+            .filter(|&&voter| voter != self.raft.get_id())
+            .map(|&voter| context.peers.get(get_node(voter)))
+            .filter(|peer| peer.is_reachable(context.get_time()))
+            .map(|peer| peer.longest_stall.get_duration(context.get_time()))
+            .min();
+        context.wal.last_latency.max(voter_latency.unwrap_or_default())
     }
 
     /// Returns whether the role may have changed.

@@ -131,6 +131,10 @@ impl Cluster {
         self.options.costs.link_bytes_per_second = bytes_per_second;
     }
 
+    pub fn set_append_delay(&mut self, node: NodeId, delay: Duration) {
+        self.machines[node as usize].append_delay = delay;
+    }
+
     pub fn set_read_delay(&mut self, node: NodeId, delay: Duration) {
         self.machines[node as usize].read_delay = delay;
     }

@@ -27,6 +27,8 @@ pub struct Machine {
     pub disk_delay_max: Duration,
     /// Added to the duration of each read job.
     pub read_delay: Duration,
+    /// Added to the duration of each WAL append.
+    pub append_delay: Duration,
     /// How the process ends at an injected write failure. If absent, it sees the error.
     pub stop_at_write_failure: Option<Stop>,
     pub cpu: SerialResource,
@@ -58,6 +60,7 @@ impl Machine {
             is_disk_stalled: false,
             disk_delay_max: Duration::ZERO,
             read_delay: Duration::ZERO,
+            append_delay: Duration::ZERO,
             stop_at_write_failure: None,
             cpu: SerialResource::default(),
             client_link: SerialResource::default(),

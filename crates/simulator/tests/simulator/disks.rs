@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    HealthVerdict, LedgerOperation, Operation, RetryReason, TransferResult, Wait,
+    HealthVerdict, LedgerOperation, NodeId, Operation, RetryReason, TransferResult, Wait,
 };
 use bursa_replica::NodeOptions;
 use bursa_simulator::{Call, ClusterOptions, Harness, Stop};
@@ -188,6 +188,37 @@ fn uniformly_slow_disks_still_make_progress() {
                 scenario.cluster.stop_node(leader, Stop::PowerLoss);
             }
         }
+    }
+}
+
+/// Stops a node that leads, while each append on `slow_nodes` takes `append_time`.
+fn assert_leaders_are_replaced(slow_nodes: &[NodeId], append_time: Duration) {
+    let mut scenario = Scenario::new(8, 3);
+    slow_nodes.iter().for_each(|&node| scenario.cluster.set_append_delay(node, append_time));
+    scenario.advance(append_time * 10);
+    let leader = (0..8).find_map(|shard| scenario.cluster.find_leader(shard)).unwrap();
+    scenario.cluster.stop_node(leader, Stop::PowerLoss);
+    let deadline = scenario.get_time() + append_time * 30;
+    while let Some(shard) = (0..8).find(|&it| scenario.cluster.find_leader(it).is_none()) {
+        assert!(
+            scenario.get_time() < deadline,
+            "shard {shard} has no leader with appends of {append_time:?} on nodes {slow_nodes:?}"
+        );
+        scenario.advance(BLOCK_INTERVAL);
+    }
+}
+
+#[test]
+fn a_stopped_leader_is_replaced_while_every_append_takes_seconds() {
+    for append_time in [4, 6, 15].map(Duration::from_secs) {
+        assert_leaders_are_replaced(&[0, 1, 2], append_time);
+    }
+}
+
+#[test]
+fn a_stopped_leader_is_replaced_while_the_appends_of_one_survivor_take_seconds() {
+    for append_time in [4, 6, 15].map(Duration::from_secs) {
+        assert_leaders_are_replaced(&[2], append_time);
     }
 }
 
