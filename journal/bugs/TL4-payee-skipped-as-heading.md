@@ -6,5 +6,5 @@
 - **Fix:** The check looks up the external ids of such rows, and refuses those that have an account.
 - **Options:** More rules on the text would refuse real headings, and still miss some names.
 - **Cost:** One more lookup for a file with such rows. A heading that is also an account's external id must be deleted.
-- **Follow-up (TP2):** A model tester of payroll found that `--allow-partial` or a dead shard skipped the lookup, and the run exited with 0. It is now a guard, which no flag overrides, and a failed lookup exits with 4.
-- **Test:** `a_row_that_resembles_a_heading_or_a_total_is_refused_if_its_payee_exists`, `a_dead_shard_does_not_hide_a_skipped_payee`.
+- **Follow-up:** A dead shard or `--allow-partial` still hid such a payee ([TP2](TP2-dead-shard-hides-skipped-payee.md)).
+- **Test:** `a_row_that_resembles_a_heading_or_a_total_is_refused_if_its_payee_exists`.

@@ -5,4 +5,4 @@
 - **Cause:** The deadline was checked after a survey, in which the hung node had made the other's failure up to 5 s old.
 - **Fix:** The last survey starts after the deadline.
 - **Cost:** One more survey if a node outside `--lost-nodes` stays down: about 7 s if a node hangs.
-- **Test:** `a_node_that_returns_during_the_survey_at_the_deadline_is_reached`.
+- **Test:** `a_node_that_returns_during_the_survey_at_the_deadline_is_reached`. With the deadline checked after the survey again, it fails because the returned node counts as failed.

@@ -5,4 +5,4 @@
 - **Cause:** A node refused the marker only if its `From:` was the node's URL, and the second move overwrote that line.
 - **Fix:** A node refuses it unless its `To:` is the node's URL.
 - **Cost:** None.
-- **Test:** `a_retired_store_is_refused_under_every_url_but_the_next`.
+- **Test:** `a_retired_store_is_refused_under_every_url_but_the_next`. With `From:` compared again, it fails because the first URL is usable after the second move.
