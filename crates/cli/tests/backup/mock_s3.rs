@@ -157,8 +157,10 @@ fn answer_request(
         (_, Some(contents), Some(range)) => {
             let (first, last) = range.trim_start_matches("bytes=").split_once('-').unwrap();
             let [first, last] = [first, last].map(|it| it.parse::<usize>().unwrap());
-            // As in S3, a range may extend beyond the object.
-            let last = last.min(contents.len() - 1);
+            // S3 shortens any range. Only a marker is read without knowing its length.
+            let is_marker = target.rsplit('/').nth(1) == Some("markers");
+            let last = if is_marker { last.min(contents.len() - 1) } else { last };
+            assert!(last < contents.len(), "{range} exceeds {target}, of {} bytes", contents.len());
             let header = format!("content-range: bytes {first}-{last}/{}\r\n", contents.len());
             (206, header, contents[first..=last].into())
         }

@@ -178,6 +178,20 @@ fn a_recovery_waits_for_a_node_that_fails_immediately_and_if_no_node_answers() {
 }
 
 #[test]
+fn a_recovery_exits_as_unavailable_after_its_wait_if_every_node_stays_down() {
+    let (mut cluster, _) = start_cluster(3);
+    stop_nodes(&mut cluster, &ALL_NODES);
+    for (flags, awaited_nodes) in [("", &ALL_NODES[..]), ("--lost-nodes 0,2", &[1])] {
+        let command = format!("cluster recover-shard 1 --accept-data-loss --timeout 1s {flags}");
+        let output = cluster.run_command(&command).assert_code(4);
+        for node in ALL_NODES {
+            let is_awaited = output.stderr.contains(&format!("waiting for node {node}, "));
+            assert_eq!(is_awaited, awaited_nodes.contains(&node), "{output:?}");
+        }
+    }
+}
+
+#[test]
 fn a_recovery_is_refused_if_a_node_stops_during_its_wait() {
     let (mut cluster, _) = start_cluster(3);
     cluster.nodes.kill_node(0).unwrap();

@@ -2,6 +2,7 @@
 
 #![allow(dead_code, reason = "each test binary uses its own subset")]
 
+mod bulk_load;
 pub mod fixtures;
 
 use std::path::{Path, PathBuf};
@@ -9,9 +10,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use bursa_client::Client;
-use bursa_protocol::{
-    AccountId, Amount, NodeId, RetryReason, Role, ShardId, Transfer, TransferResult, Wait,
-};
+use bursa_protocol::{AccountId, Amount, NodeId, Role, ShardId};
 use bursa_server::{LocalCluster, find_free_base_port, get_node_directory};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -99,30 +98,6 @@ impl TestCluster {
         let node = added["node"].as_u64().unwrap() as NodeId;
         self.nodes.start_node(node).unwrap();
         node
-    }
-
-    /// Sends a bulk load with `Wait::Credited`. On a busy machine, it can keep a destination silent
-    /// for so long that transfers get `destination_unavailable`. Only those are resent.
-    #[track_caller]
-    pub fn send_bulk_transfers(&self, transfers: &[Transfer]) -> Vec<TransferResult> {
-        let send =
-            |transfers| self.block_on(self.client.transfer(transfers, Wait::Credited)).unwrap();
-        let find_refused = |results: &[TransferResult]| {
-            Vec::from_iter((0..results.len()).filter(|&index| {
-                matches!(
-                    results[index],
-                    TransferResult::RetryLater { reason: RetryReason::DestinationUnavailable, .. }
-                )
-            }))
-        };
-        let mut results = send(transfers.to_vec());
-        wait_until("every destination is available", || {
-            let indexes = find_refused(&results);
-            let resent = send(indexes.iter().map(|&index| transfers[index]).collect());
-            indexes.iter().zip(resent).for_each(|(&index, result)| results[index] = result);
-            indexes.is_empty()
-        });
-        results
     }
 
     pub fn get_balance(&self, account: AccountId) -> Amount {

@@ -31,14 +31,16 @@ fn create_scenario(log_cache_bytes: usize) -> Scenario {
     Scenario::with_options(options)
 }
 
+/// Consecutive ids would be encoded in a byte or two.
+pub fn randomize_id(Transfer { id, .. }: &mut Transfer) {
+    let (serial, _) = id.as_u64_pair();
+    *id = TransferId::from_u64_pair(serial, serial.wrapping_mul(0xD6E8_FEB8_6659_FD93));
+}
+
 fn run_load(scenario: &mut Scenario, round_count: usize) {
     for _ in 0..round_count {
         let mut transfers = scenario.create_transfers(0, SHARD_COUNT.into(), ROUND_LENGTH);
-        // Consecutive ids would be encoded in a byte or two.
-        for Transfer { id, .. } in &mut transfers {
-            let (serial, _) = id.as_u64_pair();
-            *id = TransferId::from_u64_pair(serial, serial.wrapping_mul(0xD6E8_FEB8_6659_FD93));
-        }
+        transfers.iter_mut().for_each(randomize_id);
         scenario.send_transfers(&transfers, Wait::Saved);
         scenario.advance(ROUND_INTERVAL);
     }

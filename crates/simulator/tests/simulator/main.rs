@@ -2,6 +2,7 @@
 
 mod arrival;
 mod backup;
+mod bulk_load;
 mod catch_up;
 mod checker;
 mod disks;

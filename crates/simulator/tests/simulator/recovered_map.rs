@@ -18,7 +18,7 @@ use crate::scenario::{Scenario, TIMEOUT, create_options};
 const MOVED_URL: &str = "memory:moved";
 
 /// Stops the replica that will survive, and commits `change` without it.
-fn update_map_without_survivor(scenario: &mut Scenario, change: impl FnOnce(&mut ClusterMap)) {
+pub fn update_map_without_survivor(scenario: &mut Scenario, change: impl FnOnce(&mut ClusterMap)) {
     scenario.advance(Duration::from_secs(1));
     let [.., survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
     scenario.cluster.stop_node(survivor, Stop::Kill);
@@ -37,13 +37,13 @@ fn recover_map_shard_alone(scenario: &mut Scenario, survivor: NodeId, lost: [Nod
 }
 
 /// Like `recover_map_shard_alone`, but then starts the `lost` replicas.
-fn recover_map_shard(scenario: &mut Scenario, survivor: NodeId, lost: [NodeId; 2]) {
+pub fn recover_map_shard(scenario: &mut Scenario, survivor: NodeId, lost: [NodeId; 2]) {
     recover_map_shard_alone(scenario, survivor, lost);
     lost.iter().for_each(|&node| scenario.cluster.start_node(node));
     scenario.advance(Duration::from_secs(5));
 }
 
-fn start_nodes(scenario: &mut Scenario, nodes: impl IntoIterator<Item = NodeId>) {
+pub fn start_nodes(scenario: &mut Scenario, nodes: impl IntoIterator<Item = NodeId>) {
     nodes.into_iter().for_each(|node| scenario.cluster.start_node(node));
     scenario.advance(Duration::from_secs(10));
 }
@@ -51,6 +51,15 @@ fn start_nodes(scenario: &mut Scenario, nodes: impl IntoIterator<Item = NodeId>)
 fn list_maps(harness: &Harness) -> Vec<&ClusterMap> {
     let nodes = harness.cluster.get_node_ids().filter_map(|node| harness.cluster.get_node(node));
     nodes.map(|node| &**node.get_map()).collect()
+}
+
+/// A node without replicas exchanges maps only with random peers, which can take many seconds.
+#[track_caller]
+pub fn wait_for_maps(scenario: &mut Scenario, condition: impl Fn(&ClusterMap) -> bool) {
+    let find_other_map = |harness: &Harness| {
+        list_maps(harness).into_iter().find(|map| !condition(map)).map(|map| format!("{map:?}"))
+    };
+    scenario.wait_until_resolved("liveness", 6 * TIMEOUT, find_other_map).unwrap();
 }
 
 /// Returns a cluster whose recovered map has no archive, and the transfers that shard 1 has evicted.
@@ -423,6 +432,9 @@ fn a_merged_change_survives_the_late_refusal_of_a_drills_map() {
         start_nodes(&mut scenario, uninformed_nodes);
         assert!(list_maps(&scenario).iter().all(|map| map.archive.is_none()));
         start_nodes(&mut scenario, is_merged_before_drill.then_some(witness));
+        wait_for_maps(&mut scenario, |map| (map.archive == archive) == is_merged_before_drill);
+        // The leader commits the merged map meanwhile.
+        scenario.advance(Duration::from_secs(2));
 
         // A clone without replicas is not recognized, so its map is adopted while `follower` is down.
         scenario.cluster.stop_node(follower, Stop::Kill);
@@ -430,11 +442,11 @@ fn a_merged_change_survives_the_late_refusal_of_a_drills_map() {
             map.tokens.push(TokenInfo::new("drill".into(), Scope::Admin, [2; 32]))
         });
         replace_after_drill(&mut scenario, clone);
-        scenario.advance(Duration::from_secs(25));
+        wait_for_maps(&mut scenario, |map| map.tokens.len() > expected_tokens.len());
         start_nodes(&mut scenario, [witness, follower]);
-        for map in list_maps(&scenario) {
-            assert!(map.archive == archive && map.tokens.len() > expected_tokens.len(), "{map:?}");
-        }
+        wait_for_maps(&mut scenario, |map| {
+            map.archive == archive && map.tokens.len() > expected_tokens.len()
+        });
 
         // The refusal of another clone ends the drill's map.
         let clone = scenario.cluster.recover_clone(other_nodes[0]);
@@ -517,7 +529,7 @@ fn known_issue_a_late_refusal_keeps_the_drills_token_after_a_map_change_and_a_re
     assert_tokens_after_refusal(&mut scenario, &[0]);
 }
 
-fn replace_after_drill(scenario: &mut Scenario, clone: RecoveredClone) {
+pub fn replace_after_drill(scenario: &mut Scenario, clone: RecoveredClone) {
     let drill_duration = clone.end_time - scenario.get_time();
     scenario.advance(drill_duration);
     scenario.replace_with_clone(clone);
