@@ -30,6 +30,7 @@ shard took part, no byte of it exists. Waiting for all three would stop payments
 credit is taken back, or a balance goes negative, or money is created. The recovery account does the last, and the audit reports it.
 
 **Tests.** In the simulator: `a_majority_that_confirmed_transfers_after_a_recovery_stops_the_shard` and `two_recoveries_that_share_an_epoch_stop_the_shard`. Expected to fail:
-`known_issue_a_majority_serves_until_it_hears_of_a_recovery`, `known_issue_a_later_recovery_whose_clock_is_behind_loses_without_stopping_the_shard`,
+`known_issue_a_majority_serves_until_it_hears_of_a_recovery`, `known_issue_a_majority_loses_to_a_recovery_whose_clock_is_ahead_without_stopping_the_shard`,
+`known_issue_a_later_recovery_whose_clock_is_behind_loses_without_stopping_the_shard`,
 `known_issue_the_loss_of_two_disks_loses_what_only_they_held` and
 `known_issue_the_recovery_account_replaces_funds_that_two_lost_disks_held`.

@@ -27,4 +27,4 @@ Each open hold has a 32-byte key in a B-tree, whose effect on the rate of holds 
 
 **Test.** `a_saved_transfer_is_pending_at_its_source_until_it_is_credited`, and in `crates/cli/tests/cancel.rs`
 `cancel_finds_a_transfer_that_waits_in_the_backlog_of_its_payee`, `cancel_that_names_the_payee_of_an_open_hold_reports_the_payer` and
-`known_issue_cancel_misses_a_receipt_in_the_outbox_of_a_dead_shard`.
+`known_issue_cancel_misses_a_receipt_in_the_outbox_of_a_dead_shard`. In `outcomes.rs`: `known_issue_a_transfer_lands_after_a_cancel_that_names_its_payee`.

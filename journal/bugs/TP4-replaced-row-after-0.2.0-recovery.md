@@ -9,4 +9,4 @@
 - **Cost:** A batch that began between the recovery and the upgrade gets the stricter guard too.
 - **What remains:** For a batch that left no trace, the 7 days start at the cut, and do not apply if 0.2.0 did not know the cut.
 - **Test:** `a_batch_from_before_the_upgrade_predates_a_rewind_without_a_reopening_time`, against a mock shard. The remainder has
-  `known_issue_a_batch_without_a_trace_is_unguarded_if_0_2_0_did_not_know_the_cut`.
+  `known_issue_a_batch_without_a_trace_is_unguarded_if_0_2_0_did_not_know_the_cut` and `known_issue_a_batch_without_a_trace_is_unguarded_if_the_cut_of_0_2_0_is_over_7_days_old`.

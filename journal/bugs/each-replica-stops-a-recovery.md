@@ -22,4 +22,4 @@
   | Store the accepted tails in the shard's state | It changes the stored format |
 - **What remains:** [S1](S1-clock-skew-stops-recovered-shard.md), once more, for a replica that was down or cut off while the shard was stopped. It must have later events than those that stopped it,
   or return to a leader that has restarted or joined since. Correct the clock before the second recovery to avoid that.
-- **Test:** `a_replica_with_no_later_events_than_an_accepted_loss_stops_no_recovery`, and `a_replica_with_later_events_stops_the_next_recovery_unless_it_has_seen_the_stopped_shard`, which also requires the stop that must stay.
+- **Test:** `a_replica_with_no_later_events_than_an_accepted_loss_stops_no_recovery`, and `a_replica_with_later_events_stops_the_next_recovery_unless_it_has_seen_the_stopped_shard`, which also requires the stop that must stay. Expected to fail: `known_issue_a_replica_that_missed_a_stop_repeats_it_after_the_leader_has_restarted`.

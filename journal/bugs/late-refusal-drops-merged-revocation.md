@@ -8,4 +8,4 @@
 - **Options:** Merging revocations from a refused map would let a drill revoke live tokens.
 - **Cost:** One more map version after such a merge, and one more map in memory after a recovery of shard 0.
 - **What remains:** A late refusal now takes a clone that is not recognized, and then another that is. It unsets an archive that the drill had set, although live segments may have moved there; `status` reports that. It drops a merged revocation if every witness has restarted since the adoption.
-- **Test:** `a_merged_change_survives_the_late_refusal_of_a_drills_map`, with the first archive as the merged change. What remains follows from `known_issue_the_map_of_a_drill_is_adopted_if_the_clone_has_no_replica`.
+- **Test:** `a_merged_change_survives_the_late_refusal_of_a_drills_map`, with the first archive as the merged change. `known_issue_a_late_refusal_drops_the_archive_that_a_drill_had_set` shows the first part of what remains.

@@ -22,4 +22,4 @@ under different ids is paid again if the other's list is resent, and the restore
 
 **Test.** `resend_withholds_a_row_whose_rerun_precedes_the_rewind` and `resend_withholds_a_retried_row_that_a_rerun_has_paid_before_a_second_rewind` in
 `crates/cli/tests/payroll_batches.rs`, and `an_earlier_rewind_is_listed_after_the_claim_retention_time` in `crates/ledger/tests/ledger/payroll.rs`.
-`known_issue_resend_pays_a_row_of_another_history_whose_amount_was_corrected` shows the rest.
+`known_issue_resend_pays_a_row_of_another_history_whose_amount_was_corrected` and `known_issue_resend_pays_a_row_that_another_id_paid_over_a_day_before_the_cut` show the rest.

@@ -180,3 +180,15 @@ fn an_export_over_http_1_0_ends_with_a_reset_unless_it_is_complete() {
     let result = stream.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
     assert_eq!(result, Err(ErrorKind::ConnectionReset));
 }
+
+/// The transfer stands for one that the network delays until after the cancel.
+#[test]
+#[should_panic(expected = "the transfer is paid after the payee's cancel")]
+fn known_issue_a_transfer_lands_after_a_cancel_that_names_its_payee() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let id = create_transfer_id();
+    assert_eq!(cluster.run_json(&format!("cancel 1 {id}"), 0)["reason"], "cancelled");
+    let output = cluster.run_command(&format!("transfer --from 0 --to 1 --amount 5 --id {id}"));
+    assert_ne!(output.code, 0, "the transfer is paid after the payee's cancel");
+    output.assert_code(1);
+}

@@ -800,6 +800,19 @@ fn known_issue_resend_takes_an_ordinary_transfer_with_a_version_8_id_for_a_payro
 }
 
 #[test]
+#[should_panic(expected = "an ordinary transfer is withheld as a payroll row")]
+fn known_issue_resend_withholds_an_ordinary_transfer_with_a_version_8_id() {
+    let cluster = recover_after(10_000, |_| {});
+    run_payroll(&cluster, "run", "jan", "E-2,2,1000\n").assert_code(0);
+    let id = uuid::Builder::from_custom_bytes([7; 16]).into_uuid();
+    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{id},0,2,12.50\n"));
+    let output = cluster.run_command("resend sent.csv");
+    let is_withheld = output.stdout.contains("payee_already_paid");
+    assert!(!is_withheld, "an ordinary transfer is withheld as a payroll row");
+    output.assert_code(0);
+}
+
+#[test]
 fn a_file_is_not_paid_again_once_its_unknown_payee_exists() {
     let cluster = start_cluster("");
     cluster.run_json("account create ann bob", 0);

@@ -23,7 +23,7 @@ fn get_roles(scenario: &Scenario) -> Vec<Role> {
 }
 
 /// Settles a transfer within shard 0 through `node`, whichever other node leads too.
-fn settle_through(scenario: &mut Scenario, node: NodeId) -> Vec<Transfer> {
+pub fn settle_through(scenario: &mut Scenario, node: NodeId) -> Vec<Transfer> {
     let transfers = scenario.create_transfers(0, 2, 1);
     let operation = create_transfer_operation(transfers.clone(), Wait::Saved);
     let call = scenario.send_to_node(node, 0, operation);
@@ -390,7 +390,7 @@ fn a_recovered_clone_that_returns_with_a_restart_of_all_nodes_rewinds_nothing() 
 }
 
 /// Recovers shard 0 on a node that is cut off from the working majority. Returns their leader and it.
-fn recover_beside_majority(scenario: &mut Scenario) -> [NodeId; 2] {
+pub fn recover_beside_majority(scenario: &mut Scenario) -> [NodeId; 2] {
     let [leader, _, survivor] = scenario.get_replica_nodes(0);
     scenario.cluster.set_isolated(survivor, true);
     scenario.advance(Duration::from_secs(3));
@@ -494,7 +494,7 @@ fn known_issue_a_returning_replica_stops_a_shard_recovered_with_a_clock_that_is_
 
 /// Leaves shard 0 with two stopped replicas, of which the old leader has one more transfer. Recovers
 /// it from the third, whose clock is behind. Returns the leader, the follower and the third.
-fn recover_beside_unequal_replicas(scenario: &mut Scenario) -> [NodeId; 3] {
+pub fn recover_beside_unequal_replicas(scenario: &mut Scenario) -> [NodeId; 3] {
     let nodes @ [leader, follower, survivor] = scenario.get_replica_nodes(0);
     scenario.cluster.stop_node(survivor, Stop::Kill);
     settle_through(scenario, leader);
@@ -513,13 +513,13 @@ fn recover_beside_unequal_replicas(scenario: &mut Scenario) -> [NodeId; 3] {
 }
 
 #[track_caller]
-fn wait_for_divergence(scenario: &mut Scenario) {
+pub fn wait_for_divergence(scenario: &mut Scenario) {
     scenario.wait_until(|it| it.get_replicas(0).iter().any(|(_, it)| it.role == Role::Diverged));
     scenario.advance(Duration::from_secs(2));
 }
 
 #[track_caller]
-fn recover_again(scenario: &mut Scenario, node: NodeId) {
+pub fn recover_again(scenario: &mut Scenario, node: NodeId) {
     scenario.expect_loss([0], Loss::Overridden).unwrap();
     scenario.recover_shard_from(0, node).unwrap();
 }

@@ -17,6 +17,7 @@ mod past;
 mod planted_bugs;
 mod recovered_map;
 mod recovery;
+mod recovery_limits;
 mod resends;
 mod restores;
 mod retention;

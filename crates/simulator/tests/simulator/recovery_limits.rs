@@ -1,0 +1,135 @@
+//! Consequences of the known issues in `forks.rs` and `recovered_map.rs`.
+
+use std::time::Duration;
+
+use bursa_protocol::{
+    ArchiveConfig, CLUSTER_MAP_SHARD, ClusterMap, NodeId, Operation, Response, Role, Scope,
+    TokenInfo,
+};
+use bursa_simulator::{Stop, create_archive_config};
+
+use crate::forks::{
+    recover_again, recover_beside_majority, recover_beside_unequal_replicas, settle_through,
+    wait_for_divergence,
+};
+use crate::recovered_map::{
+    recover_map_shard, replace_after_drill, start_nodes, update_map_without_survivor, wait_for_maps,
+};
+use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options};
+
+#[test]
+#[should_panic(expected = "the recovery replaced a later transfer of the majority")]
+fn known_issue_a_majority_loses_to_a_recovery_whose_clock_is_ahead_without_stopping_the_shard() {
+    let mut scenario = Scenario::new(1, 3);
+    let [.., survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.jump_clocks(survivor, 60_000, Duration::ZERO);
+    let [leader, _] = recover_beside_majority(&mut scenario);
+    settle_through(&mut scenario, leader);
+    scenario.cluster.set_isolated(survivor, false);
+    scenario.advance(Duration::from_secs(10));
+    let is_safe =
+        scenario.cluster.find_leader(0).is_none() || scenario.get_balance(2) == INITIAL_BALANCE + 1;
+    assert!(is_safe, "the recovery replaced a later transfer of the majority");
+}
+
+#[test]
+#[should_panic(expected = "a second returning replica stopped the shard again")]
+fn known_issue_a_replica_that_missed_a_stop_repeats_it_after_the_leader_has_restarted() {
+    let mut scenario = Scenario::new(1, 3);
+    let [leader, follower, survivor] = recover_beside_unequal_replicas(&mut scenario);
+    scenario.cluster.start_node(leader);
+    wait_for_divergence(&mut scenario);
+    recover_again(&mut scenario, survivor);
+    scenario.advance(Duration::from_secs(10));
+    for node in [leader, survivor] {
+        scenario.cluster.stop_node(node, Stop::Kill);
+    }
+    start_nodes(&mut scenario, [leader, survivor]);
+    assert!(scenario.cluster.find_leader(0).is_some(), "the restart alone stopped the shard");
+
+    start_nodes(&mut scenario, [follower]);
+    let is_stopped = scenario.get_replicas(0).iter().any(|(_, it)| it.role == Role::Diverged);
+    assert!(!is_stopped, "a second returning replica stopped the shard again");
+}
+
+/// Stops a follower of the map's shard, and replaces a node without replicas with its clone from a
+/// drill that has applied `change`. Returns the follower too.
+fn connect_drill_map(change: impl FnOnce(&mut ClusterMap)) -> (Scenario, NodeId) {
+    let mut scenario = Scenario::new(2, 7);
+    scenario.advance(Duration::from_secs(2));
+    let map = scenario.cluster.get_map();
+    let spare = (0..7).find(|&node| map.get_assigned_shards(node).next().is_none()).unwrap();
+    let [.., follower] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    scenario.cluster.stop_node(follower, Stop::Kill);
+    let clone = scenario.cluster.recover_clone_with_map(spare, change);
+    replace_after_drill(&mut scenario, clone);
+    (scenario, follower)
+}
+
+#[test]
+#[should_panic(expected = "the live token has not reached every node")]
+fn known_issue_only_the_nodes_outside_the_map_shard_adopt_a_drills_map_if_its_voters_all_run() {
+    let (mut scenario, follower) = connect_drill_map(|_| {});
+    start_nodes(&mut scenario, [follower]);
+    scenario.advance(3 * TIMEOUT);
+    let [leader, ..] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    let mut map = ClusterMap::clone(scenario.cluster.get_node(leader).unwrap().get_map());
+    let token = TokenInfo::new("live".into(), Scope::Read, [1; 32]);
+    map.version += 1;
+    map.tokens.push(token.clone());
+    let response = scenario.execute(CLUSTER_MAP_SHARD, Operation::UpdateClusterMap(map.into()));
+    assert!(matches!(response, Response::ClusterMap(_)), "{response:?}");
+    scenario.advance(3 * TIMEOUT);
+    for node in scenario.cluster.get_node_ids() {
+        let tokens = &scenario.cluster.get_node(node).unwrap().get_map().tokens;
+        assert!(tokens.contains(&token), "the live token has not reached every node");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the late refusal dropped an archive that holds live segments")]
+fn known_issue_a_late_refusal_drops_the_archive_that_a_drill_had_set() {
+    let archive = Some(create_archive_config(0));
+    let (mut scenario, follower) = connect_drill_map(|map| map.archive = archive.clone());
+    wait_for_maps(&mut scenario, |map| map.archive == archive);
+    start_nodes(&mut scenario, [follower]);
+    scenario.settle_new_transfers(1, 3, 330);
+    let nodes = scenario.get_replica_nodes(1);
+    scenario.wait_until(|harness| {
+        let get_history = |node| harness.cluster.get_node_status(node).unwrap().history;
+        nodes.map(get_history).iter().all(|it| it.archived_segment_count > 0 && it.local_bytes == 0)
+    });
+
+    let clone = scenario.cluster.recover_clone(nodes[0]);
+    replace_after_drill(&mut scenario, clone);
+    scenario.advance(Duration::from_secs(10));
+    assert_eq!(
+        scenario.cluster.get_map().archive,
+        archive,
+        "the late refusal dropped an archive that holds live segments"
+    );
+}
+
+/// `set-archive` ends after its change of the map, and before it retires the former store.
+#[test]
+#[should_panic(expected = "segments were uploaded to the former store")]
+fn known_issue_uploads_return_to_the_former_store_if_a_reverted_move_did_not_retire_it() {
+    let mut options = create_options(2, 6);
+    options.local_history_mib = Some(0);
+    let mut scenario = Scenario::with_options(options);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    let archive = Some(ArchiveConfig { url: "memory:moved".into(), ..create_archive_config(0) });
+    update_map_without_survivor(&mut scenario, |map| map.archive = archive.clone());
+    recover_map_shard(&mut scenario, survivor, [leader, follower]);
+    start_nodes(&mut scenario, 0..6);
+    scenario.settle_new_transfers(1, 3, 330);
+    scenario.advance(Duration::from_secs(20));
+
+    let [node, ..] = scenario.get_replica_nodes(1);
+    let segment_count =
+        scenario.cluster.get_node_status(node).unwrap().history.archived_segment_count;
+    assert!(
+        scenario.cluster.get_map().archive == archive || segment_count == 0,
+        "{segment_count} segments were uploaded to the former store"
+    );
+}
