@@ -4,8 +4,10 @@
 //! node asks for those watermarks, and one above its own proves that it has lost writes. It keeps
 //! asking a witness that is down, also after further restarts. It raises its boot epoch and has the
 //! witnesses persist that, so that any earlier image is behind from then on. A node that continues
-//! on a copy of its files has them record that the original is behind as well.
+//! on a copy of its files has them record that the original is behind as well. [`replacement`]
+//! handles an original that is still running.
 
+mod replacement;
 mod start_checks;
 mod witnesses;
 
@@ -17,6 +19,7 @@ use bursa_protocol::{NodeId, ShardId};
 use bursa_storage::StorageError;
 use rand::Rng;
 
+use self::replacement::{Confirmation, PeerStarts};
 pub use self::start_checks::StartChecks;
 use self::witnesses::choose_witnesses;
 use crate::JobClass;
@@ -55,6 +58,9 @@ pub struct Boot {
     has_active_replica: bool,
     /// A witness has proven a rollback, which a replica has yet to be told of.
     is_rolling_back: bool,
+    /// Present once a witness has shown that a copy of the current disk incarnation has run.
+    confirmation: Option<Confirmation>,
+    peer_starts: PeerStarts,
     /// The file may be written once this is durable, since it erases the evidence against
     /// replicas whose loss of trust is still on its way to the WAL.
     required_sequence: AppendSequence,
@@ -106,6 +112,8 @@ impl Boot {
             witnesses: BTreeSet::new(),
             has_active_replica: false,
             is_rolling_back: false,
+            confirmation: None,
+            peer_starts: PeerStarts::default(),
             required_sequence: 0,
             write_at: None,
             writing: None,
@@ -148,7 +156,7 @@ impl Boot {
         self.durable.1
     }
 
-    fn get_watermark(&self, host: &Host) -> DiskWatermark {
+    pub fn get_watermark(&self, host: &Host) -> DiskWatermark {
         let (disk_incarnation, boot_epoch) = self.durable;
         DiskWatermark { disk_incarnation, boot_epoch, wal_position: host.context.wal.position }
     }
@@ -178,6 +186,8 @@ impl Boot {
             self.write_at = Some(host.get_time());
         }
         self.has_active_replica = summaries.iter().any(|summary| summary.is_active);
+        self.record_resumed_copy(host);
+        self.renew_confirmed_incarnation(summaries, host);
         for &peer in &self.witnesses {
             self.send_query(peer, host);
             self.send_watermark(peer, host);
@@ -205,6 +215,7 @@ impl Boot {
             let watermark = FIRST_START_WATERMARK;
             host.send(peer, Message::Watermark { watermark, replaced_incarnations: Vec::new() });
         }
+        self.send_superseded_incarnations(peer, &replaced_incarnations, host);
         host.send(peer, Message::Watermark { watermark, replaced_incarnations });
     }
 
@@ -215,7 +226,8 @@ impl Boot {
     }
 
     /// The peer has just started, so this node's own query need not wait for the next tick.
-    pub fn answer_query(&self, peer: NodeId, nonce: u64, host: &mut Host) {
+    pub fn answer_query(&mut self, peer: NodeId, nonce: u64, host: &mut Host) {
+        self.peer_starts.record_query(peer);
         let watermarks = self.file.watermarks.get(&peer).cloned().unwrap_or_default();
         host.send(peer, Message::WatermarkReply { nonce, watermarks });
         if self.witnesses.contains(&peer) {
@@ -240,7 +252,7 @@ impl Boot {
         }
         if find_watermark(watermarks, FIRST_DISK_INCARNATION) >= Some(FIRST_START_WATERMARK) {
             // A redeployed disk has no other trace of this, and `peer` may be redeployed next.
-            self.file.watermarks.insert(host.context.node, vec![FIRST_START_WATERMARK]);
+            self.record_watermark(host.context.node, FIRST_START_WATERMARK, host);
         }
         self.write_at = Some(host.get_time());
         let lost_shards = self.file.start_checks.record_answer(peer, watermarks);
@@ -254,6 +266,13 @@ impl Boot {
 
     pub fn finish_rollback(&mut self, host: &mut Host) {
         self.is_rolling_back = false;
+        self.draw_incarnation(host);
+    }
+
+    fn draw_incarnation(&mut self, host: &mut Host) {
+        self.confirmation = None;
+        // What the replicas have sent must leave under the old incarnation.
+        host.outbox.mark_all_urgent();
         self.file.replace_incarnation(host.rng.random());
         self.required_sequence = host.wal.get_last_sequence();
         self.write_at = Some(host.get_time());
@@ -265,17 +284,20 @@ impl Boot {
         peer: NodeId,
         watermark: DiskWatermark,
         replaced_incarnations: &[u64],
-        host: &Host,
+        host: &mut Host,
     ) {
         for &disk_incarnation in replaced_incarnations {
-            let end = DiskWatermark { disk_incarnation, boot_epoch: u64::MAX, wal_position: 0 };
-            self.record_peer_watermark(peer, end, host);
+            self.record_watermark(peer, DiskWatermark::for_replaced(disk_incarnation), host);
         }
-        self.record_peer_watermark(peer, watermark, host);
+        // The other reports are not about the sender's process.
+        if watermark != FIRST_START_WATERMARK && !watermark.is_replaced() {
+            self.check_report(peer, watermark, host);
+        }
+        self.record_watermark(peer, watermark, host);
     }
 
-    fn record_peer_watermark(&mut self, peer: NodeId, watermark: DiskWatermark, host: &Host) {
-        let watermarks = self.file.watermarks.entry(peer).or_default();
+    fn record_watermark(&mut self, node: NodeId, watermark: DiskWatermark, host: &Host) {
+        let watermarks = self.file.watermarks.entry(node).or_default();
         let is_new_epoch = match watermarks
             .iter_mut()
             .find(|known| known.disk_incarnation == watermark.disk_incarnation)
@@ -289,8 +311,9 @@ impl Boot {
                 true
             }
         };
+        let is_urgent = is_new_epoch || watermark.is_superseded();
         let time =
-            host.get_time() + if is_new_epoch { Duration::ZERO } else { WATERMARK_WRITE_INTERVAL };
+            host.get_time() + if is_urgent { Duration::ZERO } else { WATERMARK_WRITE_INTERVAL };
         self.write_at = Some(self.write_at.map_or(time, |earlier| earlier.min(time)));
     }
 

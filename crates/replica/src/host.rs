@@ -41,6 +41,8 @@ pub struct Host {
     /// The node started without state and has not compared its map with a peer's, so the map may
     /// list tokens that were revoked.
     pub is_map_unverified: bool,
+    /// Set by [`Action::RecordResumedCopy`], until the next tick.
+    pub has_resumed_copy: bool,
     /// The permanent changes from before the current map's epoch, which outlast that epoch's refusal.
     pub earlier_epoch_map: Option<Arc<ClusterMap>>,
 }
@@ -88,6 +90,7 @@ impl Host {
             Action::AdoptMap(map) => self.adopt_map(&map),
             Action::LearnLeader(hint) => self.learn_leader(shard, hint),
             Action::RecordTerm(term) => self.context.router.record_term(shard, term),
+            Action::RecordResumedCopy => self.has_resumed_copy = true,
             Action::AnnounceLeader(hint) => {
                 for (node, _) in self.context.map.clone().get_members() {
                     self.send_routed(node, RoutedMessage::Leader { shard, hint });

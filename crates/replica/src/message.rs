@@ -22,6 +22,12 @@ pub const PEER_PROTOCOL_VERSION: u32 = 4;
 
 pub const PACKET_BYTES_MAX: usize = 128 << 20;
 
+/// Marks a `WatermarkReply` with a witness's record that a running process is behind.
+pub const NOTICE_NONCE: u64 = 0;
+
+/// Marks a `WatermarkReply` with the watermark of the process that sent the packet.
+const SENDER_NONCE: u64 = 1;
+
 /// The messages for one peer and lane from one poll.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Packet {
@@ -29,9 +35,27 @@ pub struct Packet {
 }
 
 impl Packet {
-    /// Returns roughly the encoded size.
+    /// A packet with a message for a replica ends with `sender`, the watermark of its process, since
+    /// two processes of one node can alternate between any two packets.
+    pub(crate) fn new(mut messages: Vec<Message>, sender: DiskWatermark) -> Self {
+        if messages.iter().any(|message| matches!(message, Message::Shard { .. })) {
+            let watermarks = vec![sender];
+            messages.push(Message::WatermarkReply { nonce: SENDER_NONCE, watermarks });
+        }
+        Self { messages }
+    }
+
+    /// Removes what [`Self::new`] has appended.
+    pub(crate) fn take_sender_watermark(&mut self) -> Option<DiskWatermark> {
+        let sender = self.messages.last()?.get_sender_watermark()?;
+        self.messages.pop();
+        Some(sender)
+    }
+
+    /// Returns roughly the encoded size. The few bytes of the sender's watermark are not counted.
     pub fn get_size_hint(&self) -> usize {
-        self.messages.iter().map(Message::get_size_hint).sum()
+        let messages = self.messages.iter().filter(|it| it.get_sender_watermark().is_none());
+        messages.map(Message::get_size_hint).sum()
     }
 
     /// Moves the cross-shard messages into their own packet, so that a simulation can delay them
@@ -74,6 +98,7 @@ pub enum Message {
     WatermarkQuery {
         nonce: u64,
     },
+    /// With [`NOTICE_NONCE`] or [`SENDER_NONCE`] it answers no query, so earlier versions ignore it.
     WatermarkReply {
         nonce: u64,
         watermarks: Vec<DiskWatermark>,
@@ -109,6 +134,29 @@ pub struct DiskWatermark {
     pub disk_incarnation: u64,
     pub boot_epoch: u64,
     pub wal_position: u64,
+}
+
+impl DiskWatermark {
+    /// Returns the record of an incarnation from which an active copy continues. That copy may be a
+    /// drill's clone, so the record is evidence only against a node that starts.
+    pub fn for_replaced(disk_incarnation: u64) -> Self {
+        Self { disk_incarnation, boot_epoch: u64::MAX, wal_position: 0 }
+    }
+
+    /// Returns the record of an incarnation whose copy has resumed a replica under the same id, beside
+    /// an intact majority. A drill has no such majority, so this is evidence against a running node too.
+    pub fn for_superseded(disk_incarnation: u64) -> Self {
+        Self { disk_incarnation, boot_epoch: u64::MAX, wal_position: u64::MAX }
+    }
+
+    /// Includes a superseded incarnation.
+    pub fn is_replaced(self) -> bool {
+        self >= Self::for_replaced(self.disk_incarnation)
+    }
+
+    pub fn is_superseded(self) -> bool {
+        self == Self::for_superseded(self.disk_incarnation)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -392,6 +440,13 @@ impl RoutedMessage {
 }
 
 impl Message {
+    fn get_sender_watermark(&self) -> Option<DiskWatermark> {
+        match self {
+            Self::WatermarkReply { nonce: SENDER_NONCE, watermarks } => watermarks.first().copied(),
+            _ => None,
+        }
+    }
+
     pub fn get_lane(&self) -> Lane {
         match self {
             // Empty appends too, since they must not overtake the entries before them.

@@ -130,7 +130,8 @@ impl Node {
         if is_full_flush {
             self.pacer.record_flush(now);
         }
-        host.outbox.flush(is_full_flush, |peer, effect| {
+        let sender = self.boot.get_watermark(host);
+        host.outbox.flush(is_full_flush, sender, |peer, effect| {
             host.context.peers.get_mut(peer).last_sent = now;
             host.counters.packets_sent += 1;
             effects.push(effect);

@@ -34,7 +34,8 @@ pub struct NodeFile {
     pub boot_epoch: u64,
     identity: u128,
     /// The highest watermark of each of a peer's recent disk incarnations, oldest first. The node's
-    /// own id is present once a witness has shown that its first state has run.
+    /// own id is present once its first state is known to have run, and also lists the earlier
+    /// incarnations that it has superseded.
     pub watermarks: BTreeMap<NodeId, Vec<DiskWatermark>>,
     /// The WAL's durable end. It follows the other fields, and is absent in format 1.
     #[serde(skip)]

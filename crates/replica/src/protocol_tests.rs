@@ -6,7 +6,7 @@ use std::time::Duration;
 use bursa_protocol::{NodeId, Role, Time};
 use bursa_storage::MemoryDisk;
 
-use crate::message::{MembershipQuery, MembershipReply, Message, ShardMessage};
+use crate::message::{DiskWatermark, MembershipQuery, MembershipReply, Message, ShardMessage};
 use crate::raft_types::{
     FIRST_INCARNATION, GENESIS, Membership, RaftMessage, RaftMessageKind, ReplicaId,
     create_replica_id,
@@ -16,6 +16,8 @@ use crate::{Effect, Input, Node, NodeConfig, NodeOptions, Packet, create_state};
 
 const STEP: Duration = Duration::from_millis(10);
 const TIMEOUT: Duration = Duration::from_secs(10);
+const PEER_WATERMARK: DiskWatermark =
+    DiskWatermark { disk_incarnation: 7, boot_epoch: 3, wal_position: 0 };
 
 /// Node 0 of a shard on nodes 0 to 2. Node 3 holds no replica.
 struct TestNode {
@@ -99,7 +101,7 @@ impl TestNode {
     }
 
     fn receive(&mut self, peer: NodeId, message: ShardMessage) {
-        let packet = Packet { messages: vec![Message::Shard { shard: 0, message }] };
+        let packet = Packet::new(vec![Message::Shard { shard: 0, message }], PEER_WATERMARK);
         self.node.handle(Input::Packet { peer, packet }, self.now);
     }
 
@@ -185,6 +187,28 @@ fn a_vote_counts_only_once_the_voter_has_answered_the_watermark_query() {
     node.answer_watermark_query(2);
     node.receive_raft_message(2, RaftMessageKind::VoteResponse, 2);
     assert_eq!(node.get_role(), Role::Leader);
+}
+
+/// The original may vote before its own report arrives, and before any notice reaches it.
+#[test]
+fn a_vote_counts_unless_a_copy_has_taken_over_the_voter() {
+    let report = |watermark| Message::Watermark { watermark, replaced_incarnations: Vec::new() };
+    let image = DiskWatermark { boot_epoch: PEER_WATERMARK.boot_epoch + 1, ..PEER_WATERMARK };
+    let disk_incarnation = PEER_WATERMARK.disk_incarnation;
+    for (sender, messages, is_counted) in [
+        ("a copy", vec![report(DiskWatermark::for_superseded(disk_incarnation))], false),
+        ("an image", vec![Message::WatermarkQuery { nonce: 9 }, report(image)], false),
+        ("a copy in a drill", vec![report(DiskWatermark::for_replaced(disk_incarnation))], true),
+        ("an image in a drill", vec![report(image)], true),
+    ] {
+        let mut node = TestNode::start(false);
+        node.wait_for_raft_message(RaftMessageKind::PreVote);
+        node.receive_raft_message(1, RaftMessageKind::PreVoteResponse, 2);
+        node.wait_for_raft_message(RaftMessageKind::Vote);
+        node.node.handle(Input::Packet { peer: 2, packet: Packet { messages } }, node.now);
+        node.receive_raft_message(2, RaftMessageKind::VoteResponse, 2);
+        assert_eq!(node.get_role() == Role::Leader, is_counted, "after the report of {sender}");
+    }
 }
 
 /// A voter that has not applied the removal still needs this replica for a majority.

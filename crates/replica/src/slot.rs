@@ -90,7 +90,8 @@ impl ExecutorSlot {
     }
 
     pub fn has_queued_rollback(&self) -> bool {
-        let is_rollback = |input| matches!(input, &ShardInput::Rollback);
+        let is_rollback =
+            |input| matches!(input, &ShardInput::Rollback | &ShardInput::Supersession);
         matches!(&self.state, State::Running { inputs, .. } if inputs.iter().any(is_rollback))
     }
 

@@ -99,9 +99,14 @@ impl ConsensusReplica {
     }
 
     /// Returns when a leader that needs followers last heard from one.
-    pub fn get_last_follower_contact(&self) -> Option<Duration> {
+    fn get_last_follower_contact(&self) -> Option<Duration> {
         let leadership = self.leadership.as_ref().filter(|_| self.can_hand_over())?;
         Some(leadership.last_heard.values().copied().fold(leadership.since, Duration::max))
+    }
+
+    /// Returns when the replica last heard from its leader or, if it leads, from a follower.
+    pub fn get_last_quorum_contact(&self) -> Duration {
+        self.get_last_follower_contact().unwrap_or(self.last_leader_contact)
     }
 
     /// Tells the placed nodes that do not follow yet whom to ask for admission, since the

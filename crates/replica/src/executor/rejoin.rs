@@ -258,6 +258,10 @@ impl ShardExecutor {
         };
         match self.consensus.state.compare_logs(own, context.get_time()) {
             ComparisonResult::Resumed { term } => {
+                // Copies of a first state resume without an intact majority, and stay loaded.
+                if !self.consensus.state.is_loaded() {
+                    self.output.push(Action::RecordResumedCopy);
+                }
                 self.consensus.raft.enter_term_without_vote(term);
                 self.update_leadership(context);
                 self.write_state();

@@ -41,10 +41,7 @@ impl ShardExecutor {
             self.standby.last_applied = (applied_index, now);
             self.standby.sender.stop_rounds();
         }
-        let last_contact = self
-            .consensus
-            .get_last_follower_contact()
-            .unwrap_or(self.consensus.last_leader_contact);
+        let last_contact = self.consensus.get_last_quorum_contact();
         let is_isolated =
             now >= last_contact + STANDBY_DELAY && self.consensus.raft.get_applicable_count() == 0;
         // A leader transmits only after a commit, and heartbeats continue without any.

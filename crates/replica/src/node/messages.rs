@@ -17,12 +17,17 @@ use crate::{Lane, Packet};
 const MAP_SEND_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Node {
-    pub(super) fn receive_packet(&mut self, peer: NodeId, packet: Packet) {
+    pub(super) fn receive_packet(&mut self, peer: NodeId, mut packet: Packet) {
         let now = self.host.get_time();
         let sender = self.host.context.peers.get_mut(peer);
         sender.record_packet(now);
         if packet.messages.first().is_some_and(|message| message.get_lane() == Lane::Bulk) {
             sender.last_part_received = now;
+        }
+        if let Some(sender) = packet.take_sender_watermark()
+            && !self.boot.admit_process(peer, sender, &mut self.host)
+        {
+            packet.messages.retain(|message| !matches!(message, Message::Shard { .. }));
         }
         for message in packet.messages {
             self.receive_message(peer, message);
@@ -62,10 +67,15 @@ impl Node {
                 self.broadcast(|| ShardInput::PeerRestart(peer));
             }
             Message::WatermarkReply { nonce, watermarks } => {
-                if let Some(shards) = self.boot.receive_reply(peer, nonce, &watermarks, host) {
-                    shards.into_iter().for_each(|shard| self.dispatch(shard, ShardInput::Rollback));
-                    self.finish_rollback();
+                let shards = self.boot.receive_reply(peer, nonce, &watermarks, host);
+                let is_superseded = self.boot.receive_notice(peer, &watermarks, host);
+                for shard in shards.into_iter().flatten() {
+                    self.dispatch(shard, ShardInput::Rollback);
                 }
+                if is_superseded {
+                    self.broadcast(|| ShardInput::Supersession);
+                }
+                self.finish_rollback();
             }
             Message::Watermark { watermark, replaced_incarnations } => {
                 self.boot.record_peer_report(peer, watermark, &replaced_incarnations, host)

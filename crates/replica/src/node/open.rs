@@ -155,6 +155,7 @@ impl Node {
             credit_latency: LatencyHistogram::default(),
             rng: SmallRng::seed_from_u64(seed),
             is_map_unverified: false,
+            has_resumed_copy: false,
             earlier_epoch_map: None,
         };
 

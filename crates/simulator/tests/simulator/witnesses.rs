@@ -75,24 +75,31 @@ fn the_original_of_moved_files_is_not_trusted() {
     }
 }
 
-/// Returns a cluster that runs only a node without replicas and the resumed original of a moved
-/// voter, and its voters as `[moved, current, lagging]`. Only `current` holds a confirmed payment
-/// of 1 to account 1, which it committed with the copy.
+/// Returns a cluster that runs only the resumed original of a moved voter, and its nodes as
+/// `[moved, current, lagging, spare]`. Only `current` holds a confirmed payment of 1 to account 1,
+/// which it committed with the copy. `moved_index` is the voter's index in the placement, and
+/// `start_copy` restarts it on the copy.
 ///
 /// A simulated node has one process, so the copy runs in a second scenario with the same seed, whose
 /// disks the other nodes then receive. The checker has not seen those commits, so it cannot run.
-fn resume_original_after_move() -> (Scenario, [NodeId; 3]) {
+fn resume_original_after_move(
+    moved_index: usize,
+    start_copy: impl FnOnce(&mut Scenario, NodeId),
+) -> (Scenario, [NodeId; 4]) {
     let [mut scenario, mut copy_scenario] = [(); 2].map(|()| {
         let mut scenario = Scenario::new(1, 4);
         scenario.advance(REPORT_TIME);
         scenario
     });
-    let voters @ [moved, _, lagging] = scenario.get_replica_nodes(0);
+    let mut voters = scenario.get_replica_nodes(0);
+    voters.rotate_left(moved_index);
+    let [moved, current, lagging] = voters;
+    let spare = (0..4).find(|node| !voters.contains(node)).unwrap();
     let other_nodes = Vec::from_iter((0..4).filter(|&node| node != moved));
     scenario.cluster.set_paused(moved, true);
     other_nodes.iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::PowerLoss));
 
-    move_files(&mut copy_scenario, moved);
+    start_copy(&mut copy_scenario, moved);
     copy_scenario.wait_until(Harness::is_healthy);
     copy_scenario.settle_new_transfers(0, 2, 8);
     copy_scenario.advance(REPORT_TIME);
@@ -105,13 +112,13 @@ fn resume_original_after_move() -> (Scenario, [NodeId; 3]) {
     run_without_checker(cluster, pause_duration);
     for node in other_nodes {
         cluster.get_disk(node).restore_image(copy_scenario.cluster.get_disk(node).get_image());
-        if !voters.contains(&node) {
-            cluster.start_node(node);
-        }
     }
     cluster.set_paused(moved, false);
-    run_without_checker(cluster, 2 * REPORT_TIME);
-    (scenario, voters)
+    (scenario, [moved, current, lagging, spare])
+}
+
+fn start_file_copy(scenario: &mut Scenario, node: NodeId) {
+    move_files(scenario, node);
 }
 
 fn run_without_checker(cluster: &mut Cluster, duration: Duration) {
@@ -138,7 +145,10 @@ fn read_payee_balance(cluster: &mut Cluster) -> Option<Amount> {
 
 #[test]
 fn the_resumed_original_of_a_moved_node_is_not_trusted_after_a_restart() {
-    let (mut scenario, [moved, current, lagging]) = resume_original_after_move();
+    let (mut scenario, [moved, current, lagging, spare]) =
+        resume_original_after_move(0, start_file_copy);
+    scenario.cluster.start_node(spare);
+    run_without_checker(&mut scenario.cluster, 2 * REPORT_TIME);
     stop_nodes(&mut scenario, &[moved]);
     let cluster = &mut scenario.cluster;
     cluster.start_node(moved);
@@ -149,15 +159,35 @@ fn the_resumed_original_of_a_moved_node_is_not_trusted_after_a_restart() {
     assert_eq!(read_payee_balance(cluster), Some(INITIAL_BALANCE + 1));
 }
 
-/// A node queries its witnesses only when it starts.
-#[test]
-#[should_panic(expected = "the shard lost a confirmed payment")]
-fn known_issue_the_resumed_original_of_a_moved_node_votes_until_it_restarts() {
-    let (mut scenario, [_, _, lagging]) = resume_original_after_move();
-    scenario.cluster.start_node(lagging);
-    if let Some(balance) = read_payee_balance(&mut scenario.cluster) {
-        assert_eq!(balance, INITIAL_BALANCE + 1, "the shard lost a confirmed payment");
+/// The original is the leader or either follower, and only the lagging voter can tell it.
+#[track_caller]
+fn assert_resumed_original_does_not_vote(start_copy: fn(&mut Scenario, NodeId)) {
+    for moved_index in 0..3 {
+        let (mut scenario, [_, current, lagging, _]) =
+            resume_original_after_move(moved_index, start_copy);
+        let cluster = &mut scenario.cluster;
+        cluster.start_node(lagging);
+        assert_eq!(read_payee_balance(cluster), None, "a rolled-back shard has a leader");
+        cluster.start_node(current);
+        assert_eq!(read_payee_balance(cluster), Some(INITIAL_BALANCE + 1));
+        // The shard then needs the original's vote.
+        cluster.stop_node(current, Stop::Kill);
+        assert_eq!(read_payee_balance(cluster), Some(INITIAL_BALANCE + 1), "voter {moved_index}");
     }
+}
+
+#[test]
+fn the_resumed_original_of_a_moved_node_does_not_vote() {
+    assert_resumed_original_does_not_vote(start_file_copy);
+}
+
+/// A disk image keeps its inodes, so its start equals a restart.
+#[test]
+fn the_resumed_original_of_a_disk_image_does_not_vote() {
+    assert_resumed_original_does_not_vote(|scenario, node| {
+        stop_nodes(scenario, &[node]);
+        start_nodes(scenario, &[node]);
+    });
 }
 
 /// The short starts end before the boot epoch is raised, but each appends to the WAL.
@@ -387,8 +417,7 @@ fn assert_restart_keeps_majority(scenario: &mut Scenario) {
 }
 
 #[test]
-#[should_panic(expected = "shard 0 has no majority after a restart")]
-fn known_issue_running_clones_take_the_votes_of_their_originals() {
+fn running_clones_cost_their_originals_no_vote() {
     let mut scenario = Scenario::new(1, 3);
     for _ in 0..2 {
         deliver_drill_packets(&mut scenario);
@@ -398,8 +427,40 @@ fn known_issue_running_clones_take_the_votes_of_their_originals() {
 }
 
 #[test]
-#[should_panic(expected = "shard 0 has no majority after a restart")]
-fn known_issue_a_clone_without_replicas_takes_the_votes_of_running_nodes() {
+fn a_rollback_is_detected_after_running_clones_have_reached_the_cluster() {
+    for is_image_before_drill in [true, false] {
+        let mut scenario = Scenario::new(1, 3);
+        let mut image = scenario.cluster.get_disk(0).get_image();
+        deliver_drill_packets(&mut scenario);
+        scenario.advance(REPORT_TIME);
+        if !is_image_before_drill {
+            image = scenario.cluster.get_disk(0).get_image();
+        }
+        assert_rollback_is_detected(scenario, |it| it.cluster.get_disk(0).restore_image(image));
+    }
+}
+
+/// A notice alone must not cost a vote, since no third voter can confirm the other two.
+#[test]
+fn two_voters_keep_serving_after_running_clones_have_reached_them() {
+    let mut scenario = Scenario::new(1, 3);
+    scenario.advance(REPORT_TIME);
+    let packets = scenario.cluster.capture_drill_packets(Duration::from_millis(300));
+    let drill_duration = packets.end_time - scenario.get_time();
+    scenario.advance(drill_duration);
+    stop_nodes(&mut scenario, &[0]);
+    scenario.cluster.deliver_drill_packets(packets);
+    scenario.settle_new_transfers(0, 1, 8);
+    scenario.advance(REPORT_TIME);
+    stop_nodes(&mut scenario, &[1, 2]);
+    start_nodes(&mut scenario, &[1, 2]);
+    scenario.settle_new_transfers(0, 1, 8);
+    start_nodes(&mut scenario, &[0]);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn a_clone_without_replicas_costs_the_running_nodes_no_vote() {
     let mut scenario = Scenario::new(1, 4);
     let clone = recover_spare_clone(&mut scenario);
     scenario.replace_with_clone(clone);
