@@ -6,13 +6,13 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bursa_client::{Client, ClientError, PayrollClient};
 use bursa_protocol::{
-    Account, AccountId, AccountStatus, Amount, EncodedRows, PayrollBatch, PayrollContent,
-    PayrollPayments, Rewind, TransferId, TransferResult, TransferStatus,
+    Account, AccountId, AccountStatus, Amount, ContentDigest, EncodedRows, PayrollBatch,
+    PayrollContent, PayrollPayments, Rewind, TransferId, TransferResult, TransferStatus,
 };
 use compact_str::CompactString;
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
-use ring::digest::{Context, SHA256};
+use ring::digest::{Context, SHA256, digest};
 
 use crate::lookalikes::{find_padded_accounts, is_exact_reading};
 use crate::payees::{UnavailableShards, find_unpayable_accounts, resolve_external_ids};
@@ -44,6 +44,9 @@ pub struct Payroll {
     /// The rows that have an account, as the payer's shard stores them.
     pub(crate) chunks: Vec<EncodedRows>,
     pub(crate) has_stored_rows: bool,
+    /// Whether the batch was recently opened with this content, or the payer overrides its guard.
+    pub(crate) is_content_accepted: bool,
+    pub(crate) has_retried_rows: bool,
     /// The payer's revision up to which no other batch repeats the pending rows.
     pub(crate) compared_revision: Option<u64>,
     /// The ledger's record of the batch, from before the rows were looked up.
@@ -143,6 +146,8 @@ impl Payroll {
             content,
             chunks,
             has_stored_rows: false,
+            is_content_accepted: false,
+            has_retried_rows: false,
             compared_revision: None,
             unrecorded_until_unix_ms: page.unrecorded_until_unix_ms,
             batch: page.batches.pop(),
@@ -267,6 +272,7 @@ impl Payroll {
             entry.generation += 1;
             entry.id = derive_transfer_id(batch_name, &entry.row.get_key(), entry.generation);
             entry.state = RowState::Pending;
+            self.has_retried_rows = true;
         }
     }
 
@@ -409,6 +415,13 @@ pub(crate) fn compute_content(mut payments: Vec<Payment>) -> (PayrollContent, Ve
     };
     payments.truncate(payments.partition_point(|&(payee, _)| payee < UNRESOLVED));
     (content, encode_chunks(&payments))
+}
+
+/// Returns the digest that records a file of which only some unpaid rows were compared with the
+/// other batches. No file has it, so no run counts as resuming it.
+pub(crate) fn derive_partial_digest(file_digest: ContentDigest) -> ContentDigest {
+    let hash = digest(&SHA256, &[&b"partial"[..], &file_digest].concat());
+    hash.as_ref().try_into().expect("a SHA-256 digest has 32 bytes")
 }
 
 /// Gives a row without an account the one that its padded or escaped cell names. Returns a second
