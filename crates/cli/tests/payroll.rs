@@ -450,3 +450,19 @@ fn a_refused_run_replaces_the_results_of_an_earlier_batch() {
         assert!(results.as_ref().unwrap().contains(status), "{results:?}");
     }
 }
+
+#[test]
+fn a_command_that_fails_in_its_guards_replaces_the_results_file() {
+    let (cluster, _, [payer, alive, _]) = start_cluster_with_dead_shard(|_, _| {});
+    // The search for look-alikes of a plain number needs every shard.
+    let rows = format!("reference,external_id,amount\na,{},1\n", get_external_id("", alive));
+    cluster.directory.write_file("pay.csv", rows);
+    let created = cluster.client.create_accounts(vec![get_external_id("", alive)]);
+    cluster.block_on(created).unwrap();
+    for action in ["check", "run"] {
+        cluster.directory.write_file("out.csv", "credited");
+        let flags = format!("--from {payer} --batch b --timeout 5s --results out.csv");
+        cluster.run_command(&format!("payroll {action} pay.csv {flags}")).assert_code(4);
+        assert!(cluster.directory.read_file("out.csv").contains("pending"), "action is {action}");
+    }
+}

@@ -250,11 +250,17 @@ async fn check_payroll(
     source: &Source,
     checks: &CheckOptions,
 ) -> anyhow::Result<Exit> {
-    let mut problems = checks.find_refusals(payroll).await?;
-    problems.extend(payroll.check_replay_age());
-    problems.extend(payroll.find_problems().await?);
-    require_payee_shards(payroll)?;
-    write_results(payroll, source.prepare_results_file()?)?;
+    let results_file = source.prepare_results_file()?;
+    let find_problems = async {
+        let mut problems = checks.find_refusals(payroll).await?;
+        problems.extend(payroll.check_replay_age());
+        problems.extend(payroll.find_problems().await?);
+        require_payee_shards(payroll).map(|()| problems)
+    };
+    let problems = match find_problems.await {
+        Ok(problems) => write_results(payroll, results_file).map(|()| problems)?,
+        Err(error) => return Err(write_results_after_error(payroll, results_file, error)),
+    };
     if !problems.is_empty() {
         return refuse_run(context, problems);
     }
@@ -293,15 +299,16 @@ async fn run_payroll(
         allows_repeated_payee: checks.allow_repeated_payee,
     };
     let opening = open_batch(&context, &mut payroll, checks, options);
-    let outcome = match interrupts.run_until_signal(opening).await.transpose()? {
-        Some(Opening::Refused(exit)) => {
+    let outcome = match interrupts.run_until_signal(opening).await {
+        Some(Err(error)) => return Err(write_results_after_error(&payroll, results_file, error)),
+        Some(Ok(Opening::Refused(exit))) => {
             return write_results(&payroll, results_file).map(|()| exit);
         }
-        Some(Opening::Conflicting(conflicts)) => {
+        Some(Ok(Opening::Conflicting(conflicts))) => {
             write_results(&payroll, results_file)?;
             return refuse_run(&context, conflicts);
         }
-        Some(Opening::Open) => pay_rows(&mut payroll, payment_options, &mut interrupts).await,
+        Some(Ok(Opening::Open)) => pay_rows(&mut payroll, payment_options, &mut interrupts).await,
         None => Ok(()),
     };
     let written = write_results(&payroll, results_file);
@@ -397,6 +404,19 @@ fn refuse_run(context: &Context, mut problems: Vec<Problem>) -> anyhow::Result<E
 
 fn write_results(payroll: &Payroll, file: Option<ResultsFile>) -> anyhow::Result<()> {
     file.map_or(Ok(()), |file| file.write_results(payroll))
+}
+
+/// Replaces the results of an earlier run, which could pass for this one's. Returns `error`, which
+/// determines the exit code.
+fn write_results_after_error(
+    payroll: &Payroll,
+    file: Option<ResultsFile>,
+    error: anyhow::Error,
+) -> anyhow::Error {
+    if let Err(write_error) = write_results(payroll, file) {
+        print_notice(&format!("error: {write_error:#}"));
+    }
+    error
 }
 
 fn create_separator_parser() -> impl TypedValueParser<Value = DecimalSeparator> {
