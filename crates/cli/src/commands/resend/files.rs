@@ -45,6 +45,8 @@ struct AccountRow {
     account: String,
 }
 
+const OPTIONAL_COLUMNS: [&str; 5] = ["kind", "reference", "refund_of", "leg_index", "leg_count"];
+
 /// The `statement.csv` of the HTTP API has these, besides all that `resend` requires.
 const STATEMENT_COLUMNS: [&str; 4] = ["kind", "height", "unix_ms", "balance"];
 
@@ -57,27 +59,34 @@ pub fn read_transfers(
 ) -> anyhow::Result<ListedTransfers> {
     let (mut transfers, mut credits) = (Vec::new(), Vec::new());
     for path in paths {
-        visit_rows(path, &["id", "from", "to", "amount"], |row: TransferRow| {
-            let list = match row.kind.as_deref() {
-                None | Some("transfer") => &mut transfers,
-                Some("credit") => &mut credits,
-                Some(kind) if is_exported_kind(kind) => return Ok(()),
-                Some(kind) => anyhow::bail!("kind is {kind:?}, but must be transfer or an event's"),
-            };
-            let id =
-                TransferId::parse_str(&row.id).with_context(|| format!("id is {:?}", row.id))?;
-            let (from, to) = (parse_cell("from", &row.from)?, parse_cell("to", &row.to)?);
-            let amount = context.parse_amount("amount", &row.amount)?;
-            ensure!(amount > 0, "amount must be greater than zero");
-            ensure!(from != to, "from and to are the same account");
-            ensure!(
-                row.leg_index.is_none() || !is_system_account(to),
-                "to is {:?}, but a leg cannot pay a system account",
-                row.to
-            );
-            list.push((Transfer { id, from, to, amount, max_fee }, parse_details(&row)?));
-            Ok(())
-        })?;
+        visit_rows(
+            path,
+            &["id", "from", "to", "amount"],
+            &OPTIONAL_COLUMNS,
+            |row: TransferRow| {
+                let list = match row.kind.as_deref() {
+                    None | Some("transfer") => &mut transfers,
+                    Some("credit") => &mut credits,
+                    Some(kind) if is_exported_kind(kind) => return Ok(()),
+                    Some(kind) => {
+                        anyhow::bail!("kind is {kind:?}, but must be transfer or an event's")
+                    }
+                };
+                let id = TransferId::parse_str(&row.id)
+                    .with_context(|| format!("id is {:?}", row.id))?;
+                let (from, to) = (parse_cell("from", &row.from)?, parse_cell("to", &row.to)?);
+                let amount = context.parse_amount("amount", &row.amount)?;
+                ensure!(amount > 0, "amount must be greater than zero");
+                ensure!(from != to, "from and to are the same account");
+                ensure!(
+                    row.leg_index.is_none() || !is_system_account(to),
+                    "to is {:?}, but a leg cannot pay a system account",
+                    row.to
+                );
+                list.push((Transfer { id, from, to, amount, max_fee }, parse_details(&row)?));
+                Ok(())
+            },
+        )?;
     }
     let mut listed = ListedTransfers::default();
     for rows in group_rows(transfers.into_iter().chain(credits))? {
@@ -157,7 +166,7 @@ fn join_rows(mut rows: TransferRows) -> Option<DetailedTransfer> {
 /// Returns the external id of each former account id.
 pub fn read_accounts(path: &Path) -> anyhow::Result<BTreeMap<AccountId, String>> {
     let (mut external_ids, mut accounts) = (BTreeMap::new(), HashMap::new());
-    visit_rows(path, &["external_id", "account"], |row: AccountRow| {
+    visit_rows(path, &["external_id", "account"], &[], |row: AccountRow| {
         let account = parse_cell("account", &row.account)?;
         let external_id = unescape_cell(&row.external_id).to_owned();
         ensure!(
@@ -176,9 +185,14 @@ fn parse_cell(column: &str, text: &str) -> anyhow::Result<AccountId> {
     })
 }
 
+fn normalize_header(name: &str) -> String {
+    name.chars().filter(|it| it.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+}
+
 fn visit_rows<T: DeserializeOwned>(
     path: &Path,
     required_columns: &[&str],
+    optional_columns: &[&str],
     mut visit: impl FnMut(T) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let mut read = || {
@@ -187,6 +201,15 @@ fn visit_rows<T: DeserializeOwned>(
         let has_column = |column: &&str| header.iter().any(|it| it == *column);
         for column in required_columns {
             ensure!(has_column(column), "the header has no column {column:?}");
+        }
+        // Other columns are ignored, but a misspelled one would drop a part of each transfer.
+        for column in optional_columns.iter().filter(|column| !has_column(column)) {
+            let is_misspelled = |name: &&str| normalize_header(name) == normalize_header(column);
+            if let Some(name) = header.iter().find(is_misspelled) {
+                anyhow::bail!(
+                    "the header has column {name:?}; rename it to {column:?}, or remove it"
+                );
+            }
         }
         ensure!(
             !STATEMENT_COLUMNS.iter().all(has_column),
