@@ -269,22 +269,16 @@ async fn a_new_batch_is_checked_for_replaced_rows_until_the_rewind_expires() {
     }
 }
 
-/// Version 0.2.0 has just reopened the shard, which reports the start of its history for both times.
+/// The shard reports the start of its history for both times, and for `guarded_since_unix_ms`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the replaced row is not refused")]
-async fn known_issue_a_batch_without_a_trace_is_unguarded_if_0_2_0_did_not_know_the_cut() {
-    let find_refusals_after_rewind = |reopened_unix_ms| {
-        find_refusals(vec![create_debit(create_transfer_id(), 1, 100)], move |page| {
-            let point =
-                HistoryPoint { last_entry: Stamp { height: 0, unix_ms: 0 }, event_count: 0 };
-            page.batches.clear();
-            page.rewinds = vec![Rewind { point, reopened_unix_ms }];
-            page.guarded_since_unix_ms = NOW_UNIX_MS - 7 * DAY_MS;
-            page.unrecorded_until_unix_ms = Some(NOW_UNIX_MS);
-        })
-    };
-    assert_eq!(find_refusals_after_rewind(NOW_UNIX_MS).await.len(), 1);
-    assert_eq!(find_refusals_after_rewind(0).await.len(), 1, "the replaced row is not refused");
+async fn a_batch_without_a_trace_is_guarded_if_0_2_0_did_not_know_the_cut() {
+    let refusals = find_refusals(vec![create_debit(create_transfer_id(), 1, 100)], |page| {
+        page.batches.clear();
+        let point = HistoryPoint { last_entry: Stamp::default(), event_count: 0 };
+        page.rewinds = vec![Rewind { point, reopened_unix_ms: 0 }];
+        page.guarded_since_unix_ms = 0;
+    });
+    assert_eq!(refusals.await.len(), 1);
 }
 
 /// Version 0.2.0 has just reopened the shard, which reports the time of the cut instead.
@@ -314,21 +308,45 @@ async fn an_unrecorded_batch_is_guarded_if_the_next_one_follows_without_a_pause(
     assert!(refusals.await[0].contains("as an unrecorded batch"));
 }
 
+/// Resends a row of 1.00 to account 1, whose payer has the payroll debit `debit`.
+async fn resend_row(
+    debit: Event,
+    update_page: impl Fn(&mut PayrollPage) + Send + Sync + 'static,
+) -> Vec<ResendOutcome> {
+    let update_page = Arc::new(update_page);
+    let shard = MockShard { debits: vec![debit], update_page, ..MockShard::new() };
+    let client = Client::with_connector(create_map(), Arc::new(shard));
+    let transfer = Transfer { id: create_row_id(1), from: 0, to: 1, amount: 100, max_fee: 0 };
+    resend_transfers(&client, &[transfer.into()]).await.unwrap()
+}
+
 /// A second rewind has lost the batch of the rerun, and has restored its debit over 7 days ago.
 #[tokio::test(start_paused = true)]
 async fn resend_withholds_a_row_whose_rerun_has_left_only_an_expired_restored_debit() {
-    let update_page = Arc::new(|page: &mut PayrollPage| {
+    let outcomes = resend_row(create_debit(create_row_id(0), 1, 100), |page| {
         page.batches.clear();
         page.rewinds = vec![create_rewind(CUT_UNIX_MS + 1), create_rewind(CUT_UNIX_MS + 2)];
         page.may_have_batchless_debits = true;
     });
-    let debits = vec![create_debit(create_row_id(0), 1, 100)];
-    let shard = MockShard { debits, update_page, ..MockShard::new() };
-    let client = Client::with_connector(create_map(), Arc::new(shard));
-    let transfer = Transfer { id: create_row_id(1), from: 0, to: 1, amount: 100, max_fee: 0 };
-    let transfers = [DetailedTransfer { transfer, details: TransferDetails::default() }];
-    let outcomes = resend_transfers(&client, &transfers).await.unwrap();
-    assert_eq!(outcomes, [ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid)]);
+    assert_eq!(outcomes.await, [ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid)]);
+}
+
+/// The restored history has paid the row under another id, with a record or by version 0.1.0.
+#[tokio::test(start_paused = true)]
+async fn resend_withholds_a_row_whose_payee_was_paid_long_before_the_rewind() {
+    let stamp = Stamp { height: 0, unix_ms: CUT_UNIX_MS - 40 * DAY_MS };
+    let debit = Event { index: 0, stamp, ..create_debit(create_row_id(0), 1, 90) };
+    for has_record in [true, false] {
+        let outcomes = resend_row(debit, move |page| {
+            page.batches[0].paid = PayrollPayments::default();
+            page.batches[0].paid.add_payments(1, 90, stamp.unix_ms);
+            page.batches.retain(|_| has_record);
+            page.unrecorded_until_unix_ms = (!has_record).then_some(stamp.unix_ms);
+            page.rewinds = vec![create_rewind(CUT_UNIX_MS + 1)];
+        });
+        let expected = [ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid)];
+        assert_eq!(outcomes.await, expected, "has_record is {has_record}");
+    }
 }
 
 /// The listed id stands for one that was paid in a history of which the shard has no record.
