@@ -263,6 +263,12 @@ impl PayrollBatches {
         self.rewinds.resize(length, (point, reopened_unix_ms));
     }
 
+    /// Whether a rewind of a format before 5 may have reopened the shard within the claim retention
+    /// time. Those formats had no timeline either, so the reopening precedes its first sample.
+    pub fn may_have_recent_unlisted_rewind(&self, height: u64, block_interval_ms: u64) -> bool {
+        self.rewinds.is_empty() && !self.timeline.covers_retention_time(height, block_interval_ms)
+    }
+
     /// Returns when the shard reopened after its latest rewind.
     pub fn get_reopened_unix_ms(&self) -> Option<u64> {
         self.rewinds.last().map(|&(_, reopened_unix_ms)| reopened_unix_ms)

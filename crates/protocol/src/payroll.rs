@@ -218,7 +218,8 @@ pub struct PayrollPage {
     pub restored_count: u64,
     /// All rewinds of the shard, oldest first.
     pub rewinds: Vec<Rewind>,
-    /// The start of the claim retention time, by the same rule as `recent_since_unix_ms`.
+    /// The start of the claim retention time, by the same rule as `recent_since_unix_ms`. Zero
+    /// while a rewind whose `reopened_unix_ms` was not stored may be within that time.
     pub guarded_since_unix_ms: u64,
     /// Whether a row of the payer may be paid under a later id while an earlier one has no record,
     /// because the shard lost that rejection.

@@ -91,7 +91,7 @@ pub fn plan_request(
                 has_restored_debits: batches.has_restored_debits(key.0),
                 restored_count: batches.get_restored_count(key.0),
                 rewinds: list_rewinds(ledger),
-                guarded_since_unix_ms: get_cutoffs(ledger, header).claims_unix_ms,
+                guarded_since_unix_ms: get_guarded_since(ledger, header),
                 may_have_batchless_debits: batches.may_have_batchless_debits(key.0),
                 unix_ms: header.unix_ms,
                 recent_since_unix_ms: cutoff_unix_ms,
@@ -217,6 +217,14 @@ fn list_rewinds(ledger: &Ledger) -> Vec<Rewind> {
         true => Vec::from_iter(ledger.get_rewind_point().map(create_rewind)),
         false => rewinds,
     }
+}
+
+/// Returns the earliest `reopened_unix_ms` of a rewind that still guards new batches.
+fn get_guarded_since(ledger: &Ledger, header: &Header) -> u64 {
+    let (height, interval_ms) = (ledger.get_height(), ledger.config.block_interval_ms.into());
+    let is_unbounded = ledger.has_recovered()
+        && ledger.payroll.may_have_recent_unlisted_rewind(height, interval_ms);
+    if is_unbounded { 0 } else { get_cutoffs(ledger, header).claims_unix_ms }
 }
 
 fn get_cutoffs(ledger: &Ledger, header: &Header) -> Cutoffs {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use bursa_ledger::Ledger;
 use bursa_protocol::*;
 use rand::prelude::*;
 
@@ -546,6 +547,39 @@ fn an_earlier_rewind_is_listed_after_the_claim_retention_time() {
     assert_eq!(list_rewind_points(&mut cluster), points);
     cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS + EXPIRY_DELAY_MS);
     assert_eq!(list_rewind_points(&mut cluster), points);
+}
+
+/// Makes shard 0 lack the list of its rewinds, as after an upgrade from a format before 5.
+fn remove_rewind_list(cluster: &mut Cluster) {
+    let rewinds = cluster.get_page("").rewinds.into_iter();
+    let (mut list, mut snapshot) = (Vec::new(), Vec::new());
+    wire::encode_value(
+        &Vec::from_iter(rewinds.map(|it| (it.point, it.reopened_unix_ms))),
+        &mut list,
+    );
+    cluster.get_ledger(0).encode_snapshot(&mut snapshot);
+    let start = snapshot.windows(list.len()).position(|bytes| bytes == list).unwrap();
+    snapshot.splice(start..start + list.len(), [0]);
+    cluster.shards[0].ledger = Ledger::decode_snapshot(cluster.config, 0, &snapshot).unwrap();
+    cluster.start_leader(0);
+}
+
+#[test]
+fn an_unlisted_rewind_guards_new_batches_for_the_claim_retention_time_after_the_upgrade() {
+    let mut cluster = create_slow_cluster(create_config(2, 100));
+    cluster.recover_shard(0);
+    cluster.run_blocks(8);
+    remove_rewind_list(&mut cluster);
+    for (duration_ms, is_guarded) in [
+        (0, true),
+        (PAYROLL_CLAIM_RETENTION_MS - PAYROLL_REPEAT_INTERVAL_MS, true),
+        (PAYROLL_REPEAT_INTERVAL_MS + EXPIRY_DELAY_MS, false),
+    ] {
+        cluster.run_for_ms(duration_ms);
+        let page = cluster.get_page("");
+        assert_eq!(page.rewinds[0].reopened_unix_ms, 0);
+        assert_eq!(page.guarded_since_unix_ms == 0, is_guarded, "duration_ms is {duration_ms}");
+    }
 }
 
 #[test]
