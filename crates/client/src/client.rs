@@ -30,6 +30,8 @@ pub struct Client {
     /// Indexed by shard.
     flows: Arc<[Flow]>,
     pub(crate) feed_heads: Arc<FeedHeads>,
+    /// Serializes the token writes of all clones.
+    pub(crate) token_write_lock: Arc<tokio::sync::Mutex<()>>,
     timeout: Duration,
     pub(crate) overload_timeout: Duration,
     pub(crate) caller: Option<Caller>,
@@ -49,6 +51,7 @@ impl Client {
             feed_heads: Arc::new(FeedHeads::new(map.placement.len())),
             router: Arc::new(Router::new(map, connector)),
             search_checkpoints: Arc::default(),
+            token_write_lock: Arc::default(),
             timeout: DEFAULT_TIMEOUT,
             overload_timeout: TIMEOUT_MAX,
             caller: None,

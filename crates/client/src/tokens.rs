@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use bursa_protocol::{
     AccountId, CLUSTER_MAP_SHARD, ClusterMap, Query, Request, RequestError, Response, Scope,
-    ShardId, TokenInfo,
+    ShardId, TokenInfo, UnknownReason,
 };
 use futures::future::join_all;
+use tokio::sync::MutexGuard;
+use tokio::time::timeout_at;
 
 use crate::cluster::Reversibility;
 use crate::delegation::Delegation;
@@ -84,7 +86,7 @@ impl Client {
         let token = generate_token();
         let info =
             TokenInfo { accounts, ..TokenInfo::new(name.into(), scope, get_token_digest(&token)) };
-        let current = require_version(self.fetch_admin_map().await?, map_version)?;
+        let (_guard, current) = self.begin_token_write(map_version).await?;
         let first_version = current.version;
         let mut is_superseded = false;
         let add_token = |map: &mut ClusterMap| {
@@ -128,9 +130,9 @@ impl Client {
         name: &str,
         map_version: Option<u64>,
     ) -> Result<Revocation, ClientError> {
-        let current = match self.fetch_admin_map().await {
+        let (guard, current) = match self.begin_token_write(map_version).await {
             Err(ClientError::Timeout { .. }) => return Ok(Revocation::NotRecorded),
-            map => require_version(map?, map_version)?,
+            result => result?,
         };
         // A repetition must not take the name for that of a newer token.
         let mut digests = Vec::new();
@@ -145,6 +147,7 @@ impl Client {
             Ok(())
         });
         let map_version = map.await?.version;
+        drop(guard);
         if digests.is_empty() {
             return Ok(Revocation::NotFound);
         }
@@ -172,15 +175,28 @@ impl Client {
             Ok(())
         };
         // The name only lets a pending revocation be repeated, so a failure leaves no harm.
-        let _ = client.update_map(forget_name).await;
+        if let Ok((_guard, current)) = client.begin_token_write(None).await {
+            let _ = client.commit_map_change(current, Reversibility::Reversible, forget_name).await;
+        }
         Ok(Revocation::Complete)
     }
-}
 
-fn require_version(
-    map: Arc<ClusterMap>,
-    expected_version: Option<u64>,
-) -> Result<Arc<ClusterMap>, RequestError> {
-    let is_expected = expected_version.is_none_or(|version| version == map.version);
-    is_expected.then_some(map).ok_or(RequestError::VersionConflict)
+    /// Waits for the earlier token writes of this client and its clones, and then reads the map,
+    /// which must have `expected_version`. One timeout covers both.
+    ///
+    /// Only one write per version of the map commits, so racing ones would starve at random.
+    async fn begin_token_write(
+        &self,
+        expected_version: Option<u64>,
+    ) -> Result<(MutexGuard<'_, ()>, Arc<ClusterMap>), ClientError> {
+        let deadline = self.get_deadline();
+        let guard = timeout_at(deadline, self.token_write_lock.lock()).await.map_err(|_| {
+            ClientError::Timeout { shard: CLUSTER_MAP_SHARD, reason: UnknownReason::Timeout }
+        })?;
+        let map = self.with_deadline(deadline).fetch_admin_map().await?;
+        match expected_version.is_none_or(|version| version == map.version) {
+            true => Ok((guard, map)),
+            false => Err(RequestError::VersionConflict.into()),
+        }
+    }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bursa_client::protocol::*;
 use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT, Revocation};
+use futures::future::{join_all, try_join_all};
 use mock::{MapFailover, MockCluster, create_credited, create_transfer, create_updates};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -471,6 +472,32 @@ async fn known_issue_a_token_write_starves_behind_later_ones() {
     cluster.lock_state().map_conflict_count = 200;
     let result = client.create_token("shop", Scope::Read).await;
     assert!(result.is_ok(), "a token write times out while later ones commit");
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_token_writes_of_one_client_commit_in_order_without_a_conflict() {
+    let (cluster, client) = MockCluster::start();
+    let names = Vec::from_iter((0..64).map(|index| format!("shop-{index}")));
+    let creations = names.iter().map(|name| client.create_token(name, Scope::Read));
+    try_join_all(creations).await.unwrap();
+    let state = cluster.lock_state();
+    assert!(state.map.tokens[1..].iter().map(|token| &token.name).eq(&names));
+    assert_eq!(state.request_count, 2 * names.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_token_writes_end_at_their_own_timeout() {
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().leader = None;
+    let start = Instant::now();
+    let revoke_after = async |delay| {
+        sleep(delay).await;
+        assert_eq!(client.revoke_token("shop").await, Ok(Revocation::NotRecorded));
+        assert!(start.elapsed() < delay + DEFAULT_TIMEOUT + Duration::from_secs(1));
+    };
+    join_all([0, 0, 3, 6].map(Duration::from_secs).map(&revoke_after)).await;
+    cluster.lock_state().leader = Some(0);
+    assert_eq!(client.revoke_token("shop").await, Ok(Revocation::NotFound));
 }
 
 #[tokio::test(start_paused = true)]
