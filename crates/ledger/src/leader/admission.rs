@@ -108,7 +108,7 @@ impl<'a> AdmissionControl<'a> {
             return self.offer_without_window(decisions, attempt, bid, funds);
         }
 
-        let has_window = self.link.get_remaining_window() > 0;
+        let has_window = self.link.get_free_window() > 0;
         match self.link.get_base_fee(self.height) {
             _ if self.is_unavailable() => {
                 self.refuse(decisions, attempt, RetryReason::DestinationUnavailable);
@@ -222,7 +222,7 @@ impl<'a> AdmissionControl<'a> {
     }
 
     fn get_window(&self) -> usize {
-        self.link.get_remaining_window() as usize
+        self.link.get_free_window() as usize
     }
 
     /// Calls `decide` for each attempt whose id was not settled while it waited.
