@@ -11,5 +11,5 @@
   guard on until its timeline, which starts at its last snapshot before the upgrade, covers 7 days. The reopening precedes that snapshot.
 - **Risks:** Only the answer to a listing changes, and no stored state. For those 7 days, a new batch reads the statement from the cut on, and an ordinary
   transfer of a row's amount refuses it until `--allow-repeated-payee`. The guard could have stayed on for good, so the ledger's test checks that it ends.
-- **Test:** `a_batch_from_before_the_upgrade_predates_a_rewind_without_a_reopening_time` and `a_batch_without_a_trace_is_guarded_if_0_2_0_did_not_know_the_cut`,
+- **Test:** `a_batch_from_before_the_upgrade_predates_a_rewind_without_a_reopening_time` and `a_batch_without_a_trace_is_guarded_if_the_cut_of_0_2_0_is_old_or_unknown`,
   against a mock shard, and `an_unlisted_rewind_guards_new_batches_for_the_claim_retention_time_after_the_upgrade` in the ledger's tests.

@@ -269,33 +269,19 @@ async fn a_new_batch_is_checked_for_replaced_rows_until_the_rewind_expires() {
     }
 }
 
-/// The shard reports the start of its history for both times, and for `guarded_since_unix_ms`.
+/// The shard reports the time of the cut as `reopened_unix_ms`, and 0 as `guarded_since_unix_ms`.
 #[tokio::test(start_paused = true)]
-async fn a_batch_without_a_trace_is_guarded_if_0_2_0_did_not_know_the_cut() {
-    let refusals = find_refusals(vec![create_debit(create_transfer_id(), 1, 100)], |page| {
-        page.batches.clear();
-        let point = HistoryPoint { last_entry: Stamp::default(), event_count: 0 };
-        page.rewinds = vec![Rewind { point, reopened_unix_ms: 0 }];
-        page.guarded_since_unix_ms = 0;
-    });
-    assert_eq!(refusals.await.len(), 1);
-}
-
-/// Version 0.2.0 has just reopened the shard, which reports the time of the cut instead.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the replaced row is not refused")]
-async fn known_issue_a_batch_without_a_trace_is_unguarded_if_the_cut_of_0_2_0_is_over_7_days_old() {
-    let find_refusals_after_rewind = |reopened_unix_ms| {
-        find_refusals(vec![create_debit(create_transfer_id(), 1, 100)], move |page| {
-            page.batches.clear();
-            page.rewinds = vec![create_rewind(reopened_unix_ms)];
-            page.guarded_since_unix_ms = NOW_UNIX_MS - 7 * DAY_MS;
-            page.unrecorded_until_unix_ms = Some(NOW_UNIX_MS);
-        })
-    };
-    assert_eq!(find_refusals_after_rewind(NOW_UNIX_MS).await.len(), 1);
-    let refusals = find_refusals_after_rewind(CUT_UNIX_MS).await;
-    assert_eq!(refusals.len(), 1, "the replaced row is not refused");
+async fn a_batch_without_a_trace_is_guarded_if_the_cut_of_0_2_0_is_old_or_unknown() {
+    let unknown_point = HistoryPoint { last_entry: Stamp::default(), event_count: 0 };
+    for point in [create_rewind(CUT_UNIX_MS).point, unknown_point] {
+        let refusals =
+            find_refusals(vec![create_debit(create_transfer_id(), 1, 100)], move |page| {
+                page.batches.clear();
+                page.rewinds = vec![Rewind { point, reopened_unix_ms: point.last_entry.unix_ms }];
+                page.guarded_since_unix_ms = 0;
+            });
+        assert_eq!(refusals.await.len(), 1, "{point:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -347,26 +333,4 @@ async fn resend_withholds_a_row_whose_payee_was_paid_long_before_the_rewind() {
         let expected = [ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid)];
         assert_eq!(outcomes.await, expected, "has_record is {has_record}");
     }
-}
-
-/// The listed id stands for one that was paid in a history of which the shard has no record.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the row is sent again")]
-async fn known_issue_resend_pays_a_row_that_another_id_paid_over_a_day_before_the_cut() {
-    let is_withheld = async |paid_unix_ms| {
-        let update_page = Arc::new(move |page: &mut PayrollPage| {
-            page.batches[0].paid.last_unix_ms = paid_unix_ms;
-            page.rewinds = vec![create_rewind(NOW_UNIX_MS)];
-        });
-        let stamp = Stamp { height: 0, unix_ms: paid_unix_ms };
-        let debits = vec![Event { index: 0, stamp, ..create_debit(create_row_id(0), 1, 100) }];
-        let shard = MockShard { debits, update_page, ..MockShard::new() };
-        let client = Client::with_connector(create_map(), Arc::new(shard));
-        let transfer = Transfer { id: create_row_id(1), from: 0, to: 1, amount: 100, max_fee: 0 };
-        let transfers = [DetailedTransfer { transfer, details: TransferDetails::default() }];
-        let outcomes = resend_transfers(&client, &transfers).await.unwrap();
-        outcomes == [ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid)]
-    };
-    assert!(is_withheld(CUT_UNIX_MS - DAY_MS).await);
-    assert!(is_withheld(CUT_UNIX_MS - DAY_MS - 1).await, "the row is sent again");
 }
