@@ -12,5 +12,9 @@
   | Pay the closed account, and sweep it again | It breaks a closure that was confirmed after the recovery. A lost account cannot be paid at all. |
   | Reverse the paid legs, then reject | It revokes confirmed credits, which the payees may have spent. |
   | A new final status for a partial payment | It would be true, but changes the protocol and every client. A client that takes an unfamiliar status for a failure pays twice. |
-- **Fix:** None. `unknown` is the only existing result that is not false. The trace is `incomplete` and lists the paid legs, so the payer can stop resending and pay the others under new ids.
+- **Attempt:** The resend paid the missing leg to the closed account. It was `credited`, and the shard swept the money on within 5 blocks. But until then the account read
+  `closed` with a balance of 10, which breaks the promise of a closure. The ledger does not know the lost leg, so the payer could also name any closed account. It was undone.
+- **Fix:** None for the unchanged resend. `unknown` is the only existing result that is not false. The trace is `incomplete` and lists the paid legs, so the payer can stop resending.
+  A resend under the same id that names another payee for each such leg pays only the missing legs, and makes the split `credited`. The original legs are then an `id_conflict`.
 - **Test:** `known_issue_an_incomplete_split_stays_unknown_if_the_payee_of_a_lost_leg_is_closed` in the ledger's tests. It also requires that the resend moves no money.
+  `a_resend_with_another_payee_for_the_lost_leg_completes_a_split` covers the way out.

@@ -19,8 +19,15 @@ back [N83](N83-version-8-id-counts-as-payroll.md) for every id.
 
 **Cost.** A read of the statement in those runs, which can need the archive. An unrelated transfer can refuse a row, until `--allow-repeated-payee`.
 
-**Left open.** A row that was withdrawn, or paid outside the ledger or to another account, is still paid. The surviving state is then the same as if the
-row had never been sent, and that row must be paid.
+**Left open.** A row that was withdrawn, or paid outside the ledger or to another account, is still paid.
+
+**Attempt.** A run refused every pending row of a batch with a trace from before the rewind. That withheld the cancelled row of the expected failure below, but still paid
+it once all of the batch's payees were on the payer's shard, since the batch then leaves no trace. It also failed six tests, most of which resume a batch after a rewind. Their only way on
+would be `--allow-repeated-payee`, which turns off the guards against paying a payee twice. `--retry-rejected` cannot serve, since it pays the rows that the operator has just cancelled. It was undone.
+
+**Why no rule can decide it.** Take two histories that are equal up to the cut. In the first, a row is cancelled after the cut. In the second, it is never sent. A cancel or a rejection sends
+nothing to another shard, so the rewind leaves the same state in both, and the run gets the same file. It must pay the row in the second history, or no payroll works after a rewind.
+So it pays it in the first. Only the operator's records tell them apart, and `cancel` is how the procedure enters those.
 
 **Test.** In `crates/cli/tests/payroll_batches.rs`: `a_rerun_refuses_a_replaced_row_whose_rejection_was_lost`, `a_cancel_replaces_the_lost_rejection_of_a_row`
 for the procedure, and `known_issue_a_rerun_pays_a_row_whose_cancel_was_lost_without_a_replacement` for the rest.
