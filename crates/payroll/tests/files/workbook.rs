@@ -464,15 +464,25 @@ fn a_number_that_is_too_wide_for_its_column_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "a number wider than its 48-pixel column is accepted")]
-fn known_issue_a_number_that_is_barely_too_wide_is_accepted() {
-    // In the default font a digit takes 7 pixels and a separator 4, so 1,500.00 takes 50.
-    let format = create_format("#,##0.00");
-    let bytes = edit_workbook(|sheet| {
-        sheet.set_column_width_pixels(3, 48)?.write_with_format(4, 3, 1500.0, &format)
-    });
-    let result = read_amounts(bytes, &OPTIONS);
-    assert!(result.is_err(), "a number wider than its 48-pixel column is accepted: {result:?}");
+fn a_number_is_refused_at_the_widest_column_in_which_libreoffice_hides_it() {
+    // The widest columns that showed `###` in Calibri 11 or Arial 10, regular or bold.
+    for (amount, code, pixels) in [
+        (15.0, "0.00", 34),
+        (1500.0, "#,##0.00", 52),
+        (1500.0, "#,##0.00_);(#,##0.00)", 55),
+        (12_345.78, "0.00", 55),
+        (1_500_000.0, "#,##0.00", 76),
+    ] {
+        let create_workbook = |pixels| {
+            let format = create_format(code);
+            edit_workbook(|sheet| {
+                sheet.set_column_width_pixels(3, pixels)?.write_with_format(4, 3, amount, &format)
+            })
+        };
+        assert_refused(create_workbook(pixels), "line 5", "is too wide for its column");
+        let result = read_amounts(create_workbook(pixels + 2), &OPTIONS);
+        assert!(result.is_ok(), "amount {amount} with format {code}: {result:?}");
+    }
 }
 
 #[test]
@@ -483,6 +493,19 @@ fn known_issue_a_number_that_is_too_wide_for_the_standard_width_is_accepted() {
     let bytes = edit_workbook(|sheet| sheet.write_with_format(4, 3, 1_500_000.0, &format));
     let result = read_amounts(bytes, &OPTIONS);
     assert!(result.is_err(), "a number wider than the standard width is accepted: {result:?}");
+}
+
+#[test]
+#[should_panic(expected = "a number that LibreOffice hides is accepted")]
+fn known_issue_a_number_whose_letters_are_barely_too_wide_is_accepted() {
+    // LibreOffice needs 79 pixels in Calibri 11, and 83 in Arial 10.
+    let format = create_format("#,##0.00\" EUR\"");
+    let bytes = edit_workbook(|sheet| {
+        sheet.set_column_width_pixels(3, 76)?.write_with_format(4, 3, 1500.0, &format)
+    });
+    let error =
+        read_amounts(bytes, &OPTIONS).expect_err("a number that LibreOffice hides is accepted");
+    assert!(error.contains("is too wide for its column"), "{error}");
 }
 
 #[test]

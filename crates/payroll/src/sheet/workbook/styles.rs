@@ -105,7 +105,10 @@ impl Styles {
                     let number_format = (number_formats.entry(format_id))
                         .or_insert_with(|| NumberFormat::from_builtin_id(format_id).into());
                     let default_points = fonts.first().and_then(|font| font.font_points);
-                    let font_scale = font.font_points.zip(default_points).map(|(own, it)| own / it);
+                    let font_scale = font.font_points.zip(default_points).map(|(own, it)| {
+                        // A larger font may have a narrower face: Calibri 11 is as wide as Arial 10.
+                        if own > it { (own / it / 1.1).max(1.0) } else { own / it }
+                    });
                     let (format, font_scale) = (number_format.clone(), font_scale.unwrap_or(1.0));
                     styles.cell_styles.push(CellStyle::new(font, fill, format, font_scale));
                     return Ok(());

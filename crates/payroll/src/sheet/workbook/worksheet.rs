@@ -15,6 +15,9 @@ use crate::spreadsheet::trim_cell;
 /// Writers differ by this many digits in the standard width of a column.
 const STANDARD_WIDTH_TOLERANCE: f64 = 0.75;
 
+/// In digits. LibreOffice needs up to 3.5 pixels beside a number, and a digit has 7.
+const CELL_PADDING: f64 = 0.55;
+
 pub struct Worksheet {
     pub name: String,
     pub is_hidden: bool,
@@ -83,11 +86,12 @@ impl Worksheet {
         ControlFlow::Continue(())
     }
 
-    /// A spreadsheet may fit a column of the standard width to its numbers when it opens the file.
+    /// Programs leave widths unset, so the standard width says nothing about the author's view.
     fn exceeds_column(&self, column_index: usize, text_width: f64) -> bool {
         let size = self.grid.column_axis.get_size(column_index as u32 + 1);
         let width = f64::from(size) / EMU_PER_DIGIT;
-        text_width > width && (width - DEFAULT_COLUMN_WIDTH).abs() > STANDARD_WIDTH_TOLERANCE
+        text_width + CELL_PADDING > width
+            && (width - DEFAULT_COLUMN_WIDTH).abs() > STANDARD_WIDTH_TOLERANCE
     }
 
     fn resolve_cell(
@@ -115,6 +119,8 @@ impl Worksheet {
                 let shown_text = format.format_number(number, stored_text);
                 let font_scale = style.map_or(1.0, |style| style.font_scale);
                 let text = shown_text.as_deref().unwrap_or_else(|| trim_float_error(stored_text));
+                // `format_number` appends a space.
+                let text = text.strip_suffix(' ').unwrap_or(text);
                 is_too_wide = self.exceeds_column(column_index, font_scale * measure_text(text));
                 (shown_text.filter(|text| !is_plain_spelling(text.trim(), stored_text)), None)
             }
@@ -149,12 +155,12 @@ impl Worksheet {
     }
 }
 
-/// Returns a lower bound on the width of `text`, in digits. It leaves out the cell's padding, since
-/// fonts differ.
+/// Returns the width of `text` in digits, as in Calibri and Arial. For a letter it is a lower bound.
 fn measure_text(text: &str) -> f64 {
     let get_width = |character: char| match character {
-        '.' | ',' | '\'' | '-' | '(' | ')' => 0.4,
-        _ if character.is_whitespace() => 0.0,
+        '\'' => 0.4,
+        '.' | ',' | '-' | '(' | ')' => 0.5,
+        _ if character.is_whitespace() => 0.45,
         _ if character.is_alphabetic() => 0.6,
         _ => 1.0,
     };
