@@ -11,12 +11,13 @@ from datetime import UTC, datetime, timedelta, timezone
 from pathlib import Path
 from threading import Event
 from typing import Any
+from unittest.mock import Mock
 
 import duckdb
 import pytest
 from local_cluster import LocalCluster, get_binary, run_cluster, wait_until
 
-from bursa import ApiError, Client, Hold, Leg, Split, Transfer, create_transfer_id
+from bursa import ApiError, Client, Hold, Leg, Split, Transfer, UnavailableError, create_transfer_id
 
 ACCOUNT_COUNT = 100
 INITIAL_BALANCE = 1_000_000
@@ -44,6 +45,22 @@ def test_period_and_past_balance(client: Client) -> None:
         client.get_statement(1, end=times[0].replace(tzinfo=None))
     with pytest.raises(ApiError, match="in the future"):
         client.get_balance_as_of(1, times[0] + timedelta(days=1))
+
+
+def test_a_period_that_has_ended_only_for_the_caller_is_unavailable(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    end = datetime.now(UTC) + timedelta(hours=1)
+    client.send_transfer(Transfer(1, 2, 5))
+    assert len(client.get_statement(1, end=end).lines) == 1
+
+    # The caller's clock is now an hour ahead of all nodes.
+    monkeypatch.setattr("bursa._client.datetime", Mock(wraps=datetime, now=lambda _: end))
+    with pytest.raises(UnavailableError, match="check both clocks"):
+        client.get_statement(1, end=end)
+    with pytest.raises(UnavailableError, match="check both clocks"):
+        next(client.iterate_statement(1, order="desc", end=end))
+    assert len(client.get_statement(1, end=end + MILLISECOND).lines) == 1
 
 
 def test_feed_waits_for_events_and_survives_a_node(cluster: LocalCluster, client: Client) -> None:

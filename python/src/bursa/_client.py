@@ -278,6 +278,36 @@ class Client:
 
         `cursor` is the `next_cursor` of a page with the same `order`, `start` and `end`.
         """
+        self._wait_for_period_end(account, end)
+        return self._read_statement(account, cursor, limit, order=order, start=start, end=end)
+
+    def _wait_for_period_end(self, account: AccountReference, end: datetime | None) -> None:
+        """If `end` has passed by the local clock, fail unless the account's shard reaches it.
+
+        A node whose clock is behind takes the period for an open one, which can gain lines.
+        """
+        if end is None or datetime.fromisoformat(_format_time("end", end)) > datetime.now(UTC):
+            return
+        try:
+            self.get_balance_as_of(account, end)
+        except ApiError as error:
+            # The statement's own request reports any other refusal.
+            if error.field == "as_of":
+                raise UnavailableError(
+                    f"end has passed by the local clock, but {error.detail}; "
+                    "retry later, and check both clocks"
+                ) from error
+
+    def _read_statement(
+        self,
+        account: AccountReference,
+        cursor: str,
+        limit: int,
+        *,
+        order: Order,
+        start: datetime | None,
+        end: datetime | None,
+    ) -> Statement:
         query: dict[str, str | int] = {"cursor": cursor, "limit": limit}
         # Version 0.2.0 of the server refuses the parameter.
         if order != "asc":
@@ -301,7 +331,8 @@ class Client:
         """Yield the lines that the account has now, oldest first or with "desc" newest first."""
         # A reader of the newest lines often stops early, so its pages start short.
         limit = STREAM_PAGE_LENGTH if order == "asc" else FIRST_DESCENDING_PAGE_LENGTH
-        get_page = partial(self.get_statement, account, order=order, start=start, end=end)
+        self._wait_for_period_end(account, end)
+        get_page = partial(self._read_statement, account, order=order, start=start, end=end)
         last_height: float | None = None if order == "asc" else math.inf
         while (page := get_page(cursor=cursor, limit=limit)).lines:
             # An account that is being paid never has an empty page.
