@@ -8,9 +8,14 @@
 
 **Fix.** A connection that has had an HTTP/1.0 request has `SO_LINGER` 0 until its orderly shutdown. Any other end is a reset, the death of the process too.
 
-**Options.** Refusing HTTP/1.0 breaks reverse proxies that use it by default. A `Content-Length` needs two passes over the history.
+A TCP proxy can turn that reset into a close, so such an export also has a `Content-Length`, from a first pass over the statement. Every export leaves out the events after its start,
+so both passes give the same file. If a recovery makes the second one longer, it fails.
 
-**Cost.** None. A TCP proxy that turns a reset into a close still hides the failure.
+**Options.** Refusing HTTP/1.0 breaks reverse proxies that use it by default. A last row as a marker would break readers of the file. Buffering it needs unbounded memory.
+
+**Cost.** Over HTTP/1.0 the statement is read twice, and the response starts after the first pass.
+
+**Risks.** It only reads. Lines that land between the passes could fail every export of a busy account, which the second test covers in both orders.
 
 **Test.** `an_export_over_http_1_0_ends_with_a_reset_unless_it_is_complete` in `crates/cli/tests/outcomes.rs`.
-Expected to fail: `known_issue_only_a_reset_marks_a_truncated_export_over_http_1_0`.
+`an_export_over_http_1_0_declares_its_length_while_the_account_is_paid` is beside it.

@@ -133,13 +133,13 @@ fn a_removed_node_does_not_refuse_a_valid_token() {
 }
 
 /// Requests the CSV statement of account 2 from node 0.
-fn start_http_1_0_export(cluster: &TestCluster) -> TcpStream {
+fn start_http_1_0_export(cluster: &TestCluster, order: &str) -> TcpStream {
     let config = cluster.nodes.get_client_config();
     let address = config.endpoints[0].trim_start_matches("http://");
     let mut stream = TcpStream::connect(address).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     let request = format!(
-        "GET /v1/accounts/2/statement.csv HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n",
+        "GET /v1/accounts/2/statement.csv?order={order} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n",
         config.token
     );
     stream.write_all(request.as_bytes()).unwrap();
@@ -147,18 +147,29 @@ fn start_http_1_0_export(cluster: &TestCluster) -> TcpStream {
 }
 
 #[test]
-#[should_panic(expected = "a truncated export equals a complete one")]
-fn known_issue_only_a_reset_marks_a_truncated_export_over_http_1_0() {
+fn an_export_over_http_1_0_declares_its_length_while_the_account_is_paid() {
     let cluster = TestCluster::launch(TestDirectory::init_cluster(1, INIT_FLAGS));
-    let [first, second] = [(); 2].map(|()| {
-        cluster.run_json("transfer --from 0 --to 2 --amount 1 --timeout 60s", 0);
-        let response = std::io::read_to_string(start_http_1_0_export(&cluster)).unwrap();
-        assert!(response.starts_with("HTTP/1.0 200"), "{response}");
-        Vec::from_iter(response.lines().filter(|it| !it.starts_with("date:")).map(String::from))
-    });
-    assert_eq!(second.len(), first.len() + 1);
-    // A TCP proxy that turns a reset into a close delivers any prefix of `second` without an error.
-    assert!(!second.starts_with(&first), "a truncated export equals a complete one: {first:?}");
+    let send_transfers = |count| {
+        let create_transfer =
+            |_| Transfer { id: create_transfer_id(), from: 0, to: 2, amount: 1, max_fee: 0 };
+        cluster.send_bulk_transfers(&Vec::from_iter((0..count).map(create_transfer)));
+    };
+    // These fill more than one page.
+    send_transfers(20_000);
+    for order in ["asc", "desc"] {
+        let mut stream = start_http_1_0_export(&cluster, order);
+        let response = std::thread::scope(|scope| {
+            let export = scope.spawn(|| std::io::read_to_string(&mut stream).unwrap());
+            while !export.is_finished() {
+                send_transfers(20);
+            }
+            export.join().unwrap()
+        });
+        let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        let expected_header = format!("content-length: {}", body.len());
+        assert!(head.lines().any(|line| line == expected_header), "{head}");
+        assert!(body.ends_with('\n') && body.lines().count() > 20_000, "order is {order}");
+    }
 }
 
 #[test]
@@ -170,11 +181,11 @@ fn an_export_over_http_1_0_ends_with_a_reset_unless_it_is_complete() {
     let transfers = (0..LINE_COUNT).map(create_transfer).collect();
     cluster.block_on(cluster.client.transfer(transfers, Wait::Credited)).unwrap();
     let mut text = String::new();
-    start_http_1_0_export(&cluster).read_to_string(&mut text).unwrap();
+    start_http_1_0_export(&cluster, "asc").read_to_string(&mut text).unwrap();
     assert_eq!(text.split_once("\r\n\r\n").unwrap().1.lines().count(), 1 + LINE_COUNT);
 
     // The file is larger than the socket buffers, so the node is still writing it.
-    let mut stream = start_http_1_0_export(&cluster);
+    let mut stream = start_http_1_0_export(&cluster, "asc");
     stream.read_exact(&mut [0; 4096]).unwrap();
     cluster.nodes.kill_node(0).unwrap();
     let result = stream.read_to_end(&mut Vec::new()).map_err(|error| error.kind());

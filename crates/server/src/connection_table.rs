@@ -38,7 +38,7 @@ pub struct Connection {
     /// Microseconds from the start of the table to the last read or write.
     last_active_us: AtomicU64,
     eviction: CancellationToken,
-    /// HTTP/1.0 ends a streamed body by closing, so only a reset tells its reader of a failure.
+    /// An HTTP/1.0 reader may read a body until the close, and then only a reset shows a failure.
     pub resets_unless_shut_down: AtomicBool,
     /// Replaced by an upgrade to the binary protocol, which has its own budget.
     memory: Mutex<Arc<ConnectionMemory>>,

@@ -1,16 +1,19 @@
 //! Account statements, as JSON pages and as one CSV file.
 
 use std::io;
+use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
+use axum::http::Version;
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use bursa_client::{LineKind, Page, StatementLine, Timestamp, create_period, escape_cell};
 use bursa_protocol::{
-    AccountId, Event, RECOVERY_ACCOUNT, StatementOrder, StatementPage, get_account_name,
+    AccountId, Event, Period, RECOVERY_ACCOUNT, StatementOrder, StatementPage, get_account_name,
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
@@ -192,13 +195,14 @@ pub(super) async fn get_statement(
 
 /// Export an account's statement as CSV
 ///
-/// The file is streamed. If a read fails midway, the connection closes without the final chunk,
-/// or over HTTP/1.0 is reset.
+/// The file is streamed. If a read fails midway, the connection closes without the final chunk.
+/// HTTP/1.0 has no chunks, so there the response has a `Content-Length`.
 #[utoipa::path(get, path = "/v1/accounts/{id}/statement.csv", tag = "accounts",
     security(("token" = ["read"])), params(AccountPath, ExportQuery),
     responses((status = OK, description = "Every line.",
         body = String, content_type = "text/csv")))]
 pub(super) async fn export_statement(
+    version: Version,
     access: ReadAccess,
     State(gateway): State<Gateway>,
     Path(AccountPath { id: AccountParameter(id) }): Path<AccountPath>,
@@ -209,36 +213,72 @@ pub(super) async fn export_statement(
     let period = create_period(from, to).map_err(|error| Problem::invalid("to", error))?;
     require_account(id, access.client.get_ordered_statement_page(id, period, order, "", 1).await?)?;
     let end_index = access.client.get_shard_status(access.client.get_shard(id)).await?.event_count;
-    let state = Some((access, gateway, String::new()));
-    let rows = stream::try_unfold(state, move |state| async move {
-        let Some((access, gateway, cursor)) = state else { return Ok(None) };
-        let (client, cursor) = (&access.client, &cursor);
+    let export = Arc::new(Export { access, gateway, account: id, period, order, end_index });
+    let length = match version < Version::HTTP_11 {
+        true => {
+            let add_length = |length, bytes: Bytes| future::ok(length + bytes.len() as u64);
+            Some(Arc::clone(&export).stream_file().try_fold(0, add_length).await?)
+        }
+        false => None,
+    };
+    let mut remaining_bytes = length.unwrap_or(u64::MAX);
+    let file = export.stream_file().map(move |bytes| {
+        let bytes = bytes.map_err(|problem| io::Error::other(format!("{problem:?}")))?;
+        // After a recovery the file can be longer, and would be cut off at its declared length.
+        remaining_bytes = (remaining_bytes.checked_sub(bytes.len() as u64))
+            .ok_or_else(|| io::Error::other("the statement exceeds its Content-Length"))?;
+        io::Result::Ok(bytes)
+    });
+    let headers = [
+        (CONTENT_TYPE, "text/csv; charset=utf-8".to_owned()),
+        (CONTENT_DISPOSITION, format!("attachment; filename=\"statement-{id}.csv\"")),
+    ];
+    let length = length.map(|length| [(CONTENT_LENGTH, length)]);
+    Ok((headers, length, Body::from_stream(file)).into_response())
+}
+
+struct Export {
+    access: ReadAccess,
+    gateway: Gateway,
+    account: AccountId,
+    period: Period,
+    order: StatementOrder,
+    /// Later events are left out, so that each pass gives the same file.
+    end_index: u64,
+}
+
+impl Export {
+    fn stream_file(self: Arc<Self>) -> impl Stream<Item = Result<Bytes, Problem>> {
+        let rows = stream::try_unfold(Some(String::new()), move |cursor| {
+            let export = Arc::clone(&self);
+            async move {
+                let Some(cursor) = cursor else { return Ok(None) };
+                export.read_rows(&cursor).await.map(Some)
+            }
+        });
+        stream::iter([Ok(CSV_HEADER.into())]).chain(rows)
+    }
+
+    /// Returns the rows of the page at `cursor`, and the next cursor unless that page is the last.
+    async fn read_rows(&self, cursor: &str) -> Result<(Bytes, Option<String>), Problem> {
+        let Self { ref access, ref gateway, account, period, order, end_index } = *self;
         let read = |limit| async move {
-            require_account(
-                id,
-                client.get_ordered_statement_page(id, period, order, cursor, limit).await?,
-            )
+            let page =
+                access.client.get_ordered_statement_page(account, period, order, cursor, limit);
+            require_account(account, page.await?)
         };
         let page = read_page(&access.memory, EXPORT_PAGE_LENGTH, read, |page| {
             measure_events(&page.content.events)
         })
         .await?;
-        let next_cursor = page.get_content().next_cursor.clone();
         let has_next = page.get_content().has_successor(order, end_index);
-        let rows = page
-            .encode_bytes(&gateway.encoders, move |page, output| {
-                encode_rows(id, order, &page, output)
-            })
-            .await;
-        Ok(Some((rows, has_next.then_some((access, gateway, next_cursor)))))
-    });
-    let rows = rows.map_err(|problem: Problem| io::Error::other(format!("{problem:?}")));
-    let header = stream::iter([Ok(CSV_HEADER.into())]);
-    let headers = [
-        (CONTENT_TYPE, "text/csv; charset=utf-8".to_owned()),
-        (CONTENT_DISPOSITION, format!("attachment; filename=\"statement-{id}.csv\"")),
-    ];
-    Ok((headers, Body::from_stream(header.chain(rows))).into_response())
+        let next_cursor = has_next.then(|| page.get_content().next_cursor.clone());
+        let rows = page.encode_bytes(&gateway.encoders, move |mut page, output| {
+            page.content.events.retain(|event| event.index < end_index);
+            encode_rows(account, order, &page, output)
+        });
+        Ok((rows.await, next_cursor))
+    }
 }
 
 pub(super) fn require_statement(account: AccountId) -> Result<(), Problem> {
