@@ -2,8 +2,11 @@
 
 - **Found by:** a model that listed the documents' promises, as a contradiction between two pages.
 - **Showed as:** One page refused a cursor of another cluster, and the other kept earlier cursors valid in a restored one. The code refused oldest-first statement cursors and accepted the others.
-- **Cause:** The anchor of those cursors covered the cluster id, which a restore changes.
-- **Fix:** Only the anchor of an empty history covers it. A cursor belongs to a history, and both pages now say so.
-- **Cost:** A statement cursor of an unrelated cluster passes if the event before it has the same index, height and millisecond.
-- **Test:** `only_the_cursors_past_the_cut_are_refused_after_a_restore`.
-  Expected to fail: `known_issue_a_cursor_of_another_cluster_passes_if_its_event_has_the_same_stamp`, against two mock clusters.
+  After the first fix, a cursor of an unrelated cluster passed if the event before it had the same index, height and millisecond, and its balance was used.
+- **Cause:** The anchor of those cursors covered the cluster id, which a restore changes. Without it, it covered only a stamp, since the event is [another account's](../limited-tokens.md).
+- **Fix:** A cursor belongs to a history. It now also has checksums of its cluster's id and of the last line that its reader has seen. Under another cluster id, that line must be
+  the last before its position. If the reader has seen none, there must be none, and the period must open with the cursor's balance.
+- **Options:** A restored cluster does not store its former ids, and earlier restores could not supply them. Checking the line on every page would make a reader of a quiet account need the archive.
+- **Cost:** A cursor has up to 18 more characters. The first page after a restore takes one more read, which may need the archive. Earlier cursors stay valid and are checked as before. If their page is empty, one more read looks up the line for the next cursor, and may fail.
+- **Risks:** It only reads. It could refuse a valid cursor after a restore, which the first test covers.
+- **Test:** `only_the_cursors_past_the_cut_are_refused_after_a_restore`, and `a_cursor_of_another_cluster_with_the_same_stamp_must_match_the_lines_and_balance` against mock clusters.

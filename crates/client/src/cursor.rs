@@ -6,7 +6,8 @@
 //! still a prefix of the history, whichever way the history was rewound or replaced.
 //!
 //! The event before a statement's position is usually another account's, so that anchor covers
-//! only its stamp.
+//! only its stamp. Two clusters can have equal stamps, and a restored cluster has a new id, so a
+//! statement cursor of another cluster id is also compared with the account's own lines.
 
 mod descending;
 
@@ -19,8 +20,10 @@ use bursa_protocol::{
 use crate::error::match_response;
 use crate::{Client, ClientError};
 
-/// The last field of a statement cursor, which tells it from those of version 0.2.0.
-const STATEMENT_CURSOR_VERSION: u64 = 3;
+/// The last field of a statement cursor, which tells it from those of earlier versions.
+const STATEMENT_CURSOR_VERSION: u64 = 4;
+/// Such a cursor has no [`Origin`].
+const STAMP_CURSOR_VERSION: u64 = 3;
 
 /// A page, and the cursor that resumes after it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,6 +46,14 @@ enum Anchor {
     /// Of an event cursor, and of the statement cursors that version 0.2.0 issued.
     Event(u64),
     Stamp(u64),
+}
+
+/// Where the reader of a statement cursor has read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Origin {
+    cluster_anchor: u64,
+    /// Of the last line that the reader has seen, or 0 if there is none.
+    line_anchor: u64,
 }
 
 impl Client {
@@ -112,21 +123,68 @@ impl Client {
                 format_account(account)
             )));
         }
-        let start = decoded.map(|(Position { event_index, .. }, balance)| StatementCursor {
+        let start = decoded.map(|(Position { event_index, .. }, balance, _)| StatementCursor {
             event_index,
             balance,
         });
         let AnchoredStatement { start_stamp, page, end_stamp } =
             self.get_anchored_statement(account, period, start, limit).await?;
-        if let Some((position, _)) = decoded {
+        let mut line_anchor = Some(0);
+        if let Some((position, _, origin)) = decoded {
             self.verify_statement_position(self.get_shard(account), position, start_stamp).await?;
+            line_anchor = origin.map(|origin| origin.line_anchor);
         }
-        Ok(page.map(|content| {
-            let StatementCursor { event_index, balance } = content.next_cursor;
-            let fields =
-                [event_index, balance, self.get_stamp_anchor(end_stamp), STATEMENT_CURSOR_VERSION];
-            Page { content, next_cursor: encode_cursor(owner, &fields) }
-        }))
+        let Some(content) = page else { return Ok(None) };
+        let cluster_anchor = self.get_anchor(None);
+        if let Some((Position { event_index, .. }, _, Some(origin))) = decoded
+            && origin.cluster_anchor != cluster_anchor
+        {
+            let start = StatementCursor { event_index, balance: content.opening_balance };
+            self.verify_last_line(account, period, start, origin.line_anchor).await?;
+        }
+        let StatementCursor { event_index, balance } = content.next_cursor;
+        let line_anchor = match content.events.last().map(get_line_anchor).or(line_anchor) {
+            // An earlier version's cursor must not start to need the archive, so this may fail.
+            None => self.read_line_anchor(account, period, content.next_cursor).await.ok(),
+            anchor => anchor,
+        };
+        let mut fields = vec![event_index, balance, self.get_stamp_anchor(end_stamp)];
+        match line_anchor {
+            Some(anchor) => fields.extend([cluster_anchor, anchor, STATEMENT_CURSOR_VERSION]),
+            None => fields.push(STAMP_CURSOR_VERSION),
+        }
+        Ok(Some(Page { content, next_cursor: encode_cursor(owner, &fields) }))
+    }
+
+    /// Fails unless the last line of `period` before `start` has `line_anchor`. If that is 0, there
+    /// must be no such line, and `period` must open with the balance of `start`.
+    async fn verify_last_line(
+        &self,
+        account: AccountId,
+        period: Period,
+        start: StatementCursor,
+        line_anchor: u64,
+    ) -> Result<(), ClientError> {
+        let mut is_match = self.read_line_anchor(account, period, start).await? == line_anchor;
+        if is_match && line_anchor == 0 {
+            let page = self.get_anchored_statement(account, period, None, 1).await?.page;
+            is_match = page.is_some_and(|page| page.opening_balance == start.balance);
+        }
+        is_match.then_some(()).ok_or_else(|| descending::create_mismatch_error(account))
+    }
+
+    /// Returns the anchor of the last line of `period` before `end`, or 0 if there is none.
+    async fn read_line_anchor(
+        &self,
+        account: AccountId,
+        period: Period,
+        end: StatementCursor,
+    ) -> Result<u64, ClientError> {
+        let query =
+            HistoryQuery::GetStatementBefore { account, period, cursor: Some(end), limit: 1 };
+        let response = self.execute(self.get_shard(account), Operation::History(query)).await?;
+        let page = match_response!(response, Response::Statement(page) => page)?;
+        Ok(page.and_then(|page| page.events.last().map(get_line_anchor)).unwrap_or(0))
     }
 
     /// `previous` is of the event that the history has just before `position`.
@@ -217,6 +275,11 @@ impl Client {
     }
 }
 
+/// Never returns 0, which stands for no line.
+fn get_line_anchor(event: &Event) -> u64 {
+    event.get_checksum().value.max(1)
+}
+
 fn create_foreign_error(resource: &str) -> ClientError {
     ClientError::from_invalid_argument(format!("the cursor is not a next_cursor of {resource}"))
 }
@@ -262,21 +325,29 @@ fn decode_event_cursor(shard: ShardId, text: &str) -> Option<Position> {
     }
 }
 
-/// Returns the position and the account's balance at it.
-fn decode_statement_cursor(owner: u64, text: &str) -> Option<(Position, u64)> {
-    if let Some([event_index, balance, anchor, STATEMENT_CURSOR_VERSION]) =
-        decode_cursor(owner, text)
+/// Returns the position, the account's balance at it, and the origin.
+fn decode_statement_cursor(owner: u64, text: &str) -> Option<(Position, u64, Option<Origin>)> {
+    if let Some(
+        [event_index, balance, anchor, cluster_anchor, line_anchor, STATEMENT_CURSOR_VERSION],
+    ) = decode_cursor(owner, text)
     {
-        return Some((Position { event_index, anchor: Anchor::Stamp(anchor) }, balance));
+        let position = Position { event_index, anchor: Anchor::Stamp(anchor) };
+        return Some((position, balance, Some(Origin { cluster_anchor, line_anchor })));
+    }
+    if let Some([event_index, balance, anchor, STAMP_CURSOR_VERSION]) = decode_cursor(owner, text) {
+        return Some((Position { event_index, anchor: Anchor::Stamp(anchor) }, balance, None));
     }
     if let Some([event_index, balance, anchor]) = decode_cursor(owner, text) {
-        return Some((Position { event_index, anchor: Anchor::Event(anchor) }, balance));
+        return Some((Position { event_index, anchor: Anchor::Event(anchor) }, balance, None));
     }
     // The form that version 0.1.0 issued.
     let [event_index, balance] = parse_fields(text, '-')?;
     let checksum = compute_checksum([owner, event_index, balance]);
-    (format!("{event_index:x}-{balance:x}-{checksum:08x}") == text)
-        .then_some((Position { event_index, anchor: Anchor::Absent }, balance))
+    (format!("{event_index:x}-{balance:x}-{checksum:08x}") == text).then_some((
+        Position { event_index, anchor: Anchor::Absent },
+        balance,
+        None,
+    ))
 }
 
 #[cfg(test)]
@@ -289,10 +360,10 @@ mod tests {
         let (events, statement) =
             (encode_cursor(7, &[0x12, 0xab]), encode_cursor(7, &[0x12, 0x345, 0xab]));
         assert_eq!(decode_event_cursor(7, &events), Some(position));
-        assert_eq!(decode_statement_cursor(7, &statement), Some((position, 0x345)));
+        assert_eq!(decode_statement_cursor(7, &statement), Some((position, 0x345, None)));
         assert_eq!(
             decode_statement_cursor(7, &encode_cursor(7, &[0x12, 0x345, 0xab, 3])),
-            Some((Position { anchor: Anchor::Stamp(0xab), ..position }, 0x345))
+            Some((Position { anchor: Anchor::Stamp(0xab), ..position }, 0x345, None))
         );
 
         assert_eq!(decode_event_cursor(8, &events), None);
@@ -308,7 +379,7 @@ mod tests {
     fn cursors_of_version_0_1_0_are_decoded() {
         let position = Position { event_index: 0x12, anchor: Anchor::Absent };
         assert_eq!(decode_event_cursor(7, "18"), Some(position));
-        assert_eq!(decode_statement_cursor(7, "12-345-a3cb30be"), Some((position, 0x345)));
+        assert_eq!(decode_statement_cursor(7, "12-345-a3cb30be"), Some((position, 0x345, None)));
         assert_eq!(decode_statement_cursor(8, "12-345-a3cb30be"), None);
     }
 }

@@ -10,8 +10,9 @@ use mock::MockCluster;
 const SHARD_UNIX_MS: u64 = 1000;
 
 /// Returns the client of a new cluster, whose clock stands at `SHARD_UNIX_MS`. Its shards have one
-/// event, of another account, and every account's balance is `BALANCE`.
-fn start_cluster<const BALANCE: Amount>() -> Client {
+/// event. It is a line with the id `LINE_ID`, or another account's if that is 0. Every account's
+/// balance is `BALANCE`.
+fn start_cluster<const BALANCE: Amount, const LINE_ID: u128>() -> Client {
     let (cluster, client) = MockCluster::start();
     cluster.lock_state().history_handler = Some(|query| match query {
         HistoryQuery::GetBalanceBefore { .. } => {
@@ -22,11 +23,26 @@ fn start_cluster<const BALANCE: Amount>() -> Client {
             // Like a shard, it takes the balance from the cursor.
             let balance = cursor.map_or(BALANCE, |cursor| cursor.balance);
             let next_cursor = StatementCursor { event_index: 1, balance };
-            let page = StatementPage { opening_balance: balance, events: Vec::new(), next_cursor };
-            if matches!(query, HistoryQuery::GetStatementBefore { .. }) {
+            let stamp = Stamp { height: 1, unix_ms: SHARD_UNIX_MS };
+            let id = TransferId::from_u128(LINE_ID);
+            let record = Record {
+                kind: RecordKind::Credit,
+                id,
+                from: 1,
+                to: 0,
+                amount: 0,
+                fee: 0,
+                sequence: 0,
+            };
+            let is_backward = matches!(query, HistoryQuery::GetStatementBefore { .. });
+            let has_line = LINE_ID != 0 && (is_backward || cursor.is_none());
+            let event = Event { index: 0, stamp, record, details: Details::default() };
+            let events = Vec::from_iter(has_line.then_some(event));
+            let page = StatementPage { opening_balance: balance, events, next_cursor };
+            if !matches!(query, HistoryQuery::GetAnchoredStatement { .. }) {
                 return Response::Statement(Some(page));
             }
-            let end_stamp = Some(Stamp { height: 1, unix_ms: SHARD_UNIX_MS });
+            let end_stamp = Some(stamp);
             let (start_stamp, page) = (cursor.and(end_stamp), Some(page));
             Response::AnchoredStatement(AnchoredStatement { start_stamp, page, end_stamp }.into())
         }
@@ -37,7 +53,7 @@ fn start_cluster<const BALANCE: Amount>() -> Client {
 
 #[tokio::test(start_paused = true)]
 async fn a_period_that_has_ended_for_the_client_but_not_for_its_shard_is_unavailable() {
-    let client = start_cluster::<0>();
+    let client = start_cluster::<0, 0>();
     for order in [StatementOrder::OldestFirst, StatementOrder::NewestFirst] {
         let read_page = |to_unix_ms| {
             let period = Period { from_unix_ms: None, to_unix_ms: Some(to_unix_ms) };
@@ -56,11 +72,29 @@ async fn a_period_that_has_ended_for_the_client_but_not_for_its_shard_is_unavail
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the cursor of another cluster is accepted")]
-async fn known_issue_a_cursor_of_another_cluster_passes_if_its_event_has_the_same_stamp() {
-    let (client, other_client) = (start_cluster::<100>(), start_cluster::<200>());
-    assert_ne!(client.get_map().cluster_id, other_client.get_map().cluster_id);
-    let cursor = other_client.get_statement_page(0, "", 1).await.unwrap().unwrap().next_cursor;
-    let result = client.get_statement_page(0, &cursor, 1).await;
-    assert!(result.is_err(), "the cursor of another cluster is accepted: {result:?}");
+async fn a_cursor_of_another_cluster_with_the_same_stamp_must_match_the_lines_and_balance() {
+    let start_clusters = [
+        start_cluster::<100, 0>,
+        start_cluster::<200, 0>,
+        start_cluster::<100, 1>,
+        start_cluster::<100, 2>,
+    ];
+    for (index, start_cluster) in start_clusters.iter().enumerate() {
+        let client = start_cluster();
+        let first_cursor = client.get_statement_page(0, "", 1).await.unwrap().unwrap().next_cursor;
+        // This page is empty, so its cursor must keep the line of the first.
+        let cursor =
+            client.get_statement_page(0, &first_cursor, 1).await.unwrap().unwrap().next_cursor;
+        for (other_index, start_other_cluster) in start_clusters.iter().enumerate() {
+            let other_client = start_other_cluster();
+            assert_ne!(client.get_map().cluster_id, other_client.get_map().cluster_id);
+            let result = other_client.get_statement_page(0, &cursor, 1).await;
+            // A cluster with the same history stands for a restored one.
+            let is_expected = match index == other_index {
+                true => result.is_ok(),
+                false => matches!(result, Err(ClientError::Request(RequestError::Invalid(_)))),
+            };
+            assert!(is_expected, "cluster {other_index}, cursor of cluster {index}: {result:?}");
+        }
+    }
 }

@@ -135,7 +135,7 @@ fn decode_descending_cursor(
     }
 }
 
-fn create_mismatch_error(account: AccountId) -> ClientError {
+pub(super) fn create_mismatch_error(account: AccountId) -> ClientError {
     ClientError::from_invalid_argument(format!(
         "the cursor does not match the history of account {}: it is of another cluster, \
          or a recovery or restore removed its line. Read again without a cursor",
