@@ -1,4 +1,4 @@
-# N74: a cancel that named the payee missed a receipt in flight or an open hold (open only while the payer's shard is silent)
+# N74: a cancel that named the payee missed a receipt in flight or an open hold (open only while the payer's shard is down)
 
 **Found by** a model tester of payments.
 
@@ -19,7 +19,7 @@ transfer to A that is still on its way to S is invisible even without a fault. T
 now says that.
 
 **Options.** Answering `unknown` while a shard is silent would stop every cancel, by the real payer too, during the outage of any shard. That is when cancels
-are needed. Requiring the payee in the request does not help a caller who swaps the two. Scanning up to 1,048,576 open holds instead of indexing them would let
+are needed. `as_payer` does not change that: programs written for 0.2.0 name the payer, as its reference requires, and do not send it. Requiring the payee in the request does not help a caller who swaps the two. Scanning up to 1,048,576 open holds instead of indexing them would let
 cancels stall a shard.
 
 **Cost.** A cancel that ends as `cancelled` sends one read to every shard, waits for the backlog, and takes a second longer while any shard is down.

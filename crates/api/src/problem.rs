@@ -100,7 +100,9 @@ impl From<ClientError> for Problem {
             ClientError::Request(RequestError::VersionConflict) => {
                 return Self::for_field(StatusCode::CONFLICT, "map_version", error);
             }
-            ClientError::NotPayer(_) => return Self::for_field(StatusCode::CONFLICT, "id", error),
+            ClientError::NotPayer(_) | ClientError::IssuerIsPayee(_) => {
+                return Self::for_field(StatusCode::CONFLICT, "id", error);
+            }
             ClientError::PayeeCheckIncomplete { .. } => {
                 return Self::for_field(StatusCode::SERVICE_UNAVAILABLE, "as_payer", error);
             }

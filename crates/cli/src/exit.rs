@@ -100,7 +100,8 @@ impl Exit {
                 Self::RetryLater
             }
             ClientError::Request(UnknownAccount(_) | RequestError::Close(_))
-            | ClientError::NotPayer(_) => Self::Failed,
+            | ClientError::NotPayer(_)
+            | ClientError::IssuerIsPayee(_) => Self::Failed,
             ClientError::Request(RequestError::HistoryUnavailable(_)) => Self::Unknown,
             ClientError::Request(_) => Self::RetryLater,
             ClientError::ClusterUnreachable(_)

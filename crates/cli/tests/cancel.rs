@@ -12,10 +12,14 @@ fn cancel_over_http(cluster: &TestCluster, account: &str, id: TransferId) -> (u1
 }
 
 fn send_post(cluster: &TestCluster, path: &str) -> (u16, Value) {
+    send_post_with_token(cluster, &cluster.nodes.get_client_config().token, path)
+}
+
+fn send_post_with_token(cluster: &TestCluster, token: &str, path: &str) -> (u16, Value) {
     let config = cluster.nodes.get_client_config();
     let url = format!("{}{path}", config.endpoints[0]);
     let request = ureq::post(url).config().http_status_as_error(false).proxy(None).build();
-    let request = request.header("Authorization", format!("Bearer {}", config.token));
+    let request = request.header("Authorization", format!("Bearer {token}"));
     let mut response = request.send_empty().unwrap();
     (response.status().as_u16(), response.body_mut().read_json().unwrap())
 }
@@ -163,12 +167,13 @@ fn cancel_that_names_the_payee_of_an_open_hold_reports_the_payer() {
     }
 }
 
-/// Creates the token `name`, and a client configuration file of the same name.
-fn create_token_config(cluster: &TestCluster, name: &str, scope_flags: &str) {
+/// Creates the token `name`, and a client configuration file of the same name. Returns the token.
+fn create_token_config(cluster: &TestCluster, name: &str, scope_flags: &str) -> String {
     let endpoints = &cluster.nodes.get_client_config().endpoints;
     let created = cluster.run_json(&format!("token create {name} --scope {scope_flags}"), 0);
     let text = format!("endpoints = {endpoints:?}\ntoken = {}\n", created["token"]);
     cluster.directory.write_file(name, text);
+    created["token"].as_str().unwrap().into()
 }
 
 #[test]
@@ -184,16 +189,23 @@ fn limited_tokens_cancel_without_reading_other_accounts() {
 }
 
 #[test]
-#[should_panic(expected = "the mint token's cancel reports a burn as cancelled")]
-fn known_issue_cancel_with_a_mint_token_misses_a_burn() {
-    let cluster = TestCluster::start("--shards 1 --accounts 2 --initial-balance 1000");
-    let id = create_transfer_id();
-    cluster.run_json(&format!("burn --from 1 --amount 5 --id {id}"), 0);
-    create_token_config(&cluster, "minter", "mint");
-    let output = cluster.run_command(&format!("cancel issuer {id} --config minter"));
-    let is_cancelled = output.code == 0 && output.stdout.contains("cancelled");
-    assert!(!is_cancelled, "the mint token's cancel reports a burn as cancelled");
-    output.assert_code(1);
+fn cancel_with_a_mint_token_reports_a_burn_without_its_payer_or_amount() {
+    let cluster = TestCluster::start("--shards 2 --accounts 4 --initial-balance 1000");
+    let [local, remote, unused] = [(); 3].map(|()| create_transfer_id());
+    let token = create_token_config(&cluster, "minter", "mint");
+    let cancel_over_http = |id| {
+        let path = format!("/v1/accounts/issuer/transfers/{id}/cancel");
+        send_post_with_token(&cluster, &token, &path)
+    };
+    for (payer, id) in [(2, local), (3, remote)] {
+        cluster.run_json(&format!("burn --from {payer} --amount 5 --id {id}"), 0);
+        let result = cluster.run_json(&format!("cancel issuer {id} --config minter"), 1);
+        assert_eq!(result, json!({"id": id, "incoming_transfer": {"from": null, "amount": null}}));
+        let (status, problem) = cancel_over_http(id);
+        let expected_detail = format!("id: {}", ClientError::IssuerIsPayee(id));
+        assert_eq!((status, &problem["detail"]), (409, &json!(expected_detail)));
+    }
+    assert_eq!(cancel_over_http(unused).1["reason"], "cancelled");
 }
 
 #[test]

@@ -326,6 +326,7 @@ fn list_requests(cluster: &TestCluster) -> Vec<(Request, &'static str)> {
         (Request::Delegate(Query::NodeStatus { node: 0 }), METRICS),
         (Request::Delegate(Query::Audit { shard: 0, epoch: 0 }), READ_ALL),
         (Request::Delegate(Query::CommitTokens { shard: 0, map_version: 1 }), ANY_TOKEN),
+        (Request::Delegate(Query::FindBurn { id: TransferId::nil() }), MINT_ALL),
         (Request::ProbeArchive { config, nonce: uuid::Uuid::nil(), step }, ADMIN),
         (Request::Backup { shard: 9, request: Box::new(backup) }, ADMIN),
     ];

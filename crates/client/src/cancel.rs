@@ -7,16 +7,17 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, Event, HistoryQuery, LedgerOperation, Operation, PAGE_LENGTH_MAX, PairStatus,
-    Period, RejectReason, RequestError, Response, StatementCursor, StatementPage, TransferId,
-    TransferResult,
+    AccountId, Event, HistoryQuery, ISSUER_ACCOUNT, LedgerOperation, Operation, PAGE_LENGTH_MAX,
+    PairStatus, Period, Query, RejectReason, Request, RequestError, Response, StatementCursor,
+    StatementPage, TransferId, TransferResult,
 };
 use futures::future::try_join_all;
 use futures::{FutureExt, TryFutureExt};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::backoff::Backoff;
 use crate::error::match_response;
 use crate::{Client, ClientError};
 
@@ -39,6 +40,8 @@ const OUTAGE_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+const BURN_RETRY_DELAY_MAX: Duration = Duration::from_secs(1);
+
 /// A shorter page is the last, so its search must not evict the checkpoint of a long one.
 const CHECKPOINT_PAGE_LENGTH_MIN: usize = 1000;
 
@@ -58,7 +61,8 @@ impl Client {
     /// Settles an unknown outcome: returns the transfer's result if it has one, and otherwise
     /// rejects the id permanently. Fails with [`ClientError::NotPayer`] if `from` is the payee of
     /// a transfer or an open hold with that id, and with [`ClientError::PayeeCheckIncomplete`] if
-    /// the shard of `from` could not rule that out in time.
+    /// the search could not rule that out in time. A `mint` token gets
+    /// [`ClientError::IssuerIsPayee`] for a burn.
     pub async fn cancel(
         &self,
         from: AccountId,
@@ -75,16 +79,15 @@ impl Client {
         if !matches!(result, TransferResult::Rejected { reason: RejectReason::Cancelled, .. }) {
             return Ok(result);
         }
-        // A payment is pending until it is credited, so it cannot pass between the two checks.
-        match async {
-            pending_check.await?;
-            search.check_statement().await
-        }
-        .await
-        {
-            // A `mint` token cannot read the issuer's statement.
-            Ok(()) | Err(ClientError::Request(RequestError::Forbidden { .. })) => Ok(result),
-            Err(error @ ClientError::NotPayer(_)) => Err(error),
+        let outcome = match search.check_payments(pending_check).await {
+            Err(ClientError::Request(RequestError::Forbidden { .. })) if from == ISSUER_ACCOUNT => {
+                search.delegate_burn_check().await
+            }
+            outcome => outcome,
+        };
+        match outcome {
+            Ok(()) => Ok(result),
+            Err(error @ (ClientError::NotPayer(_) | ClientError::IssuerIsPayee(_))) => Err(error),
             Err(error) => {
                 Err(ClientError::PayeeCheckIncomplete { account: from, id, cause: error.into() })
             }
@@ -102,6 +105,20 @@ impl Client {
         let response = self.execute_ledger(self.get_shard(from), operation).await?;
         match_response!(response, Response::Cancelled(result) => result)
     }
+
+    /// Returns whether the search of a cancel finds a payment to the issuer with `id`.
+    pub(crate) async fn find_burn(&self, id: TransferId) -> Result<bool, ClientError> {
+        let search = PaymentSearch {
+            client: self,
+            payee: ISSUER_ACCOUNT,
+            id,
+            deadline: self.get_deadline(),
+        };
+        match search.check_payments(search.check_pending_payments()).await {
+            Err(ClientError::NotPayer(_)) => Ok(true),
+            result => result.map(|()| false),
+        }
+    }
 }
 
 struct PaymentSearch<'a> {
@@ -112,8 +129,40 @@ struct PaymentSearch<'a> {
 }
 
 impl PaymentSearch<'_> {
+    /// A payment is pending until it is credited, so it cannot pass between the two checks.
+    async fn check_payments(
+        &self,
+        pending_check: impl Future<Output = Result<(), ClientError>>,
+    ) -> Result<(), ClientError> {
+        pending_check.await?;
+        self.check_statement().await
+    }
+
+    /// A `mint` token may not read the issuer's statement, so a node searches for it. That is the
+    /// issuer's leader, so that a retry finds the checkpoint of the search.
+    async fn delegate_burn_check(&self) -> Result<(), ClientError> {
+        let Self { client, payee, id, deadline } = *self;
+        let (shard, mut backoff) = (client.get_shard(payee), Backoff::new(BURN_RETRY_DELAY_MAX));
+        loop {
+            let leader = *client.router.subscribe_to_leader(shard).borrow();
+            let node = leader.unwrap_or_else(|| client.get_map().get_replica_nodes(shard)[0]);
+            let request = Request::Delegate(Query::FindBurn { id });
+            let result = client.with_deadline(deadline).request_node(node, request).await;
+            // The node's search has its own timeout, which may be shorter than the call's.
+            let retry_time = Instant::now() + backoff.take_delay();
+            if matches!(result, Err(ClientError::Request(RequestError::Unavailable(_))))
+                && retry_time < deadline
+            {
+                sleep_until(retry_time).await;
+                continue;
+            }
+            let is_found = match_response!(result?, Response::BurnFound(is_found) => is_found)?;
+            return if is_found { Err(ClientError::IssuerIsPayee(id)) } else { Ok(()) };
+        }
+    }
+
     /// Searches every shard's outbox and open holds, and waits for the payee's backlog, which has
-    /// the receipts of the shards that do not answer.
+    /// the receipts of the shards that are down. Only those are skipped, and not a slow one.
     async fn check_pending_payments(&self) -> Result<(), ClientError> {
         let Self { client, payee, id, .. } = *self;
         let backlog = &self.wait_for_backlog().shared();
@@ -129,12 +178,20 @@ impl PaymentSearch<'_> {
             let cutoff = async move {
                 let started_at = Instant::now();
                 let _ = backlog.clone().await;
-                let outage = client
-                    .router
-                    .wait_for_outage(shard, OUTAGE_TIMEOUT_MIN.max(started_at.elapsed()));
-                timeout(self.get_optional_timeout(), outage).await
+                let outage_timeout = OUTAGE_TIMEOUT_MIN.max(started_at.elapsed());
+                tokio::select! {
+                    () = client.router.wait_for_outage(shard, outage_timeout) => {}
+                    // Replicas that await a recovery answer, and elect nobody.
+                    false = client.router.confirm_leader(shard, self.get_optional_timeout()) => {}
+                }
             };
-            run_optional_check(check, cutoff)
+            async {
+                tokio::select! {
+                    biased;
+                    result = check => result,
+                    () = cutoff => Ok(()),
+                }
+            }
         };
         let checks = (0..client.get_shard_count()).map(check_shard);
         tokio::try_join!(try_join_all(checks), backlog.clone()).map(drop)
@@ -302,8 +359,8 @@ async fn defer_read_error<T>(
     }
 }
 
-/// Runs a check that a payer's cancel must not depend on, such as that of another shard. It ends at
-/// `cutoff`, and fails only if it finds the payment.
+/// Runs a check that a payer's cancel must not depend on, such as one that may need the archive. It
+/// ends at `cutoff`, and fails only if it finds the payment.
 async fn run_optional_check(
     check: impl Future<Output = Result<(), ClientError>>,
     cutoff: impl Future,

@@ -34,6 +34,7 @@ impl Client {
             Query::CommitTokens { shard, map_version } => {
                 self.execute(shard, Operation::CommitTokens { map_version }).await
             }
+            Query::FindBurn { id } => self.find_burn(id).await.map(Response::BurnFound),
         }
     }
 }
@@ -68,6 +69,7 @@ impl<'a> Delegation<'a> {
             Query::Audit { shard, .. } | Query::CommitTokens { shard, .. } => {
                 self.map.get_replica_nodes(shard)[0]
             }
+            Query::FindBurn { .. } => return self.client.run_query(query).await,
         };
         let mut direct = pin!(self.client.run_query(query));
         let Some(&delegate) = self.delegates.get(&self.grid.get_row(node)) else {

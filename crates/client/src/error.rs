@@ -31,6 +31,12 @@ pub enum ClientError {
         payee = format_account(.0.to)
     )]
     NotPayer(Record),
+    /// Like `NotPayer`, for a `mint` token, which may not read the burn.
+    #[error(
+        "account issuer will never pay {0}, but is the payee of a burn with that id, which stays \
+         paid; a cancel with an admin token names its payer"
+    )]
+    IssuerIsPayee(TransferId),
     /// A cancel has rejected `id` for `account`, which may still be the payee of a transfer with
     /// that id. A retry with the same client continues the search.
     #[error(

@@ -109,6 +109,7 @@ impl TokenInfo {
                 self.require_whole_cluster(Scope::Metrics)
             }
             Request::Delegate(Query::Audit { .. }) => self.require_whole_cluster(Scope::Read),
+            Request::Delegate(Query::FindBurn { .. }) => self.require_whole_cluster(Scope::Mint),
             // These need a key, since a node without a majority cannot know of a revocation.
             Request::RecoverShard { .. } | Request::RetainedHistory { .. } => {
                 Err(RequestError::Unauthorized)

@@ -29,7 +29,8 @@ pub enum Request {
     Backup { shard: ShardId, request: Box<BackupRequest> },
 }
 
-/// A read that is sent to every node or every shard at once.
+/// A read that a node can run for a client: one of a set for every node or every shard, or one that
+/// needs more than the client may see.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     /// Stands for `Request::GetNodeStatus`.
@@ -38,6 +39,8 @@ pub enum Query {
     Audit { shard: ShardId, epoch: u64 },
     /// Stands for `Operation::CommitTokens`.
     CommitTokens { shard: ShardId, map_version: u64 },
+    /// Searches for a payment to the issuer, as its cancel does. Answered with `BurnFound`.
+    FindBurn { id: TransferId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -246,6 +249,7 @@ pub enum Response {
     FeedHead(FeedHead),
     PendingPayment(Option<Record>),
     AnchoredStatement(Box<AnchoredStatement>),
+    BurnFound(bool),
 }
 
 /// Progress of one `Transfer` request. Results are streamed, so a congested or dead destination

@@ -33,6 +33,11 @@ pub async fn run(Arguments { account, id, as_payer, client }: Arguments) -> anyh
     };
     let result = match result {
         Err(ClientError::NotPayer(record)) => return report_incoming_transfer(&context, &record),
+        Err(error @ ClientError::IssuerIsPayee(_)) => {
+            let json = json!({"id": id, "incoming_transfer": {"from": null, "amount": null}});
+            context.print_result(&json, || error.to_string())?;
+            return Ok(Exit::Failed);
+        }
         Err(error @ ClientError::PayeeCheckIncomplete { .. }) => {
             return Err(error).context("the cancel needs --as-payer or a longer --timeout");
         }
