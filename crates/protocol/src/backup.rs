@@ -53,8 +53,8 @@ pub enum ArchiveStep {
     /// client repeats it with the same `copy` until it is no longer pending.
     CopyRetained { copy: uuid::Uuid, source: ArchiveConfig, check: ObjectCheck },
     /// Rewrites the store's existing marker. With `next_url` it retires the store, so that a cluster
-    /// map from before the move cannot upload to it. Without, it reverts that. Answered with
-    /// `ArchiveProbed`.
+    /// map from before the move cannot upload to it. Without, it reverts that, if the node's map
+    /// names the store. Answered with `ArchiveProbed`.
     UpdateMarker { next_url: Option<String> },
 }
 

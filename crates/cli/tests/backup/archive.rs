@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use bursa_protocol::ClusterHealth;
+use bursa_protocol::{ArchiveStep, ClusterHealth, Request, StoreRole};
 use bursa_server::{Tuning, write_tuning};
 
 use crate::*;
@@ -183,6 +183,24 @@ fn a_recovery_that_reverts_a_move_uploads_nothing_to_the_former_store() {
     transfers.extend(send_credited_transfers(&cluster, 140_000));
     cluster.wait_for_eviction(3);
     assert_history(&cluster, &transfers);
+}
+
+#[test]
+fn the_requests_of_an_overtaken_command_leave_the_former_store_retired() {
+    let ([archive, new_archive], cluster) = ([(); 2].map(|()| Store::create()), start_cluster(""));
+    cluster.run_command(&format!("cluster set-archive {}", archive.get_url())).assert_code(0);
+    let config = cluster.block_on(cluster.client.fetch_map()).unwrap().archive.clone().unwrap();
+    run_documented_move(&cluster, &archive, &new_archive);
+    for step in [
+        ArchiveStep::UpdateMarker { next_url: None },
+        ArchiveStep::Probe { role: StoreRole::First, is_first: true },
+    ] {
+        let (config, nonce) = (config.clone(), uuid::Uuid::new_v4());
+        let request = Request::ProbeArchive { config, nonce, step: step.clone() };
+        let response = cluster.block_on(cluster.client.request_node(0, request));
+        let marker = fs::read_to_string(&archive.list_objects("markers")[0]).unwrap();
+        assert!(marker.contains("has moved"), "{step:?} returned {response:?}");
+    }
 }
 
 #[test]

@@ -229,9 +229,9 @@ impl Node {
         next_url: Option<String>,
     ) -> Result<(), RequestError> {
         let context = &self.host.context;
-        // The request may be delayed beyond a move back to this store.
-        if next_url.is_some() && context.map.archive.as_ref().is_some_and(|it| it.url == config.url)
-        {
+        // The request may be delayed beyond a move to or from this store.
+        let is_current = context.map.archive.as_ref().is_some_and(|it| it.url == config.url);
+        if next_url.is_some() && is_current {
             let message = format!("{} is the archive of node {}", config.url, context.node);
             return Err(RequestError::Invalid(message));
         }
@@ -241,7 +241,8 @@ impl Node {
             archive.check_marker()?;
             match next_url {
                 Some(next_url) => archive.retire_store(&config.url, &next_url),
-                None => archive.write_marker(),
+                None if is_current => archive.write_marker(),
+                None => Ok(()),
             }
         })
     }
@@ -256,6 +257,13 @@ impl Node {
         is_first: bool,
     ) -> Result<(), RequestError> {
         let context = &self.host.context;
+        // A delayed request would overwrite the marker of a store that has been retired since.
+        if role == StoreRole::First
+            && let Some(current) = context.map.archive.as_ref().filter(|it| it.url != config.url)
+        {
+            let message = format!("another command has set the archive to {}", current.url);
+            return Err(RequestError::Invalid(message));
+        }
         let open_store = context.options.open_store.clone();
         let (node, cluster_id) = (context.node, context.map.cluster_id.as_u128());
         self.run_archive_job(request, move || {

@@ -78,6 +78,7 @@ pub async fn set_archive(context: &Context, arguments: SetArguments) -> anyhow::
         Some(current) => move_archive(&store, current).await?,
         None => set_first_archive(&store).await?,
     };
+    require_current_store(context, &config.url).await?;
     let ArchiveConfig { url, .. } = config;
     let json =
         json!({"url": url, "local_history_mib": local_history_mib, "copied_bytes": copied_bytes});
@@ -90,6 +91,17 @@ pub async fn set_archive(context: &Context, arguments: SetArguments) -> anyhow::
             "{copied}History is archived to {url}. Each node keeps {local_history_mib} MiB of it."
         )
     })?)
+}
+
+/// Refuses if a later command has moved the archive, since the operator may delete every other store.
+async fn require_current_store(context: &Context, url: &str) -> anyhow::Result<()> {
+    let map = context.client.fetch_map().await.context("repeat this command")?;
+    let current_url = map.archive.as_ref().map_or("no store", |archive| &archive.url);
+    ensure!(
+        current_url == url,
+        Refusal(format!("the archive has since been changed from {url} to {current_url}"))
+    );
+    Ok(())
 }
 
 /// Replaces `expected` with `config`, and returns the version of that map.
@@ -137,14 +149,15 @@ async fn move_archive(store: &ProbedStore<'_>, old: &ArchiveConfig) -> anyhow::R
     let mut copied_bytes = 0;
     if is_move {
         copied_bytes = store.require_complete_history(old).await?;
-        store.activate_store().await?;
     }
     let finish_move = async {
         let version = commit_archive_config(context, Some(old), store.config).await?;
         let switch_result = wait_for_map_version(context, version).await;
         // Also after a timeout: a repeated command no longer knows `old`.
         if is_move {
+            let activation_result = store.activate_store().await;
             store.retire_former_store(old).await;
+            activation_result?;
         }
         switch_result?;
         store.complete_history(old, ObjectCheck::Presence).await?.map_err(|error| {
@@ -214,7 +227,8 @@ impl<'a> ProbedStore<'a> {
         self.run_step(node, self.config, step, "must confirm the store; nothing was changed").await
     }
 
-    /// Lets the nodes upload to this store although an earlier move has retired it.
+    /// Lets the nodes upload to this store although an earlier move has retired it. It has no
+    /// effect unless the node's map names the store.
     async fn activate_store(&self) -> anyhow::Result<()> {
         let step = ArchiveStep::UpdateMarker { next_url: None };
         self.run_step(
