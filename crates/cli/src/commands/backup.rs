@@ -94,6 +94,7 @@ fn list(url: &str, is_json: bool) -> anyhow::Result<Exit> {
     for id in store.list_ids()? {
         match store.read_manifest(&id) {
             Ok(manifest) => manifests.push(manifest),
+            Err(error) if is_outage(&error) => return Err(error),
             Err(error) => {
                 eprintln!("error: {error:#}");
                 exit = Exit::Failed;

@@ -70,6 +70,16 @@ fn assert_outage_is_visible(cluster: &TestCluster, server: &MockS3, node_count: 
 }
 
 #[test]
+fn backup_list_reports_a_failed_download_of_a_manifest_as_an_outage() {
+    let (cluster, server) = (start_s3_cluster(), MockS3::start());
+    let url = server.get_url("backup");
+    run_command(&cluster.directory, &format!("backup create {url}")).assert_code(0);
+    server.set_faults(|_, target| (!target.contains("prefix=")).then_some(Fault::EchoRequest(503)));
+    let output = run_command(&cluster.directory, &format!("backup list {url} --json"));
+    assert_eq!(output.assert_code(3).stdout, "");
+}
+
+#[test]
 fn an_outage_of_an_idle_archive_is_visible_and_leaks_no_secret() {
     let (cluster, server) = (start_s3_cluster(), MockS3::start());
     let (archive_url, backup_url) = (server.get_url("archive"), server.get_url("backup"));
