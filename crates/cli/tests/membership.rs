@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use bursa_client::ClientConfig;
 use bursa_protocol::{NodeId, NodeState, Role};
-use bursa_server::{LocalCluster, Tuning, write_tuning};
+use bursa_server::{LocalCluster, Tuning, find_free_base_port, write_tuning};
 use load::{SHARD_COUNT, start_cluster, start_load};
 use support::{CommandOutput, TestCluster, TestDirectory, wait_until};
 
@@ -305,4 +305,21 @@ fn a_replaced_machine_that_starts_again_is_refused() {
         status.is_ok_and(|status: serde_json::Value| status["health"] == "healthy")
     });
     load.assert_no_failure(&cluster);
+}
+
+#[test]
+fn an_add_node_that_cannot_write_its_files_is_completed_by_its_repetition() {
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(1, "--shards 1"));
+    let command = format!("cluster add-node --port {}", find_free_base_port(1).unwrap());
+    // With a file size limit of 0, the first write kills the command.
+    let script = format!("ulimit -c 0 -f 0; exec {} {command}", env!("CARGO_BIN_EXE_bursa"));
+    let mut process = Command::new("bash");
+    let output = process.args(["-c", &script]).current_dir(cluster.directory.get_path()).output();
+    assert!(!output.unwrap().status.success());
+    assert_eq!(cluster.block_on(cluster.client.fetch_map()).unwrap().nodes.len(), 2);
+
+    cluster.run_command(&command).assert_code(0);
+    cluster.nodes.start_node(1).unwrap();
+    cluster.run_command("status --wait 60s").assert_code(0);
+    cluster.run_command(&command).assert_code(2).assert_contains("node 1 is already added");
 }

@@ -14,6 +14,9 @@ use super::host::{format_endpoint, get_machine_name};
 use super::node_directory::{CERTIFICATE_FILE, KEY_FILE};
 use super::*;
 
+/// Holds a new node's directory until it is complete.
+const STAGING_DIRECTORY: &str = ".incomplete-node";
+
 /// Writes the directories of new nodes into a data directory that holds the CA key.
 pub struct NodeProvisioner {
     data_directory: PathBuf,
@@ -77,11 +80,29 @@ impl NodeProvisioner {
         sync_directory(&self.data_directory).map(|()| Some(new_path))
     }
 
+    /// Fails if an addition of `node` has completed.
+    pub fn require_no_directory(&self, node: NodeId) -> anyhow::Result<()> {
+        let path = get_node_directory(&self.data_directory, node);
+        ensure!(
+            !path.exists(),
+            "node {node} is already added, and has the directory {}. If that is incomplete, delete \
+             it and repeat the command",
+            path.display()
+        );
+        Ok(())
+    }
+
     /// Writes the directory of `node`, without state, and updates the endpoints in `client.toml`.
+    /// The directory appears last and whole, so a call that fails can be repeated.
     pub fn write_node(mut self, map: &Arc<ClusterMap>, node: NodeId) -> anyhow::Result<PathBuf> {
         let client_tls = self.config.ca_file.is_some();
         let path = get_node_directory(&self.data_directory, node);
-        NodeDirectory::create(path.clone(), node, map, &self.authority, client_tls)?;
+        let staging_directory = self.data_directory.join(STAGING_DIRECTORY);
+        if staging_directory.exists() {
+            fs::remove_dir_all(&staging_directory)
+                .with_context(|| format!("cannot remove {}", staging_directory.display()))?;
+        }
+        NodeDirectory::create(staging_directory.clone(), node, map, &self.authority, client_tls)?;
 
         let new_nodes = map.nodes.iter().skip(self.config.endpoints.len());
         self.config.endpoints.extend(new_nodes.map(|info| format_endpoint(info, client_tls)));
@@ -93,7 +114,9 @@ impl NodeProvisioner {
         let config_path = get_client_config_path(&self.data_directory);
         replace_file(&config_path, &toml::to_string(&self.config)?, SECRET_MODE)?;
         sync_directory(&self.data_directory)?;
-        Ok(path)
+        fs::rename(&staging_directory, &path)
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        sync_directory(&self.data_directory).map(|()| path)
     }
 
     /// Replaces the certificate in each member's directory with one that has `tls_names`, and keeps

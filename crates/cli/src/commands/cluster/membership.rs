@@ -39,9 +39,9 @@ pub async fn add_node(
     let map = context.client.fetch_map().await?;
     let info = NodeProvisioner::plan_node(&map, host, port)?;
     let find_node = |map: &ClusterMap| map.nodes.iter().position(|other| *other == info);
-    if find_node(&map).is_none()
-        && let Some(path) = provisioner.rename_stale_directory(&map)?
-    {
+    if let Some(node) = find_node(&map) {
+        provisioner.require_no_directory(node as NodeId)?;
+    } else if let Some(path) = provisioner.rename_stale_directory(&map)? {
         let (node, path) = (map.nodes.len(), path.display());
         eprintln!("the former node {node} is not in the cluster map; its directory is now {path}");
     }
