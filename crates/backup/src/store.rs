@@ -118,9 +118,13 @@ impl BackupStore {
         newest: &Manifest,
         others: &'a [Manifest],
     ) -> anyhow::Result<Option<&'a Manifest>> {
-        // Checkpoints are large, so they are read only if the manifests differ.
-        for other in others.iter().rev().filter(|it| it.recovery_count != newest.recovery_count) {
-            if self.read_recovery_count(other)? != self.read_recovery_count(newest)? {
+        // Checkpoints are large, so those of `newest` are read only if there is another backup.
+        if others.is_empty() {
+            return Ok(None);
+        }
+        let newest_count = self.read_recovery_count(newest)?;
+        for other in others.iter().rev() {
+            if self.read_recovery_count(other)? != newest_count {
                 return Ok(Some(other));
             }
         }

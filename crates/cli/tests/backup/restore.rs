@@ -74,8 +74,10 @@ fn restore_does_not_choose_between_a_cluster_and_a_copy_of_its_files() {
     send_credited_transfers(&cluster, 100);
     let copy_ids = [(); 2].map(|()| create_backup(&cluster, &store));
     assert_restore_refused(&store, "", &["a copy of its files", &production_id, &copy_ids[1]]);
-    convert_manifest_to_format_1(&store, &production_id);
-    assert_restore_refused(&store, "", &["a copy of its files", &production_id, &copy_ids[1]]);
+    for id in [&production_id, &copy_ids[0], &copy_ids[1]] {
+        convert_manifest_to_format_1(&store, id);
+        assert_restore_refused(&store, "", &["a copy of its files", &production_id, &copy_ids[1]]);
+    }
 }
 
 #[test]
@@ -90,6 +92,29 @@ fn restore_finishes_the_renames_of_an_interrupted_one() {
     run_script(directory.get_path(), script);
     directory.run_command(&command).assert_code(2).assert_contains("which is now complete");
     assert_ledger(&TestCluster::launch(directory), &transfers);
+}
+
+#[test]
+fn restore_writes_its_export_before_the_directories_and_accepts_it_again() {
+    let [archive, store] = [(); 2].map(|()| Store::create());
+    let cluster = start_cluster(&format!("--archive {}", archive.get_url()));
+    create_backup(&cluster, &store);
+    let directory = TestDirectory::create();
+    let command =
+        format!("restore {} --export archived.csv --tls-name bursa.test", store.get_url());
+    // A directory in place of this file fails one of the final renames.
+    run_script(directory.get_path(), "mkdir -p bursa-data/tls-names.txt");
+    directory.run_command(&command).assert_code(2).assert_contains("cannot move");
+    assert!(directory.get_path().join("archived.csv").exists());
+    run_script(directory.get_path(), "rm -r bursa-data");
+    directory.run_command(&command).assert_code(0);
+    directory.run_command(&command).assert_code(2).assert_contains("--dry-run");
+    directory.run_command(&format!("{command} --dry-run")).assert_code(0);
+
+    run_script(directory.get_path(), "echo other >> archived.csv");
+    let output = directory.run_command(&format!("{command} --data-dir second"));
+    output.assert_code(2).assert_contains("already exists");
+    assert!(!directory.get_path().join("second").exists());
 }
 
 #[test]

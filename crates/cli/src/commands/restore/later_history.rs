@@ -1,8 +1,10 @@
 //! Reports and exports the history that the old cluster archived after the backup's cut.
 
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
 use std::path::Path;
 
-use anyhow::Context as _;
+use anyhow::{Context as _, ensure};
 use bursa_backup::{LaterHistory, LaterSummary};
 use bursa_client::Currency;
 use bursa_client::escape_cell;
@@ -110,6 +112,48 @@ pub fn export_events(
     })?;
     writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
     Ok(file)
+}
+
+/// An export that is not yet under its final name.
+pub struct PendingExport<'a> {
+    path: &'a Path,
+    /// Absent if an interrupted command has written the same export to `path`.
+    file: Option<NamedTempFile>,
+}
+
+impl<'a> PendingExport<'a> {
+    /// Fails if `path` exists and differs from `file`.
+    pub fn create(path: &'a Path, file: NamedTempFile) -> anyhow::Result<Self> {
+        if !path.exists() {
+            return Ok(Self { path, file: Some(file) });
+        }
+        let is_same = path.is_file()
+            && compare_files(path, file.path())
+                .with_context(|| format!("cannot read --export {}", path.display()))?;
+        ensure!(is_same, "--export {} already exists, with other contents", path.display());
+        Ok(Self { path, file: None })
+    }
+
+    pub fn persist(self) -> anyhow::Result<()> {
+        let Some(file) = self.file else { return Ok(()) };
+        let result = file.persist_noclobber(self.path).map(drop);
+        result.with_context(|| format!("cannot create --export {}", self.path.display()))
+    }
+}
+
+/// Returns whether the files have the same contents.
+fn compare_files(first_path: &Path, second_path: &Path) -> io::Result<bool> {
+    let mut first = BufReader::new(File::open(first_path)?);
+    let mut second = BufReader::new(File::open(second_path)?);
+    loop {
+        let (first_bytes, second_bytes) = (first.fill_buf()?, second.fill_buf()?);
+        let length = first_bytes.len().min(second_bytes.len());
+        if length == 0 || first_bytes[..length] != second_bytes[..length] {
+            return Ok(first_bytes.is_empty() && second_bytes.is_empty());
+        }
+        first.consume(length);
+        second.consume(length);
+    }
 }
 
 /// Returns the value of an export's column `kind`.

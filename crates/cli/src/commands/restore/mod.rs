@@ -7,12 +7,13 @@ use bursa_backup::{BackupStore, LaterHistory, Manifest, restore_shards};
 use bursa_client::Currency;
 use bursa_protocol::{Audit, TokenInfo};
 use bursa_server::{
-    ADMIN_TOKEN_NAME, InitOptions, get_client_config_path, get_node_directory, init_cluster_with,
+    ADMIN_TOKEN_NAME, InitOptions, get_client_config_path, get_node_directory, holds_cluster,
+    init_cluster_with,
 };
 use serde_json::json;
 
 pub use self::later_history::get_kind_name;
-use self::later_history::{ArchiveReport, export_events};
+use self::later_history::{ArchiveReport, PendingExport, export_events};
 use super::init::NodeArguments;
 use crate::context::{format_time, print_result};
 use crate::exit::Exit;
@@ -90,7 +91,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let archive_report =
         later_history.as_ref().map(|(url, history)| ArchiveReport::new(url, history));
     let export = export.as_deref().map(|path| {
-        ensure!(!path.exists(), "--export {} already exists", path.display());
         let (url, history) = later_history
             .context("the backup names no archive, so --export needs --old-archive URL")?;
         let history = history.with_context(|| format!("cannot export from the archive {url}"))?;
@@ -103,20 +103,27 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
                  that store is lost, or another cluster made the move, pass --old-archive '{url}'"
             );
         }
-        Ok((path, export_events(&history, currency, path)?))
+        PendingExport::create(path, export_events(&history, currency, path)?)
     });
     let export = export.transpose()?;
+    let persist_export = || export.map_or(Ok(()), PendingExport::persist);
 
-    let restore = || {
+    let audit = if arguments.dry_run {
+        persist_export().map(|()| None)
+    } else {
+        // The export precedes the directories, since a repetition only completes their renames.
         init_cluster_with(&options, &kept_tokens, |map, open_disk| {
-            restore_shards(&store, &manifest, map, open_disk)
+            let audit = restore_shards(&store, &manifest, map, open_disk)?;
+            persist_export().map(|()| Some(audit))
         })
     };
-    let audit = (!arguments.dry_run).then(restore).transpose()?;
-    // The file appears last, so that an interrupted command can be repeated as it is.
-    let export_path = export.map(|(path, file)| file.persist_noclobber(path).map(|_| path));
+    let audit = audit.inspect_err(|_| {
+        if !arguments.dry_run && holds_cluster(&options.data_directory) {
+            eprintln!("note: an interrupted restore prints its report if repeated with --dry-run");
+        }
+    })?;
     let report = Report {
-        export_path: export_path.transpose()?,
+        export_path: arguments.export.as_deref(),
         manifest: &manifest,
         restored: audit.map(|audit| (&options, audit)),
         kept_tokens,
