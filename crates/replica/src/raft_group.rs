@@ -23,7 +23,7 @@ use self::persistence::PendingReady;
 pub use self::promise::LogPromise;
 use crate::message::SnapshotOffer;
 use crate::raft_types::{
-    FIRST_INCARNATION, LogEntry, LogPosition, Membership, MembershipChange, RaftMessage,
+    EntryKind, FIRST_INCARNATION, LogEntry, LogPosition, Membership, MembershipChange, RaftMessage,
     RaftMessageKind, ReplicaId, create_replica_id,
 };
 use crate::wal_record::DurableState;
@@ -360,6 +360,17 @@ impl RaftGroup {
     /// Tells the library of the applied entries, which must be committed.
     pub fn advance_applied(&mut self) {
         self.node.advance_apply_to(self.applied_index);
+    }
+
+    /// Returns the membership after `entries`, which must follow the last applied one.
+    pub fn predict_membership(&self, entries: &[LogEntry]) -> Result<Membership, String> {
+        let base = self.get_applied_position();
+        let state = DurableState::for_first_entry(self.get_id(), base);
+        let mut group = Self::new(state, base, self.membership.clone(), Vec::new());
+        for entry in entries.iter().filter(|entry| entry.kind == EntryKind::Membership) {
+            group.apply_membership_change(&entry.data)?;
+        }
+        Ok(group.membership)
     }
 
     /// Applies the membership change of the entry that was just recorded as applied.

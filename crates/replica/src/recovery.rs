@@ -10,17 +10,22 @@
 //! nothing, and waits for the operator.
 
 mod accepted_loss;
+mod decision;
 mod disposal;
 mod evidence;
+mod rewind;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
 pub use self::accepted_loss::{AcceptedLoss, FormerTail};
+pub use self::decision::RecoveryDecision;
 pub use self::disposal::{Containment, Disposal, DisposalStep, Successor};
 pub use self::evidence::StateLossEvidence;
+pub use self::rewind::Rewind;
 use crate::message::MembershipReply;
 use crate::raft_types::{GENESIS, LogPosition, ReplicaId};
 use crate::wal_record::ReplicaValidity;
@@ -38,6 +43,14 @@ pub struct RecoveryStateMachine {
     new_id: ReplicaId,
     /// The state was read from disk at start, and no comparison or recovery has vouched for it since.
     is_loaded: bool,
+    suspension: Option<Suspension>,
+}
+
+/// What a replica that has stopped for a recovery returns to if that is aborted.
+struct Suspension {
+    phase: Phase,
+    /// One of each kind that has arrived since. Some kinds are not repeated.
+    evidence: Vec<StateLossEvidence>,
 }
 
 enum Phase {
@@ -96,7 +109,7 @@ impl RecoveryStateMachine {
             ReplicaValidity::Lost => Phase::Lost(Disposal::new(false)),
             ReplicaValidity::Diverged => Phase::Diverged,
         };
-        Self { phase, new_id, is_loaded: true }
+        Self { phase, new_id, is_loaded: true, suspension: None }
     }
 
     /// Records that the state was created after the start, so that no rollback concerns it.
@@ -112,6 +125,11 @@ impl RecoveryStateMachine {
     /// Returns whether the replica's validity has changed, which the caller must persist.
     pub fn record_evidence(&mut self, evidence: StateLossEvidence) -> bool {
         use StateLossEvidence::*;
+        if let Some(Suspension { evidence: deferred, .. }) = &mut self.suspension
+            && !deferred.iter().any(|it| mem::discriminant(it) == mem::discriminant(&evidence))
+        {
+            deferred.push(evidence);
+        }
         self.phase = match (&self.phase, evidence) {
             (Phase::Lost(_) | Phase::Removed | Phase::Stopped { .. }, _) => return false,
             (_, DiskRollback) if !self.is_loaded => return false,
@@ -192,7 +210,20 @@ impl RecoveryStateMachine {
     }
 
     pub fn stop_for_recovery(&mut self) {
-        self.phase = Phase::Stopped { validity: self.get_validity(), can_rejoin: false };
+        let stopped = Phase::Stopped { validity: self.get_validity(), can_rejoin: false };
+        let phase = mem::replace(&mut self.phase, stopped);
+        self.suspension = Some(Suspension { phase, evidence: Vec::new() });
+    }
+
+    /// Reverts [`Self::stop_for_recovery`]. Returns the evidence that the caller must record again.
+    #[must_use]
+    pub fn abort_recovery(&mut self) -> Vec<StateLossEvidence> {
+        let Suspension { phase, evidence } = self.suspension.take().expect("a recovery is pending");
+        self.phase = phase;
+        if let Some(disposal) = self.get_disposal_mut() {
+            disposal.restart_tail_read();
+        }
+        evidence
     }
 
     /// A lost replica is still rebuilt, since `--recover` is the remedy for a broken invariant.

@@ -106,6 +106,18 @@ impl StateMachine {
         })
     }
 
+    /// Returns a state machine that can change without affecting the origin of `copy`.
+    pub fn from_copy(
+        store: &StateStore,
+        shard: ShardId,
+        copy: StateCopy,
+    ) -> Result<Self, StorageError> {
+        let mut encoded = Vec::new();
+        copy.encode(&mut encoded);
+        drop(copy);
+        Self::open(store, shard, &encoded)
+    }
+
     /// Applies anything but a membership change.
     pub fn apply(&mut self, entry: &LogEntry) -> Result<(), String> {
         match entry.kind {

@@ -25,6 +25,9 @@ const UNAPPLIED_ENTRIES_MAX: u64 = 4096;
 
 impl ShardExecutor {
     pub(super) fn receive_raft_message(&mut self, mut message: RaftMessage, context: &NodeContext) {
+        if message.kind == RaftMessageKind::Heartbeat {
+            self.observe_leader(get_node(message.from), message.term, context);
+        }
         self.replace_if_readmitted(&message, context);
         if !self.admit_message(message.to, message.term, context)
             || !self.check_raft_message(&message, context)
@@ -168,7 +171,7 @@ impl ShardExecutor {
         }
     }
 
-    pub(super) fn apply_entry(&mut self, entry: &LogEntry) -> Result<(), String> {
+    fn apply_entry(&mut self, entry: &LogEntry) -> Result<(), String> {
         self.machine.as_mut().ok_or("an entry arrived before any snapshot")?.apply(entry)?;
         self.consensus.raft.record_applied(entry);
         match entry.kind {

@@ -181,10 +181,7 @@ impl ShardExecutor {
         // A recovery from this replica leaves out what lies beyond a gap or its last known commit.
         let is_due =
             self.consensus.state.get_disposal_mut().is_some_and(|it| it.is_retention_due())
-                || self.files.recovery_request.is_some_and(|pending| {
-                    pending.has_omitted_events
-                        || self.consensus.get_detached_entries().next().is_some()
-                });
+                || self.files.recovery_request.as_ref().is_some_and(|it| it.is_retention_due);
         if !is_due {
             return false;
         }
@@ -219,9 +216,10 @@ impl ShardExecutor {
             "the shard may lack commits of this replica, which `bursa cluster retained show` lists"
         );
         self.output.count(|counters| counters.histories_retained += 1);
-        self.consensus.discard_fragments();
-        if let Some(pending) = &mut self.files.recovery_request {
-            pending.has_omitted_events = false;
+        match &mut self.files.recovery_request {
+            // It needs the fragments if it is aborted.
+            Some(pending) => pending.is_retention_due = false,
+            None => self.consensus.discard_fragments(),
         }
         if let Some(disposal) = self.consensus.state.get_disposal_mut() {
             disposal.record_retention();

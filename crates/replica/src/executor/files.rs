@@ -96,6 +96,7 @@ impl ShardExecutor {
     }
 
     pub(super) fn start_file_job(&mut self, context: &NodeContext) {
+        self.observe_announced_leader(context);
         if !self.file_scheduler.can_start_job(context.get_time()) {
             return;
         }
@@ -105,10 +106,8 @@ impl ShardExecutor {
             }
             let (disk, shard) = (context.store.disk.clone(), self.shard);
             self.run_file_job(move || FileOutcome::Deletion(delete_shard_files(&*disk, shard)));
-        } else if let Some(pending) = self.files.recovery_request {
-            if !self.start_retention(context) {
-                self.start_recovery(pending, context);
-            }
+        } else if self.files.recovery_request.is_some() {
+            self.advance_recovery(context);
         } else if self.start_retention(context)
             || self.start_urgent_history_job(context)
             || self.start_download_job(context)
@@ -149,6 +148,8 @@ impl ShardExecutor {
             return;
         }
         let is_checkpoint = matches!(outcome, FileOutcome::Checkpoint(_));
+        let is_recovery_step =
+            matches!(outcome, FileOutcome::Recovery(_) | FileOutcome::Retention(_));
         let result = match outcome {
             FileOutcome::History(outcome) => self.run_maintainer(context, |maintainer, replica| {
                 maintainer.complete_file_job(outcome, replica)
@@ -177,6 +178,15 @@ impl ShardExecutor {
         if let Err(error) = result {
             tracing::warn!(shard = self.shard, %error, "a background write failed and will be retried");
             self.file_scheduler.record_failure(context.get_time());
+            if let Some(pending) = &self.files.recovery_request
+                && is_recovery_step
+                && self.file_scheduler.is_failing()
+            {
+                pending.request_abort(format!(
+                    "node {} cannot write its state ({error}); check its disk, and repeat the command",
+                    context.node
+                ));
+            }
         }
     }
 
@@ -217,19 +227,10 @@ impl ShardExecutor {
             self.consensus.raft.get_membership().clone(),
             context,
         );
-        self.write_own_snapshot(header, FileOutcome::Checkpoint, context);
-    }
-
-    pub(super) fn write_own_snapshot(
-        &mut self,
-        header: SnapshotHeader,
-        to_outcome: fn(Result<SnapshotHeader, StorageError>) -> FileOutcome,
-        context: &NodeContext,
-    ) {
         let state = self.machine.as_ref().expect("the replica has state").copy_state();
         let (disk, shard) = (context.store.disk.clone(), self.shard);
         self.run_file_job(move || {
-            to_outcome(
+            FileOutcome::Checkpoint(
                 write_snapshot(&*disk, shard, &header, |output| state.encode(output))
                     .map(|()| header),
             )

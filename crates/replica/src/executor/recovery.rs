@@ -1,44 +1,64 @@
 //! On the operator's request, restarts a shard from this replica alone, in a new recovery epoch.
 
-use std::ops::RangeInclusive;
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bursa_ledger::{Ledger, PlantedBug, RequestId, is_planted};
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, ClusterMap, HistoryPoint, LogCondition, LogEnd, REPLICA_COUNT,
-    RecoveryPhase, RecoveryPlan, Response, Time,
+    CLUSTER_MAP_SHARD, HistoryPoint, LogCondition, LogEnd, NodeId, REPLICA_COUNT, RecoveryPhase,
+    RecoveryPlan, RequestError, Response, Time,
 };
+use bursa_storage::StorageError;
 use rand::Rng;
 
 use super::{FileOutcome, ShardExecutor, StoredReplica};
 use crate::consensus_replica::LogRepair;
 use crate::context::NodeContext;
 use crate::raft_types::{
-    EntryKind, LogPosition, Membership, draw_recovery_epoch_start, get_recovery_epoch,
+    EntryKind, LogEntry, LogPosition, Membership, draw_recovery_epoch_start, get_recovery_epoch,
     get_superseding_map_version,
 };
-use crate::recovery::StateLossEvidence;
-use crate::snapshot::SnapshotHeader;
+use crate::recovery::{RecoveryDecision, Rewind, StateLossEvidence};
+use crate::snapshot::{SnapshotHeader, read_snapshot_header, write_snapshot_if};
+use crate::state_machine::StateMachine;
 use crate::wal_record::{DurableState, ReplicaValidity};
 use crate::wal_writer::RecordSequence;
 
-/// A recovery advances the shard's time by a random step in this range. While timestamps stand still,
-/// its events could otherwise equal lost ones, and a replica would discard their entries.
-const TIME_STEP_MS: RangeInclusive<u64> = 1..=64;
+/// A recovery that is pending for longer is aborted once its shard has a leader. Until then, the
+/// operator's survey counts for more than a message that may precede it.
+const PLAN_VALIDITY_DURATION: Duration = Duration::from_secs(1);
 
 /// A recovery whose snapshot is not durable yet. A crash before that leaves no trace of it, and
 /// after a later crash the node completes it at its start.
-#[derive(Clone, Copy)]
 pub struct PendingRecovery {
-    request: Option<RequestId>,
+    /// The first request and its repetitions, which all get the same answer.
+    requests: Vec<RequestId>,
     /// The first term of the new recovery epoch.
     term: u64,
-    /// The end of the history that it continues.
-    end: HistoryPoint,
-    /// The log has events beyond `end`, which may have been committed and are not retained yet.
-    pub has_omitted_events: bool,
+    rewind: Arc<Rewind>,
+    /// It omits entries that may have been committed, and are not retained yet.
+    pub is_retention_due: bool,
     /// The state record that must be durable before the snapshot is written.
     state_sequence: RecordSequence,
+    /// The highest term that the node had heard a leader announce at the request.
+    announced_term: u64,
+    /// From when a leader aborts it. Absent for a rewound shard, which has one anyway.
+    plan_expiry: Option<Duration>,
+    decision: Arc<RecoveryDecision>,
+}
+
+impl PendingRecovery {
+    /// Has no effect once the snapshot file may have been replaced.
+    pub fn request_abort(&self, reason: String) {
+        self.decision.request_abort(reason);
+    }
+
+    fn record_leader(&self, leader: NodeId, now: Duration) {
+        if self.plan_expiry.is_some_and(|expiry| now >= expiry) {
+            self.request_abort(format!("node {leader} has led it since the request"));
+        }
+    }
 }
 
 impl ShardExecutor {
@@ -50,55 +70,74 @@ impl ShardExecutor {
         plan: &RecoveryPlan,
         context: &NodeContext,
     ) -> Result<(), String> {
+        if let Some(pending) = &mut self.files.recovery_request {
+            pending.requests.extend(request);
+            return Ok(());
+        }
         self.check_recovery_plan(plan, context)?;
+        let plan_expiry = (!self.is_rewound()).then(|| context.get_time() + PLAN_VALIDITY_DURATION);
         let highest_term = plan.highest_term.max(self.consensus.raft.get_term());
         // A later recovery epoch may have branched from this log at any index, even a committed one.
         let has_missed_recovery = get_recovery_epoch(highest_term)
             > self.consensus.get_recovery_epoch()
             && !is_planted(PlantedBug::MissedRecoveryIgnored);
         let is_forked = plan.is_forked || has_missed_recovery || self.consensus.state.is_diverged();
+        let commit_index = self.find_commit_index(&plan.commits);
+        let (committed_entries, mut later_entries): (Vec<_>, Vec<_>) =
+            (self.consensus.raft.get_unapplied_entries().cloned())
+                .partition(|entry| entry.position.index <= commit_index);
+        let membership = self.consensus.raft.predict_membership(&committed_entries)?;
+        let log_end = self.predict_log_end().expect("the plan was checked");
+        let mut has_omitted_events = false;
+        if !plan.is_lossless && !self.is_log_on_majority(highest_term, &membership) {
+            later_entries.clear();
+            let end = self.predict_end(committed_entries.iter()).expect("the plan was checked");
+            has_omitted_events = log_end.event_count > end.event_count;
+        }
         self.consensus.state.stop_for_recovery();
         self.update_leadership(context);
         self.snapshot_receiver = None;
 
-        let commit_index = self.find_commit_index(&plan.commits);
-        self.apply_log_through(commit_index)?;
-        let machine = self.machine.as_ref().expect("the plan was checked");
-        let (mut intact_end, intact_account_count) =
-            (machine.get_end(), machine.ledger.get_summary().account_count);
-        let was_reconciling = machine.ledger.get_recovery_phase().is_reconciling();
-        if plan.is_lossless || self.is_log_on_majority(highest_term) {
-            self.apply_log_through(u64::MAX)?;
-        }
-        let log_end = self.predict_log_end().expect("the plan was checked");
-
-        let map = self.get_map(context).clone();
-        let machine = self.machine.as_mut().expect("the plan was checked");
-        let (end, plan_time) = (machine.get_end(), Time { unix_ms: plan.unix_ms, ..context.now });
-        if is_planted(PlantedBug::ReportAtLogEnd) {
-            intact_end = log_end;
-        }
-        if was_reconciling {
-            machine.ledger.revert_reopening();
-        }
-        machine.ledger.advance_time(self.rng.random_range(TIME_STEP_MS));
-        machine.ledger.mark_recovered(Some(intact_end).filter(|_| !is_forked));
-        match plan.is_lossless {
-            true => machine.ledger.require_second_voter(),
-            false => machine.ledger.remove_uncertain_external_ids(intact_account_count),
-        }
-        if self.shard == CLUSTER_MAP_SHARD {
-            // An unreachable node may hold a map that this replica never saw. The jump keeps
-            // that map from sharing a version with, or replacing, the maps that follow.
-            let version = draw_recovery_epoch_start(map.version, plan_time, &mut self.rng);
-            machine.map = Some(Arc::new(ClusterMap { version, ..ClusterMap::clone(&map) }));
-        }
-        let term = draw_recovery_epoch_start(highest_term, plan_time, &mut self.rng);
-        let has_omitted_events = log_end.event_count > end.event_count;
-        let state_sequence = self.write_state();
-        self.files.recovery_request =
-            Some(PendingRecovery { request, term, end, has_omitted_events, state_sequence });
+        let rewind = Rewind {
+            committed_entries,
+            later_entries,
+            log_end,
+            is_lossless: plan.is_lossless,
+            is_forked,
+            node_map: (self.shard == CLUSTER_MAP_SHARD).then(|| context.map.clone()),
+            plan_time: Time { unix_ms: plan.unix_ms, ..context.now },
+            seed: self.rng.random(),
+        };
+        self.files.recovery_request = Some(PendingRecovery {
+            requests: Vec::from_iter(request),
+            term: draw_recovery_epoch_start(highest_term, rewind.plan_time, &mut self.rng),
+            rewind: Arc::new(rewind),
+            is_retention_due: has_omitted_events
+                || self.consensus.get_detached_entries().next().is_some(),
+            state_sequence: self.write_state(),
+            announced_term: context.router.get_highest_term(self.shard),
+            plan_expiry,
+            decision: Arc::default(),
+        });
         Ok(())
+    }
+
+    /// Takes a heartbeat of `leader` in `term`.
+    pub(super) fn observe_leader(&self, leader: NodeId, term: u64, context: &NodeContext) {
+        if let Some(pending) = &self.files.recovery_request
+            && get_recovery_epoch(term) >= self.consensus.get_recovery_epoch()
+        {
+            pending.record_leader(leader, context.get_time());
+        }
+    }
+
+    /// A leader sends no heartbeat to a replica that it has replaced.
+    pub(super) fn observe_announced_leader(&self, context: &NodeContext) {
+        let Some(pending) = &self.files.recovery_request else { return };
+        let leader = context.router.get_leader(self.shard);
+        if leader.term > pending.announced_term {
+            self.observe_leader(leader.node, leader.term, context);
+        }
     }
 
     /// The request may have been delayed for any time since its plan was made.
@@ -111,6 +150,7 @@ impl ShardExecutor {
         if self.machine.is_none() || !self.consensus.state.can_apply() {
             Err(format!("node {node} has no usable state of shard {shard}"))
         } else if get_recovery_epoch(context.router.get_highest_term(shard))
+            .max(self.consensus.get_recovery_epoch())
             > get_recovery_epoch(plan.highest_term)
         {
             Err(format!("shard {shard} has been recovered since node {node} was chosen"))
@@ -137,12 +177,11 @@ impl ShardExecutor {
 
     /// Whether this voter received its last entry from the leader of `highest_term`. The two are a
     /// majority, so the entry may have been confirmed before this replica could learn of that.
-    fn is_log_on_majority(&self, highest_term: u64) -> bool {
+    fn is_log_on_majority(&self, highest_term: u64, membership: &Membership) -> bool {
         let raft = &self.consensus.raft;
-        let (id, membership) = (raft.get_id(), raft.get_membership());
         raft.get_log().get_last().term == highest_term
             && !raft.may_have_led_term()
-            && membership.is_committed_voter(id)
+            && membership.is_committed_voter(raft.get_id())
             && membership.voters.len() <= REPLICA_COUNT
     }
 
@@ -150,12 +189,6 @@ impl ShardExecutor {
         let entries = self.consensus.raft.get_unapplied_entries();
         let last_entry = entries.take(self.consensus.raft.get_applicable_count() as usize).last();
         last_entry.map_or(self.consensus.raft.get_applied_position(), |entry| entry.position)
-    }
-
-    fn apply_log_through(&mut self, last_index: u64) -> Result<(), String> {
-        let entries = self.consensus.raft.get_unapplied_entries();
-        let entries = entries.take_while(|entry| entry.position.index <= last_index);
-        Vec::from_iter(entries.cloned()).iter().try_for_each(|entry| self.apply_entry(entry))
     }
 
     /// Ends a replica of `epoch`. The leader of the map's shard instead supersedes that epoch's map,
@@ -191,7 +224,8 @@ impl ShardExecutor {
     /// Returns what a recovery from this replica would start from, if the shard may need one.
     pub(super) fn get_log_end(&self, context: &NodeContext) -> Option<LogEnd> {
         let is_needed = self.consensus.get_leader_node().is_none() || self.is_rewound();
-        if !self.consensus.state.can_apply() || !is_needed {
+        let pending = self.files.recovery_request.as_ref();
+        if !self.consensus.state.can_apply() && pending.is_none() || !is_needed {
             return None;
         }
         Some(LogEnd {
@@ -201,6 +235,8 @@ impl ShardExecutor {
             state: self.predict_log_end()?,
             condition: match self.consensus.state.get_validity() {
                 _ if self.consensus.raft.has_gap() => LogCondition::Incomplete,
+                // `resume-shard` must not take the answer to such a recovery for its own.
+                _ if pending.is_some_and(|it| !it.rewind.is_lossless) => LogCondition::Incomplete,
                 ReplicaValidity::Valid => LogCondition::Intact,
                 ReplicaValidity::Suspect => LogCondition::Copied,
                 ReplicaValidity::Lost | ReplicaValidity::Diverged => LogCondition::Incomplete,
@@ -213,17 +249,32 @@ impl ShardExecutor {
 
     /// Returns the end of the history after every entry of the log.
     fn predict_log_end(&self) -> Option<HistoryPoint> {
-        let entries = self.consensus.raft.get_unapplied_entries();
+        self.predict_end(self.consensus.raft.get_unapplied_entries())
+    }
+
+    /// `entries` must follow the last applied one.
+    fn predict_end<'a>(&self, entries: impl Iterator<Item = &'a LogEntry>) -> Option<HistoryPoint> {
         let entries = entries.filter(|entry| entry.kind == EntryKind::Ledger);
         let applied_end = self.machine.as_ref()?.get_end();
         Some(entries.fold(applied_end, |end, entry| Ledger::predict_end(end, &entry.data)))
     }
 
-    pub(super) fn start_recovery(&mut self, pending: PendingRecovery, context: &NodeContext) {
+    /// Takes the next step of the pending recovery. No file job may be running.
+    pub(super) fn advance_recovery(&mut self, context: &NodeContext) {
+        let pending = self.files.recovery_request.as_ref().expect("a recovery is pending");
         // A start trusts the snapshot only if the WAL ends in an intact record from before it.
-        if self.output.wal.get_durable_sequence(&context.wal) < pending.state_sequence {
-            return;
+        let is_state_durable =
+            self.output.wal.get_durable_sequence(&context.wal) >= pending.state_sequence;
+        if let Some(reason) = pending.decision.get_abort_reason() {
+            self.abort_recovery(&reason, context);
+        } else if !self.start_retention(context) && is_state_durable {
+            self.write_recovery_snapshot(context);
         }
+    }
+
+    fn write_recovery_snapshot(&mut self, context: &NodeContext) {
+        let pending = self.files.recovery_request.as_ref().expect("a recovery is pending");
+        let (rewind, decision) = (pending.rewind.clone(), pending.decision.clone());
         let last_index =
             self.consensus.raft.get_log().get_last().index.max(self.files.snapshot_position.index);
         let last_entry = LogPosition { term: pending.term, index: last_index + 1 };
@@ -232,15 +283,49 @@ impl ShardExecutor {
             Membership::from_voters(vec![self.consensus.raft.get_id()]),
             context,
         );
-        self.write_own_snapshot(header, FileOutcome::Recovery, context);
+        let state = self.machine.as_ref().expect("the plan was checked").copy_state();
+        let (store, shard) = (context.store.clone(), self.shard);
+        let write_state = move || -> Result<SnapshotHeader, StorageError> {
+            let mut machine = StateMachine::from_copy(&store, shard, state)?;
+            rewind.apply(&mut machine).map_err(io::Error::other)?;
+            let encode_state = |output: &mut _| machine.copy_state().encode(output);
+            let (disk, is_confirmed) = (&*store.disk, || decision.request_commit());
+            write_snapshot_if(disk, shard, &header, encode_state, is_confirmed).inspect_err(
+                |_| {
+                    // The error may also be that of the directory's sync, which follows the rename.
+                    if read_snapshot_header(disk, shard).is_ok_and(|it| it.last_entry != last_entry)
+                    {
+                        decision.revert_commit();
+                    }
+                },
+            )?;
+            Ok(header)
+        };
+        self.run_file_job(move || FileOutcome::Recovery(write_state()));
+    }
+
+    /// Returns the replica to what it did before the request.
+    fn abort_recovery(&mut self, reason: &str, context: &NodeContext) {
+        let pending = self.files.recovery_request.take().expect("a recovery is pending");
+        tracing::warn!(shard = self.shard, reason, "aborted the recovery");
+        for request in pending.requests {
+            let message = format!("shard {} was not recovered: {reason}", self.shard);
+            self.output.fail_request(request, RequestError::Invalid(message));
+        }
+        self.consensus.raft.step_down();
+        for evidence in self.consensus.state.abort_recovery() {
+            self.record_evidence(evidence, context);
+        }
+        self.update_leadership(context);
+        self.write_state();
     }
 
     pub(super) fn complete_recovery(&mut self, snapshot: SnapshotHeader, context: &NodeContext) {
-        let machine = self.machine.take().expect("recovery started from a state");
-        let PendingRecovery { request, end, .. } =
-            self.files.recovery_request.expect("a request started the recovery");
+        let mut machine = self.machine.take().expect("recovery started from a state");
+        let pending = self.files.recovery_request.take().expect("a request started the recovery");
+        let end = pending.rewind.apply(&mut machine).expect("it was applied to a copy of machine");
         tracing::warn!(shard = self.shard, ?end, "recovered the shard from this replica alone");
-        if let Some(request) = request {
+        for request in pending.requests {
             self.output.respond(request, Response::ShardRecovered(end));
         }
         let stored = StoredReplica {

@@ -142,6 +142,11 @@ impl Disposal {
         }
     }
 
+    /// Lets the next [`Self::advance`] repeat a read whose result was dropped.
+    pub(super) fn restart_tail_read(&mut self) {
+        self.check.take_if(|check| matches!(check.stage, Stage::ReadingTail));
+    }
+
     pub fn record_tail(&mut self, nonce: u64, tail: EventTail, now: Duration) -> DisposalStep {
         let Some(check) = self.find_pending_check(nonce) else { return DisposalStep::Wait };
         (check.stage, check.tail) = (Stage::Querying { next_query: now }, Some(tail));

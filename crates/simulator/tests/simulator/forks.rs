@@ -769,14 +769,18 @@ fn two_recoveries_that_share_an_epoch_stop_the_shard_although_one_is_outside_the
     scenario.cluster.start_node(spare);
     scenario.advance(Duration::from_secs(3));
 
-    // The first recovery admits the other replicas before the second is durable.
+    // The first recovery admits the other replicas before the second is durable. The second would
+    // be aborted if its node heard of that.
     scenario.cluster.set_disk_stalled(former_member, true);
+    scenario.cluster.set_isolated(former_member, true);
     let plans = [former_member, leader].map(|node| scenario.plan_recovery(0, &[node]).unwrap());
     for (node, plan) in plans {
         scenario.cluster.send_request(node, Request::RecoverShard { shard: 0, plan: plan.into() });
     }
     scenario.advance(Duration::from_secs(3));
     scenario.cluster.set_disk_stalled(former_member, false);
+    scenario.advance(Duration::from_secs(1));
+    scenario.cluster.set_isolated(former_member, false);
     scenario.advance(TIMEOUT);
     let terms = [former_member, leader].map(|node| scenario.get_replica(node, 0).term);
     assert_eq!(get_recovery_epoch(terms[0]), get_recovery_epoch(terms[1]));

@@ -1,5 +1,6 @@
 //! Scripted scenarios, fixed seeds and planted bugs. The checker watches every step of each.
 
+mod aborted_recoveries;
 mod arrival;
 mod backup;
 mod bulk_load;

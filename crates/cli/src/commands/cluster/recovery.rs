@@ -207,8 +207,25 @@ async fn run_steps(
             eprintln!("recovered shard {shard} from node {node}");
         }
     }
-    let shards = results.into_iter().collect::<Result<_, _>>()?;
-    report_recoveries(&session.context, shards, options.timeout).await
+    report_recoveries(&session.context, collect_results(results)?, options.timeout).await
+}
+
+/// Returns the error with the highest exit code, and prints the others. A refusal must not hide
+/// that the outcome of another shard is unknown.
+fn collect_results<T>(results: Vec<anyhow::Result<T>>) -> anyhow::Result<Vec<T>> {
+    let (mut values, mut errors) = (Vec::new(), Vec::new());
+    for result in results {
+        match result {
+            Ok(value) => values.push(value),
+            Err(error) => errors.push(error),
+        }
+    }
+    errors.sort_by_key(|error| (!error.is::<Refusal>()).then(|| Exit::from_error(error)));
+    let Some(worst_error) = errors.pop() else { return Ok(values) };
+    for error in errors {
+        eprintln!("{}: {error:#}", if error.is::<Refusal>() { "refused" } else { "error" });
+    }
+    Err(worst_error)
 }
 
 /// `node` has a shard's only replica, and clients refuse its certificate if it is in `removed_nodes`.
@@ -351,6 +368,21 @@ mod tests {
     fn a_recovery_on_a_node_that_is_starting_is_a_refusal() {
         let error = RequestError::Unavailable("the node is starting".into());
         assert!(convert_recovery_error(0, error.into()).is::<Refusal>());
+    }
+
+    #[test]
+    fn a_refusal_does_not_hide_an_unknown_outcome() {
+        for refused_shard in 0..2 {
+            let create_result = |shard| {
+                let error = match shard == refused_shard {
+                    true => RequestError::Invalid("node 1 leads it".into()).into(),
+                    false => ClientError::Protocol("the response is truncated".into()),
+                };
+                Err(convert_recovery_error(shard, error))
+            };
+            let error = collect_results::<()>([0, 1].map(create_result).into()).unwrap_err();
+            assert_eq!(Exit::from_error(&error), Exit::Unknown, "refused_shard is {refused_shard}");
+        }
     }
 
     #[test]
