@@ -6,10 +6,11 @@ use super::Ledger;
 
 impl Ledger {
     /// Returns the status of the transfer that an id's `events` settled, or of their hold's payment.
+    /// For a split, it has the event of the lowest leg, which a resend after a recovery may pay last.
     pub fn get_transfer_status(&self, events: &[Event]) -> Option<TransferStatus> {
         let events = get_outcome_events(events);
         let records = Vec::from_iter(events.iter().map(DetailedRecord::from));
-        let event = *events.first()?;
+        let event = *events.get(find_legs(&records).flatten().next().unwrap_or(0))?;
         Some(TransferStatus { event, result: self.get_combined_result(&records, false) })
     }
 

@@ -631,6 +631,27 @@ fn close_payee_of_lost_leg(split: &DetailedTransfer) -> Cluster {
 }
 
 #[test]
+fn the_status_of_a_split_has_its_first_leg_although_a_resend_paid_it_last() {
+    let mut cluster = Cluster::new(3, 100);
+    cluster.run_blocks(2);
+    let backup = cluster.shards[0].clone();
+    let batch = [create_split(1, 0, &[(3, 5), (1, 7)])];
+    assert_eq!(execute_detailed(&mut cluster, &batch), ["credited"]);
+    cluster.shards[0] = backup;
+    cluster.recover_shard(0);
+    cluster.run_blocks(10);
+    let get_payee = |cluster: &Cluster| {
+        let Shard { ledger, history, .. } = &cluster.shards[0];
+        let events = history.iter_events(0..history.records.len() as u64);
+        let events = Vec::from_iter(events.filter(|it| it.record.id == batch[0].transfer.id));
+        ledger.get_transfer_status(&events).unwrap().event.record.to
+    };
+    assert_eq!(get_payee(&cluster), 1, "the recovery restores only the cross-shard leg");
+    assert_eq!(execute_detailed(&mut cluster, &batch), ["credited"]);
+    assert_eq!(get_payee(&cluster), 3);
+}
+
+#[test]
 #[should_panic(expected = "the incomplete split has no final result")]
 fn known_issue_an_incomplete_split_stays_unknown_if_the_payee_of_a_lost_leg_is_closed() {
     let batch = [create_split(1, 0, &[(1, 90), (3, 10)])];

@@ -91,7 +91,7 @@ impl History {
         self.iter_events(0..self.records.len() as u64).map(|event| (&event).into())
     }
 
-    fn iter_events(&self, indexes: std::ops::Range<u64>) -> impl Iterator<Item = Event> {
+    pub fn iter_events(&self, indexes: std::ops::Range<u64>) -> impl Iterator<Item = Event> {
         indexes.map(|index| Event {
             index,
             stamp: Stamp::default(),
