@@ -161,7 +161,8 @@ pub struct Feedback {
     pub base_fee: Option<Amount>,
 }
 
-/// A part of the sender's log of closures. It is repeated until it is confirmed.
+/// A part of the sender's log of closures. It is repeated until it is confirmed, and while a sweep
+/// waits for the receiver's window.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClosurePage {
     pub start: LogPosition,

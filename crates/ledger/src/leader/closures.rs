@@ -62,7 +62,12 @@ impl Closer {
 
     /// Moves the available balance of each closing account. It must precede the transfers of a seal,
     /// since a sweep pays no fee, and so could not win an auction.
-    pub fn plan_sweeps(&self, decisions: &mut Decisions, sender: &mut Sender, header: &mut Header) {
+    pub fn plan_sweeps(
+        &mut self,
+        decisions: &mut Decisions,
+        sender: &mut Sender,
+        header: &mut Header,
+    ) {
         let ledger = decisions.ledger;
         // A shard that reconciles may need the balance for a debit that it restores.
         if ledger.get_recovery_phase() != RecoveryPhase::Open {
@@ -78,7 +83,11 @@ impl Closer {
             let (destination, mut receipt) = (decisions.get_shard(to), None);
             if destination != ledger.shard {
                 let count = sweep_counts.entry(destination).or_default();
-                receipt = Some((destination, sender.admit_sweep(destination, *count)?));
+                let Some(sequence) = sender.admit_sweep(destination, *count) else {
+                    self.announcer.request_sweep_window(destination);
+                    return None;
+                };
+                receipt = Some((destination, sequence));
                 *count += 1;
             }
             let id = self.create_sweep_id(ledger, account, header.unix_ms);

@@ -199,7 +199,10 @@ impl Leader {
         self.audit_epoch = self.audit_epoch.max(message.audit_epoch);
         self.closer.observe_log_end(ledger, peer, &message.body);
         match message.body {
-            Body::ClosurePage(page) => self.closer.copier.receive_page(ledger, peer, page, output),
+            Body::ClosurePage(page) => {
+                self.receiver.record_closure_page(peer);
+                self.closer.copier.receive_page(ledger, peer, page, output);
+            }
             Body::ClosureReport(report) => {
                 self.closer.announcer.receive_report(ledger, peer, report)
             }
@@ -346,9 +349,7 @@ impl Leader {
             // An idle source hears of a halt in no other way.
             self.reconciler.get_peers().for_each(|peer| self.receiver.send_feedback(peer));
         }
-        if !self.is_disk_full {
-            self.receiver.grant_windows(ledger);
-        }
+        self.receiver.grant_windows(ledger, self.is_disk_full);
         let replies = self.receiver.finish_entry(ledger, &mut header);
 
         self.sender.process_feedback(ledger, &mut header);
@@ -482,9 +483,8 @@ impl Leader {
         decisions.holds = EntryHolds::new(header.unix_ms, now, self.is_disk_full, spare_count);
         if header.seal.is_some() {
             decisions.expire_holds();
-            if !self.is_disk_full {
-                self.closer.plan_sweeps(&mut decisions, &mut self.sender, header);
-            }
+            // A full disk refuses new closures, which bounds what sweeps take of its reserve.
+            self.closer.plan_sweeps(&mut decisions, &mut self.sender, header);
         }
         decide_waiting_refunds(
             &mut decisions,

@@ -71,10 +71,12 @@ impl Outlink {
         self.window.get_remaining(self.next_send)
     }
 
-    /// Returns the remaining window without the part that is reserved for splits.
+    /// Returns the remaining window without the part that is reserved for splits. A sweep waits for
+    /// the next seal, so one receipt is kept for it until then.
     #[inline]
     pub fn get_free_window(&self) -> u64 {
-        self.get_remaining_window().saturating_sub(self.split_reserve.get_window())
+        let reserved = self.split_reserve.get_window() + u64::from(self.demand.has_waiting_sweep());
+        self.get_remaining_window().saturating_sub(reserved)
     }
 
     /// Precedes the allocation of the window at a seal.

@@ -49,6 +49,8 @@ pub struct Receiver {
     backlogged: ShardSet,
     /// Sources that may need a larger window.
     requesting: ShardSet,
+    /// Sources that have sent a page of closures since the last grants, and so may have a sweep.
+    closing_sources: ShardSet,
     /// Sources that get feedback after the next entry.
     due: ShardSet,
 }
@@ -85,6 +87,7 @@ impl Receiver {
             grant_cursor: 0,
             backlogged: ShardSet::default(),
             requesting: ShardSet::default(),
+            closing_sources: ShardSet::default(),
             due: ShardSet::default(),
         };
         for peer in ledger.get_peers() {
@@ -300,14 +303,22 @@ impl Receiver {
         }
     }
 
-    /// Divides what is left of the block's allowance max-min fairly over the requests.
-    pub fn grant_windows(&mut self, ledger: &Ledger) {
+    pub fn record_closure_page(&mut self, peer: ShardId) {
+        self.closing_sources.insert(peer);
+    }
+
+    /// Divides what is left of the block's allowance max-min fairly over the requests. A full disk
+    /// grants only one receipt per page of closures, which a source repeats while a sweep waits.
+    pub fn grant_windows(&mut self, ledger: &Ledger, is_disk_full: bool) {
         if self.congestion.allowance == 0 || !self.has_window {
             return;
         }
-        let sources = self.requesting.take();
-        let get_request =
-            |&peer| (peer, self.get_deficit(ledger, peer).min(self.get_headroom(peer)));
+        let closing_sources = self.closing_sources.take();
+        let (sources, grant_max) =
+            if is_disk_full { (closing_sources, 1) } else { (self.requesting.take(), u64::MAX) };
+        let get_request = |&peer| {
+            (peer, self.get_deficit(ledger, peer).min(self.get_headroom(peer)).min(grant_max))
+        };
         let mut grants: Vec<_> = sources.iter().map(get_request).collect();
         // Dividing more than the budget has room for would favor whoever is served first.
         let get_reserved = |&peer| self.get_unused_reservation(peer);

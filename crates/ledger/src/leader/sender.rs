@@ -227,8 +227,9 @@ impl Sender {
         // A shard that was rolled back may have swept this balance before. Its destination would
         // contradict it instead of confirming.
         let is_confirmed = link.retransmitter.is_confirmed(1) && !link.is_halted;
-        if !is_confirmed || admitted_count >= link.get_remaining_window() {
-            link.demand.refused_sweep_count += 1;
+        let is_admitted = is_confirmed && admitted_count < link.get_remaining_window();
+        link.demand.count_sweep(is_admitted);
+        if !is_admitted {
             return None;
         }
         link.next_send += 1;

@@ -503,3 +503,78 @@ fn a_source_that_lacks_several_pages_copies_them_all() {
     accounts.into_iter().for_each(|account| wait_until_closed(&mut cluster, account));
     assert_eq!(pay_account(&mut cluster, 1, 1, 79_998), "account_closed");
 }
+
+fn set_disk_full(cluster: &mut Cluster, shard: usize) {
+    cluster.shards[shard].leader.as_mut().unwrap().set_disk_full(true);
+}
+
+#[test]
+fn a_closure_completes_on_full_disks() {
+    // With a quota of 1, a pair has no base window.
+    for (quota, sweep_to) in [(100, 4), (100, 1), (1, 1)] {
+        let mut cluster = Cluster::new(4, quota);
+        let hold = Transfer { max_fee: 5000, ..create_transfer(1, 0, 8, BALANCE) };
+        assert_eq!(execute_hold(&mut cluster, HoldAction::Create, hold), "held");
+        start_closure(&mut cluster, 0, sweep_to);
+        cluster.run_blocks(6);
+        assert_eq!(get_closure(&mut cluster, 0).held, BALANCE);
+
+        cluster.start_leader(0);
+        (0..4).for_each(|shard| set_disk_full(&mut cluster, shard));
+        wait_until_closed(&mut cluster, 0);
+        assert_eq!(cluster.get_balance(sweep_to), 2 * BALANCE);
+        assert_eq!(execute_close(&mut cluster, create_request(8, 1)), Err(RequestError::DiskFull));
+        assert!(cluster.run_audit(1).is_ok());
+    }
+}
+
+#[test]
+fn a_full_destination_grants_window_for_sweeps_and_not_for_a_flood() {
+    // 10 transfers per block are below the quota. 200 congest the destination.
+    for transfer_count in [10, 200] {
+        let mut cluster = Cluster::new(3, 20);
+        set_disk_full(&mut cluster, 1);
+        let mut ids = 0..;
+        let mut run_flood = |cluster: &mut Cluster, block_count| {
+            for _ in 0..block_count * TICKS_PER_BLOCK {
+                let ids = ids.by_ref().take(transfer_count / TICKS_PER_BLOCK as usize);
+                let create = |id| Transfer { max_fee: 10_000, ..create_transfer(id, 0, 4, 1) };
+                cluster.submit_transfers(&Vec::from_iter(ids.map(create)), Wait::Saved);
+                cluster.run_tick();
+            }
+            cluster.get_balance(4) - BALANCE
+        };
+        let flood_count = run_flood(&mut cluster, 10);
+        let accounts = [3, 6, 9, 12, 15];
+        for account in accounts {
+            submit_close(&mut cluster, create_request(account, 1));
+        }
+        let added_count = run_flood(&mut cluster, 30) - flood_count;
+        assert_eq!(accounts.map(|id| get_status(&cluster, id)), [AccountStatus::Closed; 5]);
+        assert_eq!(cluster.get_balance(1), 6 * BALANCE);
+        assert!(added_count <= accounts.len() as u64, "added_count is {added_count}");
+        assert_eq!(run_flood(&mut cluster, 30), flood_count + added_count);
+    }
+}
+
+/// Returns the blocks from a close request to `closed`, with a payment to the account `payment_tick`
+/// ticks after the request.
+fn count_closure_blocks(quota: u64, payment_tick: u64) -> u64 {
+    let mut cluster = Cluster::new(8, quota);
+    (0..4 * TICKS_PER_BLOCK + 2).for_each(|_| cluster.run_tick());
+    let first_height = cluster.get_ledger(0).get_height();
+    submit_close(&mut cluster, create_request(0, 1));
+    (0..payment_tick).for_each(|_| cluster.run_tick());
+    cluster.submit_transfers(&[create_transfer(1, 2, 0, 5)], Wait::Saved);
+    wait_until_closed(&mut cluster, 0);
+    cluster.get_ledger(0).get_height() - first_height
+}
+
+#[test]
+fn a_closure_takes_4_blocks_at_most_and_one_more_if_its_last_sweep_waits_for_window() {
+    // With a quota of 3, a pair has no base window.
+    for (quota, expected) in [(100, 4), (3, 5)] {
+        let block_counts = (0..2 * TICKS_PER_BLOCK).map(|tick| count_closure_blocks(quota, tick));
+        assert_eq!(block_counts.max(), Some(expected), "quota is {quota}");
+    }
+}

@@ -6,6 +6,7 @@ use bursa_protocol::ShardId;
 
 use crate::closures::LogPosition;
 use crate::leader::Output;
+use crate::leader::shard_set::ShardSet;
 use crate::ledger::Ledger;
 use crate::message::{Body, ClosurePage, ClosureReport};
 
@@ -18,6 +19,8 @@ const RESEND_INTERVAL_BLOCKS: u64 = 3;
 pub struct Announcer {
     /// The peers that have reported in this term.
     peers: BTreeMap<ShardId, PeerProgress>,
+    /// The destinations of the sweeps that found no window at this seal.
+    sweep_destinations: ShardSet,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -59,15 +62,24 @@ impl Announcer {
             .fold(end_count, u64::min)
     }
 
-    /// Sends a page to each peer that has not confirmed the whole log. It is empty if the peer only
-    /// owes a report.
+    /// Has the next pages include one to `peer`, which grants window for it even on a full disk.
+    pub fn request_sweep_window(&mut self, peer: ShardId) {
+        self.sweep_destinations.insert(peer);
+    }
+
+    /// Sends a page to each peer that has not confirmed the whole log, or that a sweep waits for.
+    /// It is empty if the peer has the whole log.
     pub fn send_pages(&mut self, ledger: &Ledger, output: &mut Output) {
         let (closures, end_count) = (&ledger.closures, ledger.closures.get_log_end().count);
+        let position = closures.get_position(closures.confirmed_count);
+        let create_progress = || PeerProgress { position, ..PeerProgress::default() };
+        for peer in self.sweep_destinations.take() {
+            let progress = self.peers.entry(peer).or_insert_with(create_progress);
+            (progress.needs_page, progress.resend_height) = (true, 0);
+        }
         if closures.confirmed_count < end_count {
-            let position = closures.get_position(closures.confirmed_count);
             for peer in ledger.get_peers() {
                 let is_pending = self.get_drained_count(ledger, peer) < end_count;
-                let create_progress = || PeerProgress { position, ..PeerProgress::default() };
                 self.peers.entry(peer).or_insert_with(create_progress).needs_page |= is_pending;
             }
         }

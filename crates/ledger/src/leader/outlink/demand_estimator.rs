@@ -23,7 +23,7 @@ pub struct DemandEstimator {
     /// A moving average of `count`, times `RATE_SCALE`.
     rate: u64,
     /// The sweeps that found no window in the entry being built, and at the last seal.
-    pub refused_sweep_count: u64,
+    refused_sweep_count: u64,
     waiting_sweep_count: u64,
 }
 
@@ -90,6 +90,16 @@ impl DemandEstimator {
             4 * (sample + RATE_SCALE) < self.rate || sample + self.rate < RATE_SCALE / 16;
         self.rate = if has_ended { sample } else { (3 * self.rate + sample) / 4 };
         self.waiting_sweep_count = std::mem::take(&mut self.refused_sweep_count);
+    }
+
+    /// Notes a sweep of the seal that is being built, which has then had its turn at the window.
+    pub fn count_sweep(&mut self, is_admitted: bool) {
+        self.refused_sweep_count += u64::from(!is_admitted);
+        self.waiting_sweep_count = 0;
+    }
+
+    pub fn has_waiting_sweep(&self) -> bool {
+        self.waiting_sweep_count > 0
     }
 
     /// Returns the offers that are expected in the next `block_count` blocks.
