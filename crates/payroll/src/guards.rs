@@ -6,6 +6,7 @@
 use bursa_client::ClientError;
 use bursa_protocol::{
     AccountId, Amount, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, PayrollOpening, PayrollReview,
+    UNCOMPARED_REVISION,
 };
 use foldhash::{HashMap, HashSet};
 use rayon::slice::ParallelSliceMut;
@@ -113,7 +114,7 @@ impl Payroll {
         opening: PayrollOpening,
         chunk_count: u32,
     ) -> Result<Option<PayrollReview>, ClientError> {
-        let revision = self.compared_revision.unwrap_or(u64::MAX);
+        let revision = self.compared_revision.unwrap_or(UNCOMPARED_REVISION);
         self.batch_client.open_batch(opening, chunk_count, revision, self.batch_version).await
     }
 

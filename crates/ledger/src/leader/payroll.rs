@@ -120,7 +120,7 @@ pub fn plan_request(
             return Ok(PayrollResponse::Chunks { chunks, next_key });
         }
         PayrollAction::Check(opening) => {
-            let review = review_opening(ledger, header, &key, &opening);
+            let review = review_opening(ledger, header, &key, &opening, true);
             return Ok(PayrollResponse::Review(review.into()));
         }
         PayrollAction::CheckMemory { digest, chunk_count, row_bytes } => {
@@ -140,7 +140,9 @@ pub fn plan_request(
             vec![BatchUpdate::StoreChunk { digest, index, rows }]
         }
         PayrollAction::Open { opening, chunk_count, compared_revision, batch_version } => {
-            let review = review_opening(ledger, header, &key, &opening);
+            // A client that compares although its file is recorded has rows that are newly pending.
+            let may_resume = compared_revision == UNCOMPARED_REVISION;
+            let review = review_opening(ledger, header, &key, &opening, may_resume);
             if review.replaced_version.is_some_and(|version| version != batch_version)
                 || review.similar_batch.is_some()
                 || review.identical_batch.is_some()
@@ -238,6 +240,7 @@ fn review_opening(
     header: &Header,
     key: &BatchKey,
     opening: &PayrollOpening,
+    may_resume: bool,
 ) -> PayrollReview {
     let (&(payer, ref name), unix_ms, rows) = (key, header.unix_ms, ledger.payroll.get_rows());
     let (mut opened, mut revision) = (Vec::new(), rows.get_revision(payer));
@@ -270,10 +273,14 @@ fn review_opening(
     // What was accepted when the batch was opened does not stop it from being resumed.
     let checks_name =
         !opening.allows_similar_name && own_records.is_empty() && opening.paid.count == 0;
-    let is_resumed =
-        own_records.iter().any(|record| record.has_recent_content(opening, cutoff_unix_ms));
-    let needs_comparison = !opening.allows_same_content && opening.has_pending_rows && !is_resumed;
     let has_rows = |name: &str| rows.has_file(&(payer, name.into()), opening.content.digest);
+    // An earlier file without rows may have expired before another one made the batch recent.
+    let is_resumed = may_resume
+        && own_records.iter().any(|record| {
+            record.has_recent_content(opening, cutoff_unix_ms)
+                && (record.batch.content == opening.content || has_rows(name))
+        });
+    let needs_comparison = !opening.allows_same_content && opening.has_pending_rows && !is_resumed;
     let is_identical = |other: &BatchRecord| {
         other.has_recent_content(opening, cutoff_unix_ms) && !has_rows(&other.batch.name)
     };

@@ -212,7 +212,11 @@ fn a_similar_name_conflicts_for_ever_and_the_same_content_for_a_day() {
         cluster.open_batch("bonus", PayrollOpening { allows_same_content: true, ..bonus.clone() }),
         []
     );
-    assert_eq!(cluster.open_batch("bonus", bonus), [], "a resumed batch needs no override");
+    let (chunk_count, compared_revision, batch_version) = (0, UNCOMPARED_REVISION, 0);
+    let action =
+        PayrollAction::Open { opening: bonus, chunk_count, compared_revision, batch_version };
+    let response = cluster.execute(0, create_operation("bonus", action));
+    assert_eq!(get_conflicts(response), [], "a resumed batch needs no override");
 
     cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS + EXPIRY_DELAY_MS);
     assert_eq!(cluster.open_batch("feb", create_opening("feb", 1)), []);
@@ -259,6 +263,24 @@ fn a_batch_opens_only_at_the_compared_revision_and_its_rows_expire_after_a_day()
     assert!(cluster.get_snapshot_length() < length + PAYROLL_CHUNK_BYTES_MAX);
     let next_month = cluster.store_rows("c", 1, 2);
     assert_eq!(cluster.execute(0, next_month), Response::Payroll(PayrollResponse::Done));
+}
+
+#[test]
+fn an_expired_file_is_compared_again_although_its_batch_is_recent() {
+    let mut cluster = create_slow_cluster(create_config(2, 100));
+    let opening = cluster.store_rows("a", 1, 0);
+    cluster.execute(0, opening);
+    for (content, needs_comparison) in [(2, false), (3, true)] {
+        let opening = PayrollOpening { allows_same_content: true, ..create_opening("a", content) };
+        assert_eq!(cluster.open_batch("a", opening), []);
+        let check = create_operation("a", PayrollAction::Check(create_opening("a", 1)));
+        let Response::Payroll(PayrollResponse::Review(review)) = cluster.execute(0, check) else {
+            panic!("the response to a check must be a review")
+        };
+        assert_eq!(review.needs_comparison, needs_comparison);
+        cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS + EXPIRY_DELAY_MS);
+        cluster.run_blocks(65);
+    }
 }
 
 #[test]

@@ -1,50 +1,9 @@
 //! Rows that become pending after their batch has recorded their file.
 
-mod support;
+use super::*;
 
-use std::time::SystemTime;
-
-use bursa_payroll::{FileOptions, Overrides, Payroll, read_rows};
-use bursa_protocol::{Amount, TransferId};
-use ring::digest::{SHA256, digest};
-use support::{CommandOutput, TestCluster};
-
-const JANUARY: &str = "E-1,1,100\nE-2,2,200\nE-3,3,300\n";
 const CORRECTED: &str = "E-1,1,110\nE-2,2,210\nE-3,3,310\n";
 const CORRECTED_BALANCES: [Amount; 3] = [11_000, 21_000, 31_000];
-
-fn start_cluster(init_flags: &str) -> TestCluster {
-    let cluster = TestCluster::start(&format!(
-        "--shards 4 --accounts 2001 --block-interval-ms 100 {init_flags}"
-    ));
-    cluster.run_json("mint --to 0 --amount 1000000", 0);
-    cluster
-}
-
-/// Runs `action`, which may include flags, on `rows` under the batch `name`.
-fn run_payroll(cluster: &TestCluster, action: &str, name: &str, rows: &str) -> CommandOutput {
-    cluster.directory.write_file("pay.csv", format!("reference,account,amount\n{rows}"));
-    let mut command =
-        cluster.directory.create_command(&format!("payroll {action} pay.csv --from 0 --batch"));
-    command.arg(name).output().unwrap().into()
-}
-
-fn get_balances<const N: usize>(cluster: &TestCluster) -> [Amount; N] {
-    let accounts = cluster.block_on(cluster.client.get_accounts((1..=N as u64).collect())).unwrap();
-    std::array::from_fn(|index| accounts[index].as_ref().unwrap().balance)
-}
-
-fn derive_row_id(name: &str, reference: &str, generation: u32) -> TransferId {
-    let parts = [
-        &b"bursa payroll id, format 1"[..],
-        &generation.to_le_bytes(),
-        &(name.len() as u64).to_le_bytes(),
-        name.as_bytes(),
-        reference.as_bytes(),
-    ];
-    let bytes = *digest(&SHA256, &parts.concat()).as_ref().first_chunk().unwrap();
-    uuid::Builder::from_custom_bytes(bytes).into_uuid()
-}
 
 /// Returns a cluster in which every row of batch `jan` is rejected.
 fn reject_january() -> TestCluster {
@@ -99,6 +58,16 @@ fn a_retry_of_an_unchanged_file_is_compared_with_later_batches() {
         run_payroll(&cluster, action, "jan", JANUARY).assert_code(1).assert_contains("\"extra\"");
     }
     assert_eq!(get_balances(&cluster), [10_000, 20_000, 30_000]);
+}
+
+#[test]
+fn a_retry_is_compared_with_a_batch_that_opens_after_its_guards() {
+    let cluster = reject_january();
+    let mut payroll = load_january(&cluster, "jan");
+    payroll.reset_rejected_rows();
+    assert_eq!(cluster.block_on(payroll.find_refusals(Overrides::default())).unwrap().len(), 0);
+    run_payroll(&cluster, "run --allow-same-content", "other", JANUARY).assert_code(0);
+    assert_eq!(cluster.block_on(payroll.open_batch(Overrides::default())).unwrap().len(), 1);
 }
 
 #[test]
