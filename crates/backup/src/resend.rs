@@ -5,6 +5,7 @@
 //! is sent only while the ledger would accept it. No other client may debit its payers meanwhile.
 
 mod payroll_rows;
+mod replaced_accounts;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -46,6 +47,7 @@ struct SettledId {
 struct Resender<'a> {
     client: &'a Client,
     transfers: &'a [DetailedTransfer],
+    former_external_ids: &'a BTreeMap<AccountId, String>,
     /// The index of the original of each refund whose original is being resent too.
     originals: BTreeMap<usize, usize>,
     /// By index, the unpaid legs of each split of which a recovery has restored the others.
@@ -68,15 +70,20 @@ enum PayerOrder {
 }
 
 /// Returns one outcome per transfer. The ids must be distinct per payer. If each payer's transfers
-/// are in their original order, and none that funded them is missing, all are paid.
+/// are in their original order, and none that funded them is missing, all are paid,
+/// unless a restored debit has left them to fund each other.
+///
+/// `former_external_ids` has the external ids that accounts had before the loss, as far as known.
 pub async fn resend_transfers(
     client: &Client,
     transfers: &[DetailedTransfer],
+    former_external_ids: &BTreeMap<AccountId, String>,
 ) -> Result<Vec<ResendOutcome>, ClientError> {
     let outcomes = vec![ResendOutcome::Withheld(RejectReason::InsufficientFunds); transfers.len()];
     let mut resender = Resender {
         client,
         transfers,
+        former_external_ids,
         outcomes,
         originals: BTreeMap::new(),
         missing_legs: BTreeMap::new(),

@@ -1,5 +1,6 @@
 //! The guards of `bursa payroll` against paying twice or paying the wrong person, on real nodes.
 
+mod lost_transfers;
 mod retried_rows;
 mod support;
 

@@ -122,7 +122,9 @@ fn known_issue_a_concurrent_debit_gets_a_resent_transfer_rejected() {
     let proxy = DebitingProxy { client: cluster.client.clone(), debit };
     let status = cluster.block_on(async {
         let client = Client::with_connector(cluster.client.get_map(), Arc::new(proxy));
-        resend_transfers(&client.with_timeout(TIMEOUT), &[lost.into()]).await.unwrap();
+        resend_transfers(&client.with_timeout(TIMEOUT), &[lost.into()], &Default::default())
+            .await
+            .unwrap();
         cluster.client.get_transfer(0, lost.id).await.unwrap()
     });
     let is_rejected = status.is_some_and(|it| matches!(it.result, TransferResult::Rejected { .. }));

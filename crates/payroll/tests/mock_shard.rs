@@ -303,7 +303,7 @@ async fn resend_row(
     let shard = MockShard { debits: vec![debit], update_page, ..MockShard::new() };
     let client = Client::with_connector(create_map(), Arc::new(shard));
     let transfer = Transfer { id: create_row_id(1), from: 0, to: 1, amount: 100, max_fee: 0 };
-    resend_transfers(&client, &[transfer.into()]).await.unwrap()
+    resend_transfers(&client, &[transfer.into()], &Default::default()).await.unwrap()
 }
 
 /// A second rewind has lost the batch of the rerun, and has restored its debit over 7 days ago.

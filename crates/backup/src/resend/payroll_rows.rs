@@ -46,10 +46,19 @@ impl Resender<'_> {
         };
         let mut counts = BTreeMap::<_, usize>::new();
         indexes.iter().for_each(|&index| *counts.entry(get_parties(index)).or_default() += 1);
+        let mut aliased = BTreeSet::new();
+        for (&payer, activity) in &activities {
+            let Some(activity) = activity else { continue };
+            let listed = counts.range((payer, 0)..=(payer, AccountId::MAX));
+            let payees = listed.map(|(&(_, payee), _)| payee).collect();
+            let found = self.find_aliased_payees(&payees, &activity.payees).await?;
+            aliased.extend(found.into_iter().map(|payee| (payer, payee)));
+        }
         indexes.retain(|&index| {
             let parties @ (from, to) = get_parties(index);
             let activity = activities[&from].as_ref();
             activity.is_some_and(|it| it.payees.contains(&to) || counts[&parties] > 1)
+                || aliased.contains(&parties)
         });
         for &index in &indexes {
             self.outcomes[index] = ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid);

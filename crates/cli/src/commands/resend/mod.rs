@@ -75,8 +75,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let files::ListedTransfers { complete: mut transfers, incomplete_splits } =
         files::read_transfers(&context, &arguments.files, max_fee)?;
     let external_ids = arguments.accounts.as_deref().map(files::read_accounts).transpose()?;
-    let renumbered_accounts =
-        recreate_accounts(&context.client, external_ids.unwrap_or_default()).await?;
+    let external_ids = external_ids.unwrap_or_default();
+    let renumbered_accounts = recreate_accounts(&context.client, &external_ids).await?;
     let new_ids = BTreeMap::from_iter(renumbered_accounts.iter().map(|it| (it.former_id, it.id)));
     let get_new_id = |account| new_ids.get(&account).copied().unwrap_or(account);
     for DetailedTransfer { transfer, details } in &mut transfers {
@@ -84,7 +84,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         payees.chain([&mut transfer.from, &mut transfer.to]).for_each(|it| *it = get_new_id(*it));
     }
 
-    let outcomes = resend_transfers(&context.client, &transfers).await?;
+    let outcomes = resend_transfers(&context.client, &transfers, &external_ids).await?;
     let mut report = Report { renumbered_accounts, ..Report::default() };
     let exits = transfers
         .iter()
@@ -118,15 +118,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
 /// Creates the accounts whose former ids the ledger lacks. A repetition gets the same new ids.
 async fn recreate_accounts(
     client: &Client,
-    external_ids: BTreeMap<AccountId, String>,
+    external_ids: &BTreeMap<AccountId, String>,
 ) -> anyhow::Result<Vec<RenumberedAccount>> {
     let (rows, mut lost_rows) = (Vec::from_iter(external_ids), Vec::new());
     for rows in rows.chunks(CALL_ACCOUNT_COUNT) {
-        let accounts = client.get_accounts(rows.iter().map(|row| row.0).collect()).await?;
+        let accounts = client.get_accounts(rows.iter().map(|row| *row.0).collect()).await?;
         for (row @ (id, external_id), account) in rows.iter().zip(accounts) {
             match account.map(|account| account.external_id) {
                 None => lost_rows.push(row),
-                Some(Some(actual)) if actual != *external_id => bail!(
+                Some(Some(actual)) if actual != **external_id => bail!(
                     "--accounts gives account {id} the external_id {external_id:?}, but it has \
                      {actual:?}; nothing was sent"
                 ),
@@ -140,8 +140,8 @@ async fn recreate_accounts(
             client.create_accounts(rows.iter().map(|row| row.1.clone()).collect()).await?;
         renumbered.extend(rows.iter().zip(created).map(|((former_id, external_id), account)| {
             RenumberedAccount {
-                external_id: external_id.clone(),
-                former_id: *former_id,
+                external_id: (*external_id).clone(),
+                former_id: **former_id,
                 id: account.id,
             }
         }));

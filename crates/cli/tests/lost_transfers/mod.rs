@@ -1,0 +1,128 @@
+//! What `resend` does with lost transfers whose accounts, originals or funds have changed.
+
+use bursa_protocol::get_external_id_shard;
+
+use super::*;
+
+/// Returns external ids whose accounts are on shard 0.
+fn list_external_ids() -> [String; 2] {
+    let ids = (0..).map(|number| format!("employee-{number}"));
+    let mut ids = ids.filter(|id| get_external_id_shard(id, 2) == 0);
+    std::array::from_fn(|_| ids.next().unwrap())
+}
+
+fn create_account(cluster: &TestCluster, external_id: &str) -> AccountId {
+    cluster.block_on(cluster.client.create_accounts(vec![external_id.into()])).unwrap()[0].id
+}
+
+/// Creates an account that shard 1 knows from one payment.
+fn create_paid_account(cluster: &TestCluster, external_id: &str) -> AccountId {
+    let account = create_account(cluster, external_id);
+    cluster.run_json("mint --to 1 --amount 1", 0);
+    cluster.run_json(&format!("transfer --from 1 --to {account} --amount 1"), 0);
+    account
+}
+
+/// Returns a cluster whose recovery has kept the returned account without `external_id`.
+fn drop_external_id(external_id: &str) -> (TestCluster, AccountId) {
+    let mut account = 0;
+    let cluster = recover_after(10_000, |it| account = create_paid_account(it, external_id));
+    cluster
+        .directory
+        .write_file("accounts.csv", format!("external_id,account\n{external_id},{account}\n"));
+    (cluster, account)
+}
+
+fn list_retried_row(cluster: &TestCluster, payee: AccountId) {
+    let id = derive_row_id("jan", "a", 1);
+    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{id},0,{payee},200\n"));
+}
+
+#[test]
+fn resend_withholds_a_row_that_a_rerun_has_paid_to_the_payees_new_account() {
+    let [external_id, _] = list_external_ids();
+    let (cluster, former_account) = drop_external_id(&external_id);
+    list_retried_row(&cluster, former_account);
+    let account = create_account(&cluster, &external_id);
+    let balance = cluster.get_balance(0);
+    pay_and_list_rows(&cluster, "jan", &format!("a,{account},200\n"), "rerun.csv");
+    for command in ["resend sent.csv --accounts accounts.csv", "resend sent.csv"] {
+        cluster.run_command(command).assert_code(1).assert_contains("payee_already_paid");
+    }
+    assert_eq!(cluster.get_balance(0), balance - 20_000);
+}
+
+#[test]
+fn resend_pays_the_former_account_of_a_payee_once() {
+    let [external_id, other_id] = list_external_ids();
+    let (cluster, former_account) = drop_external_id(&external_id);
+    list_retried_row(&cluster, former_account);
+    let [account, other] = [external_id, other_id].map(|id| create_account(&cluster, &id));
+    run_payroll(&cluster, "run", "bonus", &format!("a,{other},5\n")).assert_code(0);
+    cluster.run_command("resend sent.csv --accounts accounts.csv").assert_code(0);
+
+    // A second rewind may have lost a rerun's payment to the new account.
+    let id = derive_row_id("jan", "a", 0);
+    cluster.directory.write_file("rerun.csv", format!("id,from,to,amount\n{id},0,{account},200\n"));
+    for command in ["resend rerun.csv --accounts accounts.csv", "resend rerun.csv"] {
+        cluster.run_command(command).assert_code(1).assert_contains("payee_already_paid");
+    }
+    assert_eq!([former_account, account].map(|id| cluster.get_balance(id)), [20_100, 0]);
+}
+
+#[test]
+#[should_panic(expected = "the refund is withheld")]
+fn known_issue_resend_withholds_the_refund_of_a_row_that_a_rerun_has_paid() {
+    let (cluster, refund_id) = (lose_retried_rows("a,2,200\n"), create_transfer_id());
+    run_payroll(&cluster, "run", "jan", "a,2,200\n").assert_code(0);
+    let resend_refund = |generation| {
+        let original = derive_row_id("jan", "a", generation);
+        let text = format!("id,from,to,amount,refund_of\n{refund_id},2,0,50,{original}\n");
+        cluster.directory.write_file("refund.csv", text);
+        cluster.run_command("resend refund.csv")
+    };
+    let output = resend_refund(1);
+    // The documented remedy.
+    resend_refund(0).assert_code(0);
+    assert_eq!(get_balances(&cluster), [0, 15_000]);
+    assert!(!output.stdout.contains("unknown_original"), "the refund is withheld");
+}
+
+#[test]
+#[should_panic(expected = "the payment and its refund are withheld")]
+fn known_issue_resend_withholds_a_payment_and_its_refund_after_a_restored_debit() {
+    let [payment, refund, debit, mint, burn] = [(); 5].map(|()| create_transfer_id());
+    let rows = format!("{payment},0,2,10,\n{refund},2,0,6,{payment}\n{debit},0,1,6,\n");
+    let resend_rows = |cluster: &TestCluster, rows: &str| {
+        cluster.directory.write_file("sent.csv", format!("id,from,to,amount,refund_of\n{rows}"));
+        cluster.run_command("resend sent.csv")
+    };
+    let cluster = recover_after(10, |cluster| _ = resend_rows(cluster, &rows).assert_code(0));
+    let output = resend_rows(&cluster, &rows);
+    // The documented remedy.
+    let rows = format!("{mint},issuer,0,6,\n{rows}{burn},0,issuer,6,\n");
+    for _ in 0..2 {
+        resend_rows(&cluster, &rows).assert_code(0);
+        assert_eq!([0, 1, 2].map(|id| cluster.get_balance(id)), [0, 600, 400]);
+    }
+    cluster.assert_audit(1000);
+    assert!(
+        !output.stdout.contains("insufficient_funds"),
+        "the payment and its refund are withheld"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the row is paid twice")]
+fn known_issue_resend_pays_both_accounts_that_have_lost_one_external_id() {
+    let [external_id, _] = list_external_ids();
+    let (mut cluster, first_account) = drop_external_id(&external_id);
+    let mut second_account = 0;
+    rewind_shard(&mut cluster, |it| second_account = create_paid_account(it, &external_id));
+    let [first_id, second_id] = [1, 0].map(|generation| derive_row_id("jan", "a", generation));
+    let rows = format!("{first_id},0,{first_account},200\n{second_id},0,{second_account},200\n");
+    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{rows}"));
+    let balance = cluster.get_balance(0);
+    cluster.run_command("resend sent.csv");
+    assert_ne!(cluster.get_balance(0), balance - 40_000, "the row is paid twice");
+}
