@@ -6,7 +6,7 @@ use bursa_client::{AmountError, Currency};
 use bursa_protocol::Amount;
 use regex::Regex;
 
-use crate::currency_label::{CURRENCY_SYMBOLS, split_label};
+use crate::currency_label::{CURRENCY_SYMBOLS, has_ambiguous_point, split_label};
 use crate::normalize::normalize_appearance;
 use crate::spreadsheet::{
     ENCODING_CAUSE, ERROR_VALUE_CAUSE, SCIENTIFIC_NOTATION_CAUSE, compile_pattern, is_date,
@@ -63,6 +63,11 @@ impl AmountParser {
         cell: &str,
         separator: Option<DecimalSeparator>,
     ) -> Result<Amount, String> {
+        if has_ambiguous_point(cell) {
+            return Err("is ambiguous: the point after the currency may mark decimals; \
+                        write a 0 before the point, or a space instead of it"
+                .into());
+        }
         let (text, _) = split_label(cell);
         match &*text {
             "" => return Err("is empty".into()),
@@ -256,6 +261,27 @@ mod tests {
         assert_eq!(comma.parse_cell("1,230"), Ok(123));
         assert!(point.parse_cell("12,50").is_err());
         assert!(comma.parse_cell("1,234.50").is_err());
+    }
+
+    #[test]
+    fn a_point_after_a_currency_is_refused_if_it_has_two_readings() {
+        for cell in ["USD.50", "usd.5", "+USD.50", "RM.50", "R.50", "zł.50", "₹.500", "€.50"] {
+            let result = create_parser(None).parse_cell(cell);
+            assert!(result.as_ref().is_err_and(|it| it.contains("ambiguous")), "{cell} {result:?}");
+            assert!(resembles_amount(cell), "{cell}");
+        }
+        let cases = [
+            ("$.50", 50),
+            ("R$.50", 50),
+            ("USD0.50", 50),
+            (".50 USD", 50),
+            ("Rs.50", 5000),
+            ("USD. 50", 5000),
+            ("INR.1,250.50", 125_050),
+        ];
+        for (cell, expected) in cases {
+            assert_eq!(create_parser(None).parse_cell(cell), Ok(expected), "{cell}");
+        }
     }
 
     #[test]

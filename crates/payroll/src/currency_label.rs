@@ -78,6 +78,10 @@ const SIGNS: [(&str, &str); 59] = [
     ("원", "KRW"),
 ];
 
+/// The labels that are usually written with a point, also directly before the number.
+const ABBREVIATIONS: [&str; 11] =
+    ["kr", "Fr", "Rp", "Rs", "Ksh", "S/", "лв", "руб", "грн", "дин", "ден"];
+
 #[derive(Clone, Copy, Debug)]
 pub struct CurrencyLabel {
     pub text: &'static str,
@@ -108,6 +112,20 @@ impl CurrencyLabel {
     pub fn is_compatible_with(self, other: Self) -> bool {
         self.codes.split(' ').any(|code| other.codes.contains(code))
     }
+}
+
+/// Whether the point after a label could end that label or start the decimals, as in `USD.50`.
+/// Convention settles it only for `$.50`, `£.50` and abbreviations such as `Rs.50`.
+pub fn has_ambiguous_point(cell: &str) -> bool {
+    let Some((prefix, rest)) = cell.split_once('.') else { return false };
+    let label_text = prefix.trim_start_matches(|c: char| c.is_whitespace() || c == '+');
+    let is_digit = |character: char| character.is_ascii_digit();
+    rest.starts_with(is_digit)
+        && !label_text.contains(is_digit)
+        && !rest.trim_start_matches(is_digit).contains(is_digit)
+        && CurrencyLabel::parse(label_text).is_some_and(|label| {
+            !label.text.contains(['$', '£']) && !ABBREVIATIONS.contains(&label.text)
+        })
 }
 
 /// Returns `cell` without the currency label before or after its number, and that label.
