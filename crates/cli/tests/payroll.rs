@@ -437,6 +437,37 @@ fn a_row_that_resembles_a_heading_or_a_total_is_refused_if_its_payee_exists() {
 }
 
 #[test]
+fn a_payment_that_resembles_a_title_or_a_signature_is_refused_if_its_payee_exists() {
+    let cluster = start_cluster("1000", "");
+    let external_ids = ["ann", "Ann Lee", "Total Energies", "1", "2027"].map(String::from);
+    cluster.block_on(cluster.client.create_accounts(external_ids.into())).unwrap();
+    let one_column = "--column reference=Id --column external_id=Id";
+    for (text, flags, line) in [
+        ("Ann Lee, 25\nId, amount\nann, 20\n", one_column, 1),
+        ("Total Energies,20.00\nId,amount\nann,20.00\n", one_column, 1),
+        ("Total Energies,2,25.00\nreference,account,amount\nE1,3,20.00\n", "", 1),
+        ("E0,Ann Lee,25*\nreference,external_id,amount\nE1,ann,20\n", "", 1),
+        ("reference,external_id,amount\nStand by,Ann Lee,2050*\nE1,ann,20\n", "", 2),
+    ] {
+        cluster.directory.write_file("pay.csv", text);
+        let report = cluster.run_json(&format!("payroll run {BATCH} {flags}"), 1);
+        let problem = &report["problems"][0];
+        assert_eq!(problem["line"], line, "{text}");
+        assert!(problem["message"].as_str().unwrap().contains("would be skipped"), "{problem}");
+    }
+    assert_eq!(cluster.get_balance(0), 100_000);
+
+    let titles = "Acme Ltd, Main Street, 12\nYear,2027\nContact,Ann Lee\nTotal,1,20.00\n\
+                  Prepared by,Ann Lee,28 January 2027";
+    let footer = "Approved by,Ann Lee,28 January 2027\nChecked by,Ann Lee,2027-01-28";
+    let text = format!("{titles}\nreference,external_id,amount\nE1,ann,20.00\n{footer}\n");
+    cluster.directory.write_file("pay.csv", &text);
+    assert_eq!(cluster.run_json(&format!("payroll run {BATCH}"), 0)["paid"]["rows"], 1);
+    cluster.directory.write_file("pay.csv", "Payer,0,Week 4\nreference,account,amount\nE1,3,5\n");
+    cluster.run_json("payroll check pay.csv --from 0 --batch weekly", 0);
+}
+
+#[test]
 fn a_refused_run_replaces_the_results_of_an_earlier_batch() {
     let cluster = start_cluster("1000", "");
     for (batch_name, amount, exit_code, status) in

@@ -20,6 +20,8 @@ use crate::{ColumnHeader, DecimalSeparator, Problem, SkippedRow};
 pub struct PayrollFile {
     pub rows: Vec<Row>,
     pub skipped_rows: Vec<SkippedRow>,
+    /// The line and the payee of each title or skipped row that is a payment if that payee exists.
+    pub skipped_payees: Vec<(u64, Payee)>,
     /// The line and the cell of each external id that is padded or escaped, in ascending order.
     pub exact_cells: Vec<(u64, CompactString)>,
 }
@@ -99,6 +101,7 @@ pub fn read_rows(bytes: &[u8], options: &FileOptions) -> Result<PayrollFile, Vec
     let sheet = open_sheet(bytes, options).map_err(|problem| vec![problem])?;
     let mut parser = RowParser::new(&sheet, options);
     let mut problems = sheet.visit_rows(|row, problems| parser.parse_row(row, problems));
+    parser.parse_titles();
     let rows = &parser.file.rows;
     // The sums are incomplete if a row has failed.
     if problems.is_empty() {

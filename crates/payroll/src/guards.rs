@@ -41,7 +41,8 @@ impl Payroll {
             return Ok(vec![problem]);
         }
         // A skipped row has no result, so a run that went on would report the file as paid.
-        let mut problems = find_skipped_payees(&self.client, self.get_skipped_rows()).await?;
+        let mut problems =
+            find_skipped_payees(&self.client, self.payer.id, &self.skipped_payees).await?;
         if self.get_pending_entries().next().is_none() {
             return Ok(problems);
         }

@@ -7,8 +7,9 @@ use bursa_protocol::{AccountId, AccountStatus, RequestError, ShardId};
 use foldhash::HashMap;
 use futures::future::join_all;
 
+use crate::columns::{ACCOUNT, EXTERNAL_ID};
 use crate::payroll::LOOKUP_ROW_COUNT;
-use crate::{Entry, Problem, SkippedRow};
+use crate::{Entry, Payee, Problem};
 
 /// The error of each shard that has not answered a lookup.
 pub type UnavailableShards = BTreeMap<ShardId, ClientError>;
@@ -27,23 +28,35 @@ pub(crate) async fn resolve_external_ids(
     Ok(())
 }
 
-/// Returns a problem for each of `rows` that names an account, since it is no heading or total.
+/// Returns a problem for each line whose payee exists, since it is no title, heading or total.
+/// The payer is never a payee, and a title may name it.
 pub(crate) async fn find_skipped_payees(
     client: &Client,
-    rows: &[SkippedRow],
+    payer: AccountId,
+    payees: &[(u64, Payee)],
 ) -> Result<Vec<Problem>, ClientError> {
-    let cause = "has an account, but its row would be skipped as a heading or a total; \
-                 give the row its own reference and an amount, or delete it";
-    let describe = |(&(line, id), _)| Problem::for_cell(line, "external_id", id, cause);
-    let cells =
-        Vec::from_iter(rows.iter().filter_map(|row| Some((row.line, row.external_id.as_deref()?))));
+    let cause = "names an account, but its row would be skipped as a title, a heading or a total; \
+                 put the row below the header with its own reference and an amount, or delete it";
     let mut problems = Vec::new();
-    for cells in cells.chunks(LOOKUP_ROW_COUNT) {
-        let ids = cells.iter().map(|&(_, id)| id.into()).collect();
-        let accounts = client.resolve_external_ids(ids).await?;
-        let payees = cells.iter().zip(accounts).filter(|(_, account)| account.is_some());
-        problems.extend(payees.map(describe));
+    for payees in payees.chunks(LOOKUP_ROW_COUNT) {
+        let cells = payees.iter().filter_map(|(line, it)| Some((*line, it.get_external_id()?)));
+        let accounts =
+            client.resolve_external_ids(cells.clone().map(|(_, id)| id.into()).collect()).await?;
+        let found =
+            cells.zip(accounts).filter(|(_, account)| account.is_some_and(|it| it != payer));
+        problems
+            .extend(found.map(|((line, id), _)| Problem::for_cell(line, EXTERNAL_ID, id, cause)));
+
+        let cells = payees.iter().filter_map(|(line, it)| Some((*line, it.get_account()?)));
+        let statuses = client.resolve_accounts(cells.clone().map(|(_, id)| id).collect()).await?;
+        let found =
+            cells.zip(statuses).filter(|&((_, id), status)| status.is_some() && id != payer);
+        problems.extend(
+            found.map(|((line, id), _)| Problem::for_cell(line, ACCOUNT, &id.to_string(), cause)),
+        );
     }
+    problems.sort_by_key(|problem| problem.line);
+    problems.dedup_by_key(|problem| problem.line);
     Ok(problems)
 }
 

@@ -40,6 +40,8 @@ pub struct Payroll {
     pub(crate) payer: Account,
     pub(crate) entries: Vec<Entry>,
     skipped_rows: Vec<SkippedRow>,
+    /// See [`PayrollFile::skipped_payees`].
+    pub(crate) skipped_payees: Vec<(u64, Payee)>,
     pub(crate) content: PayrollContent,
     /// The rows that have an account, as the payer's shard stores them.
     pub(crate) chunks: Vec<EncodedRows>,
@@ -113,7 +115,7 @@ impl Payroll {
         client: Client,
         payer: Account,
         batch_name: &str,
-        PayrollFile { mut rows, skipped_rows, exact_cells }: PayrollFile,
+        PayrollFile { mut rows, skipped_rows, skipped_payees, exact_cells }: PayrollFile,
         now: SystemTime,
     ) -> Result<Self, ClientError> {
         let batch_client = client.create_payroll_client(payer.id, batch_name);
@@ -170,6 +172,7 @@ impl Payroll {
             payer,
             entries,
             skipped_rows,
+            skipped_payees,
         };
         payroll.load_states(|_| true).await?;
         if page.may_have_batchless_debits {

@@ -10,7 +10,7 @@ use crate::joined_rows::JoinedRowDetector;
 use crate::reference::create_row_key;
 use crate::results::is_results_file;
 use crate::sheet::{Sheet, SheetRow};
-use crate::skipped_rows::{UsedCells, is_blank, is_label};
+use crate::skipped_rows::{UsedCells, could_hold_amount, is_blank, is_label};
 use crate::split_amount::SplitDetector;
 use crate::spreadsheet::{
     check_identifier, has_digit, has_nonzero_digit, is_error_value, is_total_label,
@@ -104,14 +104,39 @@ impl<'a> RowParser<'a> {
         }
         if let Some(reason) = skip_reason {
             // A signature may name an employee.
-            let may_be_payment =
-                reason != SkipReason::ZeroAmount && !is_label(row.get_cell(self.reference_column));
-            let cell = self.external_id_column.map(|column| row.get_cell(column));
-            let external_id = cell
-                .filter(|cell| may_be_payment && !is_blank(cell))
-                .and_then(|cell| parse_external_id(cell).ok());
-            self.file.skipped_rows.push(SkippedRow::new(row, reason, external_id));
+            let is_signature = is_label(row.get_cell(self.reference_column))
+                && !could_hold_amount(row.get_shown_cell(self.amount_column));
+            if reason != SkipReason::ZeroAmount && !is_signature {
+                self.add_skipped_payee(row);
+            }
+            self.file.skipped_rows.push(SkippedRow::new(row, reason));
         }
+    }
+
+    /// Records the payees of the titles that could be payments. Needs all payments to be parsed.
+    pub fn parse_titles(&mut self) {
+        let total: u128 = self.file.rows.iter().map(|row| u128::from(row.amount)).sum();
+        self.sheet.visit_titles(|row| {
+            // The total of the file may stand beside its row count, which resembles a payee.
+            let is_summary = self.parse_amount(row).is_ok_and(|amount| total == amount.into())
+                && is_total_label(row.get_cell(self.reference_column))
+                && (self.account_column.into_iter().chain(self.external_id_column))
+                    .any(|column| row.get_cell(column).parse() == Ok(self.file.rows.len()));
+            if could_hold_amount(row.get_shown_cell(self.amount_column)) && !is_summary {
+                self.add_skipped_payee(row);
+            }
+        });
+    }
+
+    fn add_skipped_payee(&mut self, row: &SheetRow) {
+        let get_cell = |column: Option<usize>| {
+            column.map(|column| row.get_shown_cell(column)).filter(|cell| !is_blank(cell))
+        };
+        let external_id =
+            get_cell(self.external_id_column).and_then(|cell| parse_external_id(cell).ok());
+        let account = get_cell(self.account_column).and_then(|cell| parse_account(cell).ok());
+        let payees = [external_id.map(Payee::ExternalId), account.map(Payee::Account)];
+        self.file.skipped_payees.extend(payees.into_iter().flatten().map(|it| (row.line, it)));
     }
 
     /// `amount` is `None` if the cell does not parse.

@@ -9,7 +9,7 @@ use crate::amount::resembles_amount;
 use crate::sheet::{Sheet, SheetRow};
 use crate::spreadsheet::{
     compile_pattern, has_digit, has_nonzero_digit, is_caption, is_date, is_error_value,
-    is_total_label,
+    is_total_label, is_year,
 };
 
 /// A skipped row's text is cut off after this many characters.
@@ -40,8 +40,6 @@ pub struct SkippedRow {
     pub reason: SkipReason,
     /// The start of the row's cells.
     pub text: CompactString,
-    /// If an account has this id, the row is a payment after all.
-    pub(crate) external_id: Option<CompactString>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,15 +61,11 @@ pub struct UsedCells<'a> {
 }
 
 impl SkippedRow {
-    pub(crate) fn new(
-        row: &SheetRow,
-        reason: SkipReason,
-        external_id: Option<CompactString>,
-    ) -> Self {
+    pub(crate) fn new(row: &SheetRow, reason: SkipReason) -> Self {
         let words = row.get_values().flat_map(|(_, value)| value.split_whitespace());
         let characters = words.flat_map(|word| [" ", word]).flat_map(str::chars).skip(1);
         let text = characters.filter(|c| !c.is_control()).take(TEXT_CHARS_MAX).collect();
-        Self { line: row.line, reason, text, external_id }
+        Self { line: row.line, reason, text }
     }
 }
 
@@ -150,6 +144,15 @@ impl UsedCells<'_> {
 /// A placeholder such as `-` counts as blank.
 pub fn is_blank(cell: &str) -> bool {
     !cell.contains(char::is_alphanumeric) || is_error_value(cell)
+}
+
+/// Whether `cell` has a number that is no part of a date, as `1500*` has but not `28 May 2027`.
+pub fn could_hold_amount(cell: &str) -> bool {
+    let is_separator = |character: char| !character.is_alphanumeric();
+    has_nonzero_digit(cell)
+        && !is_date(cell)
+        && (resembles_amount(cell.trim_matches(is_separator))
+            || !cell.split(is_separator).any(is_year))
 }
 
 pub fn is_label(cell: &str) -> bool {

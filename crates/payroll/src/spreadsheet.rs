@@ -127,6 +127,10 @@ pub(crate) fn is_caption(cell: &str) -> bool {
     cell.ends_with(':') || cell.split([' ', ':']).any(|word| word.eq_ignore_ascii_case("by"))
 }
 
+pub(crate) fn is_year(text: &str) -> bool {
+    text.len() == 4 && text.parse().is_ok_and(|year: u16| (2020..2100).contains(&year))
+}
+
 pub(crate) fn is_date(text: &str) -> bool {
     static PATTERN: LazyLock<Regex> = LazyLock::new(|| {
         let day = "(0?[1-9]|[12][0-9]|3[01])";

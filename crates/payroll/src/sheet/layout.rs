@@ -6,7 +6,7 @@ use super::{Defect, Origin, SheetRow};
 use crate::Problem;
 use crate::amount::{has_cents, resembles_amount};
 use crate::normalize::normalize_appearance;
-use crate::spreadsheet::{is_caption, is_total_label, trim_cell};
+use crate::spreadsheet::{is_caption, is_total_label, is_year, trim_cell};
 
 const MONTH_NAMES: [&str; 12] = [
     "january",
@@ -372,10 +372,6 @@ impl Layout {
 
 fn get_value(cells: &[String], index: usize) -> &str {
     cells.get(index).map_or("", |cell| trim_cell(trim_cell(cell).trim_matches('"')))
-}
-
-fn is_year(text: &str) -> bool {
-    text.len() == 4 && text.parse().is_ok_and(|year: u16| (2020..2100).contains(&year))
 }
 
 pub fn normalize_name(cell: &str) -> String {

@@ -172,11 +172,26 @@ impl<'a> Sheet<'a> {
             ));
             ControlFlow::Break(())
         };
+        self.visit_source_rows(visit);
+        problems
+    }
+
+    /// Calls `visit_row` for each row above the header.
+    pub fn visit_titles(&self, mut visit_row: impl FnMut(&SheetRow)) {
+        self.visit_source_rows(|row| {
+            if row.line >= self.layout.header_line {
+                return ControlFlow::Break(());
+            }
+            visit_row(&row);
+            ControlFlow::Continue(())
+        });
+    }
+
+    fn visit_source_rows(&self, visit: impl FnMut(SheetRow) -> ControlFlow<()>) {
         _ = match &self.source {
             Source::Text(text) => text.visit_rows(visit),
             Source::Workbook(workbook) => workbook.visit_rows(&self.get_used_columns(), visit),
         };
-        problems
     }
 
     fn get_used_columns(&self) -> Vec<UsedColumn> {
