@@ -8,6 +8,8 @@
 
 **Fix.** After a cancelled outcome it also searches the account's credits, and prefers one that it finds.
 
+**Follow-up.** A credit beyond those pages was still shown as cancelled ([UL2](UL2-open-hold-and-old-credit-misreported.md)).
+
 **Cost.** The search of a cancelled id reads the newest pages of the statement.
 
 **Test.** `test_finds_accounts_and_transfers`.

@@ -8,7 +8,7 @@ from dashboard_page import assert_page_fits_320_pixels, assert_search, open_dash
 from local_cluster import LocalCluster, run_cluster
 from playwright.sync_api import Page, Route, expect
 
-from bursa import ApiError, Client, Transfer, create_transfer_id
+from bursa import ApiError, Client, Hold, Transfer, create_transfer_id
 
 
 def test_finds_accounts_and_transfers(page: Page, cluster: LocalCluster, client: Client) -> None:
@@ -34,6 +34,33 @@ def test_finds_accounts_and_transfers(page: Page, cluster: LocalCluster, client:
     assert_page_fits_320_pixels(page)
     page.get_by_role("button", name=str(mint_id)).click()
     expect(page.locator("#results")).to_contain_text("Payerissuer")
+
+
+def test_open_hold_is_shown_until_its_capture(
+    page: Page, cluster: LocalCluster, client: Client
+) -> None:
+    hold = Hold(1, 2, 5000, expires_in_ms=3_600_000)
+    assert client.create_hold(hold).status == "held"
+    open_dashboard(page, cluster)
+    assert_search(page, f"1 {hold.id}", f"Hold {hold.id}", "Payee2", "Amount50.00", "StageHeld")
+    assert_search(page, "1", "Balance10,000.00", "Held50.00")
+    assert_search(page, f"issuer {hold.id}", "As payerNo outcome")
+    client.capture_hold(1, hold.id, wait="credited")
+    assert_search(page, f"1 {hold.id}", "StageCredited")
+
+
+def test_cancel_by_the_payee_does_not_stand_for_a_credit_beyond_the_searched_lines(
+    page: Page, cluster: LocalCluster, client: Client
+) -> None:
+    transfer = Transfer(5, 6, 100)
+    client.send_transfer(transfer, wait="credited")
+    with pytest.raises(ApiError):
+        client.cancel_transfer(6, transfer.id)
+    for _ in range(3):
+        client.send_transfers([Transfer(2, 6, 1) for _ in range(7000)], wait="credited")
+    open_dashboard(page, cluster)
+    expected_texts = ["As payerRejected: cancelled", "As payeeNo credit in its newest"]
+    assert_search(page, f"6 {transfer.id}", *expected_texts)
 
 
 def test_long_statement_starts_with_the_newest_line(

@@ -108,6 +108,7 @@ export class Search {
   #createAccountSection(reference, account) {
     const balance = createElement("span", null, this.formatAmount(account.balance));
     const fields = [["Balance", createElement("span", null, balance, account.frozen ? " (frozen)" : "")]];
+    if (Number(account.held) > 0) fields.push(["Held", this.formatAmount(account.held)]);
     if (account.status !== "open") fields.push(["Status", account.status]);
     if (account.external_id != null) fields.push(["External id", createElement("bdi", "verbatim", formatExternalId(account.external_id))]);
     // The statement is a later read than the account, so its balance replaces the account's.
@@ -126,18 +127,35 @@ export class Search {
   /** An id is unique per payer, so only the statement of a payee can lead to the transfer. */
   async #createTransferSection(account, id) {
     const fetchTrace = (payer) => this.#fetchOptional(`v1/accounts/${payer}/transfers/${id}/trace`);
-    const ownTrace = await fetchTrace(account);
+    let ownTrace = await fetchTrace(account);
+    // An open hold has no trace, and one that has just ended has one now.
+    const hold = ownTrace ? undefined : await this.#fetchOptional(`v1/accounts/${account}/holds/${id}`);
+    if (hold?.state === "held") return createSection(`Hold ${id}`, this.#listHoldFields(hold));
+    if (hold) ownTrace = await fetchTrace(account);
     // A cancel that names the payee stores its rejection there, although the transfer is paid.
     if (ownTrace && ownTrace.result.reason !== "cancelled") return createSection(`Transfer ${id}`, this.#listTraceFields(ownTrace));
     const { line, searchedCount, isWhole } = await findCredit(account, id, this);
-    const trace = line ? await fetchTrace(line.from_name ?? line.from) : ownTrace;
+    const trace = line && (await fetchTrace(line.from_name ?? line.from));
     if (trace) return createSection(`Transfer ${id}`, this.#listTraceFields(trace));
     const extent = isWhole ? "" : ` in its newest ${formatCount(searchedCount, "line")}`;
+    const payerOutcome = ownTrace
+      ? `Rejected: cancelled, at ${formatTime(ownTrace.unix_ms)}. That does not affect another payer's transfer with this id.`
+      : "No outcome. If it sent this id, an attempt may still be in progress.";
     return createSection(`Transfer ${id}`, [
       ["Account", this.createAccountLink(account)],
-      ["As payer", "No outcome. If it sent this id, an attempt may still be in progress."],
+      ["As payer", payerOutcome],
       ["As payee", `No credit${extent}. Search with the payer to see the outcome.`],
     ]);
+  }
+
+  #listHoldFields(hold) {
+    return [
+      ["Payer", this.createAccountLink(hold.from)],
+      ["Payee", this.createAccountLink(hold.to)],
+      ["Amount", this.formatAmount(hold.amount)],
+      ["Stage", "Held, and not yet captured"],
+      ["Expires", formatTime(hold.expires_at_ms)],
+    ];
   }
 
   #listTraceFields(trace) {

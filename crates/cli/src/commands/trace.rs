@@ -22,7 +22,24 @@ pub struct Arguments {
 pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result<Exit> {
     let context = client.connect().await?;
     let from = account.resolve_id(&context.client).await?;
-    let trace = context.client.trace(from, id).await?.ok_or_else(|| {
+    let mut trace = context.client.trace(from, id).await?;
+    if trace.is_none()
+        && let Some(hold) = context.client.get_hold(from, id).await?
+    {
+        if let Some(unix_ms) = hold.expires_at_ms {
+            eprintln!(
+                "error: {id} is an open hold of {} from account {from} to account {}. It has no \
+                 payment to trace unless it is captured by {}",
+                context.format_amount(hold.amount),
+                hold.to,
+                format_time(unix_ms)
+            );
+            return Ok(Exit::Unknown);
+        }
+        // The hold has ended since the first read.
+        trace = context.client.trace(from, id).await?;
+    }
+    let trace = trace.ok_or_else(|| {
         let subject = format!("transfer {id} from account {}", format_account(from));
         NoOutcome(subject, format_cancel_command(from, id))
     })?;

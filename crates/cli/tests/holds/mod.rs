@@ -114,6 +114,18 @@ fn a_hold_reserves_funds_and_ends_once_through_a_failover() {
 }
 
 #[test]
+fn the_trace_command_names_an_open_hold_and_advises_no_cancel() {
+    let (cluster, id) = (TestCluster::start(INIT_FLAGS), create_transfer_id());
+    cluster.run_json(&format!("hold create --from 1 --to 2 --amount 3 --id {id}"), 0);
+    let output = cluster.run_command(&format!("trace 1 {id}")).assert_code(4);
+    let output = output.assert_contains("an open hold of 3.00 from account 1 to account 2");
+    assert!(!output.stderr.contains("cancel"), "{}", output.stderr);
+    cluster.run_command(&format!("trace issuer {id}")).assert_code(4).assert_contains("cancel");
+    cluster.run_json(&format!("hold capture 1 {id}"), 0);
+    assert_eq!(cluster.run_json(&format!("trace 1 {id}"), 0)["stage"], "credited");
+}
+
+#[test]
 fn exactly_one_ending_wins_each_race() {
     let cluster = TestCluster::start(INIT_FLAGS);
     let apis = [0, 1, 2].map(|node| Api::new(&cluster, node));
