@@ -355,6 +355,10 @@ impl Layout {
             && (self.matches_columns(&cells) || amounts.iter().any(matches_without_split))
     }
 
+    pub fn is_amount_column(&self, index: usize) -> bool {
+        self.required_columns.contains(&(index, ColumnKind::Amount))
+    }
+
     pub fn has_column(&self, kind: ColumnKind) -> bool {
         self.required_columns.iter().any(|column| column.1 == kind)
     }

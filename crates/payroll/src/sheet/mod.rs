@@ -199,7 +199,11 @@ impl<'a> Sheet<'a> {
         let has_amount = self.layout.has_column(ColumnKind::Amount);
         let currency_column = names.iter().position(|name| has_amount && is_currency_column(name));
         let name_columns = (0..names.len()).filter(|&index| is_payee_name_column(&names[index]));
-        (column_indexes.iter().map(|&(_, index)| (index, ColumnRole::Payment)))
+        let get_role = |index| match self.layout.is_amount_column(index) {
+            true => ColumnRole::Amount,
+            false => ColumnRole::Payment,
+        };
+        (column_indexes.iter().map(|&(_, index)| (index, get_role(index))))
             .chain(currency_column.map(|index| (index, ColumnRole::Currency)))
             .chain(
                 name_columns

@@ -6,6 +6,7 @@ mod ordinary;
 mod text;
 mod workbook;
 mod workbook_damage;
+mod workbook_visibility;
 mod writers;
 mod xlsx;
 

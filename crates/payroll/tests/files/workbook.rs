@@ -17,14 +17,16 @@ fn create_worksheet() -> Result<Worksheet, XlsxError> {
     Ok(sheet)
 }
 
-fn edit_workbook(edit: impl Fn(&mut Worksheet) -> Result<&mut Worksheet, XlsxError>) -> Vec<u8> {
+pub fn edit_workbook(
+    edit: impl Fn(&mut Worksheet) -> Result<&mut Worksheet, XlsxError>,
+) -> Vec<u8> {
     let mut sheet = create_worksheet().unwrap();
     edit(&mut sheet).unwrap();
     save_workbook([sheet])
 }
 
 #[track_caller]
-fn assert_unchanged(bytes: &[u8]) {
+pub fn assert_unchanged(bytes: &[u8]) {
     let expected = vec![("00123".into(), 30), ("77".into(), 150_000)];
     assert_eq!(read_payments(bytes, &OPTIONS), Ok(expected));
 }

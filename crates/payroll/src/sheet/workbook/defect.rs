@@ -24,7 +24,9 @@ pub enum Defect {
     StruckThrough,
     #[error("is hidden by its color, font size or number format; clear its format or delete it")]
     Invisible,
-    #[error("is too wide for its column, so it is shown as #### or rounded; widen the column")]
+    #[error(
+        "is too wide for its column, so it is shown as ####, rounded or cut off; widen the column"
+    )]
     TooWide,
     #[error("has a conditional format that could hide, strike or reformat it; delete that rule")]
     ConditionalFormat,

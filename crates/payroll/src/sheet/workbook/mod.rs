@@ -1,5 +1,6 @@
 //! Excel workbooks. A used cell gives what a person who opens the file sees, or a [`Defect`].
 
+mod colors;
 mod conditional_format;
 mod defect;
 mod drawing;
@@ -15,6 +16,7 @@ use std::ops::ControlFlow;
 
 use ssfmt::DateSystem;
 
+use self::colors::Theme;
 pub use self::defect::Defect;
 #[cfg(test)]
 pub use self::number_format::format_stored_number;
@@ -22,7 +24,7 @@ use self::package::{Node, Package, Relationship, SizeError};
 use self::parser::{Grid, GridParser};
 pub use self::regions::format_cell_name;
 use self::strings::Strings;
-use self::styles::{Styles, Theme};
+use self::styles::Styles;
 use self::worksheet::Worksheet;
 pub use self::worksheet::{ColumnRole, ResolvedCell, UsedColumn};
 use super::SheetRow;

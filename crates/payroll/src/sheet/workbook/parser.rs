@@ -12,6 +12,9 @@ use super::{Defect, SharedParts};
 const ROW_POINTS_MIN: f64 = 5.0;
 const COLUMN_WIDTH_MIN: f64 = 2.5;
 
+/// Two lines of 10-point text need this height.
+const WRAPPED_ROW_POINTS_MIN: f64 = 22.0;
+
 const DEFAULT_ROW_POINTS: f64 = 15.0;
 pub const DEFAULT_COLUMN_WIDTH: f64 = 9.15;
 
@@ -31,6 +34,8 @@ pub struct Grid {
 pub struct StoredRow {
     pub number: u32,
     pub is_hidden: bool,
+    /// Whether its height is set, and too small for wrapped text.
+    pub is_single_line: bool,
     /// In ascending order, without empty ones.
     pub cells: Box<[StoredCell]>,
 }
@@ -185,7 +190,12 @@ impl<'a> GridParser<'a> {
                 let area = Area::parse(&attributes.get("ref").ok_or("a merge has no range")?)?;
                 self.grid.regions.add_merge(area, budget)?;
             }
-            _ => self.conditional_format.start_element(name, attributes, &self.shared.styles),
+            _ => self.conditional_format.start_element(
+                name,
+                attributes,
+                &self.shared.styles,
+                budget,
+            )?,
         }
         Ok(())
     }
@@ -207,17 +217,12 @@ impl<'a> GridParser<'a> {
                     self.grid.regions.add_area(area, Defect::StaleResult, budget)?;
                 }
             }
-            _ => {
-                for area in
-                    self.conditional_format.end_element(name, &self.content).split_whitespace()
-                {
-                    self.grid.regions.add_area(
-                        Area::parse(area)?,
-                        Defect::ConditionalFormat,
-                        budget,
-                    )?;
-                }
-            }
+            _ => self.conditional_format.end_element(
+                name,
+                &self.content,
+                &mut self.grid.regions,
+                budget,
+            )?,
         }
         Ok(())
     }
@@ -267,6 +272,7 @@ impl<'a> GridParser<'a> {
         let height = is_hidden.then_some(0.0).or(height);
         let is_hidden = height.map_or(self.are_rows_hidden_by_default, |it| it < ROW_POINTS_MIN);
         (self.row.number, self.row.is_hidden, self.column) = (number, is_hidden, 0);
+        self.row.is_single_line = height.is_some_and(|it| it < WRAPPED_ROW_POINTS_MIN);
         let Some(height) = height else { return Ok(()) };
         self.grid.row_axis.set_size(number..=number, height * EMU_PER_POINT, budget)
     }

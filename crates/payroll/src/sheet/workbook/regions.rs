@@ -1,13 +1,17 @@
-//! Rectangles of cells that share a defect: hidden columns, merges, array formulas and conditional
-//! formats.
+//! Rectangles of cells that share a defect or a color: hidden columns, merges, array formulas and
+//! conditional formats.
 
 use std::ops::RangeInclusive;
 
 use super::Defect;
+use super::colors::{Gradient, Rgb};
 use super::package::{MemoryBudget, Result};
 
 pub const ROW_COUNT_MAX: u32 = 1 << 20;
 pub const COLUMN_COUNT_MAX: u32 = 1 << 14;
+
+/// Bounds the work per cell. A cell with more conditional colors is refused.
+const ACTIVE_EFFECT_COUNT_MAX: usize = 32;
 
 /// Rows and columns are numbered from 1.
 #[derive(Clone)]
@@ -16,15 +20,23 @@ pub struct Area {
     pub columns: RangeInclusive<u32>,
 }
 
+/// What a region does to its cells. Whether a color hides a cell depends on the cell's other colors.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Effect {
+    Defect(Defect),
+    TextColor(Rgb),
+    Background(Gradient),
+}
+
 #[derive(Default)]
-pub struct Regions(Vec<(Area, Defect)>);
+pub struct Regions(Vec<(Area, Effect)>);
 
 /// The regions in one column, which must be queried by ascending row.
 pub struct ColumnRegions {
     /// By descending first row.
-    pending: Vec<(RangeInclusive<u32>, Defect)>,
-    /// The last row to which each defect is known to apply.
-    active: Vec<(Defect, u32)>,
+    pending: Vec<(RangeInclusive<u32>, Effect)>,
+    /// The last row to which each effect is known to apply.
+    active: Vec<(Effect, u32)>,
 }
 
 impl Area {
@@ -47,9 +59,18 @@ impl Regions {
         defect: Defect,
         budget: &mut MemoryBudget,
     ) -> Result<()> {
+        self.add_effect(area, Effect::Defect(defect), budget)
+    }
+
+    pub fn add_effect(
+        &mut self,
+        area: Area,
+        effect: Effect,
+        budget: &mut MemoryBudget,
+    ) -> Result<()> {
         // Also covers the growth of the vector, and the copies for the used columns.
-        budget.reserve(6 * size_of::<(Area, Defect)>())?;
-        self.0.push((area, defect));
+        budget.reserve(6 * size_of::<(Area, Effect)>())?;
+        self.0.push((area, effect));
         Ok(())
     }
 
@@ -65,21 +86,30 @@ impl Regions {
     pub fn select_column(&self, column: u32) -> ColumnRegions {
         let regions = self.0.iter().filter(|(area, _)| area.columns.contains(&column));
         let mut pending =
-            Vec::from_iter(regions.map(|(area, defect)| (area.rows.clone(), *defect)));
+            Vec::from_iter(regions.map(|(area, effect)| (area.rows.clone(), *effect)));
         pending.sort_unstable_by_key(|(rows, _)| std::cmp::Reverse(*rows.start()));
         ColumnRegions { pending, active: Vec::new() }
     }
 }
 
 impl ColumnRegions {
-    pub fn find_defect(&mut self, row: u32) -> Option<Defect> {
-        while let Some((rows, defect)) = self.pending.pop_if(|(rows, _)| *rows.start() <= row) {
-            match self.active.iter_mut().find(|(other, _)| *other == defect) {
+    pub fn find_effects(&mut self, row: u32) -> impl Iterator<Item = Effect> + Clone {
+        self.active.retain(|&(_, last_row)| row <= last_row);
+        while let Some((rows, mut effect)) = self.pending.pop_if(|(rows, _)| *rows.start() <= row) {
+            if *rows.end() < row {
+                continue;
+            }
+            let is_new_color = !matches!(effect, Effect::Defect(_))
+                && self.active.iter().all(|(other, _)| *other != effect);
+            if is_new_color && self.active.len() >= ACTIVE_EFFECT_COUNT_MAX {
+                effect = Effect::Defect(Defect::ConditionalFormat);
+            }
+            match self.active.iter_mut().find(|(other, _)| *other == effect) {
                 Some((_, last_row)) => *last_row = (*last_row).max(*rows.end()),
-                None => self.active.push((defect, *rows.end())),
+                None => self.active.push((effect, *rows.end())),
             }
         }
-        self.active.iter().filter(|(_, last_row)| row <= *last_row).map(|&(defect, _)| defect).min()
+        self.active.iter().map(|&(effect, _)| effect)
     }
 }
 

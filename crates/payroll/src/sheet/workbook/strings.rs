@@ -6,8 +6,9 @@ use std::sync::LazyLock;
 use regex::{Captures, Regex};
 
 use super::Defect;
+use super::colors::{BLACK, Rgb, Theme};
 use super::package::{MemoryBudget, Node, Package, Result};
-use super::styles::{Appearance, Theme};
+use super::styles::Appearance;
 use crate::spreadsheet::compile_pattern;
 
 #[derive(Default)]
@@ -18,6 +19,8 @@ pub struct Strings {
     start: usize,
     defect: Option<Defect>,
     run: Appearance,
+    /// The start of a string and the color of one of its runs, by ascending start.
+    run_colors: Vec<(u32, Rgb)>,
     is_in_text: bool,
     is_in_phonetic_run: bool,
 }
@@ -55,10 +58,17 @@ impl Strings {
             Node::End("rPh") => self.is_in_phonetic_run = false,
             Node::Start("t", _) => self.is_in_text = !self.is_in_phonetic_run,
             Node::End("t") => (self.is_in_text, self.run) = (false, Appearance::default()),
+            // The properties of a run replace the cell's font, including its color.
+            Node::Start("rPr", _) => self.run.text_color = Some(BLACK),
             Node::Start(name, attributes) => self.run.apply_element(name, attributes, theme),
             Node::Text(text) if self.is_in_text => {
                 if !text.trim().is_empty() {
                     self.defect = self.defect.or(self.run.find_defect());
+                    let entry = self.run.text_color.map(|color| (self.start as u32, color));
+                    if let Some(entry) = entry.filter(|it| self.run_colors.last() != Some(it)) {
+                        budget.reserve(3 * size_of_val(&entry))?;
+                        self.run_colors.push(entry);
+                    }
                 }
                 self.append_text(text, budget)?;
             }
@@ -85,6 +95,13 @@ impl Strings {
 
     pub fn get_shared_text(&self, index: usize) -> Option<Text> {
         self.shared.get(index).copied()
+    }
+
+    /// Returns the colors of the runs of `text` that do not have the cell's font.
+    pub fn get_run_colors(&self, text: Text) -> impl Iterator<Item = Rgb> + Clone {
+        let index = self.run_colors.partition_point(|&(start, _)| start < text.start);
+        let is_own = move |&&(start, _): &&(u32, Rgb)| start < text.start + text.length;
+        self.run_colors[index..].iter().take_while(is_own).map(|&(_, color)| color)
     }
 
     /// Decodes escapes such as `_x000D_`, which stand for characters that XML cannot hold.

@@ -5,29 +5,17 @@ use std::rc::Rc;
 use foldhash::HashMap;
 
 use super::Defect;
+use super::colors::{BLACK, Gradient, Rgb, Theme, WHITE, has_unreadable_pair, mix_colors};
 use super::number_format::NumberFormat;
 use super::package::{Attributes, Node, Package, Result};
 
-type Rgb = [u8; 3];
-
-const BLACK: Rgb = [0; 3];
-const WHITE: Rgb = [255; 3];
-
-/// The start of the indexed palette, which repeats once.
-const PALETTE: [Rgb; 8] = [
-    BLACK,
-    WHITE,
-    [255, 0, 0],
-    [0, 255, 0],
-    [0, 0, 255],
-    [255, 255, 0],
-    [255, 0, 255],
-    [0, 255, 255],
-];
-
-/// Text is unreadable if no channel differs from the background by this much.
-const CONTRAST_MIN: u8 = 24;
 const FONT_POINTS_MIN: f64 = 3.0;
+
+/// Bounds the work per cell. Spreadsheets write two or three, and a fill with more is refused.
+const GRADIENT_STOP_COUNT_MAX: usize = 16;
+
+/// A level of indentation is three spaces wide.
+const DIGITS_PER_INDENT: f64 = 1.3;
 
 /// An upper bound on the size of a parsed number format, per byte of its code.
 const PARSED_FORMAT_BYTES: usize = 256;
@@ -45,32 +33,52 @@ pub struct CellStyle {
     pub defect: Option<Defect>,
     /// The font's size relative to the default font, or zero if the text shrinks to fit.
     pub font_scale: f64,
+    pub alignment: Alignment,
+    /// Those of the font and of the number format.
+    pub text_colors: Vec<Rgb>,
+    pub background: Vec<Gradient>,
 }
 
-/// The colors of the theme, by the index that styles use.
-pub struct Theme(Vec<Rgb>);
+/// The position of text. Numbers follow only `indent_digits`.
+#[derive(Clone, Copy, Default)]
+pub struct Alignment {
+    pub overflow: Overflow,
+    pub indent_digits: f64,
+}
+
+/// Where text continues that is wider than its cell.
+#[derive(Clone, Copy, Default)]
+pub enum Overflow {
+    #[default]
+    Right,
+    Left,
+    BothSides,
+    NextLine,
+    Clipped,
+}
 
 /// The properties of a font, a fill, a run of rich text or a differential format.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Appearance {
     is_struck: bool,
     font_points: Option<f64>,
     has_number_format: bool,
-    has_no_pattern: bool,
-    is_solid: bool,
-    text_color: Color,
-    pattern_color: Color,
-    fill_color: Color,
+    pub text_color: Option<Rgb>,
+    /// The share of the cell that has `pattern_color`. `None` if the fill names no pattern.
+    pattern_density: Option<f64>,
+    pattern_color: Option<Rgb>,
+    fill_color: Option<Rgb>,
+    gradient_stops: Vec<Rgb>,
+    color_owner: ColorOwner,
 }
 
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Color {
+/// What the next `color` element belongs to.
+#[derive(Clone, Copy, Default)]
+enum ColorOwner {
     #[default]
-    Automatic,
-    Rgb(Rgb),
-    /// An entry of the indexed palette that is not in `PALETTE`.
-    Indexed(usize),
-    Unknown,
+    Font,
+    Gradient,
+    Border,
 }
 
 impl Styles {
@@ -80,6 +88,7 @@ impl Styles {
         let mut number_formats = HashMap::<u32, Rc<NumberFormat>>::default();
         let mut section = String::new();
         let Some(path) = path else { return Ok(styles) };
+        styles.theme.read_palette(package, path)?;
         package.visit_metadata(path, |node, budget| {
             if matches!(node, Node::End(name) if name == section) {
                 section.clear();
@@ -100,7 +109,7 @@ impl Styles {
                 ("cellXfs", "xf") => {
                     let [font, fill] =
                         [(&fonts, "fontId"), (&fills, "fillId")].map(|(all, key)| {
-                            all.get(attributes.parse(key).unwrap_or(0)).copied().unwrap_or_default()
+                            all.get(attributes.parse(key).unwrap_or(0)).cloned().unwrap_or_default()
                         });
                     let number_format = (number_formats.entry(format_id))
                         .or_insert_with(|| NumberFormat::from_builtin_id(format_id).into());
@@ -110,13 +119,17 @@ impl Styles {
                         if own > it { (own / it / 1.1).max(1.0) } else { own / it }
                     });
                     let (format, font_scale) = (number_format.clone(), font_scale.unwrap_or(1.0));
-                    styles.cell_styles.push(CellStyle::new(font, fill, format, font_scale));
+                    let style = CellStyle::new(&font, &fill, format, font_scale, &styles.theme);
+                    budget.reserve(3 * size_of::<CellStyle>())?;
+                    styles.cell_styles.push(style);
                     return Ok(());
                 }
                 ("cellXfs", "alignment") => {
-                    let fits_any_width = attributes.get_bool("shrinkToFit") == Some(true);
-                    if let Some(style) = styles.cell_styles.last_mut().filter(|_| fits_any_width) {
-                        style.font_scale = 0.0;
+                    if let Some(style) = styles.cell_styles.last_mut() {
+                        style.alignment = Alignment::parse(attributes);
+                        if attributes.get_bool("shrinkToFit") == Some(true) {
+                            style.font_scale = 0.0;
+                        }
                     }
                     return Ok(());
                 }
@@ -140,27 +153,45 @@ impl Styles {
     }
 
     pub fn get_differential_format(&self, index: usize) -> Appearance {
-        self.differential_formats.get(index).copied().unwrap_or_default()
+        self.differential_formats.get(index).cloned().unwrap_or_default()
     }
 }
 
 impl CellStyle {
     fn new(
-        font: Appearance,
-        fill: Appearance,
+        font: &Appearance,
+        fill: &Appearance,
         number_format: Rc<NumberFormat>,
         font_scale: f64,
+        theme: &Theme,
     ) -> Self {
-        // A cell's solid fill has the pattern's color, and a differential fill only a background.
-        let fill_color = match fill {
-            Appearance { is_solid: true, pattern_color, .. } => pattern_color,
-            Appearance { fill_color: Color::Unknown, .. } => Color::Unknown,
-            _ => Color::Automatic,
+        let indexes = number_format.get_color_indexes().into_iter();
+        let mut text_colors = Vec::from_iter(indexes.filter_map(|it| theme.get_palette_color(it)));
+        text_colors.push(font.text_color.unwrap_or(BLACK));
+        let background = fill.get_background().unwrap_or_else(|| Gradient::from_stops(&[WHITE]));
+        let is_hidden =
+            has_unreadable_pair(text_colors.iter().copied(), background.iter().copied());
+        let defect =
+            font.find_defect().or(fill.find_defect()).or(is_hidden.then_some(Defect::Invisible));
+        let alignment = Alignment::default();
+        Self { number_format, defect, font_scale, alignment, text_colors, background }
+    }
+}
+
+impl Alignment {
+    fn parse(attributes: Attributes) -> Self {
+        let horizontal = attributes.get("horizontal").unwrap_or_default();
+        let overflow = match &*horizontal {
+            "fill" => Overflow::Clipped,
+            "justify" | "distributed" => Overflow::NextLine,
+            _ if attributes.get_bool("wrapText") == Some(true) => Overflow::NextLine,
+            "right" => Overflow::Left,
+            "center" | "centerContinuous" => Overflow::BothSides,
+            _ => Overflow::Right,
         };
-        let mut colors = number_format.get_color_indexes().into_iter().map(get_palette_color);
-        let find_defect = |text_color| Appearance { text_color, fill_color, ..font }.find_defect();
-        let defect = find_defect(font.text_color).or_else(|| colors.find_map(find_defect));
-        Self { number_format, defect, font_scale }
+        let indent = (attributes.parse::<u32>("indent"))
+            .filter(|_| matches!(&*horizontal, "left" | "right" | "distributed"));
+        Self { overflow, indent_digits: f64::from(indent.unwrap_or(0)) * DIGITS_PER_INDENT }
     }
 }
 
@@ -176,94 +207,75 @@ impl Appearance {
                     !matches!(NumberFormat::parse(&code), NumberFormat::General);
             }
             "patternFill" => {
-                let pattern = attributes.get("patternType").unwrap_or_default();
-                (self.has_no_pattern, self.is_solid) = (pattern == "none", pattern == "solid");
+                self.pattern_density = attributes.get("patternType").map(|it| get_density(&it));
             }
-            "gradientFill" => self.fill_color = Color::Unknown,
-            // Any later `color` is that of the border.
-            "border" if self.text_color == Color::Automatic => self.text_color = Color::Rgb(BLACK),
-            "color" if self.text_color == Color::Automatic => {
-                self.text_color = theme.resolve_color(attributes);
+            "gradientFill" => self.color_owner = ColorOwner::Gradient,
+            "border" => self.color_owner = ColorOwner::Border,
+            "font" => self.color_owner = ColorOwner::Font,
+            "color" => {
+                let color = theme.resolve_color(attributes).unwrap_or(BLACK);
+                match self.color_owner {
+                    ColorOwner::Font => self.text_color = Some(color),
+                    ColorOwner::Gradient
+                        if self.gradient_stops.len() <= GRADIENT_STOP_COUNT_MAX =>
+                    {
+                        self.gradient_stops.push(color);
+                    }
+                    _ => {}
+                }
             }
             "fgColor" => self.pattern_color = theme.resolve_color(attributes),
-            "bgColor" if !self.has_no_pattern => self.fill_color = theme.resolve_color(attributes),
+            "bgColor" => self.fill_color = theme.resolve_color(attributes),
             _ => {}
         }
     }
 
-    pub fn find_defect(self) -> Option<Defect> {
-        let has_contrast = match (self.text_color.get_rgb(BLACK), self.fill_color.get_rgb(WHITE)) {
-            (Some(text), Some(fill)) => (0..3).any(|i| text[i].abs_diff(fill[i]) >= CONTRAST_MIN),
-            _ => self.text_color != self.fill_color,
-        };
-        let is_tiny = self.font_points.is_some_and(|points| points < FONT_POINTS_MIN);
+    /// Returns the defect that this has whatever colors it is combined with.
+    pub fn find_defect(&self) -> Option<Defect> {
+        let is_invisible = self.font_points.is_some_and(|points| points < FONT_POINTS_MIN)
+            || self.gradient_stops.len() > GRADIENT_STOP_COUNT_MAX;
         (self.is_struck.then_some(Defect::StruckThrough))
-            .or((is_tiny || !has_contrast).then_some(Defect::Invisible))
+            .or(is_invisible.then_some(Defect::Invisible))
     }
 
-    /// Whether a conditional rule with this format changes what a cell says.
-    pub fn alters_content(self) -> bool {
+    /// Whether a conditional rule with this format changes what a cell says, in any colors.
+    pub fn alters_content(&self) -> bool {
         self.has_number_format || self.find_defect().is_some()
     }
-}
 
-impl Color {
-    fn get_rgb(self, automatic: Rgb) -> Option<Rgb> {
-        match self {
-            Self::Automatic => Some(automatic),
-            Self::Rgb(rgb) => Some(rgb),
-            Self::Indexed(_) | Self::Unknown => None,
+    /// Returns the colors of a cell's fill. An automatic pattern is black, also a solid one.
+    fn get_background(&self) -> Option<Vec<Gradient>> {
+        if !self.gradient_stops.is_empty() {
+            return Some(Gradient::from_stops(&self.gradient_stops));
         }
-    }
-}
-
-impl Default for Theme {
-    fn default() -> Self {
-        Self(vec![WHITE, BLACK])
-    }
-}
-
-impl Theme {
-    pub fn read(package: &mut Package, path: &str) -> Result<Self> {
-        let mut colors = Vec::new();
-        package.visit_metadata(path, |node, _| {
-            // The color scheme comes first.
-            if let Node::Start("srgbClr" | "sysClr", attributes) = node {
-                let hex = attributes.get("lastClr").or(attributes.get("val")).unwrap_or_default();
-                colors.push(parse_rgb(&hex).unwrap_or(if hex == "window" { WHITE } else { BLACK }));
-            }
-            Ok(())
-        })?;
-        // The scheme lists dark before light, and styles count light before dark.
-        colors.chunks_exact_mut(2).take(2).for_each(|pair| pair.swap(0, 1));
-        Ok(Self(colors))
+        let density = self.pattern_density.filter(|&density| density > 0.0)?;
+        let pattern = self.pattern_color.unwrap_or(BLACK);
+        let base = if density < 1.0 { self.fill_color.unwrap_or(WHITE) } else { pattern };
+        // Excel draws the pattern on the base, and LibreOffice mixes the two.
+        Some(vec![Gradient(base, mix_colors(base, pattern, density))])
     }
 
-    fn resolve_color(&self, attributes: Attributes) -> Color {
-        let color = if let Some(index) = attributes.parse::<usize>("theme") {
-            self.0.get(index).copied().map_or(Color::Unknown, Color::Rgb)
-        } else if let Some(hex) = attributes.get("rgb") {
-            parse_rgb(&hex).map_or(Color::Unknown, Color::Rgb)
-        } else {
-            attributes.parse("indexed").map_or(Color::Automatic, get_palette_color)
+    /// Returns the colors of a differential fill, whose solid color is its `bgColor`.
+    pub fn get_rule_background(&self) -> Option<Vec<Gradient>> {
+        let solid_color = match self.pattern_density {
+            Some(0.0) => Some(WHITE),
+            Some(1.0) => self.fill_color.or(self.pattern_color),
+            None if self.gradient_stops.is_empty() => self.fill_color,
+            _ => return self.get_background(),
         };
-        let Color::Rgb(rgb) = color else { return color };
-        let tint: f64 = attributes.parse("tint").unwrap_or(0.0);
-        let target = if tint > 0.0 { 255.0 } else { 0.0 };
-        Color::Rgb(rgb.map(f64::from).map(|value| (value + (target - value) * tint.abs()) as u8))
+        Some(Gradient::from_stops(&[solid_color?]))
     }
 }
 
-fn get_palette_color(index: usize) -> Color {
-    match index {
-        ..16 => Color::Rgb(PALETTE[index % PALETTE.len()]),
-        16..64 => Color::Indexed(index),
-        _ => Color::Automatic,
+/// Returns the approximate share of a cell that `pattern_type` covers.
+fn get_density(pattern_type: &str) -> f64 {
+    match pattern_type {
+        "none" => 0.0,
+        "solid" => 1.0,
+        "gray0625" => 0.0625,
+        "gray125" => 0.125,
+        "darkGray" | "darkTrellis" => 0.75,
+        _ if pattern_type.starts_with("light") => 0.25,
+        _ => 0.5,
     }
-}
-
-/// Parses `RRGGBB` or `AARRGGBB`. Spreadsheets ignore the alpha channel.
-fn parse_rgb(hex: &str) -> Option<Rgb> {
-    let [_, rgb @ ..] = u32::from_str_radix(hex, 16).ok()?.to_be_bytes();
-    Some(rgb)
 }

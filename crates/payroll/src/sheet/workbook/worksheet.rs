@@ -5,9 +5,13 @@ use std::ops::ControlFlow;
 
 use csv::StringRecord;
 
+use super::colors::{BLACK, Gradient, WHITE, has_unreadable_pair};
 use super::drawing::EMU_PER_DIGIT;
 use super::number_format::{NumberFormat, format_date, format_stored_number};
 use super::parser::{DEFAULT_COLUMN_WIDTH, Grid, StoredCell, StoredRow, Value};
+use super::regions::Effect;
+use super::strings::Text;
+use super::styles::{Alignment, CellStyle, Overflow};
 use super::{Defect, SharedParts};
 use crate::sheet::{Origin, SheetRow};
 use crate::spreadsheet::trim_cell;
@@ -17,6 +21,9 @@ const STANDARD_WIDTH_TOLERANCE: f64 = 0.75;
 
 /// In digits. LibreOffice needs up to 3.5 pixels beside a number, and a digit has 7.
 const CELL_PADDING: f64 = 0.55;
+
+/// The empty neighbors over which an amount may extend.
+const OVERFLOW_COLUMN_COUNT_MAX: usize = 8;
 
 pub struct Worksheet {
     pub name: String,
@@ -34,6 +41,8 @@ pub struct UsedColumn {
 pub enum ColumnRole {
     /// Its values must be known and visible.
     Payment,
+    /// The same, and whole even if they are text. Long ids are often clipped on purpose.
+    Amount,
     /// Its values must be known.
     Currency,
     /// It is not read, but a person who strikes a name through may mean the whole row.
@@ -71,13 +80,13 @@ impl Worksheet {
             }
             resolved_cells.clear();
             resolved_cells.extend(columns.iter_mut().map(|(column, regions)| {
-                let stored_text = trim_cell(cells.get(column.index).unwrap_or_default());
+                let padded_text = cells.get(column.index).unwrap_or_default();
                 self.resolve_cell(
                     shared,
                     row,
                     *column,
-                    stored_text,
-                    regions.find_defect(row.number),
+                    padded_text,
+                    regions.find_effects(row.number),
                 )
             }));
             let origin = Origin::Workbook { resolved_cells: &resolved_cells };
@@ -86,12 +95,55 @@ impl Worksheet {
         ControlFlow::Continue(())
     }
 
-    /// Programs leave widths unset, so the standard width says nothing about the author's view.
-    fn exceeds_column(&self, column_index: usize, text_width: f64) -> bool {
-        let size = self.grid.column_axis.get_size(column_index as u32 + 1);
-        let width = f64::from(size) / EMU_PER_DIGIT;
-        text_width + CELL_PADDING > width
-            && (width - DEFAULT_COLUMN_WIDTH).abs() > STANDARD_WIDTH_TOLERANCE
+    /// In digits.
+    fn get_column_width(&self, column_index: usize) -> f64 {
+        f64::from(self.grid.column_axis.get_size(column_index as u32 + 1)) / EMU_PER_DIGIT
+    }
+
+    /// Programs leave widths unset, so the standard width says nothing about the author's view,
+    /// unless the author has indented the cell.
+    fn exceeds_column(&self, column_index: usize, text_width: f64, alignment: Alignment) -> bool {
+        let width = self.get_column_width(column_index);
+        alignment.indent_digits + text_width + CELL_PADDING > width
+            && (alignment.indent_digits > 0.0
+                || (width - DEFAULT_COLUMN_WIDTH).abs() > STANDARD_WIDTH_TOLERANCE)
+    }
+
+    /// Unlike a number, text extends over empty neighbors, and is cut off without a mark.
+    fn is_text_clipped(
+        &self,
+        row: &StoredRow,
+        column_index: usize,
+        text: &str,
+        font_scale: f64,
+        alignment: Alignment,
+    ) -> bool {
+        let text = match alignment.overflow {
+            Overflow::Right | Overflow::Clipped => text.trim_end(),
+            Overflow::Left => text.trim_start(),
+            Overflow::BothSides | Overflow::NextLine => text.trim(),
+        };
+        // Text that only reaches into the padding is legible.
+        let width = font_scale * measure_text(text) - CELL_PADDING;
+        if !self.exceeds_column(column_index, width, alignment) {
+            return false;
+        }
+        let is_empty =
+            |index: &usize| row.cells.iter().all(|it| usize::from(it.column_index) != *index);
+        let measure_space = |indexes: &mut dyn Iterator<Item = usize>| -> f64 {
+            let indexes = indexes.take(OVERFLOW_COLUMN_COUNT_MAX).take_while(is_empty);
+            indexes.map(|index| self.get_column_width(index)).sum()
+        };
+        let (left, right) =
+            (measure_space(&mut (0..column_index).rev()), measure_space(&mut (column_index + 1..)));
+        let space = match alignment.overflow {
+            Overflow::Right => right,
+            Overflow::Left => left,
+            Overflow::BothSides => 2.0 * left.min(right),
+            Overflow::NextLine => return row.is_single_line,
+            Overflow::Clipped => 0.0,
+        };
+        self.exceeds_column(column_index, width - space, alignment)
     }
 
     fn resolve_cell(
@@ -99,13 +151,16 @@ impl Worksheet {
         shared: &SharedParts,
         row: &StoredRow,
         UsedColumn { index: column_index, role }: UsedColumn,
-        stored_text: &str,
-        region_defect: Option<Defect>,
+        padded_text: &str,
+        effects: impl Iterator<Item = Effect> + Clone,
     ) -> ResolvedCell {
+        let stored_text = trim_cell(padded_text);
         let cell = row.cells.iter().find(|cell| usize::from(cell.column_index) == column_index);
         let cell = cell.copied().unwrap_or_default();
         let style = shared.styles.get_cell_style(cell.style_index);
         let format = style.map_or(&NumberFormat::General, |style| &style.number_format);
+        let font_scale = style.map_or(1.0, |style| style.font_scale);
+        let alignment = style.map(|style| style.alignment).unwrap_or_default();
         let mut is_too_wide = false;
         let (shown_text, value_defect) = match (cell.value, format) {
             (Value::Missing, _) => (None, cell.is_formula.then_some(Defect::MissingResult)),
@@ -117,20 +172,32 @@ impl Worksheet {
             }
             (Value::Number(number), _) => {
                 let shown_text = format.format_number(number, stored_text);
-                let font_scale = style.map_or(1.0, |style| style.font_scale);
                 let text = shown_text.as_deref().unwrap_or_else(|| trim_float_error(stored_text));
                 // `format_number` appends a space.
                 let text = text.strip_suffix(' ').unwrap_or(text);
-                is_too_wide = self.exceeds_column(column_index, font_scale * measure_text(text));
+                is_too_wide =
+                    self.exceeds_column(column_index, font_scale * measure_text(text), alignment);
                 (shown_text.filter(|text| !is_plain_spelling(text.trim(), stored_text)), None)
             }
-            (Value::Text(text), _) => (format.format_text(stored_text), text.defect),
+            (Value::Text(text), _) => {
+                is_too_wide = matches!(role, ColumnRole::Amount)
+                    && self.is_text_clipped(row, column_index, padded_text, font_scale, alignment);
+                (format.format_text(stored_text), text.defect)
+            }
         };
         let shown_text = shown_text.map(|text| String::from(trim_cell(&text)));
+        let region_defects = effects.clone().filter_map(|effect| match effect {
+            Effect::Defect(defect) => Some(defect),
+            _ => None,
+        });
+        let is_indented_past_column = alignment.indent_digits > 0.0
+            && alignment.indent_digits + 1.0 > self.get_column_width(column_index);
         let defects = [
             value_defect,
             is_too_wide.then_some(Defect::TooWide),
-            region_defect,
+            region_defects.min(),
+            find_color_defect(shared, cell.value, style, effects),
+            is_indented_past_column.then_some(Defect::TooWide),
             style.and_then(|style| style.defect),
             (cell.is_formula && self.grid.has_stale_results).then_some(Defect::StaleResult),
             row.is_hidden.then_some(Defect::HiddenRow),
@@ -138,7 +205,9 @@ impl Worksheet {
         ];
         // An empty cell hides nothing.
         let is_relevant = |defect: &Defect| match role {
-            ColumnRole::Payment => !stored_text.is_empty() || defect.is_value_unknown(),
+            ColumnRole::Payment | ColumnRole::Amount => {
+                !stored_text.is_empty() || defect.is_value_unknown()
+            }
             ColumnRole::Currency => defect.is_value_unknown(),
             ColumnRole::PayeeName => {
                 !stored_text.is_empty()
@@ -153,6 +222,35 @@ impl Worksheet {
             defect: defects.into_iter().flatten().filter(is_relevant).min(),
         }
     }
+}
+
+/// Compares the colors of a cell's style with those of its runs and of its conditional `effects`.
+fn find_color_defect(
+    shared: &SharedParts,
+    value: Value,
+    style: Option<&CellStyle>,
+    effects: impl Iterator<Item = Effect> + Clone,
+) -> Option<Defect> {
+    let (text_colors, background) = match style {
+        Some(style) => (&style.text_colors[..], &style.background[..]),
+        None => (&[BLACK][..], &[Gradient(WHITE, WHITE)][..]),
+    };
+    let text = if let Value::Text(text) = value { text } else { Text::default() };
+    let text_colors = text_colors.iter().copied().chain(shared.strings.get_run_colors(text));
+    if has_unreadable_pair(text_colors.clone(), background.iter().copied()) {
+        return Some(Defect::Invisible);
+    }
+    let rule_text_colors = effects.clone().filter_map(|effect| match effect {
+        Effect::TextColor(color) => Some(color),
+        _ => None,
+    });
+    let rule_background = effects.filter_map(|effect| match effect {
+        Effect::Background(gradient) => Some(gradient),
+        _ => None,
+    });
+    let background = background.iter().copied().chain(rule_background);
+    has_unreadable_pair(text_colors.chain(rule_text_colors), background)
+        .then_some(Defect::ConditionalFormat)
 }
 
 /// Returns the width of `text` in digits, as in Calibri and Arial. For a letter it is a lower bound.
