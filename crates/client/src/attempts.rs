@@ -19,6 +19,9 @@ const IMMEDIATE_REDIRECTS_MAX: u32 = 2;
 
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(250);
 
+/// A refusal that is older at the deadline is not reported, since the shard has had another fault.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(3);
+
 pub struct Attempts<'a> {
     router: &'a Arc<Router>,
     caller: Option<Caller>,
@@ -34,6 +37,8 @@ pub struct Attempts<'a> {
     redirect_count: u32,
     /// What to report if the deadline passes now.
     unknown_reason: UnknownReason,
+    /// The time and the text of the latest `RequestError::Unavailable`.
+    refusal: Option<(Instant, String)>,
     /// How long a healthy leader may hold the request. It is not probed meanwhile.
     pub hold_time: Duration,
 }
@@ -72,6 +77,7 @@ impl<'a> Attempts<'a> {
             retry_after: Duration::ZERO,
             redirect_count: 0,
             unknown_reason: UnknownReason::Timeout,
+            refusal: None,
             hold_time: Duration::ZERO,
         })
     }
@@ -147,7 +153,10 @@ impl<'a> Attempts<'a> {
             ClientError::Request(RequestError::NotLeader { leader }) => {
                 self.redirect_request(node, leader);
             }
-            ClientError::Request(RequestError::Unavailable(_)) => self.redirect_request(node, None),
+            ClientError::Request(RequestError::Unavailable(text)) => {
+                self.refusal = Some((Instant::now(), text));
+                self.redirect_request(node, None);
+            }
             ClientError::Request(RequestError::Overloaded) => return Ok(self.record_shed(0)),
             ClientError::Request(RequestError::Shed { retry_after_ms }) => {
                 return Ok(self.record_shed(retry_after_ms));
@@ -206,6 +215,8 @@ impl<'a> Attempts<'a> {
     }
 
     fn create_timeout_error(&self) -> ClientError {
-        ClientError::Timeout { shard: self.shard, reason: self.unknown_reason }
+        let refusal = self.refusal.clone().filter(|(time, _)| time.elapsed() <= REFUSAL_LIFETIME);
+        let refusal = refusal.map(|(_, text)| text);
+        ClientError::Timeout { shard: self.shard, reason: self.unknown_reason, refusal }
     }
 }

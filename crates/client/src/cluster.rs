@@ -221,7 +221,7 @@ impl Conflicts {
     async fn wait_for_retry(&mut self) -> Result<(), ClientError> {
         if Instant::now() >= self.deadline {
             let reason = UnknownReason::Overloaded;
-            return Err(ClientError::Timeout { shard: CLUSTER_MAP_SHARD, reason });
+            return Err(ClientError::Timeout { shard: CLUSTER_MAP_SHARD, reason, refusal: None });
         }
         sleep(self.backoff.take_delay()).await;
         Ok(())

@@ -12,9 +12,10 @@ pub enum ClientError {
     ClusterUnreachable(String),
     #[error("cannot reach node {node}: {detail}")]
     NodeUnreachable { node: NodeId, detail: String },
-    /// The operation may or may not have taken effect.
-    #[error("shard {shard} gave no answer before the timeout ({})", reason.get_name())]
-    Timeout { shard: ShardId, reason: UnknownReason },
+    /// The operation may or may not have taken effect. `refusal` is the node's explanation if the
+    /// last attempts were refused as unavailable, as by a shard that a recovery has closed.
+    #[error("{}", describe_timeout(*shard, *reason, refusal.as_deref()))]
+    Timeout { shard: ShardId, reason: UnknownReason, refusal: Option<String> },
     /// The request was refused. Bad arguments are reported as `RequestError::Invalid`.
     #[error(transparent)]
     Request(#[from] RequestError),
@@ -48,6 +49,13 @@ pub enum ClientError {
     /// A node's response breaks the protocol.
     #[error("protocol violation: {0}")]
     Protocol(String),
+}
+
+fn describe_timeout(shard: ShardId, reason: UnknownReason, refusal: Option<&str>) -> String {
+    match refusal {
+        Some(refusal) => format!("shard {shard} was still unavailable at the timeout: {refusal}"),
+        None => format!("shard {shard} gave no answer before the timeout ({})", reason.get_name()),
+    }
 }
 
 fn describe_payment(record: &Record) -> &'static str {

@@ -192,7 +192,7 @@ impl Client {
 }
 
 fn create_unavailable_error(shard: ShardId) -> ClientError {
-    ClientError::Timeout { shard, reason: UnknownReason::Timeout }
+    ClientError::Timeout { shard, reason: UnknownReason::Timeout, refusal: None }
 }
 
 fn create_mismatch_error(shard: ShardId) -> ClientError {

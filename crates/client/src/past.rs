@@ -143,7 +143,9 @@ fn check_clock_timeout<T>(
     state: &PastState<T>,
 ) -> Result<(), ClientError> {
     match get_clock_delay(unix_ms, state) {
-        Some(_) => Err(ClientError::Timeout { shard, reason: UnknownReason::Timeout }),
+        Some(_) => {
+            Err(ClientError::Timeout { shard, reason: UnknownReason::Timeout, refusal: None })
+        }
         None => Ok(()),
     }
 }

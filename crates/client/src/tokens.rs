@@ -191,7 +191,11 @@ impl Client {
     ) -> Result<(MutexGuard<'_, ()>, Arc<ClusterMap>), ClientError> {
         let deadline = self.get_deadline();
         let guard = timeout_at(deadline, self.token_write_lock.lock()).await.map_err(|_| {
-            ClientError::Timeout { shard: CLUSTER_MAP_SHARD, reason: UnknownReason::Timeout }
+            ClientError::Timeout {
+                shard: CLUSTER_MAP_SHARD,
+                reason: UnknownReason::Timeout,
+                refusal: None,
+            }
         })?;
         let map = self.with_deadline(deadline).fetch_admin_map().await?;
         match expected_version.is_none_or(|version| version == map.version) {

@@ -732,3 +732,24 @@ async fn the_status_of_a_closed_shard_is_read_after_it_has_refused_a_request() {
     assert!(client.cancel_as_payer(ACCOUNT, create_id(NOW_UNIX_MS)).await.is_err());
     assert_eq!(client.get_shard_status(1).await.unwrap().leader, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_timeout_reports_the_refusal_of_a_closed_shard_unless_it_has_since_stopped_answering() {
+    for (latency_ms, expected) in [
+        (2, "shard 1 was still unavailable at the timeout: the shard is closed"),
+        (NO_RESPONSE_MS, "shard 1 gave no answer before the timeout"),
+    ] {
+        let (shards, client) =
+            Shards { closed_shard: Some(1), ..Shards::with_latency(2) }.start_cluster();
+        let set_latency = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            shards.lock().latencies_ms[1] = latency_ms;
+        };
+        let start = Instant::now();
+        let (result, ()) = tokio::join!(client.get_account(ACCOUNT), set_latency);
+        let error = result.unwrap_err();
+        assert!(matches!(error, ClientError::Timeout { shard: 1, .. }), "{error:?}");
+        assert!(error.to_string().starts_with(expected), "{error}");
+        assert_eq!(start.elapsed(), DEFAULT_TIMEOUT);
+    }
+}
