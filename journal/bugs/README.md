@@ -41,7 +41,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | R18 | [An archive outage showed as working](R18-archive-outage-not-shown.md) | Fixed |
 | R19 | [Lost redundancy was invisible](R19-lost-redundancy-not-shown.md) | Fixed |
 | R20 | [Backups and restores stalled](R20-backups-stall.md) | Fixed |
-| R21 | [An HTTP cancel that named the payee answered `cancelled`](R21-http-cancel-by-payee.md) | Narrowed |
+| R21 | [An HTTP cancel that named the payee answered `cancelled`](R21-http-cancel-by-payee.md) | Narrowed; the rest is shown unfixable |
 | W1 | [A formula's stale result was paid](W1-stale-formula-paid.md) | Fixed |
 | W2 | [A number that a workbook shows as `####` was paid](W2-number-too-wide-for-its-column.md) | Narrowed |
 | W2 | [Values that a workbook does not show were paid](W2-hidden-cells-paid.md) | Fixed |
@@ -99,7 +99,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | N20 | [A node that had missed a token's creation refused it as final](N20-stale-node-refuses-token.md) | Fixed |
 | N21 | [Exit code 2 after paying, if the result could not be written](N21-output-error-after-payment.md) | Fixed |
 | N22 | [`trace` called a missing transfer final](N22-trace-not-final.md) | Fixed |
-| N23 | [Over HTTP/1.0, a cut-off statement looked complete](N23-truncated-csv.md) | Narrowed |
+| N23 | [Over HTTP/1.0, a cut-off statement looked complete](N23-truncated-csv.md) | Fixed |
 | N24 | [A resend bid against its own transfer](N24-resend-bids-against-itself.md) | Fixed |
 | N25 | [Catching up after a failover of the source was charged](N25-catch-up-is-charged.md) | Fixed |
 | N26 | [A new destination leader counted old offers](N26-stale-demand.md) | Fixed |
@@ -152,7 +152,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | N71 | [A results file paid 1,000 times each amount](N71-results-file-pays-thousandfold.md) | Fixed |
 | N72 | [A clock jump dropped the guard on restored debits](N72-clock-jump-drops-restored-debits.md) | Fixed |
 | N73 | [Cancelled or unfunded bids set the fee](N73-void-bids-set-the-price.md) | Fixed |
-| N74 | [A cancel that named the payee missed a receipt in flight](N74-cancel-by-payee.md) | Narrowed |
+| N74 | [A cancel that named the payee missed a receipt in flight](N74-cancel-by-payee.md) | Narrowed; the rest is shown unfixable |
 | N75 | [A 401 after a freeze, a cancel or a bulk creation had changed the ledger](N75-refusal-after-other-writes.md) | Fixed |
 | N76 | [A removed node answered 401 to a valid token](N76-removed-node-refuses-token.md) | Fixed |
 | N77 | [A delayed opening reverted a completed batch](N77-late-open.md) | Fixed |
@@ -170,13 +170,13 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | A3 | [A burst of splits below the quota got `congested`](A3-split-burst-refused-below-quota.md) | Fixed |
 | A4 | [One batch of refunds took every archive read](A4-refunds-take-every-archive-read.md) | Fixed |
 | A5 | [A resent batch of archived transfers stayed `unknown`](A5-archived-resends-never-finish.md) | Fixed |
-| C15 | [Statement cursors did not survive a restore](C15-cursors-after-restore.md) | Narrowed |
+| C15 | [Statement cursors did not survive a restore](C15-cursors-after-restore.md) | Fixed |
 | E2 | [A frozen account was swept to a target that no admin had named](E2-frozen-account-swept.md) | Fixed |
 | E4 | [A refund to an unknown account had the wrong reason](E4-refund-to-unknown-account.md) | Fixed |
 | E5 | [An export claimed a period that it lacked](E5-export-claims-missing-period.md) | Fixed |
 | E6 | [Payroll skipped an employee whose amount was an error value](E6-payroll-skips-payee-with-error-amount.md) | Fixed |
 | E7 | [A resent close request overrode a later freeze](E7-resent-close-overrides-freeze.md) | Fixed |
-| E8 | [The statement of a past period changed under a slow clock](E8-past-period-changes.md) | Narrowed |
+| E8 | [The statement of a past period changed under a slow clock](E8-past-period-changes.md) | Narrowed; the rest is shown unfixable |
 | G1 | [A split paid more than `fee_ceiling`](G1-split-fee-exceeds-ceiling.md) | Fixed |
 | G7 | [A replaced machine that returned kept the cluster `degraded`, with no cause in any log](G7-replaced-machine-returns.md) | Fixed |
 | O1 | [`resend` refused an export that had a closure](O1-resend-refuses-export.md) | Fixed |
@@ -201,7 +201,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | P12 | [White space bypassed the lookalike guard](P9-lookalike-guard-bypassed.md) | Fixed |
 | S1 | [With a wrong clock, a returning node stops a recovered shard](S1-clock-skew-stops-recovered-shard.md) | Open |
 |  | [A request head above the limit was accepted](lead-request-head-limit.md) | Fixed |
-|  | [A split with many legs to one congested shard is never saved](wide-split-starves.md) | Open |
+|  | [A split with many legs to one congested shard was never saved](wide-split-starves.md) | Narrowed |
 |  | [A truncated object counted as an outage](lead-truncated-object-is-outage.md) | Fixed |
 |  | [An existing account was not replayed on a full disk](lead-account-replay-on-a-full-disk.md) | Fixed |
 |  | [Damage to archived objects was forgotten at a restart](lead-damaged-objects-forgotten.md) | Fixed |
@@ -243,20 +243,22 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | TC5 | [A reconciling shard was reported as leaderless](TC5-closed-shard-looks-leaderless.md) | Fixed |
 | TL3 | [A refused `payroll run` left an earlier batch's results](TL3-refused-run-keeps-old-results.md) | Fixed |
 | TL4 | [Payroll skipped an existing payee as a heading or a total](TL4-payee-skipped-as-heading.md) | Fixed |
-| TP1, TP3 | [With a dead shard, payroll paid people twice, or an ambiguous payee](TP3-dead-shard-splits-guards.md) | Fixed |
-| TP2 | [A dead shard or `--allow-partial` hid a skipped payee](TL4-payee-skipped-as-heading.md) | Fixed |
+| TP1 | [With a dead shard, payroll paid an ambiguous external id](TP1-dead-shard-hides-ambiguous-id.md) | Fixed |
+| TP2 | [A dead shard or `--allow-partial` hid a skipped payee](TP2-dead-shard-hides-skipped-payee.md) | Fixed |
+| TP3 | [With a dead shard, payroll paid people twice](TP3-dead-shard-splits-guards.md) | Fixed |
 | TR3 | [`recover-shard` omitted a node that returned in the last seconds of `--timeout`](TR3-recovery-misses-node-at-deadline.md) | Fixed |
 |  | [A test's bulk load was refused on a starved machine](test-bulk-load-meets-silent-destination.md) | Fixed |
-| TP4 | [After a recovery under 0.2.0 and an upgrade, a rerun paid a replaced row](TP4-replaced-row-after-0.2.0-recovery.md) | Narrowed |
+| TP4 | [After a recovery under 0.2.0 and an upgrade, a rerun paid a replaced row](TP4-replaced-row-after-0.2.0-recovery.md) | Fixed |
+| TS2 | [A refused `set-archive` left the real archive's marker below a mount point](TS2-refused-set-archive-leaves-valid-marker.md) | Fixed |
 | TS3 | [A second move made a retired store usable under its first URL](TS3-second-move-unretires-first-url.md) | Fixed |
-| TS4 | [`restore --export` reports 0 later events from a retired store](TS4-export-ignores-retired-marker.md) | Open |
-| TS5 | [Shard 0 cannot open without an archive that only an open shard 0 can set](TS5-reverted-archive-blocks-recovery.md) | Open |
+| TS4 | [`restore --export` reported 0 later events from a retired store](TS4-export-ignores-retired-marker.md) | Fixed |
+| TS5 | [Shard 0 could not open without an archive that only an open shard 0 could set](TS5-reverted-archive-blocks-recovery.md) | Fixed |
 |  | [A full archive blocks the drain of a restarted node](full-archive-blocks-drain-after-restart.md) | Open |
 |  | [A late first start was suspected of being reported as a rollback](late-first-start-reported-as-rollback.md) | Not a bug; documented |
 |  | [`remove-node` gave a dead node's replicas to full disks](lead-removal-targets-full-disks.md) | Fixed |
 |  | [`repair-archive --all` exited with 0 although an object was damaged](lead-repair-archive-checks-presence.md) | Fixed |
 |  | [A replica without state deleted the last copy of an archived segment](lead-stateless-replica-deletes-segments.md) | Fixed |
-|  | [Concurrent token writes starve](lead-token-writes-starve.md) | Open |
+|  | [Concurrent token writes starved](lead-token-writes-starve.md) | Narrowed |
 |  | [A recovery from a losing candidate omitted a confirmed transfer](losing-candidate-omits-entries.md) | Fixed |
 |  | [Two recoveries in one epoch both kept serving](tied-recovery-outside-placement.md) | Fixed |
 |  | [The Python feed skipped events after `cursor="latest"`](python-feed-latest.md) | Fixed |
@@ -274,11 +276,12 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [A cancel said `cancelled` for a credit in statement lines that it had skipped](cancel-skips-statement-lines.md) | Fixed |
 |  | [Python gave up on a slow audit, and on slow shards with an infinite timeout](python-slow-audit.md) | Fixed |
 |  | [A cancel searched about 1,000 of its 8,192 required lines if they were archived](cancel-short-archived-page.md) | Fixed |
-|  | [Concurrent cancels skipped a shard that had a majority](concurrent-cancels-skip-live-shard.md) | Fixed, except for CL7's limit of 5 s |
+|  | [Concurrent cancels skipped a shard that had a majority](concurrent-cancels-skip-live-shard.md) | Fixed |
 |  | [A payer's cancel of its own payroll row reported only another payer's transfer](cancel-of-own-payroll-row.md) | Fixed with `--as-payer` |
 | TF1 | [Python's next cancel restarted its search on another node](TF1-python-cancel-leaves-checkpoint-node.md) | Fixed for a `timeout` above 10 s |
 | TF2 | [A payer's cancel needed archived lines from before its id](TF2-cancel-needs-archived-lines-before-id.md) | Fixed |
-|  | [A `mint` token's cancel of `issuer` misses a burn](mint-token-cancel-misses-burn.md) | Open |
+| TF3 | [Two concurrent first `set-archive` commands wrote two markers](TF3-concurrent-set-archive-writes-two-markers.md) | Fixed |
+|  | [A `mint` token's cancel of `issuer` missed a burn](mint-token-cancel-misses-burn.md) | Fixed |
 | CL12 | [The feed took an outage for a shard's latency](CL12-feed-records-outage-as-latency.md) | Fixed |
 | OP4 | [A former replica counted toward an intact majority](OP4-former-replica-blocks-recovery.md) | Fixed |
 | OP5 | [A follower with a full disk lost history in a move, and made a backup that did not restore (OP5, OP6)](OP5-copy-by-full-follower.md) | Fixed |
@@ -310,8 +313,8 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [A dead payee shard stopped a payroll run](dead-payee-shard-stops-payroll.md) | Narrowed |
 |  | [A payroll beyond its memory limit exited with 4](payroll-memory-limit-exits-as-unknown.md) | Fixed |
 |  | [`repair-archive --all` reported lost history that two nodes held](refill-misses-local-segments.md) | Fixed |
-|  | [The steps after a restore paid a rejected payroll row](rerun-pays-a-row-whose-rejection-was-lost.md) | Narrowed |
-|  | [`resend` paid a retried row twice after an older rewind](resend-pays-a-row-after-an-old-rewind.md) | Narrowed |
+|  | [The steps after a restore paid a rejected payroll row](rerun-pays-a-row-whose-rejection-was-lost.md) | Narrowed; the rest is shown unfixable |
+|  | [`resend` paid a retried row twice after an older rewind](resend-pays-a-row-after-an-old-rewind.md) | Fixed |
 |  | [`resend` paid retried rows twice after a recovery from a replica that missed a restore](resend-misses-a-rewind-that-the-survivor-missed.md) | Fixed |
 |  | [A batch's restored second payment to a payee blocked that payee for 7 days](second-payment-of-a-batch-blocks-its-payee.md) | Fixed |
 |  | [The simulator's checker read a ledger that was in a job](checker-reads-ledger-in-job.md) | Fixed |
@@ -339,9 +342,32 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [The runbook ran `remove-node` before the replacement was ready](runbook-removes-before-replacement-is-ready.md) | Fixed |
 |  | [Repeated restarts of a replica with a log gap delay the election](restarts-with-log-gap-delay-election.md) | Fixed |
 |  | [A recovery reused freeze versions](recovery-reuses-freeze-versions.md) | Fixed |
-|  | [An incomplete split stays `unknown` if a missing leg's payee is closed or lost (open)](incomplete-split-stays-unknown.md) | Open |
+|  | [An incomplete split stays `unknown` if a missing leg's payee is closed or lost](incomplete-split-stays-unknown.md) | Open |
 |  | [A recovered shard stayed closed if its reports always arrived during a peer's seal](report-during-seal-never-confirmed.md) | Fixed |
 |  | [`recover-shard` answered before the recovery was durable](recovery-not-durable.md) | Fixed |
 |  | [An interrupted recovery left a replica outside the placement forever](interrupted-recovery-leaves-replica.md) | Fixed |
 |  | [A first state serves if its only witness was redeployed earlier](first-state-redeployed-on-every-witness.md) | Fixed |
 |  | [With a wrong clock, each former replica stopped one recovery](each-replica-stops-a-recovery.md) | Narrowed |
+| UC1 | [While disks were slow, a shard whose leader had stopped elected no other](UC1-no-election-on-slow-disks.md) | Narrowed |
+| UC2 | [On full disks, a closure neither completed nor reported `blocked_by`](UC2-closure-stalls-on-full-disks.md) | Fixed |
+| UC3 | [A closed shard, and the audit, reported `no_leader`](UC3-closed-shard-reported-as-leaderless.md) | Fixed, except in a transfer's `reason` |
+| UC4 | [After a recovery and a resend, a split's trace named the wrong first payee](UC4-split-trace-names-wrong-first-payee.md) | Fixed |
+| UL1 | [Payroll paid workbook rows that their colors hid](UL1-workbook-row-hidden-by-color.md) | Fixed |
+| UL2 | [The search showed an open hold as "No outcome", and an old credit as cancelled](UL2-open-hold-and-old-credit-misreported.md) | Fixed |
+| UL3 | [`resend` paid a retried row again to the payee's former account](UL3-resend-pays-former-account.md) | Narrowed |
+| UL4 | [`--retry-rejected` skipped the repeat guard](UL4-retry-skips-repeat-guard.md) | Fixed |
+| UL5 | [Payroll dropped an existing payee as a title or a signature](UL5-payee-skipped-as-title.md) | Fixed |
+| UL6 | [Payroll paid `USD.50` as 50.00](UL6-point-after-currency-code.md) | Fixed |
+| UL8 | [`resend` withholds a lost payment and its refund](UL8-resend-withholds-payment-and-refund.md) | Open |
+| UO1 | [A recovery that waited for disk space was reported as refused, and later rewound a working shard](UO1-pending-recovery-rewinds-later.md) | Fixed |
+| UO2 | [An overtaken `set-archive` exited with 0 and reactivated the retired store](UO2-overtaken-set-archive.md) | Fixed |
+| UO3 | [`backup list` exited with 1 during an outage of the store](UO3-backup-list-outage.md) | Fixed |
+| UO4 | [A failed `add-node` left a partial directory](UO4-partial-node-directory.md) | Fixed |
+| UO5 | [`restore` chose between two backups of 0.2.0 that a recovery separates](UO5-restore-across-0.2.0-recovery.md) | Fixed |
+| UO6 | [An interrupted `restore --export` never wrote the export](UO6-interrupted-restore-lacks-export.md) | Fixed |
+|  | [A drill's map splits the cluster between two maps](drill-map-splits-cluster.md) | Open |
+|  | [Closures took 5 blocks, where the documentation said 2 to 4](closure-takes-five-blocks.md) | Documentation corrected |
+|  | [`resend` ignored a column such as `Refund_of`](resend-ignores-misspelled-column.md) | Fixed |
+|  | [A payroll that failed in its guards kept an earlier `--results` file](payroll-keeps-stale-results.md) | Fixed |
+|  | [A concurrent debit gets a resent transfer rejected](resend-races-with-live-debits.md) | Open |
+|  | [`resend` withholds the refund of a row that a rerun has paid](resend-withholds-refund-of-rerun-row.md) | Open |
