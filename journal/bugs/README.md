@@ -358,6 +358,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | UL4 | [`--retry-rejected` skipped the repeat guard](UL4-retry-skips-repeat-guard.md) | Fixed |
 | UL5 | [Payroll dropped an existing payee as a title or a signature](UL5-payee-skipped-as-title.md) | Fixed |
 | UL6 | [Payroll paid `USD.50` as 50.00](UL6-point-after-currency-code.md) | Fixed |
+| UL7 | [A client that was generated from 0.2.0 failed on the new event kinds](UL7-generated-client-fails-on-new-event-kinds.md) | Upgrade step added |
 | UL8 | [`resend` withholds a lost payment and its refund](UL8-resend-withholds-payment-and-refund.md) | Open |
 | UO1 | [A recovery that waited for disk space was reported as refused, and later rewound a working shard](UO1-pending-recovery-rewinds-later.md) | Fixed |
 | UO2 | [An overtaken `set-archive` exited with 0 and reactivated the retired store](UO2-overtaken-set-archive.md) | Fixed |
