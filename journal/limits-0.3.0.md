@@ -18,7 +18,7 @@ the documents of 0.3.0, by reading. Pages are in `docs/`.
 | C9 | A cut-off node takes `recover-shard` from a revoked token | Resolved in the product: it needs a key |
 | C10 | Exit code 1 is final, but not for an unknown payer's cancel | cli.md now says so. The exit code is unchanged, so a script cannot tell this case from a transfer that has landed. |
 | C11 | Payroll pays what the file means, but some damage is valid | **The product still falls short,** and payroll.md now promises what the file says. Narrowed, and the rest [shown unfixable](bugs/K9-damaged-payroll-files.md). |
-| C12 | Old data opens unchanged, or is converted | Resolved: it opens, and is converted |
+| C12 | Old data opens unchanged, or is converted | Resolved: architecture.md says that it opens, and is converted |
 | C13 | The bound counts from the arrival or the save | Resolved: from the save, in `deploy/alerts.yml` too |
 | C14 | The promise check covers every promise | Resolved: promises.md names what it omits |
 | C15 | Cursors under a restored cluster's new id | [Resolved in the product](bugs/C15-cursors-after-restore.md) |
@@ -47,7 +47,7 @@ the documents of 0.3.0, by reading. Pages are in `docs/`.
 | L19 | Disks honor sync, and nodes do not lie; copy-on-write disks | Stays | promises, storage | A lost synced write is undetectable, and such a file system keeps no reservation |
 | L20 | A quota that is too large or small | Stays | backpressure | A shard's speed is finite, and a grant may have been used |
 | L21 | A payer shares a flooder's auction | Stays | backpressure | Windows are granted to shards. **Not shown to be unavoidable.** |
-| L22 | Overload waits instead of refusing | Narrowed: load is shed | backpressure | **No reason.** The rest is [open](bugs/K2-overload-outlasts-surge.md). |
+| L22 | Overload waits instead of refusing | Narrowed: load is shed | backpressure | A refusal also costs CPU and bandwidth. The rest is [open](bugs/K2-overload-outlasts-surge.md). |
 | L23 | `retry_later` after `unknown`; a cancel by another account | Narrowed: 409 for a payee | promises, api | An earlier attempt may still arrive, and ids are scoped to the payer |
 | L24 | Damaged payroll files | Narrowed | payroll | They are byte for byte ordinary files |
 | L25 | Payroll guards expire, and flags override them | Narrowed: no clock ends one early | payroll | Equal pay recurs legitimately, and every replica holds the rows in memory |

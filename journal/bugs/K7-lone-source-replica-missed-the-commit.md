@@ -1,8 +1,8 @@
 # K7. A receipt waits if the only surviving source replica missed its commit
 
-Open, and not fixable within the brief. It was documented as a limit before any tester showed it.
+Open, and not fixable within the promises. It was documented as a limit before any tester showed it.
 
-The brief saves a transfer once two of three replicas have it, and bounds its delay while the destination has a majority. If those
+P1 saves a transfer once two of three replicas have it, and P4 bounds its delay while the destination has a majority. If those
 two then fail, the third may not have the entry at all, and no design can deliver what no running node holds. If it has the entry
 without the commit, it cannot tell it from one that a later leader has replaced; delivering that would create money.
 

@@ -12,7 +12,7 @@ lookups counted as an outage. Each cancel also added three probes per unanswered
 **Fix.** A replica counts toward the majority while its node answers requests of any shard, unless it has failed its last probe. Concurrent cancels share one probe per replica.
 
 **Cost.** A hung replica on a node that serves other requests counts as live, so its shard can delay a cancel by 5 s instead of 1 s. A shard that overload makes
-5 s slower is still skipped, as in [CL7](CL6-cancel-search.md): on an overloaded machine, up to 13% of a round still missed the hold, all after 5 s.
+5 s slower was still skipped: on an overloaded machine, up to 13% of a round missed the hold, all after 5 s. The fix of [CL7](CL6-cancel-search.md) waits for such a shard.
 
 **Test.** In `crates/client/tests/slow_shards.rs`: `cancel_waits_for_a_shard_whose_probes_are_queued`, `cancel_waits_for_a_shard_whose_replicas_are_overloaded`
 and `concurrent_cancels_share_their_probes`.
