@@ -173,3 +173,35 @@ Another model read these rows:
 | `09a17dd`, the late refusal of a drill's map | Nearly as strict. Nothing asserts that the merge preceded the drill. It also made `a_recovery_survives_a_power_loss_at_the_moment_of_its_answer` stricter. |
 | The mock S3 server | Slightly weaker, but it matches S3 |
 | The bulk loads | Weaker, since a spurious `destination_unavailable` passes there |
+
+These checks were then made stricter:
+
+| Change | Now |
+|---|---|
+| `990122d` | `a_recovery_exits_as_unavailable_after_its_wait_if_every_node_stays_down` requires exit code 4 with none or two of three stopped nodes in `--lost-nodes`. The promise check still lists its stopped nodes. |
+| `09a17dd` | The merge had not preceded the drill: the witness needed over 10 s to reach a peer. The test now waits for the merge, and then for each later map, for up to 120 simulated seconds instead of a fixed 25 and 10. Its conditions are the same. |
+| The mock S3 server | Shortens only the range of a marker, and panics for any other object |
+| The bulk loads | `destination_unavailable` fails unless [probes show the silence](bugs/test-bulk-load-meets-silent-destination.md). The simulator runs the same load and permits none. |
+
+## Changes since `af9cd2a`
+
+A model that wrote none of them read every removed or altered line of an existing test. It ran only the ledger's tests of splits.
+
+| Commit | Check | Change | Verdict |
+|---|---|---|---|
+| `6b55ad8` | `cancel_succeeds_while_another_shard_is_dead_closed_or_stalled` | A cancel had to succeed while another shard's running leader never answered. `cancel_is_incomplete_while_the_leader_of_another_shard_is_stalled` requires a timeout instead. Two cases of leaderless shards are new. | **Weaker;** see below |
+| `25116bd` | The expected failure of a wide split | An ordinary test of four floods, with splits in 120 blocks instead of 15, and bounds on the other transfers and the quota | It had lost the assertion that each split is `saved` or `congested`, which is restored |
+| `fab392e` | `resend_withholds_a_row_whose_rerun_precedes_the_rewind` | It required `resend` to pay another amount to a payee of an earlier batch. That row must now be withheld, and paid once by its file. It also replaces the expected failure for a corrected amount. | As strict. The old result was the [bug](bugs/resend-pays-a-row-after-an-old-rewind.md), since such a row equals a corrected one, and 0.2.0 has no `resend`. A new payee must still be paid, and the balances are exact. |
+| `fab392e`, `f54cf00` | The expected failure for a payment over a day before the cut | `resend_withholds_a_row_whose_payee_was_paid_long_before_the_rewind` | Stricter: 40 days, another amount, and with or without a record |
+| `fab392e`, `f54cf00` | The two expected failures of [TP4](bugs/TP4-replaced-row-after-0.2.0-recovery.md) | They mocked a `guarded_since_unix_ms` that such a shard no longer reports. One test has both cuts with the new value, and a ledger test checks that value. | As strict. The ledger test has one cut, but the value does not depend on the cut. `a_new_batch_is_checked_for_replaced_rows_until_the_rewind_expires` covers the removed control of a recent reopening. |
+| `6c84194` | `a_similar_name_conflicts_for_ever_and_the_same_content_for_a_day` | It resumed its batch with `compared_revision` 0, which now asks the shard to [enforce a comparison](bugs/UL4-retry-skips-repeat-guard.md). It sends `UNCOMPARED_REVISION`. | As strict. The client already sent that value for a resumption, and the expected result is the same. |
+| `edbdd6f` | `two_recoveries_that_share_an_epoch_stop_the_shard_although_one_is_outside_the_placement` | The stalled node is also cut off until its write is done, since it would now [abort its recovery](bugs/UO1-pending-recovery-rewinds-later.md) | As strict. The assertions still require two recoveries in one epoch and a stopped shard. The former schedule has no test: those of an abort use a returning majority, and not a second recovery. |
+| `4b81876` | `restore_does_not_choose_between_a_cluster_and_a_copy_of_its_files` | Converts each of three manifests in turn, instead of one | Stricter |
+| `c8af7b3` | The expected failure of a truncated export | `an_export_over_http_1_0_declares_its_length_while_the_account_is_paid` | Stricter |
+| `a2c3507`, `6b55ad8`, `cac372e`, `f62733c` | The expected failures of the retired store, the burn's cancel, the slow shard, the barely too wide number and the foreign cursor | Ordinary tests with more cases and exact results | Stricter |
+| `400ca3a` | The two expected failures of a closed shard 0 in `recovered_map.rs`, and their control | They required a closed shard to answer an audit, which `set-archive` no longer needs. The two `a_closed_map_shard_*` tests run the steps without a cut, and `crates/cli/tests/backup/recovery.rs` runs the command. | Not in this reading |
+
+**The stalled shard's cancel.** In 0.2.0 a cancel needed only the payer's shard. The promise of a cancel still holds, since the id is rejected and a retry is safe, and a fault may cost time.
+Isolation is what the old assertion checked: a congested or dead destination affects only transfers to it. It does not name a stalled shard, but one that commits nothing is dead to its clients,
+and it now fails the cancels of payers on every shard, unless they pass `as_payer`. The [wrong answer](bugs/CL6-cancel-search.md) that this removes needs a cancel that names the payee, for which
+0.2.0's API manual promised nothing. The change is an upgrade step and a known issue.

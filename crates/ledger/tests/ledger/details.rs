@@ -484,9 +484,12 @@ fn flood_with_splits(
         cluster.run_blocks(1);
     }
     let credit_count = count_credits(&cluster) - first_credit_count;
-    let [split_count, transfer_count] = [split_requests, transfer_requests].map(|requests| {
-        requests.iter().map(|&it| count_outcome(&cluster.wait_for_results(it), "saved")).sum()
+    let [splits, transfers] = [split_requests, transfer_requests].map(|requests| {
+        Vec::from_iter(requests.iter().flat_map(|&it| get_outcomes(&cluster.wait_for_results(it))))
     });
+    assert!(splits.iter().all(|it| ["saved", "congested"].contains(it)), "{splits:?}");
+    let [split_count, transfer_count] =
+        [splits, transfers].map(|outcomes| outcomes.iter().filter(|&&it| it == "saved").count());
     cluster.run_blocks(15);
     cluster.assert_settled();
     let quota_percent = 100 * credit_count / (quota * SPLIT_BLOCK_COUNT);
