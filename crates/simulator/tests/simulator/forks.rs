@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    Amount, NodeId, Request, Role, Scope, TokenInfo, Transfer, TransferResult, Wait,
-    get_replica_node,
+    Amount, ClusterMap, NodeId, Operation, Request, Role, Scope, TokenInfo, Transfer,
+    TransferResult, Wait, get_replica_node,
 };
 use bursa_replica::{Node, get_recovery_epoch, list_retained_histories};
 use bursa_simulator::{
@@ -12,6 +12,7 @@ use bursa_simulator::{
 };
 
 use crate::membership::update_map;
+use crate::recovered_map::{list_maps, wait_for_maps};
 use crate::rewinds::{assert_recovery, recover_from_survivor};
 use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT};
 
@@ -139,6 +140,62 @@ fn the_map_of_a_drill_is_ignored_although_a_replica_of_its_shard_is_down_since()
             scenario.cluster.stop_node(follower, Stop::Kill);
             let clone = recover_clone_with_drill_map(&mut scenario, node);
             assert_drill_map_ignored(&mut scenario, clone);
+        }
+    }
+}
+
+#[test]
+fn the_map_of_a_drill_is_ignored_although_the_clone_has_no_replica() {
+    for (shard_count, node_count) in [(1, 4), (2, 7), (2, 20)] {
+        let mut scenario = Scenario::new(shard_count, node_count);
+        let node = find_spare_node(&scenario);
+        let clone = recover_clone_with_drill_map(&mut scenario, node);
+        assert_drill_map_ignored(&mut scenario, clone);
+        assert_revocation_reaches_every_node(&mut scenario);
+    }
+}
+
+fn find_spare_node(scenario: &Scenario) -> NodeId {
+    let (map, mut nodes) = (scenario.cluster.get_map(), scenario.cluster.get_node_ids());
+    nodes.find(|&node| map.get_assigned_shards(node).next().is_none()).unwrap()
+}
+
+/// Requires that all running nodes have one map, and then that they get a new token and its revocation.
+#[track_caller]
+fn assert_revocation_reaches_every_node(scenario: &mut Scenario) {
+    let leader = scenario.cluster.find_leader(0).unwrap();
+    let expected = scenario.cluster.get_node(leader).unwrap().get_map().clone();
+    let is_converged = list_maps(scenario).iter().all(|map| **map == *expected);
+    assert!(is_converged, "the nodes have different maps: {:?}", list_maps(scenario));
+    update_map(scenario, |map| {
+        map.tokens.push(TokenInfo::new("later".into(), Scope::Read, [3; 32]))
+    });
+    wait_for_maps(scenario, |map| map.find_token(&[3; 32]).is_some());
+    update_map(scenario, |map| map.tokens.last_mut().unwrap().is_revoked = true);
+    wait_for_maps(scenario, |map| map.find_token(&[3; 32]).is_none());
+}
+
+/// The stopped node is a voter of shard 0 or of shard 1. It returns before, near or after the timeout
+/// of the refusal, or never.
+#[test]
+fn a_drill_leaves_all_nodes_with_one_map_whenever_a_stopped_node_returns() {
+    for shard in [0, 1] {
+        for return_delay in (0..=20).step_by(2).map(Some).chain([None]) {
+            let mut scenario = Scenario::new(2, 7);
+            let [.., stopped_node] = scenario.get_replica_nodes(shard);
+            let node = find_spare_node(&scenario);
+            scenario.cluster.stop_node(stopped_node, Stop::Kill);
+            let clone = recover_clone_with_drill_map(&mut scenario, node);
+            scenario.replace_with_clone(clone);
+            if let Some(seconds) = return_delay {
+                scenario.advance(Duration::from_secs(seconds));
+                scenario.cluster.start_node(stopped_node);
+            }
+            scenario.advance(3 * TIMEOUT);
+            assert_revocation_reaches_every_node(&mut scenario);
+            let is_adopted = scenario.cluster.get_map().find_token(&[2; 32]).is_some();
+            let is_refusal_expected = return_delay.is_some_and(|seconds| seconds <= 6);
+            assert!(!(is_adopted && is_refusal_expected), "shard {shard}, {return_delay:?} s");
         }
     }
 }
@@ -325,6 +382,50 @@ fn a_recovery_from_a_replica_that_missed_its_removal_is_not_taken_for_a_clone() 
     scenario.cluster.set_isolated(survivor, false);
     assert_recovery(&mut scenario);
     scenario.assert_replayed(&transfers);
+}
+
+/// Only `carrier` has heard of the recovery, and it is then cut off from the survivor too. To the
+/// majority it equals a clone without replicas, except that the survivor does not report.
+#[test]
+fn the_map_of_a_recovery_from_a_removed_replica_is_not_refused_while_its_node_is_silent() {
+    let mut scenario = Scenario::new(1, 5);
+    let nodes @ [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    let other_nodes = Vec::from_iter((0..5).filter(|node| !nodes.contains(node)));
+    let [replacement, carrier] = other_nodes.try_into().unwrap();
+    update_map(&mut scenario, |map| {
+        map.tokens.push(TokenInfo::new("live".into(), Scope::Read, [1; 32]))
+    });
+    wait_for_maps(&mut scenario, |map| map.find_token(&[1; 32]).is_some());
+    scenario.cluster.stop_node(carrier, Stop::Kill);
+    scenario.cluster.set_isolated(survivor, true);
+    update_map(&mut scenario, |map| map.placement[0] = vec![leader, follower, replacement]);
+    scenario.advance(REPLACEMENT_DURATION);
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.recover_shard_from(0, survivor).unwrap();
+    scenario.advance(Duration::from_secs(1));
+    let transfers = settle_through(&mut scenario, survivor);
+    let mut map = ClusterMap::clone(scenario.cluster.get_node(survivor).unwrap().get_map());
+    map.version += 1;
+    map.tokens.last_mut().unwrap().is_revoked = true;
+    let call = scenario.send_to_node(survivor, 0, Operation::UpdateClusterMap(map.into()));
+    scenario.wait_for_call(call).unwrap();
+
+    scenario.cluster.set_isolated(carrier, true);
+    scenario.cluster.network.set_blocked(survivor, carrier, false);
+    scenario.cluster.network.set_blocked(carrier, survivor, false);
+    scenario.cluster.start_node(carrier);
+    scenario.advance(TIMEOUT);
+    scenario.cluster.stop_node(carrier, Stop::Kill);
+    scenario.cluster.set_isolated(carrier, false);
+    scenario.cluster.set_isolated(survivor, true);
+    scenario.cluster.start_node(carrier);
+    wait_for_maps(&mut scenario, |map| map.find_token(&[1; 32]).is_none());
+
+    scenario.cluster.set_isolated(survivor, false);
+    assert_recovery(&mut scenario);
+    scenario.assert_replayed(&transfers);
+    assert_revocation_reaches_every_node(&mut scenario);
+    assert_eq!(scenario.cluster.get_map().find_token(&[1; 32]), None);
 }
 
 /// Repeats elections on a slow network until one has two candidates. Returns its winner and its loser.

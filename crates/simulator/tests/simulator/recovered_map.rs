@@ -48,7 +48,7 @@ pub fn start_nodes(scenario: &mut Scenario, nodes: impl IntoIterator<Item = Node
     scenario.advance(Duration::from_secs(10));
 }
 
-fn list_maps(harness: &Harness) -> Vec<&ClusterMap> {
+pub fn list_maps(harness: &Harness) -> Vec<&ClusterMap> {
     let nodes = harness.cluster.get_node_ids().filter_map(|node| harness.cluster.get_node(node));
     nodes.map(|node| &**node.get_map()).collect()
 }
@@ -442,11 +442,11 @@ fn a_merged_change_survives_the_late_refusal_of_a_drills_map() {
             map.tokens.push(TokenInfo::new("drill".into(), Scope::Admin, [2; 32]))
         });
         replace_after_drill(&mut scenario, clone);
-        wait_for_maps(&mut scenario, |map| map.tokens.len() > expected_tokens.len());
+        scenario.advance(Duration::from_secs(25));
         start_nodes(&mut scenario, [witness, follower]);
-        wait_for_maps(&mut scenario, |map| {
-            map.archive == archive && map.tokens.len() > expected_tokens.len()
-        });
+        for map in list_maps(&scenario) {
+            assert!(map.archive == archive && map.tokens.len() > expected_tokens.len(), "{map:?}");
+        }
 
         // The refusal of another clone ends the drill's map.
         let clone = scenario.cluster.recover_clone(other_nodes[0]);
