@@ -179,7 +179,7 @@ These checks were then made stricter:
 | Change | Now |
 |---|---|
 | `990122d` | `a_recovery_exits_as_unavailable_after_its_wait_if_every_node_stays_down` requires exit code 4 with none or two of three stopped nodes in `--lost-nodes`. The promise check still lists its stopped nodes. |
-| `09a17dd` | The merge had not preceded the drill: the witness needed over 10 s to reach a peer. The test now waits for the merge, and then for each later map, for up to 120 simulated seconds instead of a fixed 25 and 10. Its conditions are the same. |
+| `09a17dd` | The merge had not preceded the drill: the witness needed over 10 s to reach a peer. The test now waits for the merge, and its later limits and conditions are the same. |
 | The mock S3 server | Shortens only the range of a marker, and panics for any other object |
 | The bulk loads | `destination_unavailable` fails unless [probes show the silence](bugs/test-bulk-load-meets-silent-destination.md). The simulator runs the same load and permits none. |
 
@@ -198,10 +198,23 @@ A model that wrote none of them read every removed or altered line of an existin
 | `edbdd6f` | `two_recoveries_that_share_an_epoch_stop_the_shard_although_one_is_outside_the_placement` | The stalled node is also cut off until its write is done, since it would now [abort its recovery](bugs/UO1-pending-recovery-rewinds-later.md) | As strict. The assertions still require two recoveries in one epoch and a stopped shard. The former schedule has no test: those of an abort use a returning majority, and not a second recovery. |
 | `4b81876` | `restore_does_not_choose_between_a_cluster_and_a_copy_of_its_files` | Converts each of three manifests in turn, instead of one | Stricter |
 | `c8af7b3` | The expected failure of a truncated export | `an_export_over_http_1_0_declares_its_length_while_the_account_is_paid` | Stricter |
+| `a9d7ddf` | The expected failure of a drill's split map, and `a_merged_change_survives_the_late_refusal_of_a_drills_map` | The first is an ordinary test with the same body. The second has its limits of 25 s and 10 s again. | Stricter |
 | `a2c3507`, `6b55ad8`, `cac372e`, `f62733c` | The expected failures of the retired store, the burn's cancel, the slow shard, the barely too wide number and the foreign cursor | Ordinary tests with more cases and exact results | Stricter |
-| `400ca3a` | The two expected failures of a closed shard 0 in `recovered_map.rs`, and their control | They required a closed shard to answer an audit, which `set-archive` no longer needs. The two `a_closed_map_shard_*` tests run the steps without a cut, and `crates/cli/tests/backup/recovery.rs` runs the command. | Not in this reading |
+| `400ca3a` | The two expected failures of a closed shard 0 in `recovered_map.rs`, and their control | They required a closed shard to answer an audit, which `set-archive` no longer needs. The two `a_closed_map_shard_*` tests run the steps without a cut, and `crates/cli/tests/backup/recovery.rs` runs the command. | As strict, by another reader; see below |
 
 **The stalled shard's cancel.** In 0.2.0 a cancel needed only the payer's shard. The promise of a cancel still holds, since the id is rejected and a retry is safe, and a fault may cost time.
 Isolation is what the old assertion checked: a congested or dead destination affects only transfers to it. It does not name a stalled shard, but one that commits nothing is dead to its clients,
 and it now fails the cancels of payers on every shard, unless they pass `as_payer`. The [wrong answer](bugs/CL6-cancel-search.md) that this removes needs a cancel that names the payee, for which
 0.2.0's API manual promised nothing. The change is an upgrade step and a known issue.
+
+Another model, which wrote none of them, read these:
+
+| Change | Verdict |
+|---|---|
+| `9dd01dd`, the mock S3 server | Stricter. Only a marker's range is shortened. |
+| `9dd01dd`, exit code 4 | Stricter. A test was added, and none changed. |
+| `9dd01dd`, the bulk loads | Stricter. The same results are resent, but now only after a measured silence. The simulator permits none. |
+| `9dd01dd`, `a_merged_change_survives_the_late_refusal_of_a_drills_map` | Was looser in time: 120 s for each of two steps after the drill, instead of 25 s and 10 s. Repaired: both limits are back, and the new wait for the merge before the drill stays. |
+| `400ca3a`, `recovered_map.rs` | As strict. Both expected failures became checks of the store while the shard is closed. The audit is still required wherever it was answered before, or the whole recovery. Opening through the new store is tested on real nodes, by `a_closed_map_shard_moves_the_archive_only_to_a_complete_store_and_then_opens`. |
+| `ae1edab`, `witnesses.rs` | Stricter. The resumed original must give no answer, then the right balance, and then vote again, as each of three voters and for a disk image too. Two expected failures became tests with the same bodies. The test of a restart keeps its steps and times. |
+| `ae1edab`, `protocol_tests.rs` | As strict. Packets carry a watermark, and no assertion changed. |
