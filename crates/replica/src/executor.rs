@@ -324,7 +324,10 @@ impl ShardExecutor {
                 self.invalidate_leader_check(peer);
                 self.consensus.handle_peer_down(peer, self.get_id_index_state(), context)
             }
-            ShardInput::PeerRestart(peer) => self.invalidate_leader_check(peer),
+            ShardInput::PeerRestart(peer) => {
+                self.consensus.handle_peer_restart(peer);
+                self.invalidate_leader_check(peer)
+            }
             ShardInput::LeaderChange(shard) => {
                 // Old replicas that return after a recovery could form a majority of their own. A
                 // stored hint fences nothing later on, since its epoch may have been lost in turn.

@@ -191,6 +191,14 @@ impl ConsensusReplica {
         }
     }
 
+    /// A voter that restarts has lost the request for its vote, so the earlier failures no longer
+    /// justify a long wait.
+    pub fn handle_peer_restart(&mut self, peer: NodeId) {
+        if self.raft.get_membership().voters.iter().any(|&voter| get_node(voter) == peer) {
+            self.election.leaderless_term_count = self.election.leaderless_term_count.min(1);
+        }
+    }
+
     fn schedule_early_campaign(&mut self, id_index: IdIndexState, context: &NodeContext) {
         // The initial delay lets the other follower notice the failure too.
         let delay = EARLY_CAMPAIGN_STAGGER / 8

@@ -222,6 +222,25 @@ fn a_stopped_leader_is_replaced_while_the_appends_of_one_survivor_take_seconds()
     }
 }
 
+#[test]
+fn a_slow_voter_that_restarts_on_a_fast_disk_is_asked_for_its_vote_again() {
+    let has_leaders =
+        |scenario: &Scenario| (0..8).all(|shard| scenario.cluster.find_leader(shard).is_some());
+    for outage_s in [100, 130, 160] {
+        let mut scenario = Scenario::new(8, 3);
+        scenario.cluster.set_append_delay(2, Duration::from_secs(15));
+        scenario.advance(Duration::from_secs(60));
+        // Node 2 misses entries, so that only node 1 can win.
+        scenario.cluster.stop_node(0, Stop::PowerLoss);
+        scenario.advance(Duration::from_secs(outage_s));
+        scenario.cluster.stop_node(2, Stop::PowerLoss);
+        scenario.cluster.set_append_delay(2, Duration::ZERO);
+        scenario.cluster.start_node(2);
+        scenario.advance(Duration::from_secs(8));
+        assert!(has_leaders(&scenario), "a shard has no leader, and outage_s is {outage_s}");
+    }
+}
+
 /// An append takes two syncs, each of up to `delay_max_ms` on every disk.
 fn assert_leaderships_stay(delay_max_ms: u64) {
     let mut scenario = Scenario::new(8, 3);
