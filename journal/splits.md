@@ -28,7 +28,8 @@ bid rises, and they pay that. At equal prices they would still starve transfers,
 small for both goes to a split in every other block. In the ledger's test of a quota of 20, offered 60 transfers and 60 legs per block, both
 kinds keep being saved.
 
-For a split whose legs to one shard exceed what that pair is granted per block, the pair fills [a reserve](bugs/wide-split-starves.md).
+A split whose legs to one shard exceed what that pair is ever granted cannot pass. That takes a quota of about 16 or less, or lasting congestion with
+many sources.
 
 ## Recovery
 

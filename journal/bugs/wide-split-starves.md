@@ -1,31 +1,29 @@
-# A split with many legs to one congested shard was never saved
+# A split with many legs to one congested shard is never saved (open)
 
 Found by a model tester, by reading the code.
 
-**Symptom.** With a quota of 64 and six flooding sources, a split with 16 legs to that shard was `congested` at any bid. No money moved, and its id stayed unused.
+**Symptom.** With a quota of 64 and six flooding sources, a split with 16 legs to that shard is `congested` at any bid. No money moves, and its id stays unused.
 
-**Cause.** The pair is granted about 10 receipts per block, and each auction gave all of them to transfers.
+**Cause.** The pair is granted about 10 receipts per block, and each auction gives all of them to transfers.
 
-**Fix.** A funded split that bids the fee, and does not fit in a congested pair's window, makes the pair keep half of its grants out of the auctions, up to the split's legs.
-The reserve outlives the refusal, so a resend takes it. It is granted window in the leader's memory, so neither the delay bound nor any format changes.
+**The fix that was undone.** In `25116bd`, a funded split that bid the fee and did not fit made its pair keep half of its grants out of the auctions, up to the split's legs.
+The reserve outlived the refusal, so that a resend could take it. On real nodes with splits of mixed widths, 67 with 16 legs were saved instead of 1.
 
-**Options.**
-
-| Option | Why not |
+| Other option | Why not |
 |---|---|
-| The split holds window while it waits | With one grant per block it would outlast its client's timeout. A split that never passes would take new grants with each attempt, whereas a full reserve takes none. |
+| The split holds window while it waits | With one grant per block it would outlast its client's timeout. A split that never passes would take new grants with each attempt. |
 | Drop the reserve when the pair is not congested | The base fee can lapse in every third block of a flood, and the reserve then never filled. |
 | Never release a reserve that is still requested | With wide splits from all of 64 sources, the reserves took the whole window budget, and 8 to 16% of the quota was used. |
 | Release it only if the destination has no backlog | A split that can never fit took 80% of its shard's grants, while another source kept the backlog up. |
 
-**Cost.** In the ledger's tests, wide splits from one source leave 98% or more of a quota of 64 used, and 87% or more of a quota of 4 or 8. Wide splits from every source
-leave 84% or more of a quota of 64 used, and 72% of a quota of 16, although few of them are saved. A shard's transfers share its grants with its wide splits.
+**Why it was undone.** A model tester found three regressions on real nodes:
 
-**Risks.** A reserve moves no money, and a split still takes its sequences from the granted window. It could stop a healthy pair, as in the third option, which a test covers.
+| Id | Regression |
+|---|---|
+| US1 | A reserve outlived the window of a recovered pair. A split was then committed beyond the window, and every replica of its healthy source stopped for good. |
+| US2 | Cheap splits with 16 legs displaced a narrower one at any bid: 7 and 22 were saved instead of 54. |
+| US3 | With wide splits from most sources, only 79 to 81% of the quota was used, ordinary transfers halved, and the longest delay rose from 2 to 7 blocks. |
 
-**What remains.** With more flooding sources than the quota, or wide splits from most sources, a missed grant often releases the reserve before it is full.
-With a quota of 3 or less, a pair's window may never hold 16 legs. The answer is then `congested`, and no money moves.
+US1 looked easy to fix. But US3 follows from holding window at all, and it makes ordinary transfers pay for a request that can instead be sent as narrower splits.
 
-**Test.** `a_split_with_more_legs_than_a_congested_pair_is_granted_per_block_is_saved`, `reserves_that_exhaust_the_window_budget_do_not_stop_a_congested_shard`,
-`the_reserve_of_an_abandoned_split_returns_to_the_transfers` and, for the rest, `known_issue_a_wide_split_starves_if_a_shard_has_more_flooding_sources_than_quota` in the ledger's tests.
-On real nodes under that flood, a client that resent for 15 s had 1 split saved before the fix, and 9 after it.
+**Test.** `known_issue_a_split_with_more_legs_than_a_congested_pair_is_granted_is_never_saved` in the ledger's tests.

@@ -3,7 +3,6 @@
 mod admission_queue;
 mod demand_estimator;
 mod retransmitter;
-mod split_reserve;
 
 use bursa_protocol::{AccountId, Amount, ISSUER_ACCOUNT, ShardId, get_fee_account, split_account};
 
@@ -11,7 +10,6 @@ use self::admission_queue::AdmissionQueue;
 pub use self::admission_queue::WaitingAttempt;
 use self::demand_estimator::DemandEstimator;
 use self::retransmitter::Retransmitter;
-use self::split_reserve::SplitReserve;
 use super::Output;
 use crate::entry::PairUpdate;
 use crate::ledger::Ledger;
@@ -46,7 +44,6 @@ pub struct Outlink {
     pub queue: AdmissionQueue,
     /// The legs of waiting splits, which are not in `queue`.
     pub waiting_leg_count: u64,
-    pub split_reserve: SplitReserve,
     /// See [`PairLoad::state`].
     pub policy_state: u64,
 }
@@ -71,17 +68,10 @@ impl Outlink {
         self.window.get_remaining(self.next_send)
     }
 
-    /// Returns the remaining window without the part that is reserved for splits. A sweep waits for
-    /// the next seal, so one receipt is kept for it until then.
+    /// Returns the remaining window without the receipt that is kept for a sweep until the next seal.
     #[inline]
     pub fn get_free_window(&self) -> u64 {
-        let reserved = self.split_reserve.get_window() + u64::from(self.demand.has_waiting_sweep());
-        self.get_remaining_window().saturating_sub(reserved)
-    }
-
-    /// Precedes the allocation of the window at a seal.
-    pub fn fill_split_reserve(&mut self, ledger: &Ledger) {
-        self.split_reserve.fill_window(ledger, self.get_remaining_window());
+        self.get_remaining_window().saturating_sub(self.demand.has_waiting_sweep().into())
     }
 
     #[inline]
@@ -161,9 +151,7 @@ impl Outlink {
     /// Returns the window beyond the base that covers the demand until the next grant arrives.
     fn get_extra_window(&self, limits: &Limits) -> u64 {
         let blocks = self.retransmitter.get_round_trip_blocks().min(2 * limits.round_trip_blocks);
-        self.demand.predict_offers(blocks + 1)
-            + self.get_waiting_count()
-            + self.split_reserve.capacity
+        self.demand.predict_offers(blocks + 1) + self.get_waiting_count()
     }
 
     /// Hands back window that the demand does not justify. Returns whether there was any.
@@ -196,10 +184,7 @@ impl Outlink {
 
     /// Whether the link needs no work at the next seal.
     pub fn is_idle(&self) -> bool {
-        !self.is_unanswered()
-            && self.demand.is_idle()
-            && self.policy_state == 0
-            && self.split_reserve.capacity == 0
+        !self.is_unanswered() && self.demand.is_idle() && self.policy_state == 0
     }
 
     /// Whether the seal of block `height` must send: to report demand, or because of a timeout.

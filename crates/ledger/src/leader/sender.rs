@@ -247,9 +247,6 @@ impl Sender {
         if is_seal {
             self.changed.extend(self.active.take());
             self.split_demand.trim_capacity();
-            for peer in self.changed.iter() {
-                self.links[peer as usize].fill_split_reserve(ledger);
-            }
         }
         if !self.splits.is_empty() {
             self.serve_splits(decisions, is_seal, is_disk_full);

@@ -436,126 +436,27 @@ fn splits_to_a_silent_shard_leave_queue_capacity_for_other_destinations() {
     assert!(!cluster.is_finished(flood_requests[1]));
 }
 
-/// What became of a flood of shard 0, in which `split_source_count` shards also sent splits.
-#[derive(Debug)]
-struct FloodOutcome {
-    /// These two count what shard 1 saved while it sent splits.
-    split_count: usize,
-    transfer_count: usize,
-    /// The receipts that shard 0 credited in that time, as a percentage of its quota.
-    quota_percent: u64,
-}
-
-const SPLIT_BLOCK_COUNT: u64 = 120;
-
-/// In each block, every other shard offers 4 times its share of `quota`, and each of the first
-/// `split_source_count` offers a split with the highest bid and `legs`.
-fn flood_with_splits(
-    mut cluster: Cluster,
-    split_source_count: u64,
-    legs: &[(AccountId, Amount)],
-) -> FloodOutcome {
-    let (shard_count, quota) = (cluster.config.shard_count.into(), cluster.config.receipt_quota);
-    let (mut split_requests, mut transfer_requests) = (Vec::new(), Vec::new());
-    let count_credits = |cluster: &Cluster| {
-        let records = cluster.shards[0].history.records.iter();
-        records.filter(|record| record.kind == RecordKind::Credit).count() as u64
-    };
-    let mut first_credit_count = 0;
-    for block in 0..20 + SPLIT_BLOCK_COUNT {
-        if block == 20 {
-            first_credit_count = count_credits(&cluster);
+#[test]
+#[should_panic(expected = "no split with the highest bid was saved")]
+fn known_issue_a_split_with_more_legs_than_a_congested_pair_is_granted_is_never_saved() {
+    let (mut cluster, mut requests) = (Cluster::new(7, 64), Vec::new());
+    for block in 0..40_u64 {
+        for from in 8..14 {
+            let create =
+                |id| Transfer { max_fee: 50, ..create_transfer(100 * block + id, from, 0, 1) };
+            cluster.submit_transfers(&Vec::from_iter((0..64).map(create)), Wait::Saved);
         }
-        for source in 1..shard_count {
-            let create = |id| Transfer {
-                max_fee: 50,
-                ..create_transfer(1000 * block + id, shard_count + source, 0, 1)
-            };
-            let transfers = Vec::from_iter((0..(4 * quota).div_ceil(shard_count - 1)).map(create));
-            let request = cluster.submit_transfers(&transfers, Wait::Saved);
-            transfer_requests.extend((block >= 20 && source == 1).then_some(request));
-            if block >= 20 && source <= split_source_count {
-                let mut split = create_split(block, source, legs);
-                split.transfer.max_fee = BALANCE / 2;
-                let request = submit_detailed(&mut cluster, &[split], Wait::Saved);
-                split_requests.extend((source == 1).then_some(request));
-            }
+        if (20..35).contains(&block) {
+            let mut split = create_split(block, 1, &[(0, 1); LEG_COUNT_MAX]);
+            split.transfer.max_fee = BALANCE / 2;
+            requests.push(submit_detailed(&mut cluster, &[split], Wait::Saved));
         }
         cluster.run_blocks(1);
     }
-    let credit_count = count_credits(&cluster) - first_credit_count;
-    let [splits, transfers] = [split_requests, transfer_requests].map(|requests| {
-        Vec::from_iter(requests.iter().flat_map(|&it| get_outcomes(&cluster.wait_for_results(it))))
-    });
-    assert!(splits.iter().all(|it| ["saved", "congested"].contains(it)), "{splits:?}");
-    let [split_count, transfer_count] =
-        [splits, transfers].map(|outcomes| outcomes.iter().filter(|&&it| it == "saved").count());
-    cluster.run_blocks(15);
-    cluster.assert_settled();
-    let quota_percent = 100 * credit_count / (quota * SPLIT_BLOCK_COUNT);
-    FloodOutcome { split_count, transfer_count, quota_percent }
-}
-
-const WIDE_LEGS: [(AccountId, Amount); LEG_COUNT_MAX] = [(0, 1); LEG_COUNT_MAX];
-
-#[test]
-fn a_split_with_more_legs_than_a_congested_pair_is_granted_per_block_is_saved() {
-    for (shard_count, quota, leg_count) in [(7, 64, 16), (65, 64, 16), (33, 16, 4), (2, 8, 16)] {
-        let outcome =
-            flood_with_splits(Cluster::new(shard_count, quota), 1, &WIDE_LEGS[..leg_count]);
-        let share = (quota * SPLIT_BLOCK_COUNT / u64::from(shard_count - 1)) as usize;
-        let context = format!("{outcome:?} with shard_count {shard_count} and quota {quota}");
-        assert!(outcome.split_count > 0, "no split was saved: {context}");
-        assert!(outcome.transfer_count >= share / 2, "the transfers starve: {context}");
-        assert!(outcome.quota_percent >= 90, "the quota is idle: {context}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "no split was saved")]
-fn known_issue_a_wide_split_starves_if_a_shard_has_more_flooding_sources_than_quota() {
-    let outcome = flood_with_splits(Cluster::new(33, 16), 1, &WIDE_LEGS);
-    assert!(outcome.split_count > 0, "no split was saved: {outcome:?}");
-}
-
-/// The window budget cannot fill all reserves, and in the last case not even one.
-#[test]
-fn reserves_that_exhaust_the_window_budget_do_not_stop_a_congested_shard() {
-    for (shard_count, quota) in [(65, 64), (33, 16), (3, 2)] {
-        let cluster = Cluster::new(shard_count, quota);
-        let outcome = flood_with_splits(cluster, shard_count.into(), &WIDE_LEGS);
-        assert!(outcome.quota_percent >= 70, "{outcome:?} with shard_count {shard_count}");
-    }
-}
-
-#[test]
-fn the_reserve_of_an_abandoned_split_returns_to_the_transfers() {
-    let count_saved_transfers = |has_split: bool| {
-        let (mut cluster, mut requests) = (Cluster::new(3, 8), Vec::new());
-        for block in 0..60_u64 {
-            for from in [4, 5] {
-                let create =
-                    |id| Transfer { max_fee: 50, ..create_transfer(100 * block + id, from, 0, 1) };
-                let transfers = Vec::from_iter((0..32).map(create));
-                requests.push(cluster.submit_transfers(&transfers, Wait::Saved));
-            }
-            if has_split && block == 20 {
-                let mut split = create_split(block, 1, &WIDE_LEGS);
-                split.transfer.max_fee = BALANCE / 2;
-                submit_detailed(&mut cluster, &[split], Wait::Saved);
-            }
-            cluster.run_blocks(1);
-        }
-        let results = requests.iter().map(|&it| cluster.wait_for_results(it));
-        let counts = Vec::from_iter(results.map(|it| count_outcome(&it, "saved")));
-        assert_eq!(get_changes(&cluster, [1]), [0]);
-        counts.iter().sum::<usize>()
-    };
-    let [expected, actual] = [false, true].map(count_saved_transfers);
-    assert!(
-        actual + 8 >= expected,
-        "{actual} transfers were saved, and {expected} without the split"
-    );
+    let outcomes =
+        Vec::from_iter(requests.iter().flat_map(|&it| get_outcomes(&cluster.wait_for_results(it))));
+    assert!(outcomes.iter().all(|it| ["saved", "congested"].contains(it)), "{outcomes:?}");
+    assert!(outcomes.contains(&"saved"), "no split with the highest bid was saved");
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! Admission of splits, which take the windows of all their destinations at once.
 //!
 //! A split holds no window while it waits, so it can block neither another split nor a transfer.
-//! For one that is wider than a congested pair's grants, the pair fills a reserve.
 //! It enters no auction, but pays each destination's current fee, up to `fee_ceiling` in total.
 //! See journal/splits.md.
 
@@ -192,13 +191,7 @@ impl Sender {
         if fee > fee_max {
             return Err(Obstacle::Refuse(RetryReason::FeeTooLow, fee));
         }
-        if turn.as_ref().is_some_and(|turn| turn.is_seal) {
-            self.request_reserves(ledger, split);
-        }
         self.check_windows(height, split, turn)?;
-        for (&peer, &leg_count) in &split.leg_counts {
-            self.links[peer as usize].split_reserve.consume_window(leg_count);
-        }
         let mut remaining_fee = fee;
         for leg in legs.iter_mut().filter(is_remote) {
             let link = &mut self.links[leg.destination as usize];
@@ -247,18 +240,6 @@ impl Sender {
         total_fee.min(ledger.config.fee_ceiling)
     }
 
-    /// Has each congested pair whose free window is too small for `split` reserve window for it.
-    fn request_reserves(&mut self, ledger: &Ledger, split: &WaitingSplit) {
-        let height = ledger.get_height();
-        for (&peer, &leg_count) in &split.leg_counts {
-            let link = &mut self.links[peer as usize];
-            if link.get_base_fee(height).is_some() && link.get_free_window() < leg_count {
-                let expiry_height = height + ledger.limits.wait_timeout_blocks;
-                link.split_reserve.request_capacity(leg_count, expiry_height);
-            }
-        }
-    }
-
     /// A new split overtakes no waiting transfer. One that has waited leaves them half of the
     /// window, except in every other block, since a small window may have no room for both.
     fn check_windows(
@@ -272,14 +253,12 @@ impl Sender {
             let link = &self.links[peer as usize];
             let (window, waiting_count) =
                 (link.get_free_window(), link.queue.get_waiting_count() as u64);
-            let needed_window =
-                leg_count.saturating_sub(link.split_reserve.get_usable_window(leg_count));
             let reserved_window = match &mut turn {
                 None if waiting_count > 0 => window,
                 None => 0,
                 Some(turn) => *turn.reserved_windows.entry(peer).or_insert_with(|| {
                     let limit = if height.is_multiple_of(2) {
-                        window.saturating_sub(needed_window)
+                        window.saturating_sub(leg_count)
                     } else {
                         window
                     };
@@ -287,7 +266,7 @@ impl Sender {
                 }),
             };
             let is_congested = link.get_base_fee(height).is_some();
-            let is_blocked = window < reserved_window + needed_window;
+            let is_blocked = window < reserved_window + leg_count;
             if is_congested && (is_blocked || !turn.as_ref().is_some_and(|turn| turn.is_seal)) {
                 return Err(Obstacle::Wait(peer, Blocker::Seal));
             } else if is_blocked {
