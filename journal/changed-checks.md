@@ -190,7 +190,7 @@ A model that wrote none of them read every removed or altered line of an existin
 | Commit | Check | Change | Verdict |
 |---|---|---|---|
 | `6b55ad8` | `cancel_succeeds_while_another_shard_is_dead_closed_or_stalled` | A cancel had to succeed while another shard's running leader never answered. `cancel_is_incomplete_while_the_leader_of_another_shard_is_stalled` requires a timeout instead. Two cases of leaderless shards are new. | **Weaker;** see below |
-| `25116bd` | The expected failure of a wide split | An ordinary test of four floods, with splits in 120 blocks instead of 15, and bounds on the other transfers and the quota | It had lost the assertion that each split is `saved` or `congested`, which is restored |
+| `25116bd` | The expected failure of a wide split | Restored unchanged when [that fix was undone](bugs/wide-split-starves.md). The tests of its reserve went with it. | As strict |
 | `fab392e` | `resend_withholds_a_row_whose_rerun_precedes_the_rewind` | It required `resend` to pay another amount to a payee of an earlier batch. That row must now be withheld, and paid once by its file. It also replaces the expected failure for a corrected amount. | As strict. The old result was the [bug](bugs/resend-pays-a-row-after-an-old-rewind.md), since such a row equals a corrected one, and 0.2.0 has no `resend`. A new payee must still be paid, and the balances are exact. |
 | `fab392e`, `f54cf00` | The expected failure for a payment over a day before the cut | `resend_withholds_a_row_whose_payee_was_paid_long_before_the_rewind` | Stricter: 40 days, another amount, and with or without a record |
 | `fab392e`, `f54cf00` | The two expected failures of [TP4](bugs/TP4-replaced-row-after-0.2.0-recovery.md) | They mocked a `guarded_since_unix_ms` that such a shard no longer reports. One test has both cuts with the new value, and a ledger test checks that value. | As strict. The ledger test has one cut, but the value does not depend on the cut. `a_new_batch_is_checked_for_replaced_rows_until_the_rewind_expires` covers the removed control of a recent reopening. |
@@ -205,7 +205,8 @@ A model that wrote none of them read every removed or altered line of an existin
 **The stalled shard's cancel.** In 0.2.0 a cancel needed only the payer's shard. The promise of a cancel still holds, since the id is rejected and a retry is safe, and a fault may cost time.
 Isolation is what the old assertion checked: a congested or dead destination affects only transfers to it. It does not name a stalled shard, but one that commits nothing is dead to its clients,
 and it now fails the cancels of payers on every shard, unless they pass `as_payer`. The [wrong answer](bugs/CL6-cancel-search.md) that this removes needs a cancel that names the payee, for which
-0.2.0's API manual promised nothing. The change is an upgrade step and a known issue.
+0.2.0's API manual promised nothing. The fix stays, since a wrong `cancelled` is worse than a 503 that names its remedy. The old assertion is now
+`known_issue_cancel_fails_while_the_leader_of_another_shard_is_stalled`, and the change is an upgrade step and a known issue.
 
 Another model, which wrote none of them, read these:
 

@@ -201,7 +201,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | P12 | [White space bypassed the lookalike guard](P9-lookalike-guard-bypassed.md) | Fixed |
 | S1 | [With a wrong clock, a returning node stops a recovered shard](S1-clock-skew-stops-recovered-shard.md) | Open |
 |  | [A request head above the limit was accepted](lead-request-head-limit.md) | Fixed |
-|  | [A split with many legs to one congested shard was never saved](wide-split-starves.md) | Narrowed |
+|  | [A split with many legs to one congested shard is never saved](wide-split-starves.md) | Open; its fix was undone |
 |  | [A truncated object counted as an outage](lead-truncated-object-is-outage.md) | Fixed |
 |  | [An existing account was not replayed on a full disk](lead-account-replay-on-a-full-disk.md) | Fixed |
 |  | [Damage to archived objects was forgotten at a restart](lead-damaged-objects-forgotten.md) | Fixed |
@@ -349,6 +349,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [A first state serves if its only witness was redeployed earlier](first-state-redeployed-on-every-witness.md) | Fixed |
 |  | [With a wrong clock, each former replica stopped one recovery](each-replica-stops-a-recovery.md) | Narrowed |
 | UC1 | [While disks were slow, a shard whose leader had stopped elected no other](UC1-no-election-on-slow-disks.md) | Narrowed |
+| UW6 | [A restarted voter waited up to a minute for an election](UW6-restarted-voter-waits-for-election.md) | Fixed |
 | UC2 | [On full disks, a closure neither completed nor reported `blocked_by`](UC2-closure-stalls-on-full-disks.md) | Fixed |
 | UC3 | [A closed shard, and the audit, reported `no_leader`](UC3-closed-shard-reported-as-leaderless.md) | Fixed, except in a transfer's `reason` |
 | UC4 | [After a recovery and a resend, a split's trace named the wrong first payee](UC4-split-trace-names-wrong-first-payee.md) | Fixed |

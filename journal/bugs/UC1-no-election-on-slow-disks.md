@@ -14,4 +14,4 @@
 
 - **Wrong guess:** The first test used the simulator's random disk delays, and passed without the fix, since some term always drew short ones. It needs a constant delay.
 - **Cost:** After four failed elections, a lost vote is requested again after up to 60 s instead of 6 s, if every reachable voter or the candidate has lately stalled. [A voter's restart](UW6-restarted-voter-waits-for-election.md) ends that wait. Appends of much over 15 s can still prevent an election.
-- **Test:** `a_stopped_leader_is_replaced_while_every_append_takes_seconds` and `a_stopped_leader_is_replaced_while_the_appends_of_one_survivor_take_seconds`. Both fail without the fix.
+- **Test:** `a_stopped_leader_is_replaced_while_every_append_takes_seconds` and `a_stopped_leader_is_replaced_while_the_appends_of_one_survivor_take_seconds`. Both fail without the fix. Expected to fail: `known_issue_no_leader_is_elected_while_every_append_takes_a_minute`.

@@ -10,4 +10,4 @@
   silently bypass every retry loop that matches `Timeout`. With a field, a pattern with `..` is unaffected, and any other fails to compile.
 - **Risks:** Only the error's text changes. Retries, exit codes and HTTP statuses are as before.
 - **Cost:** A Rust pattern `Timeout { shard, reason }` needs `..`. A transfer's result has no text, so it is still `unknown` with `no_leader`.
-- **Test:** `a_timeout_reports_the_refusal_of_a_closed_shard_unless_it_has_since_stopped_answering`.
+- **Test:** `a_timeout_reports_the_refusal_of_a_closed_shard_unless_it_has_since_stopped_answering`. Expected to fail: `known_issue_a_transfer_from_a_closed_shard_reports_no_leader`.

@@ -240,6 +240,14 @@ async fn cancel_is_incomplete_while_the_leader_of_another_shard_is_stalled() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the payer's cancel depends on another shard")]
+async fn known_issue_cancel_fails_while_the_leader_of_another_shard_is_stalled() {
+    let shards = Shards { latencies_ms: [2, 2, NO_RESPONSE_MS, 2], ..Shards::default() };
+    let (result, _) = shards.run_cancel(create_id(NOW_UNIX_MS)).await;
+    assert_eq!(result, Ok(CANCELLED), "the payer's cancel depends on another shard");
+}
+
+#[tokio::test(start_paused = true)]
 async fn cancel_succeeds_while_another_shard_is_dead_closed_or_leaderless() {
     let latencies_ms = [2, 2, NO_RESPONSE_MS, 2];
     for (shards, duration_ms_max) in [
@@ -752,4 +760,14 @@ async fn a_timeout_reports_the_refusal_of_a_closed_shard_unless_it_has_since_sto
         assert!(error.to_string().starts_with(expected), "{error}");
         assert_eq!(start.elapsed(), DEFAULT_TIMEOUT);
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the closed shard is reported as leaderless")]
+async fn known_issue_a_transfer_from_a_closed_shard_reports_no_leader() {
+    let (_, client) = Shards { closed_shard: Some(1), ..Shards::with_latency(2) }.start_cluster();
+    let transfers = vec![mock::create_transfer(ACCOUNT, 1)];
+    let results = client.transfer(transfers, Wait::Saved).await.unwrap();
+    let no_leader = TransferResult::Unknown { reason: UnknownReason::NoLeader };
+    assert_ne!(results, [no_leader], "the closed shard is reported as leaderless");
 }

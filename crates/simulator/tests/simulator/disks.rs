@@ -223,6 +223,12 @@ fn a_stopped_leader_is_replaced_while_the_appends_of_one_survivor_take_seconds()
 }
 
 #[test]
+#[should_panic(expected = "has no leader with appends of 60s")]
+fn known_issue_no_leader_is_elected_while_every_append_takes_a_minute() {
+    assert_leaders_are_replaced(&[0, 1, 2], Duration::from_secs(60));
+}
+
+#[test]
 fn a_slow_voter_that_restarts_on_a_fast_disk_is_asked_for_its_vote_again() {
     let has_leaders =
         |scenario: &Scenario| (0..8).all(|shard| scenario.cluster.find_leader(shard).is_some());
