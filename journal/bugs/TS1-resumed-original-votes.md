@@ -12,44 +12,59 @@ the old balance of 1,000 and paid it again. It stopped with `conflicting commits
 | The same after a disk image, which keeps the incarnation | The witnesses had a higher boot epoch, and compared it only at a start too |
 | The original is restarted after it has resumed | With `109e041`, one witness's answer gave it a new disk incarnation. That change was [undone](clone-marks-original-as-replaced.md) |
 
-**Fix.** Each packet for a replica ends with the sender's watermark, and a witness drops those messages if another process has taken over from the sender.
-A drill's clones leave similar records against intact nodes, so only evidence that a drill cannot produce counts:
+**Fix.** Each packet for a replica ends with the sender's watermark. A witness drops those messages, and tells the sender, if another process may have
+taken over from it:
 
-| The other process ran on | Evidence | The original, once it is told |
-|---|---|---|
-| Copied files | The copy has resumed a replica by a comparison with an intact majority, which is its only way to the original's replica id. It reports the copied incarnation as *superseded*. A drill's copies have no such majority, and need a recovery | Every replica is lost and rebuilt, as at a restart |
-| An image | A higher boot epoch. A running witness leaves it out if it came without a query, since a clone has asked the witness's clone | Is ignored until each shard has committed without it, or has found its replica short of entries. It then draws a new incarnation |
+| The other process ran on | Evidence |
+|---|---|
+| Copied files | The copy has resumed a replica by a comparison with an intact majority, which is its only way to the original's replica id. It reports the copied incarnation as *superseded* |
+| An image | A higher boot epoch |
+| The original, after a move back | It supersedes the others when it draws its new incarnation ([UW1](UW1-resumed-image-votes-after-move-back.md)) |
+
+A drill on disk images leaves the same records against intact nodes, so none of them is final:
+
+- A witness keeps admitting a process whose reports have never stopped for 1 s. That process was not paused.
+- A replica of the told node is confirmed by a new commit of its shard. Without a leader it becomes suspect, and compares its log with those of all other
+  voters, however many of them are suspect too. The node then draws a new incarnation, which every witness admits.
 
 No stored layout or message type changes. A superseded incarnation is a watermark with the highest epoch and position. The sender's watermark and the
 notice are `WatermarkReply` messages with reserved nonces, which earlier nodes ignore.
 
 | Option | Verdict |
 |---|---|
-| Ignore every replaced incarnation | The nodes that a drill has reached would ignore each other |
-| Make the replicas suspect at any notice | Two suspect replicas wait for the operator, and one waits for a third voter that is down. After a drill both serve today |
+| Ignore every replaced incarnation | After a drill on copied files, two voters would wait for a third that is down |
+| Make the replicas suspect at any notice, even with a leader | The same after any drill |
 | Take the sender's incarnation from its last report | The original's vote can arrive before its first report |
 | Mark an incarnation when a Raft message of its copy arrives | Two followers exchange none |
-| Supersede every incarnation from which the copy descends | A move that is rehearsed within a drill would supersede the live node |
-| Make the notice of an image final too | The image of a witness brings a drill's boot epochs with it, and would take every vote at once |
+| Supersede every incarnation from which the copy descends | A move that is rehearsed within a drill on copied files would supersede the live node |
+| A superseded node loses its replicas (`ae1edab`) | Undone: [UW3](UW3-move-in-image-drill-supersedes-live-nodes.md) |
+| A boot epoch counts only if the witness got that start's query (`ae1edab`) | Undone, since it erred both ways: [UW4](UW4-stray-query-stops-live-nodes.md), [UW5](UW5-rebuilt-witness-takes-image-for-clone.md) |
 
 **How the fix could do harm.**
 
 | Harm | What prevents it |
 |---|---|
-| A drill stops a healthy cluster | Its records are not superseded ones, and its boot epochs come without a query. Tested with all nodes up, and with a voter down |
-| A new incarnation hides a stale log, as in `109e041` | It needs a commit in every shard, between two messages of one leader that both follow the notice. A witness that ignores the node is no part of such a majority with it |
-| A restart or an upgrade costs a vote | The record that a process meets is at most its own. Two versions were run side by side, with a move at each step |
-| A crash during the notice restores the votes | The lost state reaches the WAL before the new incarnation reaches the node file, and the old incarnation fails the check at the start |
+| A drill stops a healthy cluster | Replicas with a leader keep serving, also with a voter down, and suspect ones resume once all voters are up. One case remains, below |
+| A new incarnation hides a stale log, as in `109e041` | In every shard it needs a suspect replica, or a commit between two messages of one leader that both follow the notice |
+| A restart or an upgrade costs a vote | The record that a process meets is at most its own |
+| A crash during the notice restores the votes | The suspect state reaches the WAL before the new incarnation reaches the node file, and the old incarnation fails the check at the start |
 
-**Cost.** One watermark in each packet for a replica, and one more report per witness and tick for each superseded incarnation, of at most eight. The resumed original of
-copied files is rebuilt even if its log was complete. That of an image is ignored in all its shards while one of them has no leader, until it is restarted.
-`recover-shard` then counts it as a voter, refuses, and says to stop its node.
+**Cost.** One watermark in each packet for a replica, and one more report per witness and tick for each superseded incarnation, of at most eight.
+If the records of a drill on disk images reach a shard that has a voter down, and the other two have no leader or lose contact for 1 s, they wait for that
+voter. If it was down during the contact, it may be [taken for rolled back](clone-marks-original-as-replaced.md), which leaves only `recover-shard`.
+`af9cd2a` kept serving there until a restart. The two see exactly what they see in [UW2](UW2-told-original-of-image-still-votes.md), where serving loses a payment.
 
-**What remains.** The third voter must have stored the record, or another witness must reach the original first. That is the limit of any
-[rollback without a witness](../../docs/promises.md#limits). Two resumed originals of one shard form a majority until a witness tells them, which stops them only if
-the copies were of files. A copy makes no superseded record if it lacks its node file, runs an earlier version, or was copied from a copy that never took part.
+**What remains.**
+
+- The third voter must have stored the record, or another witness must reach the original first. That is the limit of any
+  [rollback without a witness](../../docs/promises.md#limits). An original that already has a leader, or whose reports never stopped, keeps voting.
+- Two resumed originals of one shard serve without what only their copies held, as do one original and an old copy of another voter.
+  Their records equal those of UW3. A final record stopped them, but also the intact cluster of that drill.
+- A copy makes no superseded record if it lacks its node file, runs an earlier version, or was copied from a copy that never took part.
 
 **Tests.** In the simulator, `the_resumed_original_of_a_moved_node_does_not_vote`, `the_resumed_original_of_a_disk_image_does_not_vote` and
 `the_resumed_original_of_a_moved_node_is_not_trusted_after_a_restart`. A simulated node has one process, so they run the copy in a second cluster
 with the same seed, and take the other nodes' disks from it. The random faults do not cover this case. `a_vote_counts_unless_a_copy_has_taken_over_the_voter` checks
 each kind of record against a vote that precedes any notice. On real nodes, `af9cd2a` loses the payment after a copy and after an image. With the fix the shard waits for the second voter, and then has the payment.
+Expected to fail: `known_issue_two_resumed_originals_serve_without_the_commits_of_their_copies` and
+`known_issue_two_voters_wait_for_the_third_if_an_image_drill_reaches_them_without_a_leader`.

@@ -24,7 +24,7 @@ committed after that notice. No record is lowered, so every earlier image of the
 A restart used to stop them, and no longer does, since they equal the originals of a drill.
 
 **What remains.** A node that starts before it has drawn the new incarnation is still taken for rolled back. That concerns a node that was down during the
-contact, one that restarts within about a second and a block, and one with a shard that cannot commit. To a starting node, the record equals that of a real move whose copies were recovered.
+contact, one that restarts within about a second and a block, and one with a shard that cannot commit. On two nodes, one such start stops every shard (UO7). To a starting node, the record equals that of a real move whose copies were recovered.
 
 **Tests.** In the simulator, `running_clones_cost_their_originals_no_vote`, `a_clone_without_replicas_costs_the_running_nodes_no_vote`,
 `two_voters_keep_serving_after_running_clones_have_reached_them` and `a_rollback_is_detected_after_running_clones_have_reached_the_cluster`.

@@ -137,7 +137,7 @@ pub enum ShardInput {
     LeaderChange(ShardId),
     /// A peer has proven that the node's disk was rolled back.
     Rollback,
-    /// A peer has proven that a copy of the node's disk has run in place of this process.
+    /// A copy or an image of the node's disk may have run in place of this process.
     Supersession,
     /// The replica should stop needing the oldest part of the WAL.
     Checkpoint,
@@ -340,10 +340,7 @@ impl ShardExecutor {
                 });
             }
             ShardInput::Rollback => self.record_evidence(StateLossEvidence::DiskRollback, context),
-            ShardInput::Supersession if self.is_empty() => {}
-            ShardInput::Supersession => {
-                self.record_evidence(StateLossEvidence::SupersededDisk, context)
-            }
+            ShardInput::Supersession => self.suspend_vote(context),
             ShardInput::Checkpoint => self.request_checkpoint(context),
             ShardInput::TrimLog { size_bytes } => self.trim_log(size_bytes, context),
             ShardInput::Scrub(target) => self.run_maintainer(context, |maintainer, replica| {

@@ -143,8 +143,8 @@ impl DiskWatermark {
         Self { disk_incarnation, boot_epoch: u64::MAX, wal_position: 0 }
     }
 
-    /// Returns the record of an incarnation whose copy has resumed a replica under the same id, beside
-    /// an intact majority. A drill has no such majority, so this is evidence against a running node too.
+    /// Returns the record of an incarnation whose replica ids another one has taken over. This is
+    /// evidence against a running node too.
     pub fn for_superseded(disk_incarnation: u64) -> Self {
         Self { disk_incarnation, boot_epoch: u64::MAX, wal_position: u64::MAX }
     }

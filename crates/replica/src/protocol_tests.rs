@@ -6,7 +6,9 @@ use std::time::Duration;
 use bursa_protocol::{NodeId, Role, Time};
 use bursa_storage::MemoryDisk;
 
-use crate::message::{DiskWatermark, MembershipQuery, MembershipReply, Message, ShardMessage};
+use crate::message::{
+    DiskWatermark, MembershipQuery, MembershipReply, Message, NOTICE_NONCE, ShardMessage,
+};
 use crate::raft_types::{
     FIRST_INCARNATION, GENESIS, Membership, RaftMessage, RaftMessageKind, ReplicaId,
     create_replica_id,
@@ -24,6 +26,7 @@ struct TestNode {
     node: Node,
     now: Time,
     sent_messages: Vec<ShardMessage>,
+    sent_watermarks: Vec<DiskWatermark>,
     query_nonce: u64,
     /// Does not answer the watermark query.
     silent_peer: Option<NodeId>,
@@ -45,13 +48,42 @@ impl TestNode {
         let config = NodeConfig { node: 0, initial_map, recover: false, seed: 1, options };
         let now = Time { monotonic: Duration::ZERO, unix_ms: 0 };
         let node = Node::open(config, disk, now).unwrap();
-        Self { node, now, sent_messages: Vec::new(), query_nonce: 0, silent_peer: None }
+        Self {
+            node,
+            now,
+            sent_messages: Vec::new(),
+            sent_watermarks: Vec::new(),
+            query_nonce: 0,
+            silent_peer: None,
+        }
     }
 
     fn answer_watermark_query(&mut self, peer: NodeId) {
         let reply = Message::WatermarkReply { nonce: self.query_nonce, watermarks: Vec::new() };
-        self.node
-            .handle(Input::Packet { peer, packet: Packet { messages: vec![reply] } }, self.now);
+        self.receive_node_messages(peer, vec![reply]);
+    }
+
+    fn receive_node_messages(&mut self, peer: NodeId, messages: Vec<Message>) {
+        self.node.handle(Input::Packet { peer, packet: Packet { messages } }, self.now);
+    }
+
+    /// Discards the shard messages that node 0 sends within `duration`.
+    fn run_for(&mut self, duration: Duration) {
+        let deadline = self.now.monotonic + duration;
+        while self.now.monotonic < deadline {
+            self.step();
+        }
+        self.sent_messages.clear();
+    }
+
+    /// Returns whether the vote of node 2 elects node 0 if it follows `messages` from node 2.
+    fn count_vote_after(&mut self, messages: Vec<Message>) -> bool {
+        self.wait_for_raft_message(RaftMessageKind::PreVote);
+        self.receive_raft_message(1, RaftMessageKind::PreVoteResponse, 2);
+        self.wait_for_raft_message(RaftMessageKind::Vote);
+        self.receive_node_messages(2, messages);
+        self.receive_raft_message(2, RaftMessageKind::VoteResponse, 2);
+        self.get_role() == Role::Leader
     }
 
     /// Runs until node 0 has sent a message that `select` accepts.
@@ -78,6 +110,9 @@ impl TestNode {
                     for message in packet.messages {
                         match message {
                             Message::Shard { message, .. } => self.sent_messages.push(message),
+                            Message::Watermark { watermark, .. } => {
+                                self.sent_watermarks.push(watermark)
+                            }
                             Message::WatermarkQuery { nonce } => {
                                 self.query_nonce = nonce;
                                 if self.silent_peer != Some(peer) {
@@ -195,19 +230,56 @@ fn a_vote_counts_unless_a_copy_has_taken_over_the_voter() {
     let report = |watermark| Message::Watermark { watermark, replaced_incarnations: Vec::new() };
     let image = DiskWatermark { boot_epoch: PEER_WATERMARK.boot_epoch + 1, ..PEER_WATERMARK };
     let disk_incarnation = PEER_WATERMARK.disk_incarnation;
+    let superseded = report(DiskWatermark::for_superseded(disk_incarnation));
+    let (query, original) = (Message::WatermarkQuery { nonce: 9 }, report(PEER_WATERMARK));
     for (sender, messages, is_counted) in [
-        ("a copy", vec![report(DiskWatermark::for_superseded(disk_incarnation))], false),
-        ("an image", vec![Message::WatermarkQuery { nonce: 9 }, report(image)], false),
+        ("a copy", vec![superseded.clone()], false),
+        ("an image", vec![query.clone(), report(image)], false),
+        ("an image that started before the witness", vec![report(image)], false),
+        ("an image, and then the original", vec![report(image), original.clone()], false),
         ("a copy in a drill", vec![report(DiskWatermark::for_replaced(disk_incarnation))], true),
-        ("an image in a drill", vec![report(image)], true),
+        (
+            "an image beside its running original",
+            vec![original.clone(), query, report(image)],
+            true,
+        ),
+        ("a copy beside its running original", vec![original, superseded], true),
     ] {
         let mut node = TestNode::start(false);
-        node.wait_for_raft_message(RaftMessageKind::PreVote);
-        node.receive_raft_message(1, RaftMessageKind::PreVoteResponse, 2);
-        node.wait_for_raft_message(RaftMessageKind::Vote);
-        node.node.handle(Input::Packet { peer: 2, packet: Packet { messages } }, node.now);
-        node.receive_raft_message(2, RaftMessageKind::VoteResponse, 2);
-        assert_eq!(node.get_role() == Role::Leader, is_counted, "after the report of {sender}");
+        assert_eq!(node.count_vote_after(messages), is_counted, "after the report of {sender}");
+    }
+}
+
+#[test]
+fn the_vote_of_an_original_does_not_count_after_its_reports_have_stopped() {
+    let report = |watermark| Message::Watermark { watermark, replaced_incarnations: Vec::new() };
+    let image = DiskWatermark { boot_epoch: PEER_WATERMARK.boot_epoch + 1, ..PEER_WATERMARK };
+    let mut node = TestNode::start(false);
+    node.receive_node_messages(2, vec![report(PEER_WATERMARK), report(image)]);
+    node.run_for(Duration::from_secs(1));
+    assert!(!node.count_vote_after(vec![report(PEER_WATERMARK)]));
+}
+
+/// The image or the copy that ran in its place may be paused too, and has the same replica id.
+#[test]
+fn an_original_that_resumes_its_replica_supersedes_the_other_processes() {
+    let mut node = TestNode::start(false);
+    node.run_for(Duration::from_secs(2));
+    let own = *node.sent_watermarks.last().unwrap();
+    let image = DiskWatermark { boot_epoch: own.boot_epoch + 1, ..own };
+    let copy = DiskWatermark { disk_incarnation: 99, ..own };
+    let notice = Message::WatermarkReply { nonce: NOTICE_NONCE, watermarks: vec![image, copy] };
+    node.receive_node_messages(3, vec![notice]);
+    node.run_for(Duration::from_secs(1));
+    assert_eq!(node.get_role(), Role::Recovering);
+    for peer in [1, 2] {
+        let reply = node.prepare_reply(peer, 2);
+        node.receive(peer, ShardMessage::MembershipReply(reply));
+    }
+    node.run_for(Duration::from_secs(1));
+    for rival in [image, copy] {
+        let expected = DiskWatermark::for_superseded(rival.disk_incarnation);
+        assert!(node.sent_watermarks.contains(&expected), "{rival:?} is not superseded");
     }
 }
 

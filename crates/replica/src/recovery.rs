@@ -8,6 +8,9 @@
 //! voters. If they are an intact majority, whatever it acknowledged and forgot is in the best log, so
 //! it may vote for any candidate whose log is at least that good. A majority of copies proves
 //! nothing, and waits for the operator.
+//!
+//! A running replica compares its log too if a copy of its node may have voted in its place. It does not
+//! wait for the operator, since a drill's clones can cast that doubt on every intact replica at once.
 
 mod accepted_loss;
 mod decision;
@@ -62,6 +65,8 @@ enum Phase {
     Suspect {
         deadline: Duration,
         replies: BTreeMap<ReplicaId, MembershipReply>,
+        /// It was active in this process, and did not start from copied files.
+        was_active: bool,
     },
     Lost(Disposal),
     /// The shard's replicas hold conflicting commits. Only `recover-shard` ends this.
@@ -73,6 +78,12 @@ enum Phase {
         validity: ReplicaValidity,
         can_rejoin: bool,
     },
+}
+
+impl Phase {
+    fn for_suspect(now: Duration, was_active: bool) -> Self {
+        Self::Suspect { deadline: now + COMPARISON_TIMEOUT, replies: BTreeMap::new(), was_active }
+    }
 }
 
 /// A replica's own side of a comparison.
@@ -103,9 +114,7 @@ impl RecoveryStateMachine {
     pub fn new(validity: ReplicaValidity, new_id: ReplicaId, now: Duration) -> Self {
         let phase = match validity {
             ReplicaValidity::Valid => Phase::Valid,
-            ReplicaValidity::Suspect => {
-                Phase::Suspect { deadline: now + COMPARISON_TIMEOUT, replies: BTreeMap::new() }
-            }
+            ReplicaValidity::Suspect => Phase::for_suspect(now, false),
             ReplicaValidity::Lost => Phase::Lost(Disposal::new(false)),
             ReplicaValidity::Diverged => Phase::Diverged,
         };
@@ -141,6 +150,11 @@ impl RecoveryStateMachine {
         true
     }
 
+    /// Makes an active replica suspect, which the caller must persist.
+    pub fn suspend_vote(&mut self, now: Duration) {
+        self.phase = Phase::for_suspect(now, true);
+    }
+
     pub fn record_reply(&mut self, reply: MembershipReply) {
         if let Phase::Suspect { replies, .. } = &mut self.phase {
             replies.insert(reply.replica, reply);
@@ -148,7 +162,7 @@ impl RecoveryStateMachine {
     }
 
     pub fn compare_logs(&mut self, own: OwnLog, now: Duration) -> ComparisonResult {
-        let Phase::Suspect { deadline, replies } = &self.phase else {
+        let Phase::Suspect { deadline, replies, was_active } = &self.phase else {
             return ComparisonResult::Pending;
         };
         let is_comparable =
@@ -168,9 +182,9 @@ impl RecoveryStateMachine {
             && replies.values().all(|reply| reply.last_entry <= GENESIS);
         if copy_count <= own.voters.len() / 2 {
             self.is_loaded = false;
-        } else if !has_never_run {
+        } else if !has_never_run && !was_active {
             return ComparisonResult::AwaitsOperator { best_replica };
-        } else if now < *deadline {
+        } else if has_never_run && now < *deadline {
             return ComparisonResult::Pending;
         }
         let term = others.iter().map(|reply| reply.term).fold(own.term, u64::max);

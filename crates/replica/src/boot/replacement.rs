@@ -1,16 +1,13 @@
 //! Decides what becomes of a running node whose disk has also run as a copy or as an image.
 //!
-//! The original lacks what the other process has acknowledged under the same replica id, so the
-//! witnesses ignore its replicas. A drill's clones act apart from the cluster, and must cost no vote.
+//! The original lacks what the other process has acknowledged under the same replica id. A drill's
+//! clones leave the same records against intact nodes, so no record costs a running node its vote for good.
 //!
-//! - A copy takes over a replica id only after a comparison with an intact majority, which a drill
-//!   lacks. It then reports the original's incarnation as *superseded*, and the original gives up its
-//!   votes when it is told.
-//! - An image keeps the incarnation and raises the boot epoch. It has asked the witness at its start,
-//!   whereas a clone has asked the witness's clone.
-//!
-//! After any record but a superseded one, the original draws a new incarnation once each of its shards
-//! has committed again. No witness ignores that incarnation, or takes its next start for a rollback.
+//! - A witness ignores the replicas of a process that was [taken over](is_taken_over), and tells it.
+//!   A process whose reports have never stopped is exempt, since it was not paused.
+//! - A replica of that process is confirmed by a new commit of its shard. Without a leader it becomes
+//!   suspect instead, and compares its log with those of all other voters.
+//! - The node then draws a new incarnation. No witness ignores that, or takes its next start for a rollback.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -28,44 +25,38 @@ use crate::raft_types::LogPosition;
 /// that arrived before its pause.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(300);
 
-/// Tells the boot epochs of a peer's own starts from those of its clones.
-#[derive(Default)]
-pub struct PeerStarts {
-    /// They have sent a query, and no higher boot epoch since.
-    starting_peers: BTreeSet<NodeId>,
-    /// Their highest boot epoch came without a query to this process.
-    cloned_peers: BTreeSet<NodeId>,
-}
+/// A process that sends nothing for this long may have been paused. Peers send every tick.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Waits for a commit of each shard that follows the notice.
+/// A node, with the disk incarnation and the boot epoch of one of its processes.
+pub type ProcessId = (NodeId, u64, u64);
+
+/// Waits until each shard has committed after the notice, or its local replica is suspect.
 ///
 /// A witness that ignores this node then holds all that the other process has acknowledged, as does
 /// the rest of that majority. A majority with this node has already served from its log.
+#[derive(Default)]
 pub struct Confirmation {
     notice_time: Duration,
+    /// The incarnations that may have acted under this node's replica ids. Empty if the record only
+    /// shows a copy that has not resumed a replica.
+    rival_incarnations: BTreeSet<u64>,
     /// The first commit index that each shard's leader has shown since, with its term.
     first_commits: BTreeMap<ShardId, LogPosition>,
-}
-
-impl PeerStarts {
-    pub fn record_query(&mut self, peer: NodeId) {
-        self.starting_peers.insert(peer);
-    }
-
-    fn record_higher_epoch(&mut self, peer: NodeId) {
-        match self.starting_peers.remove(&peer) {
-            true => self.cloned_peers.remove(&peer),
-            false => self.cloned_peers.insert(peer),
-        };
-    }
+    confirmed_shards: BTreeSet<ShardId>,
 }
 
 impl Confirmation {
     /// Returns whether the replica of `summary` is confirmed, or needs no confirmation.
     fn check_replica(&mut self, summary: &ExecutorSummary) -> bool {
-        if summary.is_vote_suspended {
-            return true;
+        if summary.is_vote_suspended || self.record_commit(summary) {
+            self.confirmed_shards.insert(summary.status.shard);
         }
+        self.confirmed_shards.contains(&summary.status.shard)
+    }
+
+    /// Returns whether the shard has committed since the notice.
+    fn record_commit(&mut self, summary: &ExecutorSummary) -> bool {
         if summary.last_quorum_contact < self.notice_time + CONFIRMATION_DELAY {
             return false;
         }
@@ -79,6 +70,16 @@ impl Confirmation {
     }
 }
 
+/// Whether `record` shows that another process may have used the replica ids of the one at
+/// `boot_epoch`: an image that has started, or a copy that has resumed a replica.
+fn is_taken_over(record: DiskWatermark, boot_epoch: u64) -> bool {
+    record.is_superseded() || record.boot_epoch > boot_epoch && !record.is_replaced()
+}
+
+fn get_process_id(node: NodeId, watermark: DiskWatermark) -> ProcessId {
+    (node, watermark.disk_incarnation, watermark.boot_epoch)
+}
+
 impl Boot {
     fn find_record(&self, node: NodeId, disk_incarnation: u64) -> Option<DiskWatermark> {
         find_watermark(self.file.watermarks.get(&node)?, disk_incarnation)
@@ -88,8 +89,8 @@ impl Boot {
         self.find_record(node, disk_incarnation).is_some_and(DiskWatermark::is_superseded)
     }
 
-    /// Only the incarnation that was copied is superseded. A move within a drill would otherwise
-    /// supersede the live node, from which the clone descends.
+    /// Only the incarnation that was copied is superseded. A move within a drill on copied files would
+    /// otherwise supersede the live node, from which the clone descends.
     pub(super) fn record_resumed_copy(&mut self, host: &mut Host) {
         if mem::take(&mut host.has_resumed_copy)
             && let Some(&original) = self.file.replaced_incarnations.last()
@@ -112,55 +113,92 @@ impl Boot {
         }
     }
 
+    fn is_ignored(&self, peer: NodeId, sender: DiskWatermark, now: Duration) -> bool {
+        let record = self.find_record(peer, sender.disk_incarnation);
+        let report_time = self.report_times.get(&get_process_id(peer, sender));
+        record.is_some_and(|record| is_taken_over(record, sender.boot_epoch))
+            && report_time.is_none_or(|&time| now >= time + CONTACT_TIMEOUT)
+    }
+
     /// Returns whether the local replicas may receive what the process of `peer` at `sender` has sent.
     pub fn admit_process(&self, peer: NodeId, sender: DiskWatermark, host: &mut Host) -> bool {
-        let Some(record) = self.find_record(peer, sender.disk_incarnation) else { return true };
-        let is_restarted = record.boot_epoch > sender.boot_epoch
-            && !record.is_replaced()
-            && !self.peer_starts.cloned_peers.contains(&peer);
-        let is_admitted = !record.is_superseded() && !is_restarted;
-        if !is_admitted {
-            send_notice(peer, record, host);
+        let is_ignored = self.is_ignored(peer, sender, host.get_time());
+        if is_ignored {
+            self.send_notice(peer, host);
         }
-        is_admitted
+        !is_ignored
     }
 
     /// Compares the `watermark` of a process of `peer` with the record, before it is recorded.
     pub(super) fn check_report(&mut self, peer: NodeId, watermark: DiskWatermark, host: &mut Host) {
-        match self.find_record(peer, watermark.disk_incarnation) {
-            Some(record) if record.boot_epoch > watermark.boot_epoch => {
-                send_notice(peer, record, host)
-            }
-            Some(record) if record.boot_epoch == watermark.boot_epoch => {}
-            _ => self.peer_starts.record_higher_epoch(peer),
+        if !self.is_ignored(peer, watermark, host.get_time()) {
+            self.report_times.insert(get_process_id(peer, watermark), host.get_time());
+        }
+        let record = self.find_record(peer, watermark.disk_incarnation);
+        if record.is_some_and(|record| record.boot_epoch > watermark.boot_epoch) {
+            self.send_notice(peer, host);
         }
     }
 
-    /// Takes the records that `peer` has of this node, of any age. Returns whether the disk is superseded,
-    /// and the caller must then mark every replica as lost before it calls [`Self::finish_rollback`].
+    pub(super) fn remove_expired_reports(&mut self, now: Duration) {
+        self.report_times.retain(|_, &mut time| now < time + CONTACT_TIMEOUT);
+    }
+
+    fn send_notice(&self, peer: NodeId, host: &mut Host) {
+        let watermarks = self.file.watermarks.get(&peer).cloned().unwrap_or_default();
+        host.send(peer, Message::WatermarkReply { nonce: NOTICE_NONCE, watermarks });
+    }
+
+    /// Takes the records that `peer` has of this node, of any age. Returns whether the caller must
+    /// make every replica suspect before it calls [`Self::finish_rollback`], whose new incarnation
+    /// would otherwise clear those that the rollback does not concern.
     pub fn receive_notice(
         &mut self,
         peer: NodeId,
         watermarks: &[DiskWatermark],
         host: &Host,
     ) -> bool {
-        let Some(record) = find_watermark(watermarks, self.file.disk_incarnation) else {
+        let record = find_watermark(watermarks, self.file.disk_incarnation);
+        let Some(record) = record.filter(|it| it.boot_epoch > self.file.boot_epoch) else {
             return false;
         };
-        self.is_rolling_back |= record.is_superseded();
-        if record.boot_epoch > self.file.boot_epoch
-            && self.is_running()
-            && !self.is_rolling_back
-            && self.confirmation.is_none()
-        {
-            tracing::warn!(peer, "a witness has heard from a copy of this node; stop that copy");
-            let (notice_time, first_commits) = (host.get_time(), BTreeMap::new());
-            self.confirmation = Some(Confirmation { notice_time, first_commits });
+        if self.is_rolling_back || !self.is_running() {
+            return self.is_rolling_back && record.is_superseded();
         }
-        record.is_superseded()
+        let (notice_time, boot_epoch) = (host.get_time(), self.file.boot_epoch);
+        let confirmation = self.confirmation.get_or_insert_with(|| {
+            tracing::warn!(peer, "a witness has heard from a copy of this node; stop that copy");
+            Confirmation { notice_time, ..Confirmation::default() }
+        });
+        if is_taken_over(record, boot_epoch) {
+            if confirmation.rival_incarnations.is_empty() {
+                *confirmation = Confirmation { notice_time, ..Confirmation::default() };
+            }
+            let rivals = watermarks.iter().filter(|it| !it.is_replaced()).chain([&record]);
+            confirmation.rival_incarnations.extend(rivals.map(|it| it.disk_incarnation));
+        }
+        false
     }
 
-    /// The witnesses keep their records, which still reject every earlier image of the disk.
+    /// Returns the shards whose replicas must become suspect, since no leader can confirm them.
+    pub fn list_unconfirmable_shards(
+        &self,
+        summaries: &[ExecutorSummary],
+        now: Duration,
+    ) -> Vec<ShardId> {
+        let confirmation = self.confirmation.as_ref();
+        let Some(confirmation) = confirmation.filter(|it| !it.rival_incarnations.is_empty()) else {
+            return Vec::new();
+        };
+        let leaderless = summaries.iter().filter(|summary| {
+            summary.status.leader.is_none() || now >= summary.last_quorum_contact + CONTACT_TIMEOUT
+        });
+        let shards = leaderless.map(|summary| summary.status.shard);
+        shards.filter(|shard| !confirmation.confirmed_shards.contains(shard)).collect()
+    }
+
+    /// The witnesses keep their records, which still reject every earlier image of the disk. The node
+    /// keeps its replica ids, so it supersedes the other processes, which may be paused in turn.
     pub(super) fn renew_confirmed_incarnation(
         &mut self,
         summaries: &[ExecutorSummary],
@@ -168,15 +206,14 @@ impl Boot {
     ) {
         let Some(confirmation) = &mut self.confirmation else { return };
         let pending_count = summaries.iter().filter(|it| !confirmation.check_replica(it)).count();
-        if pending_count == 0 && !self.is_rolling_back {
-            tracing::info!(
-                "every shard has confirmed this node, which draws a new disk incarnation"
-            );
-            self.draw_incarnation(host);
+        if pending_count > 0 || self.is_rolling_back {
+            return;
         }
+        tracing::info!("every shard has confirmed this node, which draws a new disk incarnation");
+        for rival in mem::take(&mut confirmation.rival_incarnations) {
+            self.file.record_replaced_incarnation(rival);
+            self.record_watermark(host.context.node, DiskWatermark::for_superseded(rival), host);
+        }
+        self.draw_incarnation(host);
     }
-}
-
-fn send_notice(peer: NodeId, record: DiskWatermark, host: &mut Host) {
-    host.send(peer, Message::WatermarkReply { nonce: NOTICE_NONCE, watermarks: vec![record] });
 }

@@ -82,6 +82,26 @@ impl ShardExecutor {
             StateLossEvidence::Replaced => tracing::info!(shard, "the replica was replaced"),
             _ => tracing::warn!(shard, ?evidence, "the replica will be rebuilt from its peers"),
         }
+        self.record_inactivity(context);
+    }
+
+    /// Takes the replica out of consensus until its log is compared, or a leader has replaced it.
+    pub(super) fn suspend_vote(&mut self, context: &NodeContext) {
+        if self.is_empty() || !self.consensus.state.is_active() {
+            return;
+        }
+        tracing::warn!(
+            shard = self.shard,
+            "a copy of this node may have voted, so the replica compares its log with all other voters"
+        );
+        // The compared log must include the entries that Raft has accepted.
+        self.process_ready(context);
+        self.consensus.state.suspend_vote(context.get_time());
+        self.consensus.raft.step_down();
+        self.record_inactivity(context);
+    }
+
+    fn record_inactivity(&mut self, context: &NodeContext) {
         // Every reply from now on follows the replica's last event.
         self.consensus.query_nonce = self.rng.random();
         self.snapshot_receiver = None;

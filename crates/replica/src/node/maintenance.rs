@@ -42,6 +42,9 @@ impl Node {
         self.pacer.record_event_count(event_count, self.host.get_time());
         self.adjust_bulk_rate();
         self.boot.tick(summaries, &mut self.host);
+        for shard in self.boot.list_unconfirmable_shards(summaries, self.host.get_time()) {
+            self.dispatch(shard, ShardInput::Supersession);
+        }
         self.tick_epochs(summaries);
         self.host.context.is_missing_appends = summaries.iter().any(|it| it.is_missing_appends);
         self.send_health(summaries);

@@ -12,8 +12,6 @@ pub enum StateLossEvidence {
     WalEndUnknown,
     /// A peer has seen the node's disk further ahead.
     DiskRollback,
-    /// A copy of the node's disk has acted under a replica id of this process.
-    SupersededDisk,
     /// The leader counts on entries that the log lacks.
     MissingEntries,
     /// The shard was recovered from another replica, and has reached `term`.

@@ -75,46 +75,71 @@ fn the_original_of_moved_files_is_not_trusted() {
     }
 }
 
-/// Returns a cluster that runs only the resumed original of a moved voter, and its nodes as
-/// `[moved, current, lagging, spare]`. Only `current` holds a confirmed payment of 1 to account 1,
-/// which it committed with the copy. `moved_index` is the voter's index in the placement, and
-/// `start_copy` restarts it on the copy.
-///
-/// A simulated node has one process, so the copy runs in a second scenario with the same seed, whose
-/// disks the other nodes then receive. The checker has not seen those commits, so it cannot run.
-fn resume_original_after_move(
-    moved_index: usize,
-    start_copy: impl FnOnce(&mut Scenario, NodeId),
-) -> (Scenario, [NodeId; 4]) {
-    let [mut scenario, mut copy_scenario] = [(); 2].map(|()| {
+/// Returns two clusters of one shard with the same seed. A simulated node has one process, so copies
+/// run in the second, whose disks the first then receives.
+fn create_identical_scenarios() -> [Scenario; 2] {
+    [(); 2].map(|()| {
         let mut scenario = Scenario::new(1, 4);
         scenario.advance(REPORT_TIME);
         scenario
-    });
+    })
+}
+
+/// Returns the voters, starting with the one at `first_index` in the placement, and then the spare node.
+fn list_nodes(scenario: &Scenario, first_index: usize) -> [NodeId; 4] {
     let mut voters = scenario.get_replica_nodes(0);
-    voters.rotate_left(moved_index);
-    let [moved, current, lagging] = voters;
-    let spare = (0..4).find(|node| !voters.contains(node)).unwrap();
-    let other_nodes = Vec::from_iter((0..4).filter(|&node| node != moved));
-    scenario.cluster.set_paused(moved, true);
+    voters.rotate_left(first_index);
+    [voters[0], voters[1], voters[2], (0..4).find(|node| !voters.contains(node)).unwrap()]
+}
+
+/// Returns a cluster that runs only the resumed originals of its first `moved_count` nodes, and the
+/// result of [`list_nodes`]. `run_copies` restarts those on their copies, and stops the third voter.
+/// The other two then confirm a payment of 1 to account 1. The checker has not seen those commits, so
+/// it cannot run.
+fn resume_originals(
+    first_index: usize,
+    moved_count: usize,
+    run_copies: impl FnOnce(&mut Scenario, [NodeId; 4]),
+) -> (Scenario, [NodeId; 4]) {
+    let [mut scenario, mut copy_scenario] = create_identical_scenarios();
+    let nodes = list_nodes(&scenario, first_index);
+    let (moved_nodes, other_nodes) = nodes.split_at(moved_count);
+    moved_nodes.iter().for_each(|&node| scenario.cluster.set_paused(node, true));
     other_nodes.iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::PowerLoss));
 
-    start_copy(&mut copy_scenario, moved);
-    copy_scenario.wait_until(Harness::is_healthy);
-    copy_scenario.settle_new_transfers(0, 2, 8);
-    copy_scenario.advance(REPORT_TIME);
-    stop_nodes(&mut copy_scenario, &[lagging]);
+    run_copies(&mut copy_scenario, nodes);
     copy_scenario.settle_new_transfers(0, 1, 1);
     stop_nodes(&mut copy_scenario, &[0, 1, 2, 3]);
 
     let pause_duration = copy_scenario.get_time() - scenario.get_time();
     let cluster = &mut scenario.cluster;
     run_without_checker(cluster, pause_duration);
-    for node in other_nodes {
+    for &node in other_nodes {
         cluster.get_disk(node).restore_image(copy_scenario.cluster.get_disk(node).get_image());
     }
-    cluster.set_paused(moved, false);
-    (scenario, [moved, current, lagging, spare])
+    moved_nodes.iter().for_each(|&node| cluster.set_paused(node, false));
+    (scenario, nodes)
+}
+
+/// Like [`resume_originals`] with the nodes `[moved, current, lagging, spare]`, of which `lagging` has
+/// recorded the copy. `start_copy` restarts `moved` on that copy.
+fn resume_original_after_move(
+    moved_index: usize,
+    start_copy: impl FnOnce(&mut Scenario, NodeId),
+) -> (Scenario, [NodeId; 4]) {
+    resume_originals(moved_index, 1, |scenario, [moved, _, lagging, _]| {
+        start_copy(scenario, moved);
+        scenario.wait_until(Harness::is_healthy);
+        scenario.settle_new_transfers(0, 2, 8);
+        scenario.advance(REPORT_TIME);
+        stop_nodes(scenario, &[lagging]);
+    })
+}
+
+/// A disk image keeps its inodes, so its start equals a restart.
+fn start_disk_image(scenario: &mut Scenario, node: NodeId) {
+    stop_nodes(scenario, &[node]);
+    start_nodes(scenario, &[node]);
 }
 
 fn start_file_copy(scenario: &mut Scenario, node: NodeId) {
@@ -181,13 +206,119 @@ fn the_resumed_original_of_a_moved_node_does_not_vote() {
     assert_resumed_original_does_not_vote(start_file_copy);
 }
 
-/// A disk image keeps its inodes, so its start equals a restart.
 #[test]
 fn the_resumed_original_of_a_disk_image_does_not_vote() {
-    assert_resumed_original_does_not_vote(|scenario, node| {
-        stop_nodes(scenario, &[node]);
-        start_nodes(scenario, &[node]);
+    assert_resumed_original_does_not_vote(start_disk_image);
+}
+
+/// Only the node without a replica has recorded the image.
+#[test]
+fn a_notified_original_does_not_vote_with_a_voter_that_missed_its_image() {
+    for moved_index in 0..3 {
+        let (mut scenario, [_, current, lagging, spare]) =
+            resume_originals(moved_index, 1, |scenario, [moved, _, lagging, _]| {
+                stop_nodes(scenario, &[lagging]);
+                start_disk_image(scenario, moved);
+                scenario.advance(2 * REPORT_TIME);
+            });
+        let cluster = &mut scenario.cluster;
+        cluster.start_node(spare);
+        run_without_checker(cluster, REPORT_TIME);
+        cluster.start_node(lagging);
+        assert_eq!(read_payee_balance(cluster), None, "a rolled-back shard has a leader");
+        cluster.start_node(current);
+        assert_eq!(read_payee_balance(cluster), Some(INITIAL_BALANCE + 1));
+    }
+}
+
+/// Every record equals that of a drill on disk images, after which these three logs must serve.
+#[test]
+#[should_panic(expected = "the shard serves an old state")]
+fn known_issue_two_resumed_originals_serve_without_the_commits_of_their_copies() {
+    let (mut scenario, [_, _, lagging, spare]) = resume_originals(0, 2, |scenario, nodes| {
+        for &node in &nodes[..2] {
+            start_file_copy(scenario, node);
+            scenario.wait_until(Harness::is_healthy);
+            scenario.advance(REPORT_TIME);
+        }
+        stop_nodes(scenario, &[nodes[2]]);
     });
+    start_nodes(&mut scenario, &[lagging, spare]);
+    let balance = read_payee_balance(&mut scenario.cluster);
+    assert_ne!(balance, Some(INITIAL_BALANCE), "the shard serves an old state");
+}
+
+/// Runs a drill on disk images in which `start_copy` restarts each voter. Returns the live cluster, the
+/// result of [`list_nodes`], and the disk of the spare node's clone.
+fn run_image_drill(start_copy: fn(&mut Scenario, NodeId)) -> (Scenario, [NodeId; 4], DiskImage) {
+    let [mut scenario, mut drill] = create_identical_scenarios();
+    let nodes = list_nodes(&scenario, 0);
+    for &node in &nodes[..3] {
+        start_copy(&mut drill, node);
+        drill.wait_until(Harness::is_healthy);
+        drill.advance(REPORT_TIME);
+    }
+    start_disk_image(&mut drill, nodes[3]);
+    drill.advance(REPORT_TIME);
+    stop_nodes(&mut drill, &[nodes[3]]);
+    scenario.advance(drill.get_time() - scenario.get_time());
+    (scenario, nodes, drill.cluster.get_disk(nodes[3]).get_image())
+}
+
+fn start_on_image(scenario: &mut Scenario, node: NodeId, image: DiskImage) {
+    stop_nodes(scenario, &[node]);
+    scenario.cluster.get_disk(node).restore_image(image);
+    start_nodes(scenario, &[node]);
+}
+
+#[test]
+fn two_voters_keep_serving_after_the_records_of_an_image_drill_have_reached_them() {
+    for start_copy in [start_file_copy, start_disk_image] {
+        let (mut scenario, [stopped, _, _, spare], clone) = run_image_drill(start_copy);
+        stop_nodes(&mut scenario, &[stopped]);
+        scenario.settle_new_transfers(0, 1, 8);
+        start_on_image(&mut scenario, spare, clone);
+        scenario.advance(2 * REPORT_TIME);
+        assert!(scenario.cluster.find_leader(0).is_some(), "shard 0 has no majority");
+        scenario.settle_new_transfers(0, 1, 8);
+    }
+}
+
+/// Returns a cluster whose voters were told of a drill on disk images while they had no leader.
+fn notify_leaderless_voters(start_copy: fn(&mut Scenario, NodeId)) -> (Scenario, [NodeId; 4]) {
+    let (mut scenario, nodes, clone) = run_image_drill(start_copy);
+    start_on_image(&mut scenario, nodes[3], clone);
+    for is_blocked in [true, false] {
+        for &sender in &nodes[..3] {
+            for &receiver in nodes[..3].iter().filter(|&&receiver| receiver != sender) {
+                scenario.cluster.network.set_blocked(sender, receiver, is_blocked);
+            }
+        }
+        if is_blocked {
+            scenario.advance(3 * REPORT_TIME);
+        }
+    }
+    (scenario, nodes)
+}
+
+#[test]
+fn three_suspect_voters_resume_after_an_image_drill_without_the_operator() {
+    for start_copy in [start_file_copy, start_disk_image] {
+        let (mut scenario, _) = notify_leaderless_voters(start_copy);
+        scenario.advance(Duration::from_secs(10));
+        assert!(scenario.cluster.find_leader(0).is_some(), "shard 0 has no majority");
+        assert_restart_keeps_majority(&mut scenario);
+    }
+}
+
+/// Either of the two may be a resumed original, whose image has committed with the third voter.
+#[test]
+#[should_panic(expected = "shard 0 has no majority")]
+fn known_issue_two_voters_wait_for_the_third_if_an_image_drill_reaches_them_without_a_leader() {
+    let (mut scenario, [isolated, ..]) = notify_leaderless_voters(start_disk_image);
+    scenario.cluster.set_isolated(isolated, true);
+    scenario.advance(Duration::from_secs(10));
+    assert!(scenario.cluster.find_leader(0).is_some(), "shard 0 has no majority");
 }
 
 /// The short starts end before the boot epoch is raised, but each appends to the WAL.
