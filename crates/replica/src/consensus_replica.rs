@@ -88,6 +88,9 @@ impl ConsensusReplica {
     /// Raft's role.
     pub fn observe_role(&mut self, rng: &mut SmallRng, context: &NodeContext) -> Option<u64> {
         self.observe_election(rng, context);
+        if self.get_leader_node().is_some() {
+            self.state.record_leader();
+        }
         (self.raft.is_leader() && self.state.is_active()).then(|| self.raft.get_term())
     }
 
@@ -139,6 +142,12 @@ impl ConsensusReplica {
         let mut unapplied = self.raft.get_unapplied_entries();
         !self.raft.get_membership().is_joint()
             && unapplied.all(|entry| entry.kind != EntryKind::Membership)
+    }
+
+    /// All voters can be suspended at once, and no leader could then commit a pending membership entry.
+    pub fn is_membership_comparable(&self) -> bool {
+        self.is_membership_stable()
+            || self.state.was_vote_suspended() && !self.raft.get_membership().is_joint()
     }
 
     pub fn is_leading(&self) -> bool {

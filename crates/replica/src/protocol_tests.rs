@@ -10,7 +10,7 @@ use crate::message::{
     DiskWatermark, MembershipQuery, MembershipReply, Message, NOTICE_NONCE, ShardMessage,
 };
 use crate::raft_types::{
-    FIRST_INCARNATION, GENESIS, Membership, RaftMessage, RaftMessageKind, ReplicaId,
+    EntryKind, FIRST_INCARNATION, GENESIS, Membership, RaftMessage, RaftMessageKind, ReplicaId,
     create_replica_id,
 };
 use crate::test_fixtures::create_map;
@@ -281,6 +281,48 @@ fn an_original_that_resumes_its_replica_supersedes_the_other_processes() {
         let expected = DiskWatermark::for_superseded(rival.disk_incarnation);
         assert!(node.sent_watermarks.contains(&expected), "{rival:?} is not superseded");
     }
+}
+
+/// A drill's clone can ask the leader for admission while the drill cuts it off from its followers.
+#[test]
+fn a_suspended_leader_resumes_with_an_uncommitted_membership_entry() {
+    let mut node = TestNode::start(false);
+    assert!(node.count_vote_after(Vec::new()));
+    let append = node.wait_for_raft_message(RaftMessageKind::Append);
+    node.receive(
+        1,
+        ShardMessage::Raft(RaftMessage {
+            kind: RaftMessageKind::AppendResponse,
+            from: get_id(1),
+            to: get_id(0),
+            log: append.entries.last().expect("a new leader appends an entry").position,
+            entries: Vec::new(),
+            ..append
+        }),
+    );
+    node.run_for(Duration::from_millis(100));
+    let join_as = Some(create_replica_id(2, FIRST_INCARNATION + 1));
+    let query = MembershipQuery { replica: get_id(2), nonce: 0, join_as };
+    node.receive(2, ShardMessage::MembershipQuery(query));
+    node.wait_for_message(|message| match message {
+        ShardMessage::Raft(message) => {
+            message.entries.iter().any(|entry| entry.kind == EntryKind::Membership).then_some(())
+        }
+        _ => None,
+    });
+    let own = *node.sent_watermarks.last().unwrap();
+    let watermarks = vec![DiskWatermark::for_superseded(own.disk_incarnation)];
+    node.receive_node_messages(
+        3,
+        vec![Message::WatermarkReply { nonce: NOTICE_NONCE, watermarks }],
+    );
+    node.run_for(Duration::from_secs(2));
+    assert_eq!(node.get_role(), Role::Recovering);
+    for peer in [1, 2] {
+        let reply = MembershipReply { is_restored: true, ..node.prepare_reply(peer, 2) };
+        node.receive(peer, ShardMessage::MembershipReply(reply));
+    }
+    assert_ne!(node.get_role(), Role::Recovering);
 }
 
 /// A voter that has not applied the removal still needs this replica for a majority.

@@ -46,6 +46,8 @@ pub struct RecoveryStateMachine {
     new_id: ReplicaId,
     /// The state was read from disk at start, and no comparison or recovery has vouched for it since.
     is_loaded: bool,
+    /// It became suspect while it was active, and has had no leader since.
+    was_vote_suspended: bool,
     suspension: Option<Suspension>,
 }
 
@@ -65,8 +67,6 @@ enum Phase {
     Suspect {
         deadline: Duration,
         replies: BTreeMap<ReplicaId, MembershipReply>,
-        /// It was active in this process, and did not start from copied files.
-        was_active: bool,
     },
     Lost(Disposal),
     /// The shard's replicas hold conflicting commits. Only `recover-shard` ends this.
@@ -81,8 +81,8 @@ enum Phase {
 }
 
 impl Phase {
-    fn for_suspect(now: Duration, was_active: bool) -> Self {
-        Self::Suspect { deadline: now + COMPARISON_TIMEOUT, replies: BTreeMap::new(), was_active }
+    fn for_suspect(now: Duration) -> Self {
+        Self::Suspect { deadline: now + COMPARISON_TIMEOUT, replies: BTreeMap::new() }
     }
 }
 
@@ -114,11 +114,11 @@ impl RecoveryStateMachine {
     pub fn new(validity: ReplicaValidity, new_id: ReplicaId, now: Duration) -> Self {
         let phase = match validity {
             ReplicaValidity::Valid => Phase::Valid,
-            ReplicaValidity::Suspect => Phase::for_suspect(now, false),
+            ReplicaValidity::Suspect => Phase::for_suspect(now),
             ReplicaValidity::Lost => Phase::Lost(Disposal::new(false)),
             ReplicaValidity::Diverged => Phase::Diverged,
         };
-        Self { phase, new_id, is_loaded: true, suspension: None }
+        Self { phase, new_id, is_loaded: true, was_vote_suspended: false, suspension: None }
     }
 
     /// Records that the state was created after the start, so that no rollback concerns it.
@@ -152,7 +152,16 @@ impl RecoveryStateMachine {
 
     /// Makes an active replica suspect, which the caller must persist.
     pub fn suspend_vote(&mut self, now: Duration) {
-        self.phase = Phase::for_suspect(now, true);
+        (self.phase, self.was_vote_suspended) = (Phase::for_suspect(now), true);
+    }
+
+    pub fn was_vote_suspended(&self) -> bool {
+        self.was_vote_suspended
+    }
+
+    /// Records that the replica leads or follows a leader.
+    pub fn record_leader(&mut self) {
+        self.was_vote_suspended = false;
     }
 
     pub fn record_reply(&mut self, reply: MembershipReply) {
@@ -162,7 +171,7 @@ impl RecoveryStateMachine {
     }
 
     pub fn compare_logs(&mut self, own: OwnLog, now: Duration) -> ComparisonResult {
-        let Phase::Suspect { deadline, replies, was_active } = &self.phase else {
+        let Phase::Suspect { deadline, replies } = &self.phase else {
             return ComparisonResult::Pending;
         };
         let is_comparable =
@@ -182,7 +191,7 @@ impl RecoveryStateMachine {
             && replies.values().all(|reply| reply.last_entry <= GENESIS);
         if copy_count <= own.voters.len() / 2 {
             self.is_loaded = false;
-        } else if !has_never_run && !was_active {
+        } else if !has_never_run && !self.was_vote_suspended {
             return ComparisonResult::AwaitsOperator { best_replica };
         } else if has_never_run && now < *deadline {
             return ComparisonResult::Pending;

@@ -196,7 +196,7 @@ impl ShardExecutor {
             applied_index: self.consensus.raft.get_applied_index(),
             membership: self.consensus.raft.get_membership().clone(),
             is_comparable: self.consensus.state.get_validity() < ReplicaValidity::Lost
-                && self.consensus.is_membership_stable(),
+                && self.consensus.is_membership_comparable(),
             is_restored: self.consensus.state.get_validity() == ReplicaValidity::Suspect,
             is_membership_final: self.consensus.is_membership_final(),
         };
@@ -266,7 +266,7 @@ impl ShardExecutor {
     }
 
     pub(super) fn compare_logs(&mut self, context: &NodeContext) {
-        if self.consensus.state.is_active() || !self.consensus.is_membership_stable() {
+        if self.consensus.state.is_active() || !self.consensus.is_membership_comparable() {
             return;
         }
         let own = OwnLog {
