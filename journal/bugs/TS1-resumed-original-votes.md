@@ -18,14 +18,12 @@ taken over from it:
 | The other process ran on | Evidence |
 |---|---|
 | Copied files | The copy has resumed a replica by a comparison with an intact majority, which is its only way to the original's replica id. It reports the copied incarnation as *superseded* |
-| An image | A higher boot epoch |
+| An image | A higher boot epoch, unless it rose between two reports without a query. Every start in the cluster queries first, so that is a drill's |
 | The original, after a move back | It supersedes the others when it draws its new incarnation ([UW1](UW1-resumed-image-votes-after-move-back.md)) |
 
-A drill on disk images leaves the same records against intact nodes, so none of them is final:
-
-- A witness keeps admitting a process whose reports have never stopped for 1 s. That process was not paused.
-- A replica of the told node is confirmed by a new commit of its shard. Without a leader it becomes suspect, and compares its log with those of all other
-  voters, however many of them are suspect too. The node then draws a new incarnation, which every witness admits.
+A drill on disk images can still leave these records against intact nodes, so none of them is final.
+A replica of the told node is confirmed by a new commit of its shard. Without a leader it becomes suspect, and compares its log with those of all other
+voters, however many of them are suspect too. The node then draws a new incarnation, which every witness admits.
 
 No stored layout or message type changes. A superseded incarnation is a watermark with the highest epoch and position. The sender's watermark and the
 notice are `WatermarkReply` messages with reserved nonces, which earlier nodes ignore.
@@ -38,7 +36,8 @@ notice are `WatermarkReply` messages with reserved nonces, which earlier nodes i
 | Mark an incarnation when a Raft message of its copy arrives | Two followers exchange none |
 | Supersede every incarnation from which the copy descends | A move that is rehearsed within a drill on copied files would supersede the live node |
 | A superseded node loses its replicas (`ae1edab`) | Undone: [UW3](UW3-move-in-image-drill-supersedes-live-nodes.md) |
-| A boot epoch counts only if the witness got that start's query (`ae1edab`) | Undone, since it erred both ways: [UW4](UW4-stray-query-stops-live-nodes.md), [UW5](UW5-rebuilt-witness-takes-image-for-clone.md) |
+| A boot epoch counts only if some query of that node preceded it (`ae1edab`) | Undone, since it erred both ways: [UW4](UW4-stray-query-stops-live-nodes.md), [UW5](UW5-rebuilt-witness-takes-image-for-clone.md) |
+| Every higher boot epoch counts, except against a process whose reports never stopped | Tried on real nodes. Clones displace the live connections, so a plain drill on images stopped a shard that had a voter down, for good |
 
 **How the fix could do harm.**
 
@@ -50,14 +49,14 @@ notice are `WatermarkReply` messages with reserved nonces, which earlier nodes i
 | A crash during the notice restores the votes | The suspect state reaches the WAL before the new incarnation reaches the node file, and the old incarnation fails the check at the start |
 
 **Cost.** One watermark in each packet for a replica, and one more report per witness and tick for each superseded incarnation, of at most eight.
-If the records of a drill on disk images reach a shard that has a voter down, and the other two have no leader or lose contact for 1 s, they wait for that
-voter. If it was down during the contact, it may be [taken for rolled back](clone-marks-original-as-replaced.md), which leaves only `recover-shard`.
-`af9cd2a` kept serving there until a restart. The two see exactly what they see in [UW2](UW2-told-original-of-image-still-votes.md), where serving loses a payment.
+A drill on disk images still leaves such records if it moved files, or if a witness restarts after the contact or is itself a clone. If a shard then has a voter
+down, and the other two have no leader or ignore each other, they wait for that voter. If it is [taken for rolled back](clone-marks-original-as-replaced.md), only
+`recover-shard` is left. `af9cd2a` kept serving there until a restart. The two see what they see after a real move, where serving loses a payment.
 
 **What remains.**
 
 - The third voter must have stored the record, or another witness must reach the original first. That is the limit of any
-  [rollback without a witness](../../docs/promises.md#limits). An original that already has a leader, or whose reports never stopped, keeps voting.
+  [rollback without a witness](../../docs/promises.md#limits). A told original keeps voting while it has a leader, and one that reports between its image's query and first report makes that image pass for a drill's.
 - Two resumed originals of one shard serve without what only their copies held, as do one original and an old copy of another voter.
   Their records equal those of UW3. A final record stopped them, but also the intact cluster of that drill.
 - A copy makes no superseded record if it lacks its node file, runs an earlier version, or was copied from a copy that never took part.

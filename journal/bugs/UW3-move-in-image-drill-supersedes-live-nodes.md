@@ -9,5 +9,7 @@ Found by a model tester of the fix of [TS1](TS1-resumed-original-votes.md), on r
 
 **Fix.** No record is final for a running node. A superseded replica keeps serving while it has a leader, and otherwise compares its log with all other voters.
 Two resumed originals of copied files are therefore no longer stopped, as in `af9cd2a`.
+A first version refused to compare logs with a pending membership entry, which no leader was left to commit.
 
-**Tests.** `two_voters_keep_serving_after_the_records_of_an_image_drill_have_reached_them` and `three_suspect_voters_resume_after_an_image_drill_without_the_operator`.
+**Tests.** `two_voters_keep_serving_after_the_records_of_an_image_drill_have_reached_them`, `three_suspect_voters_resume_after_an_image_drill_without_the_operator`
+and `a_suspended_leader_resumes_with_an_uncommitted_membership_entry`.

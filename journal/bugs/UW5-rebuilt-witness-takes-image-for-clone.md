@@ -7,6 +7,6 @@ original resumed, formed a majority with the rebuilt voter, and the payment was 
 
 **Cause.** The rebuilt witness had the image's boot epoch, but had not received its query, and so took it for a drill's.
 
-**Fix.** Every higher boot epoch counts against a process that the witness has not heard from without interruption.
+**Fix.** A boot epoch is a drill's only if it rose between two reports to the same process of the witness, with no query between them.
 
-**Tests.** `a_vote_counts_unless_a_copy_has_taken_over_the_voter` and `the_vote_of_an_original_does_not_count_after_its_reports_have_stopped`.
+**Tests.** `a_vote_counts_unless_a_copy_has_taken_over_the_voter`.

@@ -19,7 +19,7 @@ use bursa_protocol::{NodeId, ShardId};
 use bursa_storage::StorageError;
 use rand::Rng;
 
-use self::replacement::{Confirmation, ProcessId};
+use self::replacement::{CloneEpochs, Confirmation};
 pub use self::start_checks::StartChecks;
 use self::witnesses::choose_witnesses;
 use crate::JobClass;
@@ -60,8 +60,7 @@ pub struct Boot {
     is_rolling_back: bool,
     /// Present once a witness has shown that a copy of the current disk incarnation has run.
     confirmation: Option<Confirmation>,
-    /// When each process that is not ignored last reported its watermark.
-    report_times: BTreeMap<ProcessId, Duration>,
+    clone_epochs: CloneEpochs,
     /// The file may be written once this is durable, since it erases the evidence against
     /// replicas whose loss of trust is still on its way to the WAL.
     required_sequence: AppendSequence,
@@ -114,7 +113,7 @@ impl Boot {
             has_active_replica: false,
             is_rolling_back: false,
             confirmation: None,
-            report_times: BTreeMap::new(),
+            clone_epochs: CloneEpochs::default(),
             required_sequence: 0,
             write_at: None,
             writing: None,
@@ -187,7 +186,6 @@ impl Boot {
             self.write_at = Some(host.get_time());
         }
         self.has_active_replica = summaries.iter().any(|summary| summary.is_active);
-        self.remove_expired_reports(host.get_time());
         self.record_resumed_copy(host);
         self.renew_confirmed_incarnation(summaries, host);
         for &peer in &self.witnesses {
@@ -228,7 +226,8 @@ impl Boot {
     }
 
     /// The peer has just started, so this node's own query need not wait for the next tick.
-    pub fn answer_query(&self, peer: NodeId, nonce: u64, host: &mut Host) {
+    pub fn answer_query(&mut self, peer: NodeId, nonce: u64, host: &mut Host) {
+        self.clone_epochs.record_query(peer);
         let watermarks = self.file.watermarks.get(&peer).cloned().unwrap_or_default();
         host.send(peer, Message::WatermarkReply { nonce, watermarks });
         if self.witnesses.contains(&peer) {

@@ -232,32 +232,20 @@ fn a_vote_counts_unless_a_copy_has_taken_over_the_voter() {
     let disk_incarnation = PEER_WATERMARK.disk_incarnation;
     let superseded = report(DiskWatermark::for_superseded(disk_incarnation));
     let (query, original) = (Message::WatermarkQuery { nonce: 9 }, report(PEER_WATERMARK));
+    let clone = report(DiskWatermark { boot_epoch: image.boot_epoch + 1, ..image });
+    let image = report(image);
     for (sender, messages, is_counted) in [
-        ("a copy", vec![superseded.clone()], false),
-        ("an image", vec![query.clone(), report(image)], false),
-        ("an image that started before the witness", vec![report(image)], false),
-        ("an image, and then the original", vec![report(image), original.clone()], false),
+        ("a copy", vec![original.clone(), superseded], false),
+        ("an image", vec![original.clone(), query.clone(), image.clone()], false),
+        ("an image that started before the witness", vec![image.clone()], false),
+        ("an image and its clone", vec![image.clone(), clone.clone()], false),
         ("a copy in a drill", vec![report(DiskWatermark::for_replaced(disk_incarnation))], true),
-        (
-            "an image beside its running original",
-            vec![original.clone(), query, report(image)],
-            true,
-        ),
-        ("a copy beside its running original", vec![original, superseded], true),
+        ("an image in a drill", vec![original.clone(), image, clone.clone()], true),
+        ("an image in a drill, after a stray query", vec![query, original, clone], true),
     ] {
         let mut node = TestNode::start(false);
         assert_eq!(node.count_vote_after(messages), is_counted, "after the report of {sender}");
     }
-}
-
-#[test]
-fn the_vote_of_an_original_does_not_count_after_its_reports_have_stopped() {
-    let report = |watermark| Message::Watermark { watermark, replaced_incarnations: Vec::new() };
-    let image = DiskWatermark { boot_epoch: PEER_WATERMARK.boot_epoch + 1, ..PEER_WATERMARK };
-    let mut node = TestNode::start(false);
-    node.receive_node_messages(2, vec![report(PEER_WATERMARK), report(image)]);
-    node.run_for(Duration::from_secs(1));
-    assert!(!node.count_vote_after(vec![report(PEER_WATERMARK)]));
 }
 
 /// The image or the copy that ran in its place may be paused too, and has the same replica id.

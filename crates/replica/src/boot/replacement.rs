@@ -4,7 +4,6 @@
 //! clones leave the same records against intact nodes, so no record costs a running node its vote for good.
 //!
 //! - A witness ignores the replicas of a process that was [taken over](is_taken_over), and tells it.
-//!   A process whose reports have never stopped is exempt, since it was not paused.
 //! - A replica of that process is confirmed by a new commit of its shard. Without a leader it becomes
 //!   suspect instead, and compares its log with those of all other voters.
 //! - The node then draws a new incarnation. No witness ignores that, or takes its next start for a rollback.
@@ -25,11 +24,50 @@ use crate::raft_types::LogPosition;
 /// that arrived before its pause.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(300);
 
-/// A process that sends nothing for this long may have been paused. Peers send every tick.
+/// A leader that is silent for this long cannot confirm a replica.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A node, with the disk incarnation and the boot epoch of one of its processes.
-pub type ProcessId = (NodeId, u64, u64);
+/// Recognizes boot epochs that cannot come from a start in this cluster, so that two voters keep
+/// serving after a drill. A start that this fails to recognize only costs a comparison.
+///
+/// A process queries each witness until it is answered, and reports only afterwards. So a boot epoch
+/// that rises between two reports without a query was answered by this node's clone.
+#[derive(Default)]
+pub struct CloneEpochs {
+    /// They have reported to this process, and sent no query since.
+    reporting_peers: BTreeSet<NodeId>,
+    /// A peer's record before its clones raised the boot epoch.
+    original_records: BTreeMap<NodeId, DiskWatermark>,
+}
+
+impl CloneEpochs {
+    pub fn record_query(&mut self, peer: NodeId) {
+        self.reporting_peers.remove(&peer);
+    }
+
+    fn record_report(
+        &mut self,
+        peer: NodeId,
+        report: DiskWatermark,
+        record: Option<DiskWatermark>,
+    ) {
+        let is_first_report = self.reporting_peers.insert(peer);
+        let Some(record) = record.filter(|it| it.boot_epoch < report.boot_epoch) else { return };
+        if is_first_report {
+            self.original_records.remove(&peer);
+        } else if !self.is_original(peer, record) {
+            self.original_records.insert(peer, record);
+        }
+    }
+
+    /// Whether only clones have started after the process of `peer` at `sender`.
+    fn is_original(&self, peer: NodeId, sender: DiskWatermark) -> bool {
+        self.original_records.get(&peer).is_some_and(|original| {
+            original.disk_incarnation == sender.disk_incarnation
+                && original.boot_epoch <= sender.boot_epoch
+        })
+    }
+}
 
 /// Waits until each shard has committed after the notice, or its local replica is suspect.
 ///
@@ -39,7 +77,7 @@ pub type ProcessId = (NodeId, u64, u64);
 pub struct Confirmation {
     notice_time: Duration,
     /// The incarnations that may have acted under this node's replica ids. Empty if the record only
-    /// shows a copy that has not resumed a replica.
+    /// shows a clone, or a copy that has not resumed a replica.
     rival_incarnations: BTreeSet<u64>,
     /// The first commit index that each shard's leader has shown since, with its term.
     first_commits: BTreeMap<ShardId, LogPosition>,
@@ -76,10 +114,6 @@ fn is_taken_over(record: DiskWatermark, boot_epoch: u64) -> bool {
     record.is_superseded() || record.boot_epoch > boot_epoch && !record.is_replaced()
 }
 
-fn get_process_id(node: NodeId, watermark: DiskWatermark) -> ProcessId {
-    (node, watermark.disk_incarnation, watermark.boot_epoch)
-}
-
 impl Boot {
     fn find_record(&self, node: NodeId, disk_incarnation: u64) -> Option<DiskWatermark> {
         find_watermark(self.file.watermarks.get(&node)?, disk_incarnation)
@@ -113,39 +147,41 @@ impl Boot {
         }
     }
 
-    fn is_ignored(&self, peer: NodeId, sender: DiskWatermark, now: Duration) -> bool {
+    /// Returns the record that shows another process of `peer` after the one at `sender`. A clone's
+    /// boot epoch counts as a replaced incarnation.
+    fn find_later_record(&self, peer: NodeId, sender: DiskWatermark) -> Option<DiskWatermark> {
         let record = self.find_record(peer, sender.disk_incarnation);
-        let report_time = self.report_times.get(&get_process_id(peer, sender));
-        record.is_some_and(|record| is_taken_over(record, sender.boot_epoch))
-            && report_time.is_none_or(|&time| now >= time + CONTACT_TIMEOUT)
+        let record = record.filter(|it| it.boot_epoch > sender.boot_epoch)?;
+        let is_clone = !record.is_superseded() && self.clone_epochs.is_original(peer, sender);
+        Some(if is_clone { DiskWatermark::for_replaced(sender.disk_incarnation) } else { record })
     }
 
     /// Returns whether the local replicas may receive what the process of `peer` at `sender` has sent.
     pub fn admit_process(&self, peer: NodeId, sender: DiskWatermark, host: &mut Host) -> bool {
-        let is_ignored = self.is_ignored(peer, sender, host.get_time());
-        if is_ignored {
-            self.send_notice(peer, host);
-        }
-        !is_ignored
+        let record = self.find_later_record(peer, sender);
+        let Some(record) = record.filter(|&it| is_taken_over(it, sender.boot_epoch)) else {
+            return true;
+        };
+        self.send_notice(peer, record, host);
+        false
     }
 
     /// Compares the `watermark` of a process of `peer` with the record, before it is recorded.
     pub(super) fn check_report(&mut self, peer: NodeId, watermark: DiskWatermark, host: &mut Host) {
-        if !self.is_ignored(peer, watermark, host.get_time()) {
-            self.report_times.insert(get_process_id(peer, watermark), host.get_time());
-        }
-        let record = self.find_record(peer, watermark.disk_incarnation);
-        if record.is_some_and(|record| record.boot_epoch > watermark.boot_epoch) {
-            self.send_notice(peer, host);
+        match self.find_later_record(peer, watermark) {
+            Some(record) => self.send_notice(peer, record, host),
+            None => {
+                let record = self.find_record(peer, watermark.disk_incarnation);
+                self.clone_epochs.record_report(peer, watermark, record)
+            }
         }
     }
 
-    pub(super) fn remove_expired_reports(&mut self, now: Duration) {
-        self.report_times.retain(|_, &mut time| now < time + CONTACT_TIMEOUT);
-    }
-
-    fn send_notice(&self, peer: NodeId, host: &mut Host) {
-        let watermarks = self.file.watermarks.get(&peer).cloned().unwrap_or_default();
+    /// Sends `record`, and those of the other incarnations of `peer`.
+    fn send_notice(&self, peer: NodeId, record: DiskWatermark, host: &mut Host) {
+        let records = self.file.watermarks.get(&peer).into_iter().flatten().copied();
+        let others = records.filter(|it| it.disk_incarnation != record.disk_incarnation);
+        let watermarks = others.chain([record]).collect();
         host.send(peer, Message::WatermarkReply { nonce: NOTICE_NONCE, watermarks });
     }
 
