@@ -189,7 +189,7 @@ A model that wrote none of them read every removed or altered line of an existin
 
 | Commit | Check | Change | Verdict |
 |---|---|---|---|
-| `6b55ad8` | `cancel_succeeds_while_another_shard_is_dead_closed_or_stalled` | A cancel had to succeed while another shard's running leader never answered. `cancel_is_incomplete_while_the_leader_of_another_shard_is_stalled` requires a timeout instead. Two cases of leaderless shards are new. | **Weaker;** see below |
+| `6b55ad8` | `cancel_succeeds_while_another_shard_is_dead_closed_or_stalled` | Its stalled case had been changed to expect a 503, which was weaker. [That fix was undone](bugs/CL6-cancel-search.md), and the case and the slow shard's expected failure are back. Two cases of leaderless shards are new. | Stricter |
 | `25116bd` | The expected failure of a wide split | Restored unchanged when [that fix was undone](bugs/wide-split-starves.md). The tests of its reserve went with it. | As strict |
 | `fab392e` | `resend_withholds_a_row_whose_rerun_precedes_the_rewind` | It required `resend` to pay another amount to a payee of an earlier batch. That row must now be withheld, and paid once by its file. It also replaces the expected failure for a corrected amount. | As strict. The old result was the [bug](bugs/resend-pays-a-row-after-an-old-rewind.md), since such a row equals a corrected one, and 0.2.0 has no `resend`. A new payee must still be paid, and the balances are exact. |
 | `fab392e`, `f54cf00` | The expected failure for a payment over a day before the cut | `resend_withholds_a_row_whose_payee_was_paid_long_before_the_rewind` | Stricter: 40 days, another amount, and with or without a record |
@@ -199,14 +199,8 @@ A model that wrote none of them read every removed or altered line of an existin
 | `4b81876` | `restore_does_not_choose_between_a_cluster_and_a_copy_of_its_files` | Converts each of three manifests in turn, instead of one | Stricter |
 | `c8af7b3` | The expected failure of a truncated export | `an_export_over_http_1_0_declares_its_length_while_the_account_is_paid` | Stricter |
 | `a9d7ddf` | The expected failure of a drill's split map, and `a_merged_change_survives_the_late_refusal_of_a_drills_map` | The first is an ordinary test with the same body. The second has its limits of 25 s and 10 s again. | Stricter |
-| `a2c3507`, `6b55ad8`, `cac372e`, `f62733c` | The expected failures of the retired store, the burn's cancel, the slow shard, the barely too wide number and the foreign cursor | Ordinary tests with more cases and exact results | Stricter |
+| `a2c3507`, `6b55ad8`, `cac372e`, `f62733c` | The expected failures of the retired store, the burn's cancel, the barely too wide number and the foreign cursor | Ordinary tests with more cases and exact results | Stricter |
 | `400ca3a` | The two expected failures of a closed shard 0 in `recovered_map.rs`, and their control | They required a closed shard to answer an audit, which `set-archive` no longer needs. The two `a_closed_map_shard_*` tests run the steps without a cut, and `crates/cli/tests/backup/recovery.rs` runs the command. | As strict, by another reader; see below |
-
-**The stalled shard's cancel.** In 0.2.0 a cancel needed only the payer's shard. The promise of a cancel still holds, since the id is rejected and a retry is safe, and a fault may cost time.
-Isolation is what the old assertion checked: a congested or dead destination affects only transfers to it. It does not name a stalled shard, but one that commits nothing is dead to its clients,
-and it now fails the cancels of payers on every shard, unless they pass `as_payer`. The [wrong answer](bugs/CL6-cancel-search.md) that this removes needs a cancel that names the payee, for which
-0.2.0's API manual promised nothing. The fix stays, since a wrong `cancelled` is worse than a 503 that names its remedy. The old assertion is now
-`known_issue_cancel_fails_while_the_leader_of_another_shard_is_stalled`, and the change is an upgrade step and a known issue.
 
 Another model, which wrote none of them, read these:
 

@@ -1,4 +1,4 @@
-# N74: a cancel that named the payee missed a receipt in flight or an open hold (open only while the payer's shard is down)
+# N74: a cancel that named the payee missed a receipt in flight or an open hold (open only while the payer's shard is silent)
 
 **Found by** a model tester of payments.
 

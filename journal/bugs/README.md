@@ -350,6 +350,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [With a wrong clock, each former replica stopped one recovery](each-replica-stops-a-recovery.md) | Narrowed |
 | UC1 | [While disks were slow, a shard whose leader had stopped elected no other](UC1-no-election-on-slow-disks.md) | Narrowed |
 | UW6 | [A restarted voter waited up to a minute for an election](UW6-restarted-voter-waits-for-election.md) | Fixed |
+| UR2 | [While one shard was stalled, every cancel failed](UR2-stalled-shard-fails-every-cancel.md) | Fixed |
 | UC2 | [On full disks, a closure neither completed nor reported `blocked_by`](UC2-closure-stalls-on-full-disks.md) | Fixed |
 | UC3 | [A closed shard, and the audit, reported `no_leader`](UC3-closed-shard-reported-as-leaderless.md) | Fixed, except in a transfer's `reason` |
 | UC4 | [After a recovery and a resend, a split's trace named the wrong first payee](UC4-split-trace-names-wrong-first-payee.md) | Fixed |

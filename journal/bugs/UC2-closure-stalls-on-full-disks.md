@@ -15,7 +15,7 @@
   - *Using up the reserve.* A full shard starts no closure, and each has one sweep, plus at most one per credit or ended hold. A full
     destination takes one receipt per page, and pages stop when the closure is confirmed and its sweep is saved.
   - *Paying twice.* A sweep is planned and guarded as before. Only the test of the disk is gone.
-  - *Starving transfers.* The kept receipt is released at the seal, before the auction, so sweeps still take at most half of the window.
+  - *Starving transfers.* The kept receipt is released at the seal, before the auction, so sweeps take half of the window, rounded up. With a quota of 1, a model tester saw waiting sweeps take all of it: no transfer passed for 4 s, against 29 before.
 - **Cost:** A page and a report per block, on a pair with a waiting sweep. With no window left, a full destination takes one sweep per
   source and block. A transfer may use the receipt that is granted for the page of an ordinary closure.
 - **Tests:** `a_closure_completes_on_full_disks`, and for the bound, `a_full_destination_grants_window_for_sweeps_and_not_for_a_flood`.

@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use futures::{FutureExt, TryFutureExt};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::backoff::Backoff;
 use crate::error::match_response;
@@ -162,7 +162,7 @@ impl PaymentSearch<'_> {
     }
 
     /// Searches every shard's outbox and open holds, and waits for the payee's backlog, which has
-    /// the receipts of the shards that are down. Only those are skipped, and not a slow one.
+    /// the receipts of the shards that do not answer.
     async fn check_pending_payments(&self) -> Result<(), ClientError> {
         let Self { client, payee, id, .. } = *self;
         let backlog = &self.wait_for_backlog().shared();
@@ -178,20 +178,12 @@ impl PaymentSearch<'_> {
             let cutoff = async move {
                 let started_at = Instant::now();
                 let _ = backlog.clone().await;
-                let outage_timeout = OUTAGE_TIMEOUT_MIN.max(started_at.elapsed());
-                tokio::select! {
-                    () = client.router.wait_for_outage(shard, outage_timeout) => {}
-                    // Replicas that await a recovery answer, and elect nobody.
-                    false = client.router.confirm_leader(shard, self.get_optional_timeout()) => {}
-                }
+                let outage = client
+                    .router
+                    .wait_for_outage(shard, OUTAGE_TIMEOUT_MIN.max(started_at.elapsed()));
+                timeout(self.get_optional_timeout(), outage).await
             };
-            async {
-                tokio::select! {
-                    biased;
-                    result = check => result,
-                    () = cutoff => Ok(()),
-                }
-            }
+            run_optional_check(check, cutoff)
         };
         let checks = (0..client.get_shard_count()).map(check_shard);
         tokio::try_join!(try_join_all(checks), backlog.clone()).map(drop)
@@ -359,8 +351,8 @@ async fn defer_read_error<T>(
     }
 }
 
-/// Runs a check that a payer's cancel must not depend on, such as one that may need the archive. It
-/// ends at `cutoff`, and fails only if it finds the payment.
+/// Runs a check that a payer's cancel must not depend on, such as that of another shard. It ends at
+/// `cutoff`, and fails only if it finds the payment.
 async fn run_optional_check(
     check: impl Future<Output = Result<(), ClientError>>,
     cutoff: impl Future,

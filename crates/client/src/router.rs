@@ -12,7 +12,7 @@ use bursa_protocol::{
     ClusterMap, LedgerOperation, NodeId, Operation, Request, RequestError, Response, ShardId,
 };
 use foldhash::HashMap;
-use futures::future::{BoxFuture, Shared, WeakShared, join_all};
+use futures::future::{BoxFuture, Shared, WeakShared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -35,9 +35,6 @@ const PROBE_DELAY_MAX: Duration = Duration::from_millis(250);
 
 /// An unanswered probe is repeated, so that one lost request cannot stall a search for good.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// A replica that does not lead refuses a probe within this time.
-const CONFIRMATION_ROUND_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 
 const MAP_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -248,40 +245,6 @@ impl Router {
             }
             probes.push(probe_node(node));
         }
-    }
-
-    /// Returns whether the shard shows a running leader within `duration`, even one whose commits
-    /// take longer. A replica's word is not enough, since one that cannot vote names a former
-    /// leader for ever. So the named node must answer a request, and must not refuse its probe.
-    pub async fn confirm_leader(self: &Arc<Self>, shard: ShardId, duration: Duration) -> bool {
-        let round_timeout = CONFIRMATION_ROUND_TIMEOUT_MAX.min(duration / 2);
-        let run_round = || async {
-            let map = self.pool.get_map();
-            let probe_node = |&node: &NodeId| async move {
-                let probe = timeout(round_timeout, self.join_outage_probe(shard, node)).await;
-                (node, probe.ok().and_then(|(_, result)| result))
-            };
-            let results = join_all(map.get_replica_nodes(shard).iter().map(probe_node)).await;
-            let is_named = |node| {
-                let error = ClientError::Request(RequestError::NotLeader { leader: Some(node) });
-                results.iter().any(|(_, result)| matches!(result, Some(Err(it)) if *it == error))
-            };
-            for &(node, ref result) in &results {
-                let is_leader = match result {
-                    Some(result) => result.is_ok(),
-                    None if is_named(node) => {
-                        let response = self.pool.fetch_response(node, Request::GetClusterMap);
-                        matches!(timeout(round_timeout, response).await, Ok(Ok(_)))
-                    }
-                    None => false,
-                };
-                if is_leader {
-                    return true;
-                }
-            }
-            false
-        };
-        timeout(duration, async { while !run_round().await {} }).await.is_ok()
     }
 
     /// Returns the latest time since which a majority of `nodes` have answered, not counting
