@@ -151,7 +151,9 @@ That node stays the target until it has repaired the file, as after a flip in an
 | The `known_issue_cancel_*` tests of `slow_shards.rs`, `assert_check_is_incomplete` | The first passed on any unexpected result, even a false `NotPayer`, and the second ignored the cause. Each now requires its own result or cause. New tests cover the checkpoints, and the field `as_payer` of a real node's 503. |
 | The mock S3 server | Shortens a range that extends beyond its object, as S3 does, instead of panicking. Nodes now read the [whole marker](bugs/recovery-reverts-map-changes.md). No assertion changed. |
 | The bulk loads of the backup and statement tests | They resend transfers that get `destination_unavailable`, [as a client must](bugs/test-bulk-load-meets-silent-destination.md). Every transfer must still be credited. |
-| `a_rollback_is_detected_after_running_clones_have_reached_the_cluster` | Removed with the [undone fix](bugs/clone-marks-original-as-replaced.md) that it came with. `the_resumed_original_of_a_moved_node_is_not_trusted_after_a_restart`, by another model, checks the rollback that the fix had missed. |
+| `a_rollback_is_detected_after_running_clones_have_reached_the_cluster` | Removed with an [undone fix](bugs/clone-marks-original-as-replaced.md), and restored unchanged with the second one. |
+| `known_issue_the_resumed_original_of_a_moved_node_votes_until_it_restarts` | Became `the_resumed_original_of_a_moved_node_does_not_vote`, which is stricter: it moves each voter in turn, keeps the outside witness down, and needs the original's vote at the end. |
+| `a_vote_counts_unless_a_copy_has_taken_over_the_voter` | It expected a vote to count after a higher boot epoch in a witness's first report, which [lost a payment](bugs/UW5-rebuilt-witness-takes-image-for-clone.md). That vote must now be ignored, and the drill cases include the running original's report. |
 
 ## Second readings of the later changes
 

@@ -216,8 +216,13 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [A move or check of the archive skipped a segment that the follower had yet to write](ci-archive-check-skips-unwritten-segment.md) | Fixed |
 |  | [The clone of a moved replica stopped the live shard](clone-of-moved-replica.md) | Narrowed |
 |  | [A refused clone took the votes of a node that started later](refused-clone-stops-returning-node.md) | Fixed |
-|  | [Clones made the live nodes lose their votes at the next restart](clone-marks-original-as-replaced.md) | Open; its fix was undone |
-| TS1 | [The resumed original of a moved node voted, and a confirmed payment was lost](TS1-resumed-original-votes.md) | Open; the loss after a restart is fixed |
+|  | [Clones made the live nodes lose their votes at the next restart](clone-marks-original-as-replaced.md) | Fixed for running nodes; open for nodes that were down |
+| TS1 | [The resumed original of a moved node voted, and a confirmed payment was lost](TS1-resumed-original-votes.md) | Narrowed |
+| UW1 | [After a move to a disk image and back, the resumed image voted](UW1-resumed-image-votes-after-move-back.md) | Fixed |
+| UW2 | [The resumed original of a disk image still voted after a witness had told it](UW2-told-original-of-image-still-votes.md) | Fixed |
+| UW3 | [A move within a drill on disk images stopped the live cluster](UW3-move-in-image-drill-supersedes-live-nodes.md) | Fixed while all voters are up |
+| UW4 | [One query from a drill's images made the live nodes ignore each other](UW4-stray-query-stops-live-nodes.md) | Fixed |
+| UW5 | [A rebuilt witness accepted the vote of a resumed original](UW5-rebuilt-witness-takes-image-for-clone.md) | Fixed |
 |  | [The late refusal of a drill's map kept the drill's tokens](late-refusal-keeps-drill-tokens.md) | Narrowed |
 |  | [Live nodes refused a clone, but took its cluster map](clone-map-adopted.md) | Narrowed |
 |  | [A search by payee showed a paid transfer as cancelled](dashboard-paid-shown-as-cancelled.md) | Fixed |
