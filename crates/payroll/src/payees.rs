@@ -36,7 +36,8 @@ pub(crate) async fn find_skipped_payees(
     payees: &[(u64, Payee)],
 ) -> Result<Vec<Problem>, ClientError> {
     let cause = "names an account, but its row would be skipped as a title, a heading or a total; \
-                 put the row below the header with its own reference and an amount, or delete it";
+                 if it is a payment, put the row below the header with its own reference and \
+                 an amount; otherwise clear this cell or delete the row";
     let mut problems = Vec::new();
     for payees in payees.chunks(LOOKUP_ROW_COUNT) {
         let cells = payees.iter().filter_map(|(line, it)| Some((*line, it.get_external_id()?)));

@@ -89,9 +89,9 @@ impl<'a> RowParser<'a> {
     pub fn parse_row(&mut self, row: &SheetRow, problems: &mut Vec<Problem>) {
         let amount = self.parse_amount(row);
         let skip_reason = self.find_skip_reason(row, amount.as_ref().ok().copied());
-        // A hidden row may be skipped too, but a control total must be visible.
-        let is_amount_used = matches!(skip_reason, None | Some(SkipReason::ControlTotal));
-        if let Some(problem) = row.find_defect(|defect| is_amount_used || defect.prevents_skip()) {
+        // A row that is not paid need not be legible.
+        let is_payment = skip_reason.is_none();
+        if let Some(problem) = row.find_defect(|defect| is_payment || defect.prevents_skip()) {
             return problems.push(problem);
         }
         match (skip_reason, amount) {

@@ -146,13 +146,21 @@ pub fn is_blank(cell: &str) -> bool {
     !cell.contains(char::is_alphanumeric) || is_error_value(cell)
 }
 
-/// Whether `cell` has a number that is no part of a date, as `1500*` has but not `28 May 2027`.
+/// Whether `cell` has a number that is no part of a date, a period or a page number, as `1500*`
+/// has but not `28 May 2027`, `FY27` or `Page 1 of 2`.
 pub fn could_hold_amount(cell: &str) -> bool {
+    static ORDINAL: LazyLock<Regex> = LazyLock::new(|| {
+        let prefix = "[A-Z]{1,2}|(?i-u:fy|month|page|period|quarter|run|version|week) ?";
+        compile_pattern(&format!(
+            r"(?-u:\b)({prefix})(20)?[0-9]{{1,2}}(([-/]| of )[0-9]{{1,2}})?(?-u:\b)"
+        ))
+    });
     let is_separator = |character: char| !character.is_alphanumeric();
     has_nonzero_digit(cell)
         && !is_date(cell)
         && (resembles_amount(cell.trim_matches(is_separator))
-            || !cell.split(is_separator).any(is_year))
+            || (!cell.split(is_separator).any(is_year)
+                && has_nonzero_digit(&ORDINAL.replace_all(cell, ""))))
 }
 
 pub fn is_label(cell: &str) -> bool {

@@ -4,6 +4,7 @@ mod damage;
 mod limits;
 mod ordinary;
 mod text;
+mod titles;
 mod workbook;
 mod workbook_damage;
 mod workbook_visibility;

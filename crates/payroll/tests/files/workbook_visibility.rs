@@ -1,13 +1,14 @@
 //! Cells that a combination of colors, an indent or a neighbor hides.
 
 use rust_xlsxwriter::{
-    Color, ConditionalFormat2ColorScale, ConditionalFormat3ColorScale, ConditionalFormatDataBar,
-    ConditionalFormatFormula, Format, FormatAlign,
+    Color, ConditionalFormat2ColorScale, ConditionalFormat3ColorScale, ConditionalFormatCell,
+    ConditionalFormatCellRule, ConditionalFormatDataBar, ConditionalFormatFormula, Format,
+    FormatAlign,
 };
 
-use crate::assert_refused;
 use crate::workbook::{assert_unchanged, edit_workbook};
 use crate::xlsx::replace_xml;
+use crate::{OPTIONS, assert_refused, read_amounts};
 
 /// Gives the amount D5 the `color` attributes `font_color` and the fill `fill_xml`.
 fn create_colored_workbook(font_color: &str, fill_xml: &str) -> Vec<u8> {
@@ -98,6 +99,114 @@ fn conditional_colors_are_compared_with_those_of_the_cell_and_of_other_rules() {
     assert_refused(bytes, "line 5: cell D5", "has a conditional format");
     let scale = ConditionalFormat3ColorScale::new();
     assert_unchanged(&edit_workbook(|sheet| sheet.add_conditional_format(3, 3, 9, 3, &scale)));
+}
+
+#[test]
+fn a_control_total_need_not_be_legible_but_must_match() {
+    let format = Format::new().set_font_color(Color::White).set_background_color(Color::Navy);
+    let scale = ConditionalFormat2ColorScale::new().set_minimum_color("#FCFCFF");
+    let band = ConditionalFormatFormula::new()
+        .set_rule("=MOD(ROW(),2)=1")
+        .set_format(Format::new().set_background_color("#F2F2F2"));
+    let create_workbooks = |payee: &str, total: f64| {
+        [0, 1, 2].map(|variant| {
+            edit_workbook(|sheet| {
+                sheet.write_row(5, 1, [if payee.is_empty() { "Total" } else { "E-3" }, payee])?;
+                sheet.write_with_format(5, 3, total, &format)?.write(5, 4, 80)?;
+                match variant {
+                    0 => sheet.add_conditional_format(0, 3, 99, 3, &scale),
+                    1 => sheet.add_conditional_format(0, 1, 99, 4, &band),
+                    _ => sheet.set_row_hidden(5),
+                }
+            })
+        })
+    };
+    for bytes in create_workbooks("", 1500.3) {
+        assert_unchanged(&bytes);
+    }
+    for bytes in create_workbooks("", 1600.3) {
+        assert_refused(bytes, "line 6", "total");
+    }
+    for bytes in create_workbooks("e3", 1500.3) {
+        assert_refused(bytes, "line 6: cell", "");
+    }
+}
+
+#[test]
+fn a_rule_that_compares_with_constants_colors_only_the_numbers_that_match() {
+    use ConditionalFormatCellRule::*;
+    // D5 is 1500, and its text is unreadable if both rules match.
+    let create_workbook = |font_rule: ConditionalFormatCellRule<i32>, fill_rule| {
+        let rules = [
+            (font_rule, Format::new().set_font_color(Color::Red)),
+            (fill_rule, Format::new().set_background_color(Color::Red)),
+        ]
+        .map(|(rule, format)| ConditionalFormatCell::new().set_rule(rule).set_format(format));
+        edit_workbook(|sheet| {
+            sheet.add_conditional_format(4, 3, 9, 3, &rules[0])?;
+            sheet.add_conditional_format(4, 3, 9, 3, &rules[1])
+        })
+    };
+    let assert_hidden =
+        |bytes| assert_refused(bytes, "line 5: cell D5", "change one of the colors");
+    assert_unchanged(&create_workbook(GreaterThan(10_000), LessThan(100)));
+    for (matching_rule, other_rule) in [
+        (GreaterThan(1499), GreaterThan(1500)),
+        (GreaterThanOrEqualTo(1500), GreaterThanOrEqualTo(1501)),
+        (LessThan(1501), LessThan(1500)),
+        (LessThanOrEqualTo(1500), LessThanOrEqualTo(1499)),
+        (EqualTo(1500), EqualTo(1501)),
+        (NotEqualTo(1501), NotEqualTo(1500)),
+        (Between(2000, 1500), Between(0, 1499)),
+        (NotBetween(1, 1499), NotBetween(1500, 2000)),
+    ] {
+        assert_hidden(create_workbook(matching_rule.clone(), GreaterThan(1)));
+        assert_hidden(create_workbook(GreaterThan(1), matching_rule.clone()));
+        assert_unchanged(&create_workbook(matching_rule.clone(), other_rule.clone()));
+        assert_unchanged(&create_workbook(other_rule, matching_rule));
+    }
+    // Any operand that is no constant could match, and so could one within floating-point error.
+    let bytes = create_workbook(GreaterThan(1), Between(7, 8));
+    assert_unchanged(&bytes);
+    for operand in ["$E$5*100", "NaN", "1499.9999999999998"] {
+        assert_hidden(replace_xml(&bytes, "<formula>8<", &format!("<formula>{operand}<")));
+    }
+}
+
+/// Excel takes each property from the first matching rule that sets it.
+#[test]
+#[should_panic(expected = "red text on a red fill is accepted")]
+fn known_issue_a_rule_hides_text_on_the_fill_of_a_rule_with_both_colors() {
+    let bytes = edit_workbook(|sheet| {
+        for format in [
+            Format::new().set_font_color(Color::Red),
+            Format::new().set_font_color(Color::White).set_background_color(Color::Red),
+        ] {
+            let rule = ConditionalFormatFormula::new().set_rule("=$E5=40").set_format(format);
+            sheet.add_conditional_format(4, 3, 4, 3, &rule)?;
+        }
+        Ok(sheet)
+    });
+    let result = read_amounts(bytes, &OPTIONS);
+    assert!(result.is_err(), "red text on a red fill is accepted: {result:?}");
+}
+
+#[test]
+#[should_panic(expected = "text wider than the standard width is accepted")]
+fn known_issue_a_text_amount_that_the_standard_width_cuts_off_is_accepted() {
+    // The column has 64 pixels, and the text takes 75.
+    let result = read_amounts(edit_workbook(|sheet| sheet.write(4, 3, "1,500,000.00")), &OPTIONS);
+    assert!(result.is_err(), "text wider than the standard width is accepted: {result:?}");
+}
+
+#[test]
+#[should_panic(expected = "text that its letters make too wide is accepted")]
+fn known_issue_a_text_amount_whose_letters_are_barely_too_wide_is_accepted() {
+    // The letters count as 13 pixels, and take over 20.
+    let bytes =
+        edit_workbook(|sheet| sheet.set_column_width_pixels(3, 72)?.write(4, 3, "USD 15,000.25"));
+    let result = read_amounts(bytes, &OPTIONS);
+    assert!(result.is_err(), "text that its letters make too wide is accepted: {result:?}");
 }
 
 #[test]

@@ -1,14 +1,18 @@
 //! Finds the conditional formats that could change what a cell says. Their conditions are formulas,
-//! which are not evaluated.
+//! which are not evaluated, except for a [`Comparison`] that selects a color.
 
 use super::Defect;
 use super::colors::{Gradient, Rgb};
+use super::comparison::Comparison;
 use super::package::{Attributes, MemoryBudget, Result};
 use super::regions::{Area, Effect, Regions};
 use super::styles::{Appearance, Styles};
 
 /// An upper bound on the memory for the effects of a rule, or of one color of a scale.
-const RULE_BYTES: usize = 256;
+const RULE_BYTES: usize = 512;
+
+/// A rule with more formulas is no comparison.
+const OPERAND_COUNT_MAX: usize = 2;
 
 /// The state of one `conditionalFormatting` element.
 #[derive(Default)]
@@ -21,6 +25,10 @@ pub struct ConditionalFormat {
     rule_format: Option<Appearance>,
     /// Whether the current rule matches no value above its operand.
     is_upper_bound: bool,
+    /// That of the current rule if its type is `cellIs`, or else empty.
+    operator: String,
+    /// The formulas of the current rule, each with its value if it is a constant.
+    operands: Vec<Option<f64>>,
 }
 
 impl ConditionalFormat {
@@ -44,6 +52,10 @@ impl ConditionalFormat {
                 self.rule_format = (!is_harmless).then(|| format.unwrap_or_default());
                 self.is_upper_bound =
                     matches!(&*get_attribute("operator"), "equal" | "lessThan" | "lessThanOrEqual");
+                let is_comparison = get_attribute("type") == "cellIs";
+                self.operator =
+                    if is_comparison { get_attribute("operator").into() } else { String::new() };
+                self.operands.clear();
             }
             ("colorScale" | "dataBar" | "iconSet", _) => {
                 if attributes.get_bool("showValue") == Some(false) {
@@ -75,10 +87,15 @@ impl ConditionalFormat {
         match name {
             // Reports often hide their zeros.
             "formula" if self.is_upper_bound && content == "0" => self.rule_format = None,
+            "formula" if self.operands.len() <= OPERAND_COUNT_MAX => {
+                self.operands.push(content.parse().ok().filter(|it: &f64| it.is_finite()));
+            }
             "cfRule" => {
+                let comparison = Comparison::new(&self.operator, &self.operands);
                 let scale = Gradient::from_stops(&self.scale_colors.take().unwrap_or_default());
-                self.effects.extend(scale.into_iter().map(Effect::Background));
-                self.effects.extend(self.rule_format.take().iter().flat_map(list_effects));
+                self.effects.extend(scale.into_iter().map(|it| Effect::Background(it, None)));
+                let format = self.rule_format.take();
+                self.effects.extend(format.iter().flat_map(|it| list_effects(it, comparison)));
             }
             "sqref" => self.areas = content.into(),
             "conditionalFormatting" if !self.effects.is_empty() => {
@@ -96,15 +113,17 @@ impl ConditionalFormat {
 }
 
 /// A rule that sets both the text color and the background does not depend on those of its cell.
-fn list_effects(format: &Appearance) -> Vec<Effect> {
+fn list_effects(format: &Appearance, comparison: Option<Comparison>) -> Vec<Effect> {
     let defect = vec![Effect::Defect(Defect::ConditionalFormat)];
     match (format.text_color, format.get_rule_background()) {
         _ if format.alters_content() => defect,
         (Some(color), Some(background)) if background.iter().any(|it| it.hides_text(color)) => {
             defect
         }
-        (Some(color), None) => vec![Effect::TextColor(color)],
-        (None, Some(background)) => background.into_iter().map(Effect::Background).collect(),
+        (Some(color), None) => vec![Effect::TextColor(color, comparison)],
+        (None, Some(background)) => {
+            background.into_iter().map(|it| Effect::Background(it, comparison)).collect()
+        }
         _ => Vec::new(),
     }
 }

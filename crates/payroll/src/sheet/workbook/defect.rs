@@ -30,6 +30,11 @@ pub enum Defect {
     TooWide,
     #[error("has a conditional format that could hide, strike or reformat it; delete that rule")]
     ConditionalFormat,
+    #[error(
+        "has a conditional format that could give its text the color of its background; change \
+         one of the colors, or delete that rule"
+    )]
+    ConditionalColor,
     #[error("looks like a date or a time; change its number format")]
     Date,
     #[error("has an unsupported number format; choose General or Number")]

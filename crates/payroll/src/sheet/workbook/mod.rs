@@ -1,6 +1,7 @@
 //! Excel workbooks. A used cell gives what a person who opens the file sees, or a [`Defect`].
 
 mod colors;
+mod comparison;
 mod conditional_format;
 mod defect;
 mod drawing;

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use super::Defect;
 use super::colors::{Gradient, Rgb};
+use super::comparison::Comparison;
 use super::package::{MemoryBudget, Result};
 
 pub const ROW_COUNT_MAX: u32 = 1 << 20;
@@ -21,11 +22,12 @@ pub struct Area {
 }
 
 /// What a region does to its cells. Whether a color hides a cell depends on the cell's other colors.
+/// A color without a [`Comparison`] could apply to any value.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Effect {
     Defect(Defect),
-    TextColor(Rgb),
-    Background(Gradient),
+    TextColor(Rgb, Option<Comparison>),
+    Background(Gradient, Option<Comparison>),
 }
 
 #[derive(Default)]

@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use csv::StringRecord;
 
 use super::colors::{BLACK, Gradient, WHITE, has_unreadable_pair};
+use super::comparison::Comparison;
 use super::drawing::EMU_PER_DIGIT;
 use super::number_format::{NumberFormat, format_date, format_stored_number};
 use super::parser::{DEFAULT_COLUMN_WIDTH, Grid, StoredCell, StoredRow, Value};
@@ -211,7 +212,12 @@ impl Worksheet {
             ColumnRole::Currency => defect.is_value_unknown(),
             ColumnRole::PayeeName => {
                 !stored_text.is_empty()
-                    && matches!(defect, Defect::StruckThrough | Defect::ConditionalFormat)
+                    && matches!(
+                        defect,
+                        Defect::StruckThrough
+                            | Defect::ConditionalFormat
+                            | Defect::ConditionalColor
+                    )
             }
         };
         ResolvedCell {
@@ -240,17 +246,22 @@ fn find_color_defect(
     if has_unreadable_pair(text_colors.clone(), background.iter().copied()) {
         return Some(Defect::Invisible);
     }
+    // How text compares with a number depends on the spreadsheet.
+    let could_apply = |comparison: Option<Comparison>| match (comparison, value) {
+        (Some(comparison), Value::Number(number)) => comparison.could_match(number),
+        _ => true,
+    };
     let rule_text_colors = effects.clone().filter_map(|effect| match effect {
-        Effect::TextColor(color) => Some(color),
+        Effect::TextColor(color, comparison) if could_apply(comparison) => Some(color),
         _ => None,
     });
     let rule_background = effects.filter_map(|effect| match effect {
-        Effect::Background(gradient) => Some(gradient),
+        Effect::Background(gradient, comparison) if could_apply(comparison) => Some(gradient),
         _ => None,
     });
     let background = background.iter().copied().chain(rule_background);
     has_unreadable_pair(text_colors.chain(rule_text_colors), background)
-        .then_some(Defect::ConditionalFormat)
+        .then_some(Defect::ConditionalColor)
 }
 
 /// Returns the width of `text` in digits, as in Calibri and Arial. For a letter it is a lower bound.
