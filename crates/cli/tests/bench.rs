@@ -39,6 +39,9 @@ const INIT_FLAGS: &str = "--shards 4 --accounts 400 --initial-balance 2000 --blo
 const LOCAL_RUN: &str = "bench load.toml --nodes 3 --data-dir data --json";
 const EXISTING_RUN: &str = "bench load.toml --config bursa-data/client.toml --json";
 
+/// A run ends with its last answer, so this timeout only ends a hang.
+const DRAIN_FLAG: &str = "--drain-seconds 120";
+
 fn create_directory(workload: &str) -> TestDirectory {
     let directory = TestDirectory::create();
     directory.write_file("load.toml", workload);
@@ -109,38 +112,62 @@ fn local_run_reports_every_transfer_and_writes_the_history() {
     assert_eq!(report["streams"]["retail"]["rejected"], rejected_count);
 }
 
+/// The generator skips transfers while all its 128 connections are busy. The whole load takes about
+/// 110 requests, so none is skipped however long the failover takes.
 #[test]
 fn a_run_through_http_survives_a_killed_node() {
-    let fault = format_fault(10, "kill", "leader_of_shard = 0");
-    let directory = create_directory(&format!("{WORKLOAD}{fault}"));
-    let output = directory.run_command(&format!("{LOCAL_RUN} --scale 10 --http=200"));
+    let workload = WORKLOAD.replace("end_block = 30", "end_block = 20");
+    let directory = create_directory(&(workload + &format_fault(5, "kill", "leader_of_shard = 0")));
+    let output = directory.run_command(&format!("{LOCAL_RUN} --scale 15 --http=300 {DRAIN_FLAG}"));
     let report = parse_clean_report(output, 30_000);
     assert!(report["streams"]["retail"]["rejected"].as_u64().unwrap() > 0);
     assert!(report["faults"][0]["resume_ms"].as_u64().is_some(), "{}", report["faults"]);
 }
 
+/// Sends 250,000 transfers in 2.5 s to a node that is paused for `pause_blocks`, requires that there
+/// is no violation, and returns the stream's report.
+///
 /// A paused node is an overload that does not depend on the machine's speed. The load starts
 /// during the pause, so that the window has its initial size.
-#[test]
-fn an_overload_is_shed_and_checked_with_each_kind_of_client() {
-    let fault = format_fault(0, "pause", "node = 0").replace("blocks = 10", "blocks = 30");
+fn run_overload(pause_blocks: u64, flags: &str) -> Value {
+    let fault = format_fault(0, "pause", "node = 0")
+        .replace("blocks = 10", &format!("blocks = {pause_blocks}"));
     let workload = WORKLOAD
         .replace("2_000", "1_000_000_000")
         .replace("start_block = 0", "start_block = 5")
         .replace("source = { shards = \"all\"", "source = { shards = [0]");
-    let directory = create_directory(&(workload + &fault));
-    let run_bench = |flags| {
-        let arguments = format!("bench load.toml --nodes 1 --json --scale 100 {flags}");
-        let output = directory.run_command(&arguments).assert_code(0);
-        let report: Value = serde_json::from_str(&output.stdout).unwrap();
-        let stream = &report["streams"]["retail"];
-        assert_eq!((&stream["offered"], &stream["unknown"]), (&250_000.into(), &stream["unsent"]));
-        assert!(report["generator_peak_rss_bytes"].as_u64().unwrap() > 0);
+    // A fault ends with the load, so an empty stream extends the load to `pause_blocks`.
+    let empty_stream = WORKLOAD[WORKLOAD.find("[[stream]]").unwrap()..]
+        .replace("retail", "empty")
+        .replace("end_block = 30", &format!("end_block = {pause_blocks}"))
+        .replace("transfers_per_block = 100", "transfers_per_block = 0");
+    let directory = create_directory(&(workload + &empty_stream + &fault));
+    let arguments = format!("bench load.toml --nodes 1 --json --scale 100 {flags}");
+    let output = directory.run_command(&arguments).assert_code(0);
+    let mut report: Value = serde_json::from_str(&output.stdout).unwrap();
+    assert!(report["generator_peak_rss_bytes"].as_u64().unwrap() > 0);
+    assert_eq!(report["streams"]["retail"]["offered"], 250_000);
+    report["streams"]["retail"].take()
+}
+
+#[test]
+fn an_overload_is_shed_and_checked_with_each_kind_of_client() {
+    let run_bench = |pause_blocks, flags: &str| {
+        let stream = run_overload(pause_blocks, &format!("{flags} {DRAIN_FLAG}"));
+        assert_eq!(stream["unknown"], stream["unsent"], "{flags:?}: {stream}");
         ["client_shed", "unsent"].map(|name| stream[name].as_u64().unwrap() > 0)
     };
-    assert_eq!(run_bench(""), [true, false]);
-    assert_eq!(run_bench("--no-client-shedding"), [false, false]);
-    assert!(!run_bench("--http --http-timeout-ms")[0]);
+    assert_eq!(run_bench(30, ""), [true, false]);
+    assert_eq!(run_bench(30, "--no-client-shedding"), [false, false]);
+    // The pause outlasts the timeout of every first request, so each batch is abandoned and resent.
+    assert!(!run_bench(140, "--http --http-timeout-ms=10000")[0]);
+}
+
+/// With the default timeout of 1 s, these clients keep a slow machine overloaded, and outcomes stay
+/// unknown (journal/bugs/K2-overload-outlasts-surge.md). The checker's promises must hold anyway.
+#[test]
+fn http_clients_that_resend_every_second_cause_no_violation() {
+    assert_eq!(run_overload(30, "--http --http-timeout-ms")["client_shed"], 0);
 }
 
 #[test]
