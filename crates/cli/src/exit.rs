@@ -3,7 +3,7 @@
 use std::io;
 
 use bursa_client::ClientError;
-use bursa_protocol::{CloseError, RequestError, TransferResult};
+use bursa_protocol::{CloseError, NodeId, RequestError, ShardId, TransferResult};
 
 use crate::context::WRITE_LOG;
 
@@ -33,6 +33,17 @@ pub struct NotFound(pub String);
 #[derive(Debug, thiserror::Error)]
 #[error("{0} has no outcome yet, but an attempt may still be saved. Resend it, or run: {1}")]
 pub struct NoOutcome(pub String, pub String);
+
+/// An earlier command's recovery may still rewind its shard, whatever this command does.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "node {node} is still writing an earlier recovery of shard {shard}, which may yet rewind that \
+     shard; check the node's disk, and repeat the command"
+)]
+pub struct PendingRecovery {
+    pub shard: ShardId,
+    pub node: NodeId,
+}
 
 /// A command has failed after it sent a write.
 #[derive(Debug, thiserror::Error)]
@@ -76,7 +87,10 @@ impl Exit {
     }
 
     pub fn from_error(error: &anyhow::Error) -> Self {
-        if error.is::<FailureAfterWrite>() || error.is::<NoOutcome>() {
+        if error.is::<FailureAfterWrite>()
+            || error.is::<NoOutcome>()
+            || error.is::<PendingRecovery>()
+        {
             return Self::Unknown;
         }
         if let Some(error) = error.downcast_ref() {

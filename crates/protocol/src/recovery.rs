@@ -118,10 +118,19 @@ pub struct LogEnd {
     pub state: HistoryPoint,
     pub condition: LogCondition,
     /// The lowest last entry of a candidate that the replica would vote for. Absent if it does not
-    /// vote. Above `last_entry` for a compared copy, or a log with a gap.
+    /// vote. Above `last_entry` for a compared copy, a log with a gap, or a pending recovery.
     pub vote_floor: Option<LogPosition>,
     /// The node's wall clock when it reported this.
     pub observed_unix_ms: u64,
+}
+
+impl LogEnd {
+    /// The `vote_floor` of a replica whose recovery may still complete. No candidate reaches it.
+    pub const PENDING_RECOVERY_FLOOR: LogPosition = LogPosition { term: u64::MAX, index: u64::MAX };
+
+    pub fn is_recovery_pending(&self) -> bool {
+        self.vote_floor == Some(Self::PENDING_RECOVERY_FLOOR)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

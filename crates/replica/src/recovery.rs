@@ -54,8 +54,6 @@ pub struct RecoveryStateMachine {
 /// What a replica that has stopped for a recovery returns to if that is aborted.
 struct Suspension {
     phase: Phase,
-    /// One of each kind that has arrived since. Some kinds are not repeated.
-    evidence: Vec<StateLossEvidence>,
 }
 
 enum Phase {
@@ -134,10 +132,12 @@ impl RecoveryStateMachine {
     /// Returns whether the replica's validity has changed, which the caller must persist.
     pub fn record_evidence(&mut self, evidence: StateLossEvidence) -> bool {
         use StateLossEvidence::*;
-        if let Some(Suspension { evidence: deferred, .. }) = &mut self.suspension
-            && !deferred.iter().any(|it| mem::discriminant(it) == mem::discriminant(&evidence))
-        {
-            deferred.push(evidence);
+        // Some evidence is not repeated, so it must survive an abort of the recovery, and a crash.
+        if let Some(Suspension { phase }) = self.suspension.take() {
+            self.phase = phase;
+            let has_changed = self.record_evidence(evidence);
+            self.stop_for_recovery();
+            return has_changed;
         }
         self.phase = match (&self.phase, evidence) {
             (Phase::Lost(_) | Phase::Removed | Phase::Stopped { .. }, _) => return false,
@@ -235,18 +235,16 @@ impl RecoveryStateMachine {
     pub fn stop_for_recovery(&mut self) {
         let stopped = Phase::Stopped { validity: self.get_validity(), can_rejoin: false };
         let phase = mem::replace(&mut self.phase, stopped);
-        self.suspension = Some(Suspension { phase, evidence: Vec::new() });
+        self.suspension = Some(Suspension { phase });
     }
 
-    /// Reverts [`Self::stop_for_recovery`]. Returns the evidence that the caller must record again.
-    #[must_use]
-    pub fn abort_recovery(&mut self) -> Vec<StateLossEvidence> {
-        let Suspension { phase, evidence } = self.suspension.take().expect("a recovery is pending");
+    /// Reverts [`Self::stop_for_recovery`].
+    pub fn abort_recovery(&mut self) {
+        let Suspension { phase } = self.suspension.take().expect("a recovery is pending");
         self.phase = phase;
         if let Some(disposal) = self.get_disposal_mut() {
             disposal.restart_tail_read();
         }
-        evidence
     }
 
     /// A lost replica is still rebuilt, since `--recover` is the remedy for a broken invariant.

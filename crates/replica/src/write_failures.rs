@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// Covers several retries.
-const PERSISTENT_FAILURE_DURATION: Duration = Duration::from_secs(3);
+pub const PERSISTENT_FAILURE_DURATION: Duration = Duration::from_secs(3);
 
 /// The failures of one writer since it last had nothing left to retry.
 #[derive(Clone, Copy, Default)]

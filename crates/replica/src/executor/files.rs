@@ -182,10 +182,7 @@ impl ShardExecutor {
                 && is_recovery_step
                 && self.file_scheduler.is_failing()
             {
-                pending.request_abort(format!(
-                    "node {} cannot write its state ({error}); check its disk, and repeat the command",
-                    context.node
-                ));
+                pending.record_write_failure(context.node, error);
             }
         }
     }

@@ -1,5 +1,6 @@
 //! On the operator's request, restarts a shard from this replica alone, in a new recovery epoch.
 
+use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use crate::snapshot::{SnapshotHeader, read_snapshot_header, write_snapshot_if};
 use crate::state_machine::StateMachine;
 use crate::wal_record::{DurableState, ReplicaValidity};
 use crate::wal_writer::RecordSequence;
+use crate::write_failures::PERSISTENT_FAILURE_DURATION;
 
 /// A recovery that is pending for longer is aborted once its shard has a leader. Until then, the
 /// operator's survey counts for more than a message that may precede it.
@@ -36,6 +38,8 @@ pub struct PendingRecovery {
     requests: Vec<RequestId>,
     /// The first term of the new recovery epoch.
     term: u64,
+    /// The latest recovery epoch that the survey or the replica knew of at the request.
+    known_epoch: u64,
     rewind: Arc<Rewind>,
     /// It omits entries that may have been committed, and are not retained yet.
     pub is_retention_due: bool,
@@ -50,13 +54,18 @@ pub struct PendingRecovery {
 
 impl PendingRecovery {
     /// Has no effect once the snapshot file may have been replaced.
-    pub fn request_abort(&self, reason: String) {
-        self.decision.request_abort(reason);
+    pub fn record_write_failure(&self, node: NodeId, error: impl Display) {
+        self.decision.request_abort(format!(
+            "node {node} cannot write its state ({error}); check its disk, and repeat the command"
+        ));
     }
 
-    fn record_leader(&self, leader: NodeId, now: Duration) {
-        if self.plan_expiry.is_some_and(|expiry| now >= expiry) {
-            self.request_abort(format!("node {leader} has led it since the request"));
+    fn record_leader(&self, leader: NodeId, term: u64, now: Duration) {
+        // A delayed recovery that was commanded before this one gives way to it.
+        let epoch = get_recovery_epoch(term);
+        let is_superseded = self.known_epoch < epoch && epoch < get_recovery_epoch(self.term);
+        if !is_superseded && self.plan_expiry.is_some_and(|expiry| now >= expiry) {
+            self.decision.request_abort(format!("node {leader} has led it since the request"));
         }
     }
 }
@@ -111,6 +120,7 @@ impl ShardExecutor {
         self.files.recovery_request = Some(PendingRecovery {
             requests: Vec::from_iter(request),
             term: draw_recovery_epoch_start(highest_term, rewind.plan_time, &mut self.rng),
+            known_epoch: get_recovery_epoch(highest_term),
             rewind: Arc::new(rewind),
             is_retention_due: has_omitted_events
                 || self.consensus.get_detached_entries().next().is_some(),
@@ -127,7 +137,7 @@ impl ShardExecutor {
         if let Some(pending) = &self.files.recovery_request
             && get_recovery_epoch(term) >= self.consensus.get_recovery_epoch()
         {
-            pending.record_leader(leader, context.get_time());
+            pending.record_leader(leader, term, context.get_time());
         }
     }
 
@@ -241,8 +251,11 @@ impl ShardExecutor {
                 ReplicaValidity::Suspect => LogCondition::Copied,
                 ReplicaValidity::Lost | ReplicaValidity::Diverged => LogCondition::Incomplete,
             },
-            vote_floor: (self.consensus.state)
-                .get_vote_floor(self.consensus.raft.get_promised_position()),
+            vote_floor: match pending.is_some_and(|it| it.decision.get_abort_reason().is_none()) {
+                true => Some(LogEnd::PENDING_RECOVERY_FLOOR),
+                false => (self.consensus.state)
+                    .get_vote_floor(self.consensus.raft.get_promised_position()),
+            },
             observed_unix_ms: context.now.unix_ms,
         })
     }
@@ -265,6 +278,12 @@ impl ShardExecutor {
         // A start trusts the snapshot only if the WAL ends in an intact record from before it.
         let is_state_durable =
             self.output.wal.get_durable_sequence(&context.wal) >= pending.state_sequence;
+        if !is_state_durable
+            && context.wal.is_out_of_space
+            && context.wal.get_busy_duration(context.get_time()) >= PERSISTENT_FAILURE_DURATION
+        {
+            pending.record_write_failure(context.node, "no space left for the WAL");
+        }
         if let Some(reason) = pending.decision.get_abort_reason() {
             self.abort_recovery(&reason, context);
         } else if !self.start_retention(context) && is_state_durable {
@@ -313,9 +332,7 @@ impl ShardExecutor {
             self.output.fail_request(request, RequestError::Invalid(message));
         }
         self.consensus.raft.step_down();
-        for evidence in self.consensus.state.abort_recovery() {
-            self.record_evidence(evidence, context);
-        }
+        self.consensus.state.abort_recovery();
         self.update_leadership(context);
         self.write_state();
     }

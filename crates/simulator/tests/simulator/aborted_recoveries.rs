@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, Request, RequestError, Response, Transfer};
+use bursa_protocol::{NodeId, Request, RequestError, Response, ShardSummary, Transfer};
 use bursa_simulator::{Loss, Stop};
 
 use crate::scenario::{Scenario, TIMEOUT};
@@ -10,6 +10,8 @@ use crate::scenario::{Scenario, TIMEOUT};
 #[derive(Clone, Copy, Debug)]
 enum DiskFault {
     Full,
+    /// Also fails writes to allocated space, as on a copy-on-write file system.
+    FullWal,
     FailingRename,
     /// Before the request, so that its state record hangs.
     Stalled,
@@ -47,6 +49,10 @@ impl Outage {
         let disk = self.scenario.cluster.get_disk(self.survivor);
         match fault {
             DiskFault::Full => disk.set_capacity(is_active.then_some(0)),
+            DiskFault::FullWal => {
+                disk.set_copy_on_write(is_active);
+                disk.set_capacity(is_active.then_some(0));
+            }
             DiskFault::FailingRename => disk.set_failing_prefix(is_active.then_some("snapshot-")),
             DiskFault::Stalled | DiskFault::StalledSnapshot => {
                 self.scenario.cluster.set_disk_stalled(self.survivor, is_active)
@@ -66,6 +72,11 @@ impl Outage {
         self.scenario.advance(Duration::from_secs(2));
     }
 
+    fn is_recovery_pending(&self) -> bool {
+        let log_end = self.scenario.get_replica(self.survivor, 0).log_end;
+        log_end.is_some_and(|end| end.is_recovery_pending())
+    }
+
     fn start_stopped_nodes(&mut self) {
         self.stopped_nodes.into_iter().for_each(|node| self.scenario.cluster.start_node(node));
     }
@@ -77,8 +88,10 @@ fn a_delayed_recovery_does_not_rewind_a_shard_whose_majority_has_returned() {
     for fault in [Full, FailingRename, Stalled, StalledSnapshot] {
         let mut outage = Outage::new();
         outage.send_request_with_fault(fault);
+        assert!(outage.is_recovery_pending(), "{fault:?}");
         outage.start_stopped_nodes();
         outage.scenario.advance(Duration::from_secs(10));
+        assert!(!outage.is_recovery_pending(), "{fault:?}");
         outage.set_fault(fault, false);
         outage.scenario.advance(Duration::from_secs(10));
 
@@ -92,14 +105,23 @@ fn a_delayed_recovery_does_not_rewind_a_shard_whose_majority_has_returned() {
 
 #[test]
 fn a_recovery_whose_writes_keep_failing_is_refused_and_leaves_a_voter() {
+    assert_recovery_is_refused(DiskFault::FailingRename);
+}
+
+#[test]
+fn a_recovery_without_space_for_the_wal_is_refused_and_leaves_a_voter() {
+    assert_recovery_is_refused(DiskFault::FullWal);
+}
+
+fn assert_recovery_is_refused(fault: DiskFault) {
     let mut outage = Outage::new();
-    outage.set_fault(DiskFault::FailingRename, true);
+    outage.set_fault(fault, true);
     let request = outage.create_request();
     let response = outage.scenario.request_node(outage.survivor, request).unwrap();
     let is_refused = matches!(&response, Response::Failed(RequestError::Invalid(message))
         if message.contains("cannot write its state"));
     assert!(is_refused, "{response:?}");
-    outage.set_fault(DiskFault::FailingRename, false);
+    outage.set_fault(fault, false);
     outage.scenario.advance(Duration::from_secs(10));
     assert_eq!(outage.scenario.cluster.find_leader(0), None);
 
@@ -125,4 +147,84 @@ fn a_pending_or_aborted_recovery_can_be_repeated() {
         outage.start_stopped_nodes();
         assert_eq!(outage.scenario.verify_recovery(TIMEOUT), Ok(()), "after {delay_s} s");
     }
+}
+
+#[test]
+fn a_delayed_recovery_does_not_abort_one_that_was_commanded_later() {
+    let mut outage = Outage::new();
+    outage.scenario.expect_loss([0], Loss::Noticed).unwrap();
+    outage.send_request_with_fault(DiskFault::StalledSnapshot);
+    let Outage { mut scenario, survivor, stopped_nodes: [later_node, _], .. } = outage;
+    scenario.cluster.start_node(later_node);
+    scenario.advance(Duration::from_secs(3));
+    let (_, plan) = scenario.plan_recovery(0, &[later_node]).expect("the node reports its log");
+    scenario.cluster.set_disk_stalled(later_node, true);
+    scenario
+        .cluster
+        .send_request(later_node, Request::RecoverShard { shard: 0, plan: plan.into() });
+    scenario.advance(Duration::from_secs(2));
+
+    scenario.cluster.set_disk_stalled(survivor, false);
+    scenario.wait_until(|it| it.cluster.find_leader(0) == Some(survivor));
+    scenario.advance(Duration::from_secs(2));
+    let log_end = scenario.get_replica(later_node, 0).log_end;
+    assert!(log_end.is_some_and(|end| end.is_recovery_pending()), "the later one was aborted");
+    scenario.cluster.set_disk_stalled(later_node, false);
+    scenario.step_until(|it| it.cluster.find_leader(0) == Some(later_node));
+}
+
+#[test]
+fn a_rollback_that_is_reported_during_a_pending_recovery_survives_a_restart() {
+    let mut scenario = Scenario::new(1, 3);
+    let image = scenario.cluster.get_disk(0).get_image();
+    scenario.settle_new_transfers(0, 1, 16);
+    scenario.advance(Duration::from_secs(2));
+    scenario.cluster.stop_node(2, Stop::Kill);
+    let missed_transfers = scenario.settle_new_transfers(0, 2, 8);
+    [0, 1].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.get_disk(0).restore_image(image);
+    scenario.cluster.start_node(0);
+    scenario.advance(Duration::from_secs(4));
+
+    let mut outage = Outage { scenario, survivor: 0, stopped_nodes: [1, 2], missed_transfers };
+    outage.set_fault(DiskFault::FailingRename, true);
+    let request = outage.create_request();
+    outage.scenario.cluster.send_request(0, request);
+    outage.scenario.advance(Duration::from_millis(100));
+    outage.scenario.cluster.start_node(2);
+    outage.scenario.advance(Duration::from_millis(2500));
+    assert!(outage.is_recovery_pending());
+    outage.scenario.cluster.stop_node(0, Stop::Kill);
+    outage.set_fault(DiskFault::FailingRename, false);
+
+    let Outage { mut scenario, missed_transfers, .. } = outage;
+    scenario.cluster.start_node(0);
+    scenario.advance(Duration::from_secs(10));
+    assert_eq!(scenario.cluster.find_leader(0), None, "a rolled-back replica has voted");
+    scenario.cluster.start_node(1);
+    scenario.assert_replayed(&missed_transfers);
+    scenario.assert_convergence();
+}
+
+/// The node stops right after the write of the snapshot, so neither a peer nor a survey sees it.
+#[test]
+#[should_panic(expected = "the recovery rewound a shard whose majority had returned")]
+fn known_issue_a_written_recovery_rewinds_a_shard_whose_majority_has_returned() {
+    let mut outage = Outage::new();
+    outage.scenario.expect_loss([0], Loss::Noticed).unwrap();
+    let (request, survivor) = (outage.create_request(), outage.survivor);
+    outage.scenario.cluster.send_request(survivor, request);
+    outage.scenario.step_until(|it| {
+        let has_recovered = |summary: ShardSummary| summary.recovery.recovery_count > 0;
+        it.get_replicas(0).iter().any(|(_, replica)| replica.summary.is_some_and(has_recovered))
+    });
+    outage.scenario.cluster.stop_node(survivor, Stop::Kill);
+    outage.scenario.cluster.drop_packets_in_flight(survivor);
+    outage.start_stopped_nodes();
+    outage.scenario.wait_until(|it| it.cluster.find_leader(0).is_some());
+    let balance = outage.scenario.get_balance(2);
+    outage.scenario.cluster.start_node(survivor);
+    outage.scenario.advance(Duration::from_secs(10));
+    let is_intact = outage.scenario.get_balance(2) == balance;
+    assert!(is_intact, "the recovery rewound a shard whose majority had returned");
 }

@@ -18,7 +18,7 @@ use super::Refusal;
 use super::key::{KeyOptions, KeySession};
 use super::recovery_report::{RecoveredShard, report_recoveries};
 use crate::context::{ClientOptions, Context, format_time};
-use crate::exit::Exit;
+use crate::exit::{Exit, PendingRecovery};
 use crate::overview::Overview;
 
 const LOSS_WARNING: &str = "The shard gets back every transfer that another shard still holds. \
@@ -39,7 +39,16 @@ pub struct ShardSelection {
 
 impl ShardSelection {
     async fn connect(&self, options: &ClientOptions) -> anyhow::Result<KeySession> {
-        self.key.connect(options, |shard| self.shard.is_none_or(|it| it == shard)).await
+        self.key.connect(options, |shard| self.contains(shard)).await
+    }
+
+    fn contains(&self, shard: ShardId) -> bool {
+        self.shard.is_none_or(|it| it == shard)
+    }
+
+    fn list_pending_recoveries(&self, overview: &Overview) -> Vec<PendingRecovery> {
+        let shards = (0..overview.leaders.len() as ShardId).filter(|&shard| self.contains(shard));
+        shards.flat_map(|shard| list_pending_recoveries(&overview.survey_shard(shard))).collect()
     }
 }
 
@@ -78,6 +87,14 @@ pub async fn recover_shards(
     arguments: RecoverArguments,
 ) -> anyhow::Result<Exit> {
     let session = arguments.selection.connect(options).await?;
+    let pending = arguments.selection.list_pending_recoveries(&session.overview);
+    run_steps(&session, options, plan_recoveries(&session, &arguments), pending).await
+}
+
+fn plan_recoveries<'a>(
+    session: &'a KeySession,
+    arguments: &RecoverArguments,
+) -> anyhow::Result<Vec<Step<'a>>> {
     let surveys = select_shards(&session.overview, arguments.selection.shard)?;
     let steps =
         surveys.into_iter().map(|survey| plan_step(&session.unknown_nodes, survey, arguments.node));
@@ -93,7 +110,7 @@ pub async fn recover_shards(
         ))
     );
     eprint!("{text}");
-    run_steps(&session, options, steps).await
+    Ok(steps)
 }
 
 pub async fn resume_shards(
@@ -101,6 +118,14 @@ pub async fn resume_shards(
     selection: ShardSelection,
 ) -> anyhow::Result<Exit> {
     let session = selection.connect(options).await?;
+    let pending = selection.list_pending_recoveries(&session.overview);
+    run_steps(&session, options, plan_resumptions(&session, &selection), pending).await
+}
+
+fn plan_resumptions<'a>(
+    session: &'a KeySession,
+    selection: &ShardSelection,
+) -> anyhow::Result<Vec<Step<'a>>> {
     let mut steps = Vec::new();
     for survey in select_shards(&session.overview, selection.shard)? {
         let is_lossless = match survey.get_condition() {
@@ -121,7 +146,14 @@ pub async fn resume_shards(
         steps.push(plan_step(&session.unknown_nodes, survey, None)?);
     }
     ensure!(!steps.is_empty(), Refusal("no shard waits on copied files".into()));
-    run_steps(&session, options, steps).await
+    Ok(steps)
+}
+
+fn list_pending_recoveries(survey: &ShardSurvey) -> Vec<PendingRecovery> {
+    let replicas = survey.replicas.iter();
+    let pending =
+        replicas.filter(|(_, it)| it.log_end.is_some_and(|end| end.is_recovery_pending()));
+    pending.map(|&(node, _)| PendingRecovery { shard: survey.shard, node }).collect()
 }
 
 fn select_shards(
@@ -182,8 +214,17 @@ fn plan_step<'a>(
 async fn run_steps(
     session: &KeySession,
     options: &ClientOptions,
-    steps: Vec<Step<'_>>,
+    steps: anyhow::Result<Vec<Step<'_>>>,
+    mut pending: Vec<PendingRecovery>,
 ) -> anyhow::Result<Exit> {
+    let (steps, planning_error) = match steps {
+        Ok(steps) => (steps, None),
+        Err(error) => (Vec::new(), Some(error)),
+    };
+    // A request to the same node gets the pending recovery's outcome.
+    for step in steps.iter().filter(|step| step.plan.is_some()) {
+        pending.retain(|it| (it.shard, it.node) != (step.survey.shard, step.node));
+    }
     let run_step = |Step { survey: ShardSurvey { shard, .. }, node, plan }| async move {
         let Some(plan) = plan else {
             return Ok(RecoveredShard { shard, node, end: None, is_lossless: false });
@@ -198,7 +239,10 @@ async fn run_steps(
             Err(error) => Err(convert_recovery_error(shard, error)),
         }
     };
-    let results: Vec<anyhow::Result<_>> = join_all(steps.into_iter().map(run_step)).await;
+    let mut results: Vec<anyhow::Result<_>> = join_all(steps.into_iter().map(run_step)).await;
+    // A pending recovery gives way to a later one.
+    pending.retain(|it| !results.iter().flatten().any(|recovered| recovered.shard == it.shard));
+    results.extend(planning_error.into_iter().chain(pending.into_iter().map(Into::into)).map(Err));
     if let Some(config_path) = &session.config_path {
         results.iter().flatten().for_each(|shard| trust_survivor(config_path, shard.node));
     }
@@ -289,6 +333,7 @@ fn describe_replica(replica: &ReplicaStatus) -> String {
             end.state.event_count,
             format_time(end.state.last_entry.unix_ms),
             match end.condition {
+                _ if end.is_recovery_pending() => "with a pending recovery",
                 LogCondition::Intact => "intact",
                 LogCondition::Copied => "a copy",
                 LogCondition::Incomplete => "incomplete",
@@ -383,6 +428,21 @@ mod tests {
             let error = collect_results::<()>([0, 1].map(create_result).into()).unwrap_err();
             assert_eq!(Exit::from_error(&error), Exit::Unknown, "refused_shard is {refused_shard}");
         }
+    }
+
+    #[test]
+    fn a_refusal_does_not_hide_a_pending_recovery() {
+        let mut statuses = [1, 2].map(|node| create_leaderless_status(node, Role::Recovering));
+        let end = statuses[1].replicas[0].log_end.as_mut().unwrap();
+        end.vote_floor = Some(LogEnd::PENDING_RECOVERY_FLOOR);
+        let pending = list_pending_recoveries(&ShardSurvey::new(&create_map(), 0, &statuses));
+        let [pending @ PendingRecovery { shard: 0, node: 2 }] =
+            <[_; 1]>::try_from(pending).unwrap()
+        else {
+            panic!("expected the pending recovery of node 2");
+        };
+        let results = vec![Err(pending.into()), Err(Refusal("shard 0 is open".into()).into())];
+        assert_eq!(Exit::from_error(&collect_results::<()>(results).unwrap_err()), Exit::Unknown);
     }
 
     #[test]
