@@ -32,7 +32,6 @@ paid by its file. A resent ordinary transfer with a version 8 id blocks its paye
 ([N83](N83-version-8-id-counts-as-payroll.md)).
 
 **Later.** A shard may not know of its earlier rewind, so [CL9](CL9-resend-pays-twice-after-hidden-rewind.md) compares lost rows after any rewind.
-For the same reason, `resend` now reads the [whole statement](resend-pays-a-row-after-an-old-rewind.md), and leaves regular salaries to their files.
 
 **Test.** In `crates/cli/tests/payroll_batches.rs`: `resend_withholds_a_retried_row_*`, `resent_rows_are_guarded_until_their_own_batch_claims_them`,
 `a_run_that_allows_repeated_payees_does_not_pay_a_row_that_was_resent_meanwhile` and `a_row_that_was_resent_with_a_reference_is_guarded_after_a_second_recovery`.

@@ -57,6 +57,8 @@ struct Resender<'a> {
     queues: BTreeMap<AccountId, VecDeque<usize>>,
     /// By payer, the paid rows of its batches when its payroll rows were compared with the history.
     paid_row_counts: BTreeMap<AccountId, u64>,
+    /// By payer and index of a withheld transfer, the total that is reserved up to and including it.
+    reserved_totals: BTreeMap<(AccountId, usize), Amount>,
     /// Since when every attempt has been refused.
     stalled_since: Option<Instant>,
 }
@@ -89,6 +91,7 @@ pub async fn resend_transfers(
         missing_legs: BTreeMap::new(),
         queues: BTreeMap::new(),
         paid_row_counts: BTreeMap::new(),
+        reserved_totals: BTreeMap::new(),
         stalled_since: None,
     };
     for (index, DetailedTransfer { transfer, .. }) in transfers.iter().enumerate() {
@@ -98,6 +101,7 @@ pub async fn resend_transfers(
     resender.withhold_invalid().await?;
     resender.withhold_repeated_rows().await?;
     resender.find_originals().await?;
+    resender.reserve_withheld_funds();
     resender.pay_funded().await?;
     Ok(resender.outcomes)
 }
@@ -275,6 +279,36 @@ impl Resender<'_> {
         legs.iter().map(|leg| leg.to).chain(legs.is_empty().then_some(transfer.to))
     }
 
+    /// A later transfer may have been funded through a withheld one. If it took that one's funds,
+    /// neither the operator nor a repetition could pay the withheld one.
+    fn reserve_withheld_funds(&mut self) {
+        use RejectReason::{PayeeAlreadyPaid, UnknownAccount, UnknownOriginal};
+        for (index, outcome) in self.outcomes.iter().enumerate() {
+            if let ResendOutcome::Withheld(PayeeAlreadyPaid | UnknownAccount | UnknownOriginal) =
+                outcome
+            {
+                let payer = self.transfers[index].transfer.from;
+                let total =
+                    self.get_reserved_amount(payer, index).saturating_add(self.get_amount(index));
+                self.reserved_totals.insert((payer, index), total);
+            }
+        }
+    }
+
+    /// Returns what the withheld transfers of `payer` before `index` need.
+    fn get_reserved_amount(&self, payer: AccountId, index: usize) -> Amount {
+        let mut totals = self.reserved_totals.range((payer, 0)..(payer, index));
+        totals.next_back().map_or(0, |(_, &total)| total)
+    }
+
+    /// Returns the unpaid amount of a transfer.
+    fn get_amount(&self, index: usize) -> Amount {
+        match self.missing_legs.get(&index) {
+            Some(legs) => legs.iter().map(|leg| leg.amount).sum(),
+            None => self.transfers[index].transfer.amount,
+        }
+    }
+
     async fn pay_funded(&mut self) -> Result<(), ClientError> {
         while !self.queues.is_empty() {
             if self.pay_chains(PayerOrder::Strict).await? {
@@ -310,18 +344,16 @@ impl Resender<'_> {
     }
 
     fn take_funded(&mut self, payer: &Account, order: PayerOrder, funded: &mut Vec<Attempt>) {
-        let queue = self.queues.get_mut(&payer.id).expect("only queued payers are fetched");
-        let get_amount = |index: usize| match self.missing_legs.get(&index) {
-            Some(legs) => legs.iter().map(|leg| leg.amount).sum(),
-            None => self.transfers[index].transfer.amount,
-        };
-        // Fees come only from what no queued transfer needs, so that they leave none unfunded.
-        let amounts = queue.iter().map(|&index| get_amount(index));
+        let mut queue = self.queues.remove(&payer.id).expect("only queued payers are fetched");
+        // Fees come only from what no unpaid transfer needs, so that they leave none unfunded.
+        let amounts = queue.iter().map(|&index| self.get_amount(index));
+        let amounts = amounts.chain([self.get_reserved_amount(payer.id, usize::MAX)]);
         let fee_share =
             amounts.fold(payer.get_available(), Amount::saturating_sub) / queue.len() as Amount;
         let (mut balance, mut position) = (payer.get_available(), 0);
         while let Some(&index) = queue.get(position) {
-            let (amount, max_fee) = (get_amount(index), self.transfers[index].transfer.max_fee);
+            let (amount, max_fee) =
+                (self.get_amount(index), self.transfers[index].transfer.max_fee);
             let lacks_original = self.originals.get(&index).is_some_and(|&original| {
                 use TransferResult::{Credited, Saved};
                 !matches!(
@@ -329,7 +361,8 @@ impl Resender<'_> {
                     ResendOutcome::Sent(Saved { .. } | Credited { .. })
                 )
             });
-            match balance.checked_sub(amount).filter(|_| !lacks_original) {
+            let reserved = self.get_reserved_amount(payer.id, index);
+            match balance.checked_sub(amount).filter(|&it| it >= reserved && !lacks_original) {
                 Some(remainder) => {
                     balance = remainder;
                     queue.remove(position);
@@ -339,8 +372,8 @@ impl Resender<'_> {
                 None => position += 1,
             }
         }
-        if queue.is_empty() {
-            self.queues.remove(&payer.id);
+        if !queue.is_empty() {
+            self.queues.insert(payer.id, queue);
         }
     }
 

@@ -317,20 +317,19 @@ async fn resend_withholds_a_row_whose_rerun_has_left_only_an_expired_restored_de
     assert_eq!(outcomes.await, [ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid)]);
 }
 
-/// The restored history has paid the row under another id, with a record or by version 0.1.0.
+/// The listed id stands for one that was paid in a history of which the shard has no record.
 #[tokio::test(start_paused = true)]
-async fn resend_withholds_a_row_whose_payee_was_paid_long_before_the_rewind() {
-    let stamp = Stamp { height: 0, unix_ms: CUT_UNIX_MS - 40 * DAY_MS };
-    let debit = Event { index: 0, stamp, ..create_debit(create_row_id(0), 1, 90) };
-    for has_record in [true, false] {
+#[should_panic(expected = "the row is sent again")]
+async fn known_issue_resend_pays_a_row_that_another_id_paid_over_a_day_before_the_cut() {
+    let is_withheld = async |paid_unix_ms| {
+        let stamp = Stamp { height: 0, unix_ms: paid_unix_ms };
+        let debit = Event { index: 0, stamp, ..create_debit(create_row_id(0), 1, 100) };
         let outcomes = resend_row(debit, move |page| {
-            page.batches[0].paid = PayrollPayments::default();
-            page.batches[0].paid.add_payments(1, 90, stamp.unix_ms);
-            page.batches.retain(|_| has_record);
-            page.unrecorded_until_unix_ms = (!has_record).then_some(stamp.unix_ms);
-            page.rewinds = vec![create_rewind(CUT_UNIX_MS + 1)];
+            page.batches[0].paid.last_unix_ms = paid_unix_ms;
+            page.rewinds = vec![create_rewind(NOW_UNIX_MS)];
         });
-        let expected = [ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid)];
-        assert_eq!(outcomes.await, expected, "has_record is {has_record}");
-    }
+        outcomes.await == [ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid)]
+    };
+    assert!(is_withheld(CUT_UNIX_MS - DAY_MS).await);
+    assert!(is_withheld(CUT_UNIX_MS - DAY_MS - 1).await, "the row is sent again");
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    AccountId, DetailedRecord, DetailedTransfer, Event, RejectReason, StatementCursor, Transfer,
-    TransferResult, Wait, is_payroll_id,
+    AccountId, Amount, DetailedRecord, DetailedTransfer, Event, PAYROLL_REPEAT_INTERVAL_MS,
+    PayrollBatch, RejectReason, Transfer, TransferResult, Wait, is_payroll_id,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -16,9 +16,10 @@ use super::{Attempt, CONCURRENT_LOOKUPS_MAX, ResendOutcome, Resender};
 #[derive(Default)]
 struct BatchActivity {
     paid_row_count: u64,
-    /// Of every payroll debit. An id shows neither its batch nor its time, and the list may come
-    /// from a history that diverged from this one at any point, so no debit is too old.
+    /// Since the first rewind.
     payees: BTreeSet<AccountId>,
+    /// In the day before it. A run would refuse to repeat them too.
+    earlier_payments: BTreeSet<(AccountId, Amount)>,
 }
 
 /// A row has no reference, but a list that is made from a results file may give it one.
@@ -56,9 +57,13 @@ impl Resender<'_> {
         }
         indexes.retain(|&index| {
             let parties @ (from, to) = get_parties(index);
-            let activity = activities[&from].as_ref();
-            activity.is_some_and(|it| it.payees.contains(&to) || counts[&parties] > 1)
-                || aliased.contains(&parties)
+            let payment = (to, transfers[index].transfer.amount);
+            activities[&from].as_ref().is_some_and(|it| {
+                it.payees.contains(&to)
+                    || it.earlier_payments.contains(&payment)
+                    || counts[&parties] > 1
+                    || aliased.contains(&parties)
+            })
         });
         for &index in &indexes {
             self.outcomes[index] = ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid);
@@ -104,23 +109,37 @@ async fn read_activity(
     payer: AccountId,
 ) -> Result<Option<BatchActivity>, ClientError> {
     let page = client.create_payroll_client(payer, "").get_batch().await?;
-    if page.rewinds.is_empty() {
+    // A list may have a row that any rewind has lost, however long ago.
+    let Some(rewind_point) = page.rewinds.iter().map(|it| it.point).min_by_key(|it| it.event_count)
+    else {
         return Ok(None);
-    }
+    };
+    // A rewind that the shard has not listed by itself repeats the next one, and began earlier.
+    let is_start_known = page.rewinds.get(1) != page.rewinds.first();
+    let rewind_point = is_start_known.then_some(rewind_point);
+    let (event_index, rewind_unix_ms) =
+        rewind_point.map_or((0, 0), |point| (point.event_count, point.last_entry.unix_ms));
     // Read before the statement, so that a debit which the statement lacks changes the count.
     let batches = client.list_payroll_batches(payer).await?;
     let paid_row_count = batches.iter().map(|it| it.paid.count).fold(0, u64::wrapping_add);
     let mut activity = BatchActivity { paid_row_count, ..Default::default() };
-    // A restored or resent debit has no batch, and neither has one that version 0.1.0 made.
-    if paid_row_count > 0
-        || page.may_have_batchless_debits
-        || page.unrecorded_until_unix_ms.is_some()
-    {
+    let start_unix_ms = rewind_unix_ms.saturating_sub(PAYROLL_REPEAT_INTERVAL_MS);
+    let has_paid = |batch: &PayrollBatch| batch.paid.last_unix_ms >= start_unix_ms;
+    // A restored or resent debit may be a rerun's, whose batch another rewind has lost.
+    // `has_restored_debits` would miss it once it has expired.
+    if batches.iter().any(has_paid) || page.may_have_batchless_debits {
+        let mut cursor = client.seek_statement(payer, start_unix_ms).await?;
+        cursor.event_index = cursor.event_index.min(event_index);
         let add_debit = |event: Event| {
-            let is_row = DetailedRecord::from(&event).is_payroll_debit();
-            activity.payees.extend(is_row.then_some(event.record.to));
+            if !DetailedRecord::from(&event).is_payroll_debit() {
+                return;
+            }
+            if event.index >= event_index {
+                activity.payees.insert(event.record.to);
+            } else {
+                activity.earlier_payments.insert((event.record.to, event.record.amount));
+            }
         };
-        let cursor = StatementCursor { event_index: 0, balance: 0 };
         client.visit_debits(payer, cursor, u64::MAX, add_debit).await?;
     }
     Ok(Some(activity))

@@ -126,3 +126,32 @@ fn known_issue_resend_pays_both_accounts_that_have_lost_one_external_id() {
     cluster.run_command("resend sent.csv");
     assert_ne!(cluster.get_balance(0), balance - 40_000, "the row is paid twice");
 }
+
+/// Lists a row of batch `feb` that pays account 2, a purchase that it funds, and a later debit.
+fn list_salary_and_later_debit(cluster: &TestCluster, salary: u32) {
+    let (row, purchase, debit) =
+        (derive_row_id("feb", "a", 0), create_transfer_id(), create_transfer_id());
+    let rows = format!("{row},0,2,{salary}\n{purchase},2,0,50\n{debit},0,1,50\n");
+    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{rows}"));
+}
+
+#[test]
+fn resend_pays_the_lost_row_of_a_regular_payee_after_a_first_rewind() {
+    let cluster = rewind_after_paid_row();
+    list_salary_and_later_debit(&cluster, 9800);
+    cluster.run_command("resend sent.csv").assert_code(0);
+    assert_eq!(get_balances(&cluster), [5_000, 995_000]);
+}
+
+#[test]
+fn resend_reserves_the_funds_of_a_withheld_row_from_later_transfers() {
+    let cluster = recover_after(10_000, |_| {});
+    run_payroll(&cluster, "run", "bonus", "a,2,10\n").assert_code(0);
+    list_salary_and_later_debit(&cluster, 9990);
+    cluster.run_command("resend sent.csv").assert_code(1).assert_contains("payee_already_paid");
+    assert_eq!(get_balances(&cluster), [0, 1_000]);
+
+    run_payroll(&cluster, "run", "feb", "a,2,9990\n").assert_code(0);
+    cluster.run_command("resend sent.csv").assert_code(0);
+    assert_eq!(get_balances(&cluster), [5_000, 995_000]);
+}

@@ -25,8 +25,10 @@ const CONCURRENT_LOOKUPS_MAX: usize = 256;
 const PRINTED_ROWS_MAX: usize = 20;
 
 const PAYROLL_ADVICE: &str = "\nA payroll run may have paid the rows with payee_already_paid under \
-    other ids. Run their payroll files again, and remove them from FILE. A run pays every pending \
-    row, so first cancel those that were rejected and must stay unpaid.";
+    other ids. Run their payroll files again. A run pays every pending row, so first cancel those \
+    that were rejected and must stay unpaid. If it reports a withheld row as rejected, run a file \
+    of only such rows with --retry-rejected. Remove the paid rows from FILE, since they reserve \
+    their payers' funds, and repeat this command.";
 
 #[derive(clap::Args)]
 pub struct Arguments {
