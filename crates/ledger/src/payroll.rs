@@ -504,6 +504,15 @@ impl BatchRecord {
         self.is_recent(cutoff_unix_ms) && self.digests.contains(&opening.content.digest)
     }
 
+    /// Returns the digests of the files with the payees and amounts of `opening`, under any ids.
+    pub fn find_same_payments(
+        &self,
+        opening: &PayrollOpening,
+    ) -> impl Iterator<Item = &ContentDigest> {
+        let prefix = &opening.content.digest[..PAYMENT_DIGEST_BYTES];
+        self.digests.iter().filter(move |digest| digest.starts_with(prefix))
+    }
+
     /// Estimates the memory that the record takes with its key.
     pub fn get_bytes(&self) -> u64 {
         let names = 2 * self.batch.name.len() + self.normalized_name.len();

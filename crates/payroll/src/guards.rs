@@ -6,7 +6,6 @@
 use bursa_client::ClientError;
 use bursa_protocol::{
     AccountId, Amount, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, PayrollOpening, PayrollReview,
-    UNCOMPARED_REVISION,
 };
 use foldhash::{HashMap, HashSet};
 use rayon::slice::ParallelSliceMut;
@@ -14,7 +13,6 @@ use rayon::slice::ParallelSliceMut;
 use crate::lookalikes::{could_have_lookalike, find_lookalikes};
 use crate::normalize::normalize_batch_name;
 use crate::payees::find_skipped_payees;
-use crate::payroll::derive_partial_digest;
 use crate::results::format_date;
 use crate::{Entry, Payee, Payroll, Problem, Row, RowState};
 
@@ -46,11 +44,8 @@ impl Payroll {
         if self.get_pending_entries().next().is_none() {
             return Ok(problems);
         }
-        let mut review = self.batch_client.check_batch(self.create_opening(overrides)).await?;
+        let review = self.batch_client.check_batch(self.create_opening(overrides)).await?;
         self.has_stored_rows = review.has_rows;
-        self.is_content_accepted = !review.needs_comparison;
-        // A retry is a new payment: another batch may have paid the row since its rejection.
-        review.needs_comparison |= self.has_retried_rows && !overrides.allows_same_content;
         problems.extend(self.find_conflicts(&review).await?);
         if review.similar_batch.is_none() && !overrides.allows_similar_name {
             problems.extend(self.probe_similar_names().await?);
@@ -72,18 +67,12 @@ impl Payroll {
     /// Records the batch on the payer's shard, with the payments that it has made so far. Returns
     /// the reasons why the shard refused it.
     pub async fn open_batch(&mut self, overrides: Overrides) -> Result<Vec<Problem>, ClientError> {
-        let is_uncompared = |entry: &Entry| entry.state != RowState::Pending && !entry.is_paid();
-        let has_uncompared_rows = self.entries.iter().any(is_uncompared);
-        // A recorded digest exempts all rows of its file from the comparison, under any references.
-        if has_uncompared_rows && !self.is_content_accepted {
-            self.content.digest = derive_partial_digest(self.content.digest);
-            self.has_stored_rows = false;
-        }
+        let has_failed = |entry: &Entry| entry.state != RowState::Pending && !entry.is_paid();
+        let has_failed_rows = self.entries.iter().any(has_failed);
         let opening = self.create_opening(overrides);
         // A file that pays nothing replaces the recorded one only if it finishes or extends it.
         let is_recorded = self.batch.as_ref().is_some_and(|batch| {
-            opening.paid.count
-                < batch.paid.count + u64::from(batch.is_complete || has_uncompared_rows)
+            opening.paid.count < batch.paid.count + u64::from(batch.is_complete || has_failed_rows)
         });
         if is_recorded && !opening.has_pending_rows {
             return Ok(Vec::new());
@@ -115,7 +104,7 @@ impl Payroll {
         opening: PayrollOpening,
         chunk_count: u32,
     ) -> Result<Option<PayrollReview>, ClientError> {
-        let revision = self.compared_revision.unwrap_or(UNCOMPARED_REVISION);
+        let revision = self.compared_revision.unwrap_or(u64::MAX);
         self.batch_client.open_batch(opening, chunk_count, revision, self.batch_version).await
     }
 

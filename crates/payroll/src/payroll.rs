@@ -6,13 +6,13 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bursa_client::{Client, ClientError, PayrollClient};
 use bursa_protocol::{
-    Account, AccountId, AccountStatus, Amount, ContentDigest, EncodedRows, PayrollBatch,
+    Account, AccountId, AccountStatus, Amount, EncodedRows, PAYMENT_DIGEST_BYTES, PayrollBatch,
     PayrollContent, PayrollPayments, Rewind, TransferId, TransferResult, TransferStatus,
 };
 use compact_str::CompactString;
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
-use ring::digest::{Context, SHA256, digest};
+use ring::digest::{Context, SHA256};
 
 use crate::lookalikes::{find_padded_accounts, is_exact_reading};
 use crate::payees::{UnavailableShards, find_unpayable_accounts, resolve_external_ids};
@@ -46,9 +46,6 @@ pub struct Payroll {
     /// The rows that have an account, as the payer's shard stores them.
     pub(crate) chunks: Vec<EncodedRows>,
     pub(crate) has_stored_rows: bool,
-    /// Whether the batch was recently opened with this content, or the payer overrides its guard.
-    pub(crate) is_content_accepted: bool,
-    pub(crate) has_retried_rows: bool,
     /// The payer's revision up to which no other batch repeats the pending rows.
     pub(crate) compared_revision: Option<u64>,
     /// The ledger's record of the batch, from before the rows were looked up.
@@ -148,8 +145,6 @@ impl Payroll {
             content,
             chunks,
             has_stored_rows: false,
-            is_content_accepted: false,
-            has_retried_rows: false,
             compared_revision: None,
             unrecorded_until_unix_ms: page.unrecorded_until_unix_ms,
             batch: page.batches.pop(),
@@ -178,6 +173,7 @@ impl Payroll {
         if page.may_have_batchless_debits {
             payroll.probe_later_ids().await?;
         }
+        payroll.update_id_digest();
         Ok(payroll)
     }
 
@@ -275,8 +271,23 @@ impl Payroll {
             entry.generation += 1;
             entry.id = derive_transfer_id(batch_name, &entry.row.get_key(), entry.generation);
             entry.state = RowState::Pending;
-            self.has_retried_rows = true;
         }
+        self.update_id_digest();
+    }
+
+    /// A recorded digest exempts a run from the comparison with other batches. An id that is
+    /// pending now was pending, and so compared, whenever a digest that covers it was recorded.
+    fn update_id_digest(&mut self) {
+        let hash_entry = |entry: &Entry| {
+            let payment = [entry.account.unwrap_or(UNRESOLVED), entry.row.amount];
+            let mut context = Context::new(&SHA256);
+            context.update(entry.id.as_bytes());
+            context.update(payment.map(u64::to_le_bytes).as_flattened());
+            u128::from_le_bytes(*context.finish().as_ref().first_chunk().expect("32 bytes"))
+        };
+        // A sum does not depend on the order of the rows.
+        let sum = self.entries.par_iter().map(hash_entry).reduce(|| 0, u128::wrapping_add);
+        self.content.digest[PAYMENT_DIGEST_BYTES..].copy_from_slice(&sum.to_le_bytes());
     }
 
     /// Returns the shards from which [`Self::find_problems`] could not read the payees' statuses.
@@ -418,13 +429,6 @@ pub(crate) fn compute_content(mut payments: Vec<Payment>) -> (PayrollContent, Ve
     };
     payments.truncate(payments.partition_point(|&(payee, _)| payee < UNRESOLVED));
     (content, encode_chunks(&payments))
-}
-
-/// Returns the digest that records a file of which only some unpaid rows were compared with the
-/// other batches. No file has it, so no run counts as resuming it.
-pub(crate) fn derive_partial_digest(file_digest: ContentDigest) -> ContentDigest {
-    let hash = digest(&SHA256, &[&b"partial"[..], &file_digest].concat());
-    hash.as_ref().try_into().expect("a SHA-256 digest has 32 bytes")
 }
 
 /// Gives a row without an account the one that its padded or escaped cell names. Returns a second

@@ -41,6 +41,8 @@ impl Payroll {
         let payments = self.entries.iter().filter_map(Entry::get_earlier_payment);
         let (content, chunks) =
             compute_content(payments.map(|(payee, amount, _)| (payee, amount)).collect());
+        // `complete_batch` names the file's own digest.
+        let content = if self.entries.iter().all(Entry::is_paid) { self.content } else { content };
         self.batch_client.store_chunks(content.digest, &chunks).await?;
         // The paid rows prove the name.
         let overrides = Overrides { allows_similar_name: true, ..Overrides::default() };

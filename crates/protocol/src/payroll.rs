@@ -26,11 +26,11 @@ pub const PAYROLL_REPEAT_INTERVAL_MS: u64 = 24 * 3600 * 1000;
 /// A batch keeps the set of its payees for this long after it was last opened or paid a row.
 pub const PAYROLL_CLAIM_RETENTION_MS: u64 = 7 * PAYROLL_REPEAT_INTERVAL_MS;
 
-/// The `compared_revision` of a client that has compared no rows.
-pub const UNCOMPARED_REVISION: u64 = u64::MAX;
-
-/// SHA-256 of a file's payees and amounts, in sorted order.
+/// The first [`PAYMENT_DIGEST_BYTES`] are those of the SHA-256 of a file's payees and amounts, in
+/// sorted order. The others also cover the rows' ids, unless an earlier version has computed them.
 pub type ContentDigest = [u8; 32];
+
+pub const PAYMENT_DIGEST_BYTES: usize = 16;
 
 /// Payees and amounts of one file. Only clients decode them, so a comparison costs the shard's
 /// leader no CPU time.
@@ -56,8 +56,7 @@ pub enum PayrollAction {
         opening: PayrollOpening,
         /// The number of stored chunks, or zero to add no rows.
         chunk_count: u32,
-        /// The [`PayrollReview::revision`] up to which the client has compared the rows. Unless it
-        /// is [`UNCOMPARED_REVISION`], it must be current even if the batch is resumed.
+        /// The [`PayrollReview::revision`] up to which the client has compared the rows.
         compared_revision: u64,
         /// The version of the record that the client has read. Other content replaces only that
         /// version, so a delayed request cannot undo a later run.

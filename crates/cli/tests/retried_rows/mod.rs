@@ -83,3 +83,26 @@ fn a_batch_with_a_rejected_row_is_resumed_without_its_override() {
 
     run_payroll(&cluster, "run", "bonus", JANUARY).assert_code(1).assert_contains("2 paid now");
 }
+
+#[test]
+fn new_references_for_rows_that_their_first_run_rejected_are_compared() {
+    let cluster = reject_january();
+    run_payroll(&cluster, "run --allow-same-content", "other", JANUARY).assert_code(0);
+    run_payroll(&cluster, "run", "jan", &JANUARY.replace("E-", "F-"))
+        .assert_code(1)
+        .assert_contains("same payees and amounts as batch \"other\"");
+    assert_eq!(get_balances(&cluster), [10_000, 20_000, 30_000]);
+}
+
+#[test]
+fn an_interrupted_retry_is_resumed_without_its_override() {
+    let cluster = reject_january();
+    run_payroll(&cluster, "run --allow-same-content", "bonus", JANUARY).assert_code(0);
+    let mut payroll = load_january(&cluster, "jan");
+    payroll.reset_rejected_rows();
+    let overrides = Overrides { allows_same_content: true, ..Default::default() };
+    assert_eq!(cluster.block_on(payroll.open_batch(overrides)).unwrap().len(), 0);
+
+    run_payroll(&cluster, "run --retry-rejected", "jan", JANUARY).assert_code(0);
+    assert_eq!(get_balances(&cluster), [20_000, 40_000, 60_000]);
+}

@@ -120,7 +120,7 @@ pub fn plan_request(
             return Ok(PayrollResponse::Chunks { chunks, next_key });
         }
         PayrollAction::Check(opening) => {
-            let review = review_opening(ledger, header, &key, &opening, true);
+            let review = review_opening(ledger, header, &key, &opening);
             return Ok(PayrollResponse::Review(review.into()));
         }
         PayrollAction::CheckMemory { digest, chunk_count, row_bytes } => {
@@ -140,9 +140,7 @@ pub fn plan_request(
             vec![BatchUpdate::StoreChunk { digest, index, rows }]
         }
         PayrollAction::Open { opening, chunk_count, compared_revision, batch_version } => {
-            // A client that compares although its file is recorded has rows that are newly pending.
-            let may_resume = compared_revision == UNCOMPARED_REVISION;
-            let review = review_opening(ledger, header, &key, &opening, may_resume);
+            let review = review_opening(ledger, header, &key, &opening);
             if review.replaced_version.is_some_and(|version| version != batch_version)
                 || review.similar_batch.is_some()
                 || review.identical_batch.is_some()
@@ -240,7 +238,6 @@ fn review_opening(
     header: &Header,
     key: &BatchKey,
     opening: &PayrollOpening,
-    may_resume: bool,
 ) -> PayrollReview {
     let (&(payer, ref name), unix_ms, rows) = (key, header.unix_ms, ledger.payroll.get_rows());
     let (mut opened, mut revision) = (Vec::new(), rows.get_revision(payer));
@@ -273,16 +270,16 @@ fn review_opening(
     // What was accepted when the batch was opened does not stop it from being resumed.
     let checks_name =
         !opening.allows_similar_name && own_records.is_empty() && opening.paid.count == 0;
-    let has_rows = |name: &str| rows.has_file(&(payer, name.into()), opening.content.digest);
+    let has_rows = rows.has_file(key, opening.content.digest);
     // An earlier file without rows may have expired before another one made the batch recent.
-    let is_resumed = may_resume
-        && own_records.iter().any(|record| {
-            record.has_recent_content(opening, cutoff_unix_ms)
-                && (record.batch.content == opening.content || has_rows(name))
-        });
+    let is_resumed = own_records.iter().any(|record| {
+        record.has_recent_content(opening, cutoff_unix_ms)
+            && (record.batch.content == opening.content || has_rows)
+    });
     let needs_comparison = !opening.allows_same_content && opening.has_pending_rows && !is_resumed;
     let is_identical = |other: &BatchRecord| {
-        other.has_recent_content(opening, cutoff_unix_ms) && !has_rows(&other.batch.name)
+        let lacks_rows = |&digest| !rows.has_file(&(payer, other.batch.name.clone()), digest);
+        other.is_recent(cutoff_unix_ms) && other.find_same_payments(opening).any(lacks_rows)
     };
     let own_name = BatchName { name, normalized_name: &opening.normalized_name };
     let similar = get_others().find(|other| checks_name && own_name.is_similar(other.get_name()));
@@ -293,7 +290,7 @@ fn review_opening(
         identical_batch: identical.map(|record| record.batch.clone()),
         needs_comparison,
         revision,
-        has_rows: has_rows(name),
+        has_rows,
         replaced_version: replaced.map(|record| record.get_version()),
     }
 }

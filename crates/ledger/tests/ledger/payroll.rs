@@ -212,11 +212,10 @@ fn a_similar_name_conflicts_for_ever_and_the_same_content_for_a_day() {
         cluster.open_batch("bonus", PayrollOpening { allows_same_content: true, ..bonus.clone() }),
         []
     );
-    let (chunk_count, compared_revision, batch_version) = (0, UNCOMPARED_REVISION, 0);
-    let action =
-        PayrollAction::Open { opening: bonus, chunk_count, compared_revision, batch_version };
-    let response = cluster.execute(0, create_operation("bonus", action));
-    assert_eq!(get_conflicts(response), [], "a resumed batch needs no override");
+    let mut renamed = bonus.clone();
+    renamed.content.digest[PAYMENT_DIGEST_BYTES] ^= 1;
+    assert_eq!(cluster.open_batch("bonus", bonus), [], "a resumed batch needs no override");
+    assert_eq!(cluster.open_batch("bonus", renamed).len(), 1, "other ids are no resumption");
 
     cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS + EXPIRY_DELAY_MS);
     assert_eq!(cluster.open_batch("feb", create_opening("feb", 1)), []);
