@@ -15,10 +15,11 @@ The recovery report lists only the accounts of the latest recovery.
 
 **Risks.** The fix only withholds more. The likeliest harm is that an unrelated new payee stops a row, which is tested with `--accounts`.
 
-**Left open.** Two accounts that have lost the same external id in two recoveries are not related, so list only one of their rows. Relating all accounts without an
-external id would withhold the rows of any two new payees after one recovery, and a rerun would not fund what those accounts have spent:
-`known_issue_resend_pays_both_accounts_that_have_lost_one_external_id`.
+**Follow-up.** Two accounts that had lost one external id in two recoveries each got the row. From their shard's second rewind on, accounts without an external id are
+related, unless `--accounts` lists them all. Relating them after the first would withhold the rows of any two new payees, which a test guards against. The rule relies on
+the shard's list of rewinds, which a [restore of an abandoned history](resend-pays-a-row-after-an-old-rewind.md) can shorten.
 
 **Cost.** `resend` reads the accounts of the payer's payroll payees on the shards of its lost rows. `resend_transfers` takes the former external ids.
 
-**Test.** `resend_withholds_a_row_that_a_rerun_has_paid_to_the_payees_new_account` and `resend_pays_the_former_account_of_a_payee_once` in `crates/cli/tests/lost_transfers/mod.rs`.
+**Test.** `resend_withholds_a_row_that_a_rerun_has_paid_to_the_payees_new_account`, `resend_pays_the_former_account_of_a_payee_once`,
+`resend_withholds_the_rows_of_two_accounts_that_have_lost_one_external_id` and `resend_pays_two_accounts_that_have_lost_their_external_ids_in_one_recovery` in `crates/cli/tests/lost_transfers/mod.rs`.

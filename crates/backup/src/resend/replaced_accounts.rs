@@ -29,7 +29,8 @@ impl Resender<'_> {
         let last_named_ids = BTreeMap::from_iter(named().map(|(_, id)| (get_shard(id), id)));
 
         let (mut aliased, mut first_unknown_ids) = (BTreeSet::new(), BTreeMap::new());
-        for id in accounts.values().filter(|it| it.external_id.is_none()).map(|it| it.id) {
+        let unnamed = || accounts.values().filter(|it| it.external_id.is_none()).map(|it| it.id);
+        for id in unnamed() {
             let replacement = match self.former_external_ids.get(&id) {
                 Some(external_id) => named_accounts.get(external_id),
                 // Any later account of its shard may have replaced it.
@@ -43,6 +44,14 @@ impl Resender<'_> {
         let follows_unknown =
             |&id: &AccountId| first_unknown_ids.get(&get_shard(id)).is_some_and(|&it| it < id);
         aliased.extend(named().map(|(_, id)| id).filter(follows_unknown));
+        // A second recovery may have dropped the same external id from the replacement.
+        for (&shard, &unknown_id) in &first_unknown_ids {
+            let ids = Vec::from_iter(unnamed().filter(|&id| get_shard(id) == shard));
+            let shard_client = self.client.create_payroll_client(unknown_id, "");
+            if ids.len() > 1 && shard_client.get_batch().await?.rewinds.len() > 1 {
+                aliased.extend(ids);
+            }
+        }
         Ok(&aliased & payees)
     }
 }

@@ -113,8 +113,7 @@ fn known_issue_resend_withholds_a_payment_and_its_refund_after_a_restored_debit(
 }
 
 #[test]
-#[should_panic(expected = "the row is paid twice")]
-fn known_issue_resend_pays_both_accounts_that_have_lost_one_external_id() {
+fn resend_withholds_the_rows_of_two_accounts_that_have_lost_one_external_id() {
     let [external_id, _] = list_external_ids();
     let (mut cluster, first_account) = drop_external_id(&external_id);
     let mut second_account = 0;
@@ -123,8 +122,28 @@ fn known_issue_resend_pays_both_accounts_that_have_lost_one_external_id() {
     let rows = format!("{first_id},0,{first_account},200\n{second_id},0,{second_account},200\n");
     cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{rows}"));
     let balance = cluster.get_balance(0);
-    cluster.run_command("resend sent.csv");
-    assert_ne!(cluster.get_balance(0), balance - 40_000, "the row is paid twice");
+    for command in ["resend sent.csv --accounts accounts.csv", "resend sent.csv"] {
+        cluster.run_command(command).assert_code(1).assert_contains("payee_already_paid");
+    }
+    assert_eq!(cluster.get_balance(0), balance);
+
+    // Accounts that had different external ids are not related.
+    let text = format!("external_id,account\n{external_id},{first_account}\nb,{second_account}\n");
+    cluster.directory.write_file("accounts.csv", text);
+    cluster.run_command("resend sent.csv --accounts accounts.csv").assert_code(0);
+}
+
+#[test]
+fn resend_pays_two_accounts_that_have_lost_their_external_ids_in_one_recovery() {
+    let mut accounts = [0; 2];
+    let cluster = recover_after(10_000, |cluster| {
+        accounts = list_external_ids().map(|id| create_paid_account(cluster, &id));
+    });
+    let rows =
+        accounts.map(|it| format!("{},0,{it},200\n", derive_row_id("jan", &it.to_string(), 0)));
+    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{}", rows.concat()));
+    cluster.run_command("resend sent.csv").assert_code(0);
+    assert_eq!(accounts.map(|id| cluster.get_balance(id)), [20_100; 2]);
 }
 
 /// Lists a row of batch `feb` that pays account 2, a purchase that it funds, and a later debit.
