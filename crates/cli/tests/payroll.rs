@@ -466,7 +466,7 @@ fn a_payment_that_resembles_a_title_or_a_signature_is_refused_if_its_payee_exist
     let titles = "Payer,0,Bonus 4\nMonth,1,FY27\nCost center,2,Q1\nDepartment,4,Page 1 of 1";
     cluster
         .directory
-        .write_file("pay.csv", &format!("{titles}\nreference,account,amount\nE1,3,5\n"));
+        .write_file("pay.csv", format!("{titles}\nreference,account,amount\nE1,3,5\n"));
     cluster.run_json("payroll check pay.csv --from 0 --batch weekly", 0);
 }
 
