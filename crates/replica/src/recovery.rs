@@ -155,6 +155,19 @@ impl RecoveryStateMachine {
         (self.phase, self.was_vote_suspended) = (Phase::for_suspect(now), true);
     }
 
+    /// Does the same to a replica that was active until it stopped for a pending recovery. Returns
+    /// whether its validity must be persisted.
+    pub fn suspend_vote_during_recovery(&mut self, now: Duration) -> bool {
+        let was_active =
+            |it: &mut Suspension| matches!(it.phase, Phase::Valid | Phase::Compared { .. });
+        let is_affected = self.suspension.take_if(was_active).is_some();
+        if is_affected {
+            self.suspend_vote(now);
+            self.stop_for_recovery();
+        }
+        is_affected
+    }
+
     pub fn was_vote_suspended(&self) -> bool {
         self.was_vote_suspended
     }

@@ -87,6 +87,9 @@ impl ShardExecutor {
 
     /// Takes the replica out of consensus until its log is compared, or a leader has replaced it.
     pub(super) fn suspend_vote(&mut self, context: &NodeContext) {
+        if self.consensus.state.suspend_vote_during_recovery(context.get_time()) {
+            return self.record_inactivity(context);
+        }
         if self.is_empty() || !self.consensus.state.is_active() {
             return;
         }

@@ -120,6 +120,19 @@ fn a_lost_replica_never_votes_again_but_applies_its_commits() {
 }
 
 #[test]
+fn a_vote_that_is_suspended_during_a_recovery_stays_suspended_after_its_abort() {
+    let mut machine = create_machine(ReplicaValidity::Valid);
+    assert!(!machine.suspend_vote_during_recovery(START));
+    machine.stop_for_recovery();
+    assert!(machine.suspend_vote_during_recovery(START));
+    assert!(!machine.suspend_vote_during_recovery(START));
+    assert!(machine.is_stopped());
+    assert_eq!(machine.record_log(LAST_ENTRY), ReplicaValidity::Suspect);
+    machine.abort_recovery();
+    assert!(!machine.is_active() && machine.was_vote_suspended());
+}
+
+#[test]
 fn state_is_discarded_only_for_the_epoch_that_contains_it() {
     let mut machine = create_machine(ReplicaValidity::Lost);
     assert!(!run_check(&mut machine, SUCCESSOR, Containment::Contained));
