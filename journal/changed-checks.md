@@ -193,10 +193,11 @@ A model that wrote none of them read every removed or altered line of an existin
 |---|---|---|---|
 | `6b55ad8` | `cancel_succeeds_while_another_shard_is_dead_closed_or_stalled` | Its stalled case had been changed to expect a 503, which was weaker. [That fix was undone](bugs/CL6-cancel-search.md), and the case and the slow shard's expected failure are back. Two cases of leaderless shards are new. | Stricter |
 | `25116bd` | The expected failure of a wide split | Restored unchanged when [that fix was undone](bugs/wide-split-starves.md). The tests of its reserve went with it. | As strict |
-| `fab392e` | `resend_withholds_a_row_whose_rerun_precedes_the_rewind` | It required `resend` to pay another amount to a payee of an earlier batch. That row must now be withheld, and paid once by its file. It also replaces the expected failure for a corrected amount. | As strict. The old result was the [bug](bugs/resend-pays-a-row-after-an-old-rewind.md), since such a row equals a corrected one, and 0.2.0 has no `resend`. A new payee must still be paid, and the balances are exact. |
-| `fab392e`, `f54cf00` | The expected failure for a payment over a day before the cut | `resend_withholds_a_row_whose_payee_was_paid_long_before_the_rewind` | Stricter: 40 days, another amount, and with or without a record |
 | `fab392e`, `f54cf00` | The two expected failures of [TP4](bugs/TP4-replaced-row-after-0.2.0-recovery.md) | They mocked a `guarded_since_unix_ms` that such a shard no longer reports. One test has both cuts with the new value, and a ledger test checks that value. | As strict. The ledger test has one cut, but the value does not depend on the cut. `a_new_batch_is_checked_for_replaced_rows_until_the_rewind_expires` covers the removed control of a recent reopening. |
-| `6c84194` | `a_similar_name_conflicts_for_ever_and_the_same_content_for_a_day` | It resumed its batch with `compared_revision` 0, which now asks the shard to [enforce a comparison](bugs/UL4-retry-skips-repeat-guard.md). It sends `UNCOMPARED_REVISION`. | As strict. The client already sent that value for a resumption, and the expected result is the same. |
+| `73cdf46` | `resend_withholds_a_row_whose_payee_was_paid_long_before_the_rewind` | Removed with the [undone fix](bugs/resend-pays-a-row-after-an-old-rewind.md) that it came with. The two expected failures are back. | As strict as in the last release |
+| `d21fffe` | The expected failure of two accounts that lost one external id | [Fixed](bugs/UL3-resend-pays-former-account.md), and now a regression test with an exact balance | Stricter |
+| `17789e2` | `a_run_through_http_survives_a_killed_node` | The 30,000 transfers take about 110 requests instead of 165, so that they [fit the generator's pool](bugs/test-http-load-fills-the-pool.md). The drain timeout is 120 s instead of 20 s. | The same assertions, with a longer timeout |
+| `17789e2` | `an_overload_is_shed_and_checked_with_each_kind_of_client` | The HTTP client's timeout is 10 s instead of 1 s, and its pause 14 s instead of 3 s. The run with 1 s is a test of its own, which only forbids violations. | **Weaker:** no real-process test requires that overload to end, which [depends on the machine's speed](bugs/test-requires-a-resend-storm-to-end.md) |
 | `edbdd6f` | `two_recoveries_that_share_an_epoch_stop_the_shard_although_one_is_outside_the_placement` | The stalled node is also cut off until its write is done, since it would now [abort its recovery](bugs/UO1-pending-recovery-rewinds-later.md) | As strict. The assertions still require two recoveries in one epoch and a stopped shard. The former schedule has no test: those of an abort use a returning majority, and not a second recovery. |
 | `4b81876` | `restore_does_not_choose_between_a_cluster_and_a_copy_of_its_files` | Converts each of three manifests in turn, instead of one | Stricter |
 | `c8af7b3` | The expected failure of a truncated export | `an_export_over_http_1_0_declares_its_length_while_the_account_is_paid` | Stricter |

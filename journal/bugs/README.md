@@ -319,13 +319,15 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [A payroll beyond its memory limit exited with 4](payroll-memory-limit-exits-as-unknown.md) | Fixed |
 |  | [`repair-archive --all` reported lost history that two nodes held](refill-misses-local-segments.md) | Fixed |
 |  | [The steps after a restore paid a rejected payroll row](rerun-pays-a-row-whose-rejection-was-lost.md) | Narrowed; the rest is shown unfixable |
-|  | [`resend` paid a retried row twice after an older rewind](resend-pays-a-row-after-an-old-rewind.md) | Fixed |
+|  | [`resend` paid a retried row twice after an older rewind](resend-pays-a-row-after-an-old-rewind.md) | Narrowed; a further fix was undone |
 |  | [`resend` paid retried rows twice after a recovery from a replica that missed a restore](resend-misses-a-rewind-that-the-survivor-missed.md) | Fixed |
 |  | [A batch's restored second payment to a payee blocked that payee for 7 days](second-payment-of-a-batch-blocks-its-payee.md) | Fixed |
 |  | [The simulator's checker read a ledger that was in a job](checker-reads-ledger-in-job.md) | Fixed |
 |  | [`recover-shard --node` rewound a working shard during a leadership transfer](recovery-during-leadership-transfer.md) | Fixed |
 |  | [Tests paid with random ids that could collide with archived ones](test-ids-collide-with-archived-ones.md) | Fixed |
 |  | [A test took one page of the feed for the whole feed](test-reads-one-feed-page.md) | Fixed |
+|  | [A test's HTTP load filled the generator's pool during a slow failover](test-http-load-fills-the-pool.md) | Fixed |
+|  | [A test required an overload by HTTP resends to end on any machine](test-requires-a-resend-storm-to-end.md) | Test replaced; K2 stays open |
 |  | [Tests assumed that a load leaves the preferred leader unchanged](tests-assume-a-fixed-preferred-leader.md) | Fixed |
 | CL9 | [`resend` paid both ids of a retried row after a recovery and one restore](CL9-resend-pays-twice-after-hidden-rewind.md) | Fixed |
 |  | [A statement that spanned a recovery kept a lost balance](statement-spans-recovery.md) | Fixed |
@@ -355,13 +357,22 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [With a wrong clock, each former replica stopped one recovery](each-replica-stops-a-recovery.md) | Narrowed |
 | UC1 | [While disks were slow, a shard whose leader had stopped elected no other](UC1-no-election-on-slow-disks.md) | Narrowed |
 | UW6 | [A restarted voter waited up to a minute for an election](UW6-restarted-voter-waits-for-election.md) | Fixed |
+| UR1 | [A delayed recovery aborted one that was commanded later, from a newer log](UR1-delayed-recovery-aborts-later-one.md) | Fixed |
 | UR2 | [While one shard was stalled, every cancel failed](UR2-stalled-shard-fails-every-cancel.md) | Fixed |
+| UR3 | [A rollback that was reported during a pending recovery was forgotten at a restart](UR3-pending-recovery-forgets-rollback.md) | Fixed |
+| UR4 | [A repeated `recover-shard` exited with 1 beside a recovery that later rewound the shard](UR4-repeat-refuses-committed-recovery.md) | Exit code fixed; the rewind is open |
+|  | [A recovery without space for the WAL was never aborted](full-wal-never-aborts-recovery.md) | Fixed |
 | UC2 | [On full disks, a closure neither completed nor reported `blocked_by`](UC2-closure-stalls-on-full-disks.md) | Fixed |
 | UC3 | [A closed shard, and the audit, reported `no_leader`](UC3-closed-shard-reported-as-leaderless.md) | Fixed, except in a transfer's `reason` |
 | UC4 | [After a recovery and a resend, a split's trace named the wrong first payee](UC4-split-trace-names-wrong-first-payee.md) | Fixed |
 | UL1 | [Payroll paid workbook rows that their colors hid](UL1-workbook-row-hidden-by-color.md) | Fixed |
 | UL2 | [The search showed an open hold as "No outcome", and an old credit as cancelled](UL2-open-hold-and-old-credit-misreported.md) | Fixed |
-| UL3 | [`resend` paid a retried row again to the payee's former account](UL3-resend-pays-former-account.md) | Narrowed |
+| UL3 | [`resend` paid a retried row again to the payee's former account](UL3-resend-pays-former-account.md) | Fixed |
+| UP1 | [`resend` spent the funds of the salaries that it withheld](UP1-resend-spends-withheld-funds.md) | Fixed |
+| UP2 | [The file did not pay a withheld row whose rejection was in the backup](UP2-file-does-not-pay-withheld-retry.md) | Fixed |
+| UP3 | [New references for rejected rows skipped the repeat guard](UP3-new-references-skip-repeat-guard.md) | Fixed |
+| UP4 | [Payroll refused legible workbooks and ordinary titles](UP4-legible-payroll-files-refused.md) | Fixed |
+| UP5 | [After a recovery, the file of the withheld salaries was refused](UP5-file-of-withheld-salaries-is-refused.md) | Fixed |
 | UL4 | [`--retry-rejected` skipped the repeat guard](UL4-retry-skips-repeat-guard.md) | Fixed |
 | UL5 | [Payroll dropped an existing payee as a title or a signature](UL5-payee-skipped-as-title.md) | Fixed |
 | UL6 | [Payroll paid `USD.50` as 50.00](UL6-point-after-currency-code.md) | Fixed |
