@@ -202,6 +202,7 @@ A model that wrote none of them read every removed or altered line of an existin
 | `4b81876` | `restore_does_not_choose_between_a_cluster_and_a_copy_of_its_files` | Converts each of three manifests in turn, instead of one | Stricter |
 | `c8af7b3` | The expected failure of a truncated export | `an_export_over_http_1_0_declares_its_length_while_the_account_is_paid` | Stricter |
 | `a9d7ddf` | The expected failure of a drill's split map, and `a_merged_change_survives_the_late_refusal_of_a_drills_map` | The first is an ordinary test with the same body. The second has its limits of 25 s and 10 s again. | Stricter |
+| The revert of `a9d7ddf` | Its four tests of the [undone fix](bugs/drill-map-splits-cluster.md) | The expected failure is back, and the two tests of one map after a drill are removed. The test of a real recovery no longer requires the voters to adopt its map before its node returns, or a later token to reach every node. The limits of 25 s and 10 s stay. | As strict as in the last release, by its author |
 | `a2c3507`, `6b55ad8`, `cac372e`, `f62733c` | The expected failures of the retired store, the burn's cancel, the barely too wide number and the foreign cursor | Ordinary tests with more cases and exact results | Stricter |
 | `400ca3a` | The two expected failures of a closed shard 0 in `recovered_map.rs`, and their control | They required a closed shard to answer an audit, which `set-archive` no longer needs. The two `a_closed_map_shard_*` tests run the steps without a cut, and `crates/cli/tests/backup/recovery.rs` runs the command. | As strict, by another reader; see below |
 

@@ -384,7 +384,9 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | UO4 | [A failed `add-node` left a partial directory](UO4-partial-node-directory.md) | Fixed |
 | UO5 | [`restore` chose between two backups of 0.2.0 that a recovery separates](UO5-restore-across-0.2.0-recovery.md) | Fixed |
 | UO6 | [An interrupted `restore --export` never wrote the export](UO6-interrupted-restore-lacks-export.md) | Fixed |
-|  | [A drill's map split the cluster between two maps](drill-map-splits-cluster.md) | Fixed |
+|  | [A drill's map splits the cluster between two maps](drill-map-splits-cluster.md) | Open; its fix was undone |
+| UM1 | [The voters adopted a drill's map if their leader was added after the copy](UM1-added-leader-adopts-drill-map.md) | Fixed |
+| UM2 | [A majority ignores the revocation of a recovery whose node is lost](UM2-majority-ignores-recovered-revocation.md) | Open; the regression is fixed |
 |  | [Closures took 5 blocks, where the documentation said 2 to 4](closure-takes-five-blocks.md) | Documentation corrected |
 |  | [`resend` ignored a column such as `Refund_of`](resend-ignores-misspelled-column.md) | Fixed |
 |  | [A payroll that failed in its guards kept an earlier `--results` file](payroll-keeps-stale-results.md) | Fixed |

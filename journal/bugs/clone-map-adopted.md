@@ -36,7 +36,7 @@ only if it ran beside a working majority that has not heard of it, and a clone c
 differed. That shard's followers adopt what they apply. With the wait and the refusal disabled, the simulator shows replicas of shard 0 adopting the map from such logs while the check is true.
 A committed map cannot be declined, since the shard's next leader authorizes by it. So the other nodes must wait, and shard 0 must supersede the map.
 
-**What remains.** A clone still spreads its map if none of its shards is refused and [a node is down](drill-map-splits-cluster.md): nothing tells it from a node that has heard of a real recovery. A node that has just started holds the
+**What remains.** A clone still spreads its map if none of its shards is refused: nothing tells it from a node that has heard of a real recovery. A node that has just started holds the
 map until it is superseded. A drill's map of an earlier epoch than the live one looks like a lost map, and is merged.
 
 **Tests.** In the simulator: `the_map_of_a_drill_is_ignored_whichever_node_the_clone_replaces`, `the_map_of_a_drill_is_ignored_after_a_replica_of_its_shard_was_rebuilt` and

@@ -1,32 +1,26 @@
-# A drill's map split the cluster between two maps
+# A drill's map splits the cluster between two maps (open)
 
-- **Found by:** the simulator, when a test of the [late refusal](late-refusal-drops-merged-revocation.md) began to wait for its merge. A model then repeated it on real nodes.
-- **Showed as:** A clone without replicas brought a drill's map to 7 nodes. The three voters of shard 0 kept the live map, and the other four nodes took the drill's, with its admin token.
-  The cluster was `healthy`. A token that was created later got 401 from those four. A revocation still reached them, since it is merged from an older map. No voter had to be down.
-- **Cause:** In `admit_map`, a voter ignored an epoch that no voter can have started, without a timeout. It announced a refusal only if a clone was refused too. The other nodes waited 10 s for that
-  refusal, and then adopted the map. Its version exceeds that of every later live map.
-- **Fix:** A map is now either refused or adopted by all nodes.
-  - The leader of shard 0 refuses such an epoch once every member has reported to it since it first saw the map's version. A node sends no report to a leader of an earlier epoch than its
-    own replica of shard 0, so no member then runs that recovery.
-  - The voters wait for the same 10 s as the other nodes, and then adopt the map too.
-- **Cost:** If any node is down for those 10 s, the voters adopt the drill's map as well, as they already did [while one of them was down](clone-map-adopted.md). No message or file has a new layout.
+- **Found by:** the simulator, when a test of the [late refusal](late-refusal-drops-merged-revocation.md) began to wait for its merge. A model then repeated it on real nodes, where no voter had to be down.
+- **Showed as:** A clone without replicas brought a drill's map to 7 nodes. A voter of shard 0 was down during the drill, and returned 0 to 15 s after the clone. The three voters kept the live map, and the other four nodes took the drill's, with its admin token.
+  The cluster was `healthy`. A token that was created 60 s later had not reached those four after another 60 s. If the voter returned after 18 s or more, all nodes [adopted the map](clone-map-adopted.md).
+- **Cause:** In `admit_map`, a voter ignores an epoch that no voter can have started. It announces a refusal only if a clone was refused too (`is_drill_epoch`). The other nodes wait 10 s for that refusal, and then adopt the map. Its version exceeds that of every later live map.
+- **Fix:** None. One was tried and undone.
+- **Test:** `known_issue_only_the_nodes_outside_the_map_shard_adopt_a_drills_map_if_its_voters_all_run`.
+
+## The attempt
+
+`a9d7ddf` had two parts, and a model tester found a regression in each:
+
+| Part | Regression |
+|---|---|
+| The voters adopt the map after the same 10 s as the other nodes | [UM1](UM1-added-leader-adopts-drill-map.md): with every node up, a drill's map replaced the live one and stopped a shard |
+| The leader refuses an epoch that no voter can have started, once every member has reported | [UM2](UM2-majority-ignores-recovered-revocation.md): it refused a real recovery, and a node dropped that recovery's revocation |
+
+Both were undone, since a split leaves the voters on the live map and the shards serving.
 
 | Option | Verdict |
 |---|---|
+| Keep only the refusal, and merge a refused map's revocations unless a clone was recognized | A drill's revocations would then end live tokens. It is a new rule, and no time remained for an independent test. Not tried. |
 | Refuse every epoch that no voter can have started | Would end a real recovery from a replica that missed its removal |
 | The committed map of a working shard 0 always wins | Would drop the revocations of such a recovery, or those that two returning former replicas have missed |
 | The other nodes wait without a timeout | The clone and every node that has just started keep the map, and their shards commit it |
-| Also refuse a map that the leader has adopted, once the last node returns | Would end the drill's tokens, but make the [limits of a late refusal](late-refusal-keeps-drill-tokens.md) common. Not tried. |
-
-## How the fix could do harm
-
-| Risk | Why it does not, or when it does |
-|---|---|
-| It refuses a real recovery, which loses transfers and revocations | The recovered node sends no report. That fails only if the recovery ran beside a working majority, and the node was then erased or removed from the live map, or runs an earlier version. |
-| It stops a healthy cluster | A node withholds its report only until it knows a leader of its replica's epoch, and asks for that leader instead |
-| A majority beside a real recovery adopts that map before it gives way | Both sides can then commit the same version, as they could while a voter was down. The next change of the map ends that. |
-
-The fix touches no ledger entry, so it cannot pay twice.
-
-**Tests.** In the simulator: `the_map_of_a_drill_is_ignored_although_the_clone_has_no_replica`, `a_drill_leaves_all_nodes_with_one_map_whenever_a_stopped_node_returns` and
-`a_live_token_reaches_every_node_after_a_drills_map_if_the_voters_all_run`. `the_map_of_a_recovery_from_a_removed_replica_is_not_refused_while_its_node_is_silent` tests the first risk.

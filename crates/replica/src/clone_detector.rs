@@ -193,12 +193,6 @@ impl CloneDetector {
         })
     }
 
-    /// Like [`Self::has_missed_no_voter`], but false in a joint configuration, which reports no voters.
-    pub fn excludes_every_voter(&self, shard: ShardId, epoch: u64, now: Duration) -> bool {
-        self.get_report(shard).is_some_and(|own| !own.voters.is_empty())
-            && self.has_missed_no_voter(shard, epoch, now)
-    }
-
     /// Whether `shard` worked through `epoch`, which `holder` has shown, and a clone was refused after
     /// its start. Either `holder` must be a clone, or no voter can have started `epoch`. The latter
     /// alone also holds for a real recovery from a replica that missed its removal.
@@ -209,9 +203,13 @@ impl CloneDetector {
         holder: NodeId,
         now: Duration,
     ) -> bool {
-        self.find_spanning_report(shard, epoch, now).is_some()
-            && (self.excludes_every_voter(shard, epoch, now) || self.clone_nodes.contains(&holder))
-            && epoch < self.replicas[&shard].last_refusal_epoch
+        self.find_spanning_report(shard, epoch, now).is_some_and(|own| {
+            // A joint configuration reports no voters.
+            let is_voter_excluded =
+                !own.voters.is_empty() && self.has_missed_no_voter(shard, epoch, now);
+            (is_voter_excluded || self.clone_nodes.contains(&holder))
+                && epoch < self.replicas[&shard].last_refusal_epoch
+        })
     }
 
     pub fn record_clone_node(&mut self, node: NodeId) {

@@ -61,7 +61,8 @@ pub struct Node {
     pushed_map_revision: MapRevision,
     /// Extended whenever the leader of the map's shard answers a report.
     map_shard_working_until: Duration,
-    pending_map_epochs: BTreeMap<u64, epochs::PendingMapEpoch>,
+    /// By recovery epoch, when its map is adopted unless it has been refused.
+    map_refusal_deadlines: BTreeMap<u64, Duration>,
     is_writing_map: bool,
     map_write_failures: WriteFailures,
     is_measuring_disk: bool,

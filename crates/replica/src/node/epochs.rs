@@ -1,6 +1,5 @@
 //! Keeps what a recovered clone sends from the node's replicas, router and map, and ends its epoch.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, ShardId};
@@ -8,7 +7,7 @@ use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, ShardId};
 use super::Node;
 use crate::clone_detector::EpochReport;
 use crate::executor::ExecutorSummary;
-use crate::message::{Message, Report, RoutedMessage};
+use crate::message::{Message, RoutedMessage};
 use crate::raft_types::{get_map_epoch, get_recovery_epoch};
 
 /// The map's shard counts as working for this long after its leader has answered a report.
@@ -16,14 +15,6 @@ pub(super) const REPORT_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How long a map of an unannounced recovery waits for a refusal by the map's shard.
 const MAP_REFUSAL_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The recovery epoch of a map that this node has seen, but not adopted.
-pub(super) struct PendingMapEpoch {
-    /// The map is admitted from then on, unless it has been refused.
-    deadline: Duration,
-    /// The nodes whose reports have arrived since the map was first seen.
-    reporters: BTreeSet<NodeId>,
-}
 
 impl Node {
     /// Runs during the boot too, so that a clone is refused before it serves.
@@ -86,56 +77,6 @@ impl Node {
         }
     }
 
-    /// Sends `report` to the leader of the map's shard, but never to one of an earlier epoch than the
-    /// local replica's. So a report proves that its node has no replica of a later epoch.
-    pub(super) fn send_to_map_leader(&mut self, report: Report) {
-        let (shard, host) = (CLUSTER_MAP_SHARD, &mut self.host);
-        let leader_epoch = get_recovery_epoch(host.context.router.get_leader(shard).term);
-        let message = match host.clone_detector.get_report(shard) {
-            Some(own) if own.epoch > leader_epoch => {
-                RoutedMessage::FindLeader { shard, origin: report.node }
-            }
-            _ => RoutedMessage::Report(report),
-        };
-        host.send_to_leader(shard, true, message);
-    }
-
-    /// Refuses each pending epoch that no voter can have started, once every member has reported.
-    /// A silent member may run a real recovery from a replica that missed its removal.
-    pub(super) fn refuse_orphaned_maps(&mut self, report: &Report) {
-        let (map, now) = (self.host.context.map.clone(), self.host.get_time());
-        self.pending_map_epochs.retain(|&epoch, _| epoch > get_recovery_epoch(map.version));
-        if let Some(epoch) = self.find_later_map_epoch(report.map_version) {
-            self.get_pending_map_epoch(epoch);
-        }
-        let (detector, mut orphaned_epochs) = (&self.host.clone_detector, Vec::new());
-        for (&epoch, PendingMapEpoch { reporters, .. }) in &mut self.pending_map_epochs {
-            reporters.insert(report.node);
-            if map.get_members().all(|(node, _)| reporters.contains(&node))
-                && detector.excludes_every_voter(CLUSTER_MAP_SHARD, epoch, now)
-                && !detector.is_refused(CLUSTER_MAP_SHARD, epoch)
-            {
-                orphaned_epochs.push(epoch);
-            }
-        }
-        for epoch in orphaned_epochs {
-            self.broadcast_refusal(CLUSTER_MAP_SHARD, epoch);
-        }
-    }
-
-    /// Returns the recovery epoch of a map of `version`, if it is later than the current map's.
-    fn find_later_map_epoch(&self, version: u64) -> Option<u64> {
-        let current_epoch = get_recovery_epoch(self.host.context.map.version);
-        get_map_epoch(version).filter(|&epoch| epoch > current_epoch)
-    }
-
-    /// The first call for `epoch` starts its timeout.
-    fn get_pending_map_epoch(&mut self, epoch: u64) -> &PendingMapEpoch {
-        let deadline = self.host.get_time() + MAP_REFUSAL_TIMEOUT;
-        let pending = PendingMapEpoch { deadline, reporters: BTreeSet::new() };
-        self.pending_map_epochs.entry(epoch).or_insert(pending)
-    }
-
     pub(super) fn refuse_epoch(&mut self, shard: ShardId, epoch: u64) {
         if self.host.clone_detector.refuse_epoch(shard, epoch) {
             tracing::warn!(
@@ -185,19 +126,20 @@ impl Node {
     /// Any node passes a map on, so its sender may not be the clone.
     pub(super) fn admit_map(&mut self, peer: NodeId, map: &ClusterMap) -> bool {
         self.refuse_drill_map(peer, map.version);
-        let Some(epoch) = self.find_later_map_epoch(map.version) else { return true };
         let (context, detector) = (&self.host.context, &self.host.clone_detector);
-        let now = context.get_time();
-        if detector.is_refused(CLUSTER_MAP_SHARD, epoch) {
+        let (current_epoch, now) = (get_recovery_epoch(context.map.version), context.get_time());
+        let Some(epoch) = get_map_epoch(map.version).filter(|&epoch| epoch > current_epoch) else {
+            return true;
+        };
+        if detector.is_refused(CLUSTER_MAP_SHARD, epoch)
+            || detector.is_doubtful(CLUSTER_MAP_SHARD, epoch, peer, now)
+            || detector.has_missed_no_voter(CLUSTER_MAP_SHARD, epoch, now)
+        {
             return false;
         }
         // Only the replicas of the map's shard can recognize a drill's map, so the others wait for them.
-        let is_unannounced = now < self.map_shard_working_until
-            && get_recovery_epoch(context.router.get_highest_term(CLUSTER_MAP_SHARD)) < epoch;
-        let is_suspect = is_unannounced
-            || detector.is_doubtful(CLUSTER_MAP_SHARD, epoch, peer, now)
-            || detector.has_missed_no_voter(CLUSTER_MAP_SHARD, epoch, now);
-        // Every node has this timeout, since a map that only some adopt would split the cluster.
-        !is_suspect || now >= self.get_pending_map_epoch(epoch).deadline
+        now >= self.map_shard_working_until
+            || get_recovery_epoch(context.router.get_highest_term(CLUSTER_MAP_SHARD)) >= epoch
+            || now >= *self.map_refusal_deadlines.entry(epoch).or_insert(now + MAP_REFUSAL_TIMEOUT)
     }
 }

@@ -14,7 +14,7 @@ use crate::JobClass;
 use crate::executor::{ExecutorSummary, ShardInput, TICK_INTERVAL};
 use crate::host::Host;
 use crate::io::Outcome;
-use crate::message::{Health, Message, Report};
+use crate::message::{Health, Message, Report, RoutedMessage};
 
 const TICKS_PER_REPORT: u64 = 10;
 const TICKS_PER_DISK_CHECK: u64 = 2;
@@ -157,7 +157,7 @@ impl Node {
     }
 
     fn send_report(&mut self, summaries: &[ExecutorSummary]) {
-        let host = &self.host;
+        let host = &mut self.host;
         let shards = summaries.iter().filter_map(|summary| summary.report).collect();
         let report = Report {
             node: host.context.node,
@@ -167,7 +167,7 @@ impl Node {
             disk_stalled: host.context.wal.is_stalled(host.get_time()),
             shards,
         };
-        self.send_to_map_leader(report);
+        host.send_to_leader(CLUSTER_MAP_SHARD, true, RoutedMessage::Report(report));
         self.dispatch(CLUSTER_MAP_SHARD, ShardInput::PlanPlacement);
     }
 

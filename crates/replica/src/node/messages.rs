@@ -234,7 +234,6 @@ impl Node {
     fn receive_report(&mut self, report: Report) {
         self.refuse_drill_map(report.node, report.map_version);
         if self.replicas.get(&CLUSTER_MAP_SHARD).is_some_and(ExecutorSlot::is_leading) {
-            self.refuse_orphaned_maps(&report);
             self.host.send_routed(report.node, RoutedMessage::ReportReceived);
             self.dispatch(CLUSTER_MAP_SHARD, ShardInput::Report(report));
         }

@@ -186,7 +186,7 @@ impl Node {
             next_tick: Duration::ZERO,
             tick_count: 0,
             map_shard_working_until: Duration::ZERO,
-            pending_map_epochs: BTreeMap::new(),
+            map_refusal_deadlines: BTreeMap::new(),
             is_writing_map: false,
             map_write_failures: Default::default(),
             is_measuring_disk: false,

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    Amount, ClusterMap, NodeId, Operation, Request, Role, Scope, TokenInfo, Transfer,
+    Amount, ClusterMap, NodeId, NodeState, Operation, Request, Role, Scope, TokenInfo, Transfer,
     TransferResult, Wait, get_replica_node,
 };
 use bursa_replica::{Node, get_recovery_epoch, list_retained_histories};
 use bursa_simulator::{
-    Cluster, Harness, Loss, RecoveredClone, Stop, create_archive_config, create_transfer_operation,
+    Cluster, Harness, Loss, RecoveredClone, Stop, create_archive_config, create_node_info,
+    create_transfer_operation,
 };
 
 use crate::membership::update_map;
@@ -144,60 +145,28 @@ fn the_map_of_a_drill_is_ignored_although_a_replica_of_its_shard_is_down_since()
     }
 }
 
+/// The clone's map does not list the leader, so the clone drops the leader's messages.
 #[test]
-fn the_map_of_a_drill_is_ignored_although_the_clone_has_no_replica() {
-    for (shard_count, node_count) in [(1, 4), (2, 7), (2, 20)] {
-        let mut scenario = Scenario::new(shard_count, node_count);
-        let node = find_spare_node(&scenario);
-        let clone = recover_clone_with_drill_map(&mut scenario, node);
-        assert_drill_map_ignored(&mut scenario, clone);
-        assert_revocation_reaches_every_node(&mut scenario);
+fn the_voters_ignore_the_map_of_a_drill_although_their_leader_was_added_after_the_copy() {
+    let mut scenario = Scenario::new(1, 4);
+    let node = find_node_without_map_shard(&mut scenario);
+    let [_, first_follower, second_follower] = scenario.get_replica_nodes(0);
+    let clone = recover_clone_with_drill_map(&mut scenario, node);
+    let voters @ [added_node, ..] = [4, first_follower, second_follower];
+    update_map(&mut scenario, |map| map.nodes.push(create_node_info(added_node)));
+    scenario.advance(Duration::from_secs(2));
+    update_map(&mut scenario, |map| map.placement[0] = voters.to_vec());
+    scenario.advance(REPLACEMENT_DURATION);
+    scenario.wait_until(|harness| harness.cluster.find_leader(0) == Some(added_node));
+    let expected = scenario.cluster.get_node(added_node).unwrap().get_map().clone();
+
+    scenario.replace_with_clone(clone);
+    scenario.advance(Duration::from_secs(60));
+    for voter in voters {
+        let map = scenario.cluster.get_node(voter).unwrap().get_map();
+        assert_eq!(*map, expected, "voter {voter} has replaced the live map");
     }
-}
-
-fn find_spare_node(scenario: &Scenario) -> NodeId {
-    let (map, mut nodes) = (scenario.cluster.get_map(), scenario.cluster.get_node_ids());
-    nodes.find(|&node| map.get_assigned_shards(node).next().is_none()).unwrap()
-}
-
-/// Requires that all running nodes have one map, and then that they get a new token and its revocation.
-#[track_caller]
-fn assert_revocation_reaches_every_node(scenario: &mut Scenario) {
-    let leader = scenario.cluster.find_leader(0).unwrap();
-    let expected = scenario.cluster.get_node(leader).unwrap().get_map().clone();
-    let is_converged = list_maps(scenario).iter().all(|map| **map == *expected);
-    assert!(is_converged, "the nodes have different maps: {:?}", list_maps(scenario));
-    update_map(scenario, |map| {
-        map.tokens.push(TokenInfo::new("later".into(), Scope::Read, [3; 32]))
-    });
-    wait_for_maps(scenario, |map| map.find_token(&[3; 32]).is_some());
-    update_map(scenario, |map| map.tokens.last_mut().unwrap().is_revoked = true);
-    wait_for_maps(scenario, |map| map.find_token(&[3; 32]).is_none());
-}
-
-/// The stopped node is a voter of shard 0 or of shard 1. It returns before, near or after the timeout
-/// of the refusal, or never.
-#[test]
-fn a_drill_leaves_all_nodes_with_one_map_whenever_a_stopped_node_returns() {
-    for shard in [0, 1] {
-        for return_delay in (0..=20).step_by(2).map(Some).chain([None]) {
-            let mut scenario = Scenario::new(2, 7);
-            let [.., stopped_node] = scenario.get_replica_nodes(shard);
-            let node = find_spare_node(&scenario);
-            scenario.cluster.stop_node(stopped_node, Stop::Kill);
-            let clone = recover_clone_with_drill_map(&mut scenario, node);
-            scenario.replace_with_clone(clone);
-            if let Some(seconds) = return_delay {
-                scenario.advance(Duration::from_secs(seconds));
-                scenario.cluster.start_node(stopped_node);
-            }
-            scenario.advance(3 * TIMEOUT);
-            assert_revocation_reaches_every_node(&mut scenario);
-            let is_adopted = scenario.cluster.get_map().find_token(&[2; 32]).is_some();
-            let is_refusal_expected = return_delay.is_some_and(|seconds| seconds <= 6);
-            assert!(!(is_adopted && is_refusal_expected), "shard {shard}, {return_delay:?} s");
-        }
-    }
+    settle_through(&mut scenario, added_node);
 }
 
 /// Nothing shows that the node is a clone, and the stopped voter may have been recovered.
@@ -384,26 +353,25 @@ fn a_recovery_from_a_replica_that_missed_its_removal_is_not_taken_for_a_clone() 
     scenario.assert_replayed(&transfers);
 }
 
-/// Only `carrier` has heard of the recovery, and it is then cut off from the survivor too. To the
-/// majority it equals a clone without replicas, except that the survivor does not report.
-#[test]
-fn the_map_of_a_recovery_from_a_removed_replica_is_not_refused_while_its_node_is_silent() {
-    let mut scenario = Scenario::new(1, 5);
+/// Revokes the token `[1; 32]` in a recovery beside a working majority, which has replaced the
+/// survivor's replica. Only a node without replicas receives that map, and then rejoins the majority.
+/// Returns the survivor, which is still isolated, that node, and a transfer of the recovery.
+fn revoke_in_isolated_recovery(scenario: &mut Scenario) -> (NodeId, NodeId, Vec<Transfer>) {
     let nodes @ [leader, follower, survivor] = scenario.get_replica_nodes(0);
     let other_nodes = Vec::from_iter((0..5).filter(|node| !nodes.contains(node)));
     let [replacement, carrier] = other_nodes.try_into().unwrap();
-    update_map(&mut scenario, |map| {
+    update_map(scenario, |map| {
         map.tokens.push(TokenInfo::new("live".into(), Scope::Read, [1; 32]))
     });
-    wait_for_maps(&mut scenario, |map| map.find_token(&[1; 32]).is_some());
+    wait_for_maps(scenario, |map| map.find_token(&[1; 32]).is_some());
     scenario.cluster.stop_node(carrier, Stop::Kill);
     scenario.cluster.set_isolated(survivor, true);
-    update_map(&mut scenario, |map| map.placement[0] = vec![leader, follower, replacement]);
+    update_map(scenario, |map| map.placement[0] = vec![leader, follower, replacement]);
     scenario.advance(REPLACEMENT_DURATION);
     scenario.expect_loss([0], Loss::Overridden).unwrap();
     scenario.recover_shard_from(0, survivor).unwrap();
     scenario.advance(Duration::from_secs(1));
-    let transfers = settle_through(&mut scenario, survivor);
+    let transfers = settle_through(scenario, survivor);
     let mut map = ClusterMap::clone(scenario.cluster.get_node(survivor).unwrap().get_map());
     map.version += 1;
     map.tokens.last_mut().unwrap().is_revoked = true;
@@ -419,13 +387,43 @@ fn the_map_of_a_recovery_from_a_removed_replica_is_not_refused_while_its_node_is
     scenario.cluster.set_isolated(carrier, false);
     scenario.cluster.set_isolated(survivor, true);
     scenario.cluster.start_node(carrier);
-    wait_for_maps(&mut scenario, |map| map.find_token(&[1; 32]).is_none());
+    scenario.advance(3 * TIMEOUT);
+    (survivor, carrier, transfers)
+}
 
+fn is_revoked_on_every_node(scenario: &Scenario) -> bool {
+    list_maps(scenario).iter().all(|map| map.find_token(&[1; 32]).is_none())
+}
+
+#[test]
+fn the_map_of_a_recovery_from_a_removed_replica_is_not_refused_while_its_node_is_silent() {
+    let mut scenario = Scenario::new(1, 5);
+    let (survivor, _, transfers) = revoke_in_isolated_recovery(&mut scenario);
     scenario.cluster.set_isolated(survivor, false);
     assert_recovery(&mut scenario);
     scenario.assert_replayed(&transfers);
-    assert_revocation_reaches_every_node(&mut scenario);
-    assert_eq!(scenario.cluster.get_map().find_token(&[1; 32]), None);
+    assert!(is_revoked_on_every_node(&scenario));
+}
+
+#[test]
+#[should_panic(expected = "the voters accept a token that a connected node has revoked")]
+fn known_issue_a_majority_ignores_the_revocation_of_a_recovery_whose_node_is_lost() {
+    let mut scenario = Scenario::new(1, 5);
+    let (survivor, carrier, _) = revoke_in_isolated_recovery(&mut scenario);
+    scenario.cluster.stop_node(survivor, Stop::Kill);
+    let leader = scenario.cluster.find_leader(0).unwrap();
+    let live_map = scenario.cluster.get_node(leader).unwrap().get_map().clone();
+    update_map(&mut scenario, |map| {
+        *map = ClusterMap { version: live_map.version + 1, ..ClusterMap::clone(&live_map) };
+        map.nodes[survivor as usize].state = NodeState::Removed;
+    });
+    scenario.advance(3 * TIMEOUT);
+    let map = scenario.cluster.get_node(carrier).unwrap().get_map();
+    assert_eq!(map.find_token(&[1; 32]), None, "node {carrier} has dropped the revocation");
+    assert!(
+        is_revoked_on_every_node(&scenario),
+        "the voters accept a token that a connected node has revoked"
+    );
 }
 
 /// Repeats elections on a slow network until one has two candidates. Returns its winner and its loser.
