@@ -217,3 +217,5 @@ Another model, which wrote none of them, read these:
 | `400ca3a`, `recovered_map.rs` | As strict. Both expected failures became checks of the store while the shard is closed. The audit is still required wherever it was answered before, or the whole recovery. Opening through the new store is tested on real nodes, by `a_closed_map_shard_moves_the_archive_only_to_a_complete_store_and_then_opens`. |
 | `ae1edab`, `witnesses.rs` | Stricter. The resumed original must give no answer, then the right balance, and then vote again, as each of three voters and for a disk image too. Two expected failures became tests with the same bodies. The test of a restart keeps its steps and times. |
 | `ae1edab`, `protocol_tests.rs` | As strict. Packets carry a watermark, and no assertion changed. |
+| `c61a0ad`, `a_vote_counts_unless_a_copy_has_taken_over_the_voter` | Stricter overall, as a second model read it. It dropped the case of an image and then its original, which is back, with two new cases in which a copy or an image follows a drill's clone. |
+| `c61a0ad`, `the_vote_of_an_original_does_not_count_after_its_reports_have_stopped` | Removed with the rule that it tested: a witness admitted an original until its reports had stopped for 1 s. No release had that test. |

@@ -223,6 +223,9 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | UW3 | [A move within a drill on disk images stopped the live cluster](UW3-move-in-image-drill-supersedes-live-nodes.md) | Fixed while all voters are up |
 | UW4 | [One query from a drill's images made the live nodes ignore each other](UW4-stray-query-stops-live-nodes.md) | Fixed |
 | UW5 | [A rebuilt witness accepted the vote of a resumed original](UW5-rebuilt-witness-takes-image-for-clone.md) | Fixed |
+| UX2 | [A resumed original and one lost voter stop their shards](UX2-resumed-original-and-lost-voter.md) | Open |
+| UX3 | [On two nodes, a resumed original can lose its replica](UX3-resumed-original-of-two-loses-replica.md) | Open |
+| UX4 | [On two nodes, a move of files deadlocks on an uncommitted membership entry](UX4-two-node-move-deadlocks.md) | Open |
 |  | [The late refusal of a drill's map kept the drill's tokens](late-refusal-keeps-drill-tokens.md) | Narrowed |
 |  | [Live nodes refused a clone, but took its cluster map](clone-map-adopted.md) | Narrowed |
 |  | [A search by payee showed a paid transfer as cancelled](dashboard-paid-shown-as-cancelled.md) | Fixed |
@@ -357,6 +360,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [With a wrong clock, each former replica stopped one recovery](each-replica-stops-a-recovery.md) | Narrowed |
 | UC1 | [While disks were slow, a shard whose leader had stopped elected no other](UC1-no-election-on-slow-disks.md) | Narrowed |
 | UW6 | [A restarted voter waited up to a minute for an election](UW6-restarted-voter-waits-for-election.md) | Fixed |
+| UX1 | [A voter that keeps restarting prevents an election on slow disks](UX1-restarting-voter-prevents-election.md) | Open |
 | UR1 | [A delayed recovery aborted one that was commanded later, from a newer log](UR1-delayed-recovery-aborts-later-one.md) | Fixed |
 | UR2 | [While one shard was stalled, every cancel failed](UR2-stalled-shard-fails-every-cancel.md) | Fixed |
 | UR3 | [A rollback that was reported during a pending recovery was forgotten at a restart](UR3-pending-recovery-forgets-rollback.md) | Fixed |

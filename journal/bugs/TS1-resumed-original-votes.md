@@ -49,6 +49,7 @@ notice are `WatermarkReply` messages with reserved nonces, which earlier nodes i
 | A crash during the notice restores the votes | The suspect state reaches the WAL before the new incarnation reaches the node file, and the old incarnation fails the check at the start |
 
 **Cost.** One watermark in each packet for a replica, and one more report per witness and tick for each superseded incarnation, of at most eight.
+A resumed original without a leader waits for all other voters. If one of them has lost its disk, [only `recover-shard` is left](UX2-resumed-original-and-lost-voter.md), where `af9cd2a` could keep serving.
 A drill on disk images still leaves such records if it moved files, or if a witness restarts after the contact or is itself a clone. If a shard then has a voter
 down, and the other two have no leader or ignore each other, they wait for that voter. If it is [taken for rolled back](clone-marks-original-as-replaced.md), only
 `recover-shard` is left. `af9cd2a` kept serving there until a restart. The two see what they see after a real move, where serving loses a payment.

@@ -5,5 +5,5 @@
 - **Cause:** The restart lost the request for its vote, and the candidate still allowed for the stalls that it remembered of that voter.
 - **Wrong guess:** That only a third voter's return had to end the wait.
 - **Fix:** A voter's restart resets the count of failed elections, so the wait is again at most 6 s.
-- **Cost:** If the disk is still slow, the elections need their failures again before they wait long enough.
+- **Cost:** If the disk is still slow, the elections need their failures again before they wait long enough. A voter that keeps restarting therefore [prevents an election](UX1-restarting-voter-prevents-election.md).
 - **Test:** `a_slow_voter_that_restarts_on_a_fast_disk_is_asked_for_its_vote_again`, which fails without the fix.

@@ -235,7 +235,14 @@ fn a_vote_counts_unless_a_copy_has_taken_over_the_voter() {
     let clone = report(DiskWatermark { boot_epoch: image.boot_epoch + 1, ..image });
     let image = report(image);
     for (sender, messages, is_counted) in [
-        ("a copy", vec![original.clone(), superseded], false),
+        ("a copy", vec![original.clone(), superseded.clone()], false),
+        ("an image, and then the original", vec![image.clone(), original.clone()], false),
+        ("a clone, and then a copy", vec![original.clone(), image.clone(), superseded], false),
+        (
+            "a clone, and then an image",
+            vec![original.clone(), image.clone(), query.clone(), clone.clone()],
+            false,
+        ),
         ("an image", vec![original.clone(), query.clone(), image.clone()], false),
         ("an image that started before the witness", vec![image.clone()], false),
         ("an image and its clone", vec![image.clone(), clone.clone()], false),

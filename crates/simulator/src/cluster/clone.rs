@@ -55,6 +55,13 @@ impl Cluster {
         }
     }
 
+    /// Exchanges the disk and the process of `node` with those in `other`, which has the same time.
+    /// Each process must be stopped, or paused for long enough to have deferred all its events.
+    pub fn swap_machine(&mut self, other: &mut Self, node: NodeId) {
+        assert_eq!(self.now, other.now, "`other` must have the same simulated time");
+        std::mem::swap(&mut self.machines[node as usize], &mut other.machines[node as usize]);
+    }
+
     /// Runs `recover-shard --all` on a copy of `node`, with that node's clock, and leaves this
     /// cluster as it is.
     pub fn recover_clone(&self, node: NodeId) -> RecoveredClone {

@@ -247,6 +247,38 @@ fn a_slow_voter_that_restarts_on_a_fast_disk_is_asked_for_its_vote_again() {
     }
 }
 
+/// Runs for 300 s with appends of 5 s on nodes 1 and 2. Node 0 runs for `uptime` after every 5 s.
+fn assert_slow_voters_elect_leaders(uptime: Duration) {
+    let mut scenario = Scenario::new(8, 3);
+    for node in [1, 2] {
+        scenario.cluster.set_append_delay(node, Duration::from_secs(5));
+    }
+    scenario.cluster.stop_node(0, Stop::Kill);
+    let mut leaderless_shards = Vec::from_iter(0..8);
+    while scenario.get_time() < Duration::from_secs(300) {
+        scenario.advance(Duration::from_secs(5));
+        leaderless_shards.retain(|&shard| scenario.cluster.find_leader(shard).is_none());
+        if !uptime.is_zero() {
+            scenario.cluster.start_node(0);
+            scenario.advance(uptime);
+            scenario.cluster.stop_node(0, Stop::Kill);
+        }
+    }
+    assert!(leaderless_shards.is_empty(), "shards {leaderless_shards:?} never elected a leader");
+}
+
+#[test]
+fn two_slow_voters_elect_leaders_while_the_third_stays_down() {
+    assert_slow_voters_elect_leaders(Duration::ZERO);
+}
+
+/// Each start sends a watermark query, which resets the other voters' count of failed elections.
+#[test]
+#[should_panic(expected = "never elected a leader")]
+fn known_issue_two_slow_voters_elect_no_leader_while_the_third_keeps_restarting() {
+    assert_slow_voters_elect_leaders(Duration::from_millis(20));
+}
+
 /// An append takes two syncs, each of up to `delay_max_ms` on every disk.
 fn assert_leaderships_stay(delay_max_ms: u64) {
     let mut scenario = Scenario::new(8, 3);

@@ -231,6 +231,85 @@ fn a_notified_original_does_not_vote_with_a_voter_that_missed_its_image() {
     }
 }
 
+/// The original's copy may have committed with the wiped voter, and without `current`.
+#[test]
+#[should_panic(expected = "shard 0 has no leader")]
+fn known_issue_a_resumed_original_and_a_wiped_voter_stop_their_shard() {
+    let (mut scenario, [_, current, wiped, spare]) = resume_original_after_move(0, start_file_copy);
+    scenario.cluster.get_disk(wiped).wipe();
+    start_nodes(&mut scenario, &[current, wiped, spare]);
+    run_without_checker(&mut scenario.cluster, TIMEOUT);
+    assert!(read_payee_balance(&mut scenario.cluster).is_some(), "shard 0 has no leader");
+}
+
+/// Returns the payee's balance on two nodes, after the follower's original has resumed `gap` after
+/// the stop of its image.
+fn resume_original_follower_of_two(gap: Duration) -> Option<Amount> {
+    let [mut scenario, mut original] = [(); 2].map(|()| Scenario::new(1, 2));
+    scenario.advance(REPORT_TIME);
+    original.advance(REPORT_TIME);
+    let leader = scenario.cluster.find_leader(0).unwrap();
+    let follower = 1 - leader;
+    original.cluster.set_paused(follower, true);
+    stop_nodes(&mut original, &[leader]);
+
+    start_disk_image(&mut scenario, follower);
+    scenario.advance(2 * REPORT_TIME);
+    scenario.settle_new_transfers(0, 1, 1);
+    assert_eq!(scenario.cluster.find_leader(0), Some(leader));
+    stop_nodes(&mut scenario, &[follower]);
+    scenario.advance(gap);
+
+    let pause_duration = scenario.get_time() - original.get_time();
+    original.advance(pause_duration);
+    let cluster = &mut scenario.cluster;
+    cluster.swap_machine(&mut original.cluster, follower);
+    cluster.set_paused(follower, false);
+    run_without_checker(cluster, TIMEOUT);
+    read_payee_balance(cluster)
+}
+
+#[test]
+fn a_resumed_original_of_two_voters_catches_up_once_the_leader_has_stepped_down() {
+    let balance = resume_original_follower_of_two(Duration::from_secs(3));
+    assert_eq!(balance, Some(INITIAL_BALANCE + 1));
+}
+
+/// The leader's heartbeat announces a commit that only the image has acknowledged.
+#[test]
+#[should_panic(expected = "shard 0 has no leader")]
+fn known_issue_a_resumed_original_of_two_voters_loses_its_replica_to_a_heartbeat() {
+    let balance = resume_original_follower_of_two(Duration::from_millis(200));
+    assert!(balance.is_some(), "shard 0 has no leader");
+}
+
+/// Moves the follower of a cluster of two nodes twice while the leader is paused. The first move
+/// leaves a stale learner, whose removal the leader logs at the start of the second.
+#[test]
+#[should_panic(expected = "shard 0 has no leader")]
+fn known_issue_a_moved_voter_of_two_cannot_resume_beside_an_uncommitted_membership_entry() {
+    let mut scenario = Scenario::new(1, 2);
+    scenario.advance(REPORT_TIME);
+    let leader = scenario.cluster.find_leader(0).unwrap();
+    let follower = 1 - leader;
+    scenario.cluster.set_paused(leader, true);
+    move_files(&mut scenario, follower);
+    scenario.advance(Duration::from_secs(5));
+    scenario.cluster.set_paused(leader, false);
+    scenario
+        .step_until(|it| it.get_replicas(0).iter().any(|(_, replica)| replica.members.len() == 3));
+    scenario.settle_new_transfers(0, 1, 1);
+
+    scenario.cluster.set_paused(leader, true);
+    stop_nodes(&mut scenario, &[follower]);
+    scenario.advance(Duration::from_secs(5));
+    scenario.cluster.set_paused(leader, false);
+    scenario.advance(Duration::from_millis(200));
+    move_files(&mut scenario, follower);
+    scenario.advance(3 * TIMEOUT);
+    assert!(scenario.cluster.find_leader(0).is_some(), "shard 0 has no leader");
+}
+
 /// Every record equals that of a drill on disk images, after which these three logs must serve.
 #[test]
 #[should_panic(expected = "the shard serves an old state")]
