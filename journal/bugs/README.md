@@ -365,6 +365,8 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | UR2 | [While one shard was stalled, every cancel failed](UR2-stalled-shard-fails-every-cancel.md) | Fixed |
 | UR3 | [A rollback that was reported during a pending recovery was forgotten at a restart](UR3-pending-recovery-forgets-rollback.md) | Fixed |
 | UR4 | [A repeated `recover-shard` exited with 1 beside a recovery that later rewound the shard](UR4-repeat-refuses-committed-recovery.md) | Exit code fixed; the rewind is open |
+| UZ1 | [A reconciling shard hid a later pending recovery](UZ1-reconciling-shard-hides-pending-recovery.md) | Exit code fixed; the rewind is open |
+| UZ2 | [`recover-shard` joined the earlier of two pending recoveries, and exited with 0](UZ2-joined-recovery-hides-later-one.md) | Exit code fixed; the rewind is open |
 |  | [A recovery without space for the WAL was never aborted](full-wal-never-aborts-recovery.md) | Fixed |
 | UC2 | [On full disks, a closure neither completed nor reported `blocked_by`](UC2-closure-stalls-on-full-disks.md) | Fixed |
 | UC3 | [A closed shard, and the audit, reported `no_leader`](UC3-closed-shard-reported-as-leaderless.md) | Fixed, except in a transfer's `reason` |

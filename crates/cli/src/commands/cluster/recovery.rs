@@ -215,16 +215,14 @@ async fn run_steps(
     session: &KeySession,
     options: &ClientOptions,
     steps: anyhow::Result<Vec<Step<'_>>>,
-    mut pending: Vec<PendingRecovery>,
+    pending: Vec<PendingRecovery>,
 ) -> anyhow::Result<Exit> {
     let (steps, planning_error) = match steps {
         Ok(steps) => (steps, None),
         Err(error) => (Vec::new(), Some(error)),
     };
-    // A request to the same node gets the pending recovery's outcome.
-    for step in steps.iter().filter(|step| step.plan.is_some()) {
-        pending.retain(|it| (it.shard, it.node) != (step.survey.shard, step.node));
-    }
+    let requests = steps.iter().filter(|step| step.plan.is_some());
+    let requests = Vec::from_iter(requests.map(|step| (step.survey.shard, step.node)));
     let run_step = |Step { survey: ShardSurvey { shard, .. }, node, plan }| async move {
         let Some(plan) = plan else {
             return Ok(RecoveredShard { shard, node, end: None, is_lossless: false });
@@ -240,8 +238,8 @@ async fn run_steps(
         }
     };
     let mut results: Vec<anyhow::Result<_>> = join_all(steps.into_iter().map(run_step)).await;
-    // A pending recovery gives way to a later one.
-    pending.retain(|it| !results.iter().flatten().any(|recovered| recovered.shard == it.shard));
+    let successes = Vec::from_iter(results.iter().flatten().map(|it| (it.shard, it.node)));
+    let pending = list_unresolved_recoveries(pending, &requests, &successes);
     results.extend(planning_error.into_iter().chain(pending.into_iter().map(Into::into)).map(Err));
     if let Some(config_path) = &session.config_path {
         results.iter().flatten().for_each(|shard| trust_survivor(config_path, shard.node));
@@ -252,6 +250,25 @@ async fn run_steps(
         }
     }
     report_recoveries(&session.context, collect_results(results)?, options.timeout).await
+}
+
+/// Returns those of `pending` that may still rewind their shard. `requests` has the shard and node
+/// of each request that was sent, and `successes` those of each step that did not fail.
+fn list_unresolved_recoveries(
+    mut pending: Vec<PendingRecovery>,
+    requests: &[(ShardId, NodeId)],
+    successes: &[(ShardId, NodeId)],
+) -> Vec<PendingRecovery> {
+    // A pending recovery gives way only to a later one. A step that sent no request, or that joined
+    // another pending recovery, may have reported an earlier one.
+    let is_new = |&&request: &&(ShardId, NodeId)| {
+        successes.contains(&request) && pending.iter().all(|it| (it.shard, it.node) != request)
+    };
+    let new_shards = Vec::from_iter(requests.iter().filter(is_new).map(|&(shard, _)| shard));
+    // A request to the same node gets the pending recovery's outcome.
+    pending
+        .retain(|it| !new_shards.contains(&it.shard) && !requests.contains(&(it.shard, it.node)));
+    pending
 }
 
 /// Returns the error with the highest exit code, and prints the others. A refusal must not hide
@@ -428,6 +445,22 @@ mod tests {
             let error = collect_results::<()>([0, 1].map(create_result).into()).unwrap_err();
             assert_eq!(Exit::from_error(&error), Exit::Unknown, "refused_shard is {refused_shard}");
         }
+    }
+
+    #[test]
+    fn only_a_new_recovery_resolves_the_pending_one_of_another_node() {
+        let list_nodes = |nodes: &[NodeId], requests: &[_], successes: &[_]| {
+            let pending = nodes.iter().map(|&node| PendingRecovery { shard: 0, node }).collect();
+            let unresolved = list_unresolved_recoveries(pending, requests, successes);
+            Vec::from_iter(unresolved.iter().map(|it| it.node))
+        };
+        let step = [(0, 1)];
+        assert_eq!(list_nodes(&[2], &[], &step), [2], "the step only waited for its shard");
+        assert_eq!(list_nodes(&[1, 2], &step, &step), [2], "the step joined a pending recovery");
+        assert_eq!(list_nodes(&[2], &step, &[]), [2], "the step failed");
+        assert_eq!(list_nodes(&[2], &[(1, 1)], &[(1, 1)]), [2], "the step had another shard");
+        assert!(list_nodes(&[2], &step, &step).is_empty());
+        assert!(list_nodes(&[1], &step, &[]).is_empty());
     }
 
     #[test]
