@@ -384,6 +384,8 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | UL6 | [Payroll paid `USD.50` as 50.00](UL6-point-after-currency-code.md) | Fixed |
 | UL7 | [A client that was generated from 0.2.0 failed on the new event kinds](UL7-generated-client-fails-on-new-event-kinds.md) | Upgrade step added |
 | UL8 | [`resend` withholds a lost payment and its refund](UL8-resend-withholds-payment-and-refund.md) | Open |
+| UY1 | [The reservation for withheld rows blocks the transfer that would fund them](UY1-reservation-blocks-funding-transfer.md) | Open |
+| UY2 | [A withheld file that was paid in stages is unfunded](UY2-file-paid-in-stages-is-unfunded.md) | Open |
 | UO1 | [A recovery that waited for disk space was reported as refused, and later rewound a working shard](UO1-pending-recovery-rewinds-later.md) | Fixed |
 | UO2 | [An overtaken `set-archive` exited with 0 and reactivated the retired store](UO2-overtaken-set-archive.md) | Fixed |
 | UO3 | [`backup list` exited with 1 during an outage of the store](UO3-backup-list-outage.md) | Fixed |

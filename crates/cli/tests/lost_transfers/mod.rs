@@ -174,3 +174,77 @@ fn resend_reserves_the_funds_of_a_withheld_row_from_later_transfers() {
     cluster.run_command("resend sent.csv").assert_code(0);
     assert_eq!(get_balances(&cluster), [5_000, 995_000]);
 }
+
+/// Runs `resend` on `rows`, which have the columns `id,from,to,amount`.
+fn resend_transfers(cluster: &TestCluster, rows: &str) -> CommandOutput {
+    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{rows}"));
+    cluster.run_command("resend sent.csv")
+}
+
+#[test]
+#[should_panic(expected = "the reservation blocks the funding transfer")]
+fn known_issue_resend_reserves_the_funds_of_the_transfer_that_funds_the_withheld_rows() {
+    let [rebate, purchase, debit, mint, burn] = [(); 5].map(|()| create_transfer_id());
+    let transfers = format!("{rebate},0,4,100\n{purchase},4,0,1000\n{debit},0,1,1000\n");
+    let run_files = |cluster: &TestCluster| {
+        run_payroll(cluster, "run", "salary", "a,2,800\n").assert_code(0);
+        run_payroll(cluster, "run", "bonus", "a,2,700\n").assert_code(0);
+    };
+    // The recovery restores only the debit to account 1, which leaves 600 in account 0.
+    let cluster = recover_after(1600, |cluster| {
+        run_files(cluster);
+        cluster.run_json("mint --to 4 --amount 900", 0);
+        resend_transfers(cluster, &transfers).assert_code(0);
+    });
+    cluster.run_json("mint --to 4 --amount 900", 0);
+    let [salary, bonus] = ["salary", "bonus"].map(|name| derive_row_id(name, "a", 0));
+    let rows = format!("{salary},0,2,800\n{bonus},0,2,700\n{transfers}");
+    resend_transfers(&cluster, &rows).assert_code(1).assert_contains("payee_already_paid");
+    let payer_balance = cluster.get_balance(0);
+
+    // The documented remedy.
+    let rows = format!("{mint},issuer,0,1000\n{rows}{burn},0,issuer,1000\n");
+    resend_transfers(&cluster, &rows).assert_code(1).assert_contains("payee_already_paid");
+    run_files(&cluster);
+    resend_transfers(&cluster, &rows).assert_code(0);
+    assert_eq!([0, 1, 2, 4].map(|id| cluster.get_balance(id)), [0, 100_000, 150_000, 0]);
+    cluster.assert_audit(250_000);
+    assert_ne!(payer_balance, 60_000, "the reservation blocks the funding transfer");
+}
+
+#[test]
+#[should_panic(expected = "the file of the withheld rows is unfunded")]
+fn known_issue_a_withheld_file_that_was_paid_in_stages_is_unfunded() {
+    let (bonuses, first_stage, salaries) =
+        ("a,2,10\nb,4,10\n", "a,2,1000\n", "a,2,1000\nb,4,1000\n");
+    let purchase = format!("{},2,0,200\n", create_transfer_id());
+    let cluster = recover_after(1900, |cluster| {
+        run_payroll(cluster, "run", "bonus", bonuses).assert_code(0);
+        run_payroll(cluster, "run", "salary", first_stage).assert_code(0);
+        run_payroll(cluster, "run --allow-partial", "salary", salaries).assert_code(1);
+        resend_transfers(cluster, &purchase).assert_code(0);
+        run_payroll(cluster, "run --retry-rejected", "salary", salaries).assert_code(0);
+    });
+    let rows = [
+        format!("{},0,2,10\n", derive_row_id("bonus", "a", 0)),
+        format!("{},0,4,10\n", derive_row_id("bonus", "b", 0)),
+        format!("{},0,2,1000\n", derive_row_id("salary", "a", 0)),
+        purchase.clone(),
+        format!("{},0,4,1000\n", derive_row_id("salary", "b", 1)),
+    ];
+    resend_transfers(&cluster, &rows.concat()).assert_code(1).assert_contains("payee_already_paid");
+    run_payroll(&cluster, "run", "bonus", bonuses).assert_code(0);
+    resend_transfers(&cluster, &rows[2..].concat()).assert_code(1);
+    let output = run_payroll(&cluster, "run", "salary", salaries);
+
+    // The documented remedy.
+    run_payroll(&cluster, "run", "salary", first_stage).assert_code(0);
+    resend_transfers(&cluster, &rows[3..].concat()).assert_code(1);
+    run_payroll(&cluster, "run", "salary", salaries).assert_code(0);
+    resend_transfers(&cluster, &purchase).assert_code(0);
+    assert_eq!([0, 2, 4].map(|id| cluster.get_balance(id)), [8_000, 81_000, 101_000]);
+    assert!(
+        !(output.stdout + &output.stderr).contains("insufficient funds"),
+        "the file of the withheld rows is unfunded"
+    );
+}

@@ -33,3 +33,15 @@ fn any_other_number_could_be_an_amount() {
 fn known_issue_a_payee_without_an_amount_above_the_header_is_skipped() {
     assert!(is_title_checked("Ann Lee,4,"), "a payee without an amount is skipped as a title");
 }
+
+/// `K5` and `R25` match the pattern of a code such as `Q1`, and the remaining digits are zeros.
+#[test]
+#[should_panic(expected = "a round amount is skipped as a title")]
+fn known_issue_a_round_amount_with_a_currency_letter_above_the_header_is_skipped() {
+    let is_cell_checked = |cell| is_title_checked(&format!("Ann Lee,4,\"{cell}\""));
+    assert!(["K5,500", "R25 500", "K5,000.00"].into_iter().all(is_cell_checked));
+    assert!(
+        ["K5,000", "R25 000"].into_iter().any(is_cell_checked),
+        "a round amount is skipped as a title"
+    );
+}
