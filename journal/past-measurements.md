@@ -425,3 +425,18 @@ By the same method, in a later alternation:
 | The same, in alternation | 0.2.0 | 3 | Sustained in all, at 437,000 to 486,000 per CPU-second, with 11 to 22 elections |
 | Normal day | `d314955`, of 0.3.0 | 3 | 26,700 to 32,800 per CPU-second |
 | The same, in alternation | 0.2.0 | 3 | 23,300 to 33,300 per CPU-second |
+
+## The comparisons with `2d47526` and `af9cd2a`
+
+By the same method, in two further alternations:
+
+| Workload | Version | Runs | Result |
+|---|---|---|---|
+| Payday at 2,700,000/s | `2d47526`, of 0.3.0 | 3 | **Sustained in two**; the other credited 2,639,000/s, and its worst stream was 93.25% on time. 484,000 to 493,000 per CPU-second, with 87 to 130 elections |
+| The same, in alternation | 0.2.0 | 3 | Sustained in all, at 489,000 to 522,000 per CPU-second, with 22 elections |
+| Normal day | `2d47526`, of 0.3.0 | 3 | 22,800 to 31,400 per CPU-second, with a p99 of 34.3 to 42.2 ms |
+| The same, in alternation | 0.2.0 | 3 | 32,000 to 34,100 per CPU-second, with a p99 of 28.4 to 34.6 ms |
+| Payday at 2,700,000/s | `af9cd2a`, of 0.3.0 | 3 | **Sustained in none.** 2,404,000 to 2,682,000/s were credited, at 439,000 to 479,000 per CPU-second, with 95 to 192 elections |
+| The same, in alternation | 0.2.0 | 3 | **Sustained in none.** 2,689,000 to 2,700,000/s were credited, at 413,000 to 499,000 per CPU-second, with 11 to 22 elections |
+
+No node logged a step-down or an unfit link in the payday runs of `af9cd2a` or `3248659`. By elimination, their further elections are the [balancer's handovers](placement.md).
