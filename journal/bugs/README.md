@@ -202,6 +202,9 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | S1 | [With a wrong clock, a returning node stops a recovered shard](S1-clock-skew-stops-recovered-shard.md) | Open |
 |  | [A request head above the limit was accepted](lead-request-head-limit.md) | Fixed |
 |  | [A split with many legs to one congested shard is never saved](wide-split-starves.md) | Open; its fix was undone |
+| US1 | [A split's reserve stopped its source shard](US1-split-reserve-stops-source-shard.md) | Fixed by undoing its cause |
+| US2 | [Cheap wide splits displaced a narrower split at any bid](US2-cheap-splits-displace-higher-bids.md) | Fixed by undoing its cause |
+| US3 | [The reserves of wide splits left a fifth of the quota unused](US3-split-reserves-idle-the-quota.md) | Fixed by undoing its cause |
 |  | [A truncated object counted as an outage](lead-truncated-object-is-outage.md) | Fixed |
 |  | [An existing account was not replayed on a full disk](lead-account-replay-on-a-full-disk.md) | Fixed |
 |  | [Damage to archived objects was forgotten at a restart](lead-damaged-objects-forgotten.md) | Fixed |
@@ -360,6 +363,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 |  | [With a wrong clock, each former replica stopped one recovery](each-replica-stops-a-recovery.md) | Narrowed |
 | UC1 | [While disks were slow, a shard whose leader had stopped elected no other](UC1-no-election-on-slow-disks.md) | Narrowed |
 | UW6 | [A restarted voter waited up to a minute for an election](UW6-restarted-voter-waits-for-election.md) | Fixed |
+| UW7 | [A resumed original stopped a shard although every node ran](UW7-resumed-original-stops-complete-shard.md) | Fixed |
 | UX1 | [A voter that keeps restarting prevents an election on slow disks](UX1-restarting-voter-prevents-election.md) | Open |
 | UR1 | [A delayed recovery aborted one that was commanded later, from a newer log](UR1-delayed-recovery-aborts-later-one.md) | Fixed |
 | UR2 | [While one shard was stalled, every cancel failed](UR2-stalled-shard-fails-every-cancel.md) | Fixed |
@@ -392,6 +396,7 @@ what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had d
 | UO4 | [A failed `add-node` left a partial directory](UO4-partial-node-directory.md) | Fixed |
 | UO5 | [`restore` chose between two backups of 0.2.0 that a recovery separates](UO5-restore-across-0.2.0-recovery.md) | Fixed |
 | UO6 | [An interrupted `restore --export` never wrote the export](UO6-interrupted-restore-lacks-export.md) | Fixed |
+| UO7 | [The advice after a drill's contact stopped a cluster of two nodes](UO7-drill-advice-stops-two-nodes.md) | Fixed for running nodes |
 |  | [A drill's map splits the cluster between two maps](drill-map-splits-cluster.md) | Open; its fix was undone |
 | UM1 | [The voters adopted a drill's map if their leader was added after the copy](UM1-added-leader-adopts-drill-map.md) | Fixed |
 | UM2 | [A majority ignores the revocation of a recovery whose node is lost](UM2-majority-ignores-recovered-revocation.md) | Open; the regression is fixed |
