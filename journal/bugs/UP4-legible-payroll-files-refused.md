@@ -9,8 +9,6 @@
 - **Options:** Never pairing the colors of two rules would pay a row that two matching rules hide. Taking every cell that starts with a letter for text would drop `ca. 25` and `Bonus 50`.
 - **Risk:** No value is read differently, so nothing is paid twice. A wrong comparison could pay a hidden row, so each operator is tested on both sides of its bound,
   with floating-point error and with operands that are no constants. An illegible payment could pass as a total, so that row is tested with a payee and with a wrong sum.
-- **Cost:** A row above the header whose amount is one or two capitals and a number below 100 or of the form 20xx, such as `R50`, is a title again.
-  So is one that continues with a group of zeros and has no decimals, such as `K5,000` or `R25 000`. A large payment can thus be skipped without being listed.
-  `known_issue_a_round_amount_with_a_currency_letter_above_the_header_is_skipped` shows it.
+- **Cost:** An amount such as `R50`, `K5,000` or `R25 000` above the header passed for a code, until [a later fix](amount-with-currency-letter-skipped-as-title.md).
 - **Still refused:** Rules with clashing colors that exclude each other by formulas, or on text cells. A payment in white text under a scale that has white in it. A title with an existing payee and another number.
 - **Tests:** `a_control_total_need_not_be_legible_but_must_match`, `a_rule_that_compares_with_constants_colors_only_the_numbers_that_match` and `crates/payroll/tests/files/titles.rs`.

@@ -446,6 +446,9 @@ fn a_payment_that_resembles_a_title_or_a_signature_is_refused_if_its_payee_exist
         ("Ann Lee, 25\nId, amount\nann, 20\n", one_column, 1),
         ("Total Energies,20.00\nId,amount\nann,20.00\n", one_column, 1),
         ("Total Energies,2,25.00\nreference,account,amount\nE1,3,20.00\n", "", 1),
+        ("E0,Ann Lee,R50\nreference,external_id,amount\nE1,ann,20\n", "", 1),
+        ("E0,4,\"K5,000\"\nreference,account,amount\nE1,3,20\n", "", 1),
+        ("E0,4,R25 000\nreference,account,amount\nE1,3,20\n", "", 1),
         ("E0,Ann Lee,25*\nreference,external_id,amount\nE1,ann,20\n", "", 1),
         ("reference,external_id,amount\nStand by,Ann Lee,2050*\nE1,ann,20\n", "", 2),
     ] {

@@ -150,17 +150,21 @@ pub fn is_blank(cell: &str) -> bool {
 /// has but not `28 May 2027`, `FY27` or `Page 1 of 2`.
 pub fn could_hold_amount(cell: &str) -> bool {
     static ORDINAL: LazyLock<Regex> = LazyLock::new(|| {
-        let prefix = "[A-Z]{1,2}|(?i-u:fy|month|page|period|quarter|run|version|week) ?";
+        let prefix = "[A-Z]?Y|[CK]W|WK|PP|V|(?i-u:fy|month|page|period|quarter|run|version|week) ?";
+        // These letters are also currency symbols, so the number must be in the period's range.
+        let period = "[QT]0?[1-4]|[HS]0?[12]|[MP](0?[1-9]|1[0-3])|W([0-4]?[0-9]|5[0-3])";
         compile_pattern(&format!(
-            r"(?-u:\b)({prefix})(20)?[0-9]{{1,2}}(([-/]| of )[0-9]{{1,2}})?(?-u:\b)"
+            r"(?-u:\b)(({prefix})(20)?[0-9]{{1,2}}|{period})(([-/]| of )[0-9]{{1,2}})?(?-u:\b)"
         ))
     });
     let is_separator = |character: char| !character.is_alphanumeric();
+    // The zeros of `Q2,000` continue an amount, unlike that of `V1.0`.
+    let has_amount_digits = |text: &str| has_nonzero_digit(text) || text.contains("00");
     has_nonzero_digit(cell)
         && !is_date(cell)
         && (resembles_amount(cell.trim_matches(is_separator))
             || (!cell.split(is_separator).any(is_year)
-                && has_nonzero_digit(&ORDINAL.replace_all(cell, ""))))
+                && has_amount_digits(&ORDINAL.replace_all(cell, ""))))
 }
 
 pub fn is_label(cell: &str) -> bool {

@@ -34,14 +34,21 @@ fn known_issue_a_payee_without_an_amount_above_the_header_is_skipped() {
     assert!(is_title_checked("Ann Lee,4,"), "a payee without an amount is skipped as a title");
 }
 
-/// `K5` and `R25` match the pattern of a code such as `Q1`, and the remaining digits are zeros.
 #[test]
-#[should_panic(expected = "a round amount is skipped as a title")]
-fn known_issue_a_round_amount_with_a_currency_letter_above_the_header_is_skipped() {
-    let is_cell_checked = |cell| is_title_checked(&format!("Ann Lee,4,\"{cell}\""));
-    assert!(["K5,500", "R25 500", "K5,000.00"].into_iter().all(is_cell_checked));
-    assert!(
-        ["K5,000", "R25 000"].into_iter().any(is_cell_checked),
-        "a round amount is skipped as a title"
-    );
+fn a_number_after_currency_letters_could_be_an_amount() {
+    let cells = "R50|R5|K5,000|K5,500|K5,000.00|R25 000|R25 500|RM80|P14|R50-00|R2050|R 2050|\
+                 Rs. 2050|kr 2050,00|Q50|Q2,000|Q1.00|W5 000";
+    let is_skipped = |cell: &&str| !is_title_checked(&format!("Ann Lee,4,\"{cell}\""));
+    assert_eq!(Vec::from_iter(cells.split('|').filter(is_skipped)), [""; 0], "skipped as titles");
+}
+
+#[test]
+fn a_period_code_or_a_version_is_no_amount() {
+    let cells = "FY2026|FY 2026|CY2027|Y2027|Q4|Q1/27|Q1 2027|H2|T3|S1|W52|CW12|KW 2027|PP26|P01|P12|\
+                 M09|V2|V1.0|Version 1.0|Mai 2027|28 May 2027|Payroll 2027";
+    let is_checked = |cell: &&str| is_title_checked(&format!("Department,4,{cell}"));
+    assert_eq!(Vec::from_iter(cells.split('|').filter(is_checked)), [""; 0], "taken for amounts");
+    for title in ["Payroll,Q1", "FY2026", "Payroll,P12", "Payroll,January,R50"] {
+        assert!(!is_title_checked(title), "{title}");
+    }
 }
