@@ -10,5 +10,5 @@
 - **Options:** Refusing every gradient, indexed color or color scale would refuse ordinary workbooks. So would measuring references and payees that are text.
 - **Risk:** No value is read differently, so nothing is paid twice. An ordinary colored workbook could be refused, so each test has visible counterparts.
 - **Cost:** Only [comparisons with constants](UP4-legible-payroll-files-refused.md) are evaluated, so under other conditions a rule with a red font and another with a red fill on one cell are refused even if they exclude each other. The styles are read twice.
-- **Not covered:** Text amounts have the [tolerances of numbers](W2-number-too-wide-for-its-column.md). A rule that sets both colors is judged alone, although a rule of higher priority could replace one of them.
+- **Not covered:** Text amounts have the [tolerances of numbers](W2-number-too-wide-for-its-column.md). A rule that sets both colors needed [a later fix](rule-hides-text-on-fill-of-another-rule.md).
 - **Tests:** `crates/payroll/tests/files/workbook_visibility.rs`, with a `known_issue_*` test for each case that is not covered.

@@ -173,22 +173,59 @@ fn a_rule_that_compares_with_constants_colors_only_the_numbers_that_match() {
     }
 }
 
-/// Excel takes each property from the first matching rule that sets it.
-#[test]
-#[should_panic(expected = "red text on a red fill is accepted")]
-fn known_issue_a_rule_hides_text_on_the_fill_of_a_rule_with_both_colors() {
-    let bytes = edit_workbook(|sheet| {
-        for format in [
-            Format::new().set_font_color(Color::Red),
-            Format::new().set_font_color(Color::White).set_background_color(Color::Red),
-        ] {
+/// Gives the amount D5 one rule for each of `formats`, the first with the highest priority.
+fn create_workbook_with_rules(formats: &[&Format], stops_if_true: bool) -> Vec<u8> {
+    edit_workbook(|sheet| {
+        for &format in formats {
             let rule = ConditionalFormatFormula::new().set_rule("=$E5=40").set_format(format);
-            sheet.add_conditional_format(4, 3, 4, 3, &rule)?;
+            sheet.add_conditional_format(4, 3, 4, 3, &rule.set_stop_if_true(stops_if_true))?;
         }
         Ok(sheet)
-    });
-    let result = read_amounts(bytes, &OPTIONS);
-    assert!(result.is_err(), "red text on a red fill is accepted: {result:?}");
+    })
+}
+
+/// Excel takes each property from the first matching rule that sets it.
+#[test]
+fn a_rule_with_both_colors_is_compared_with_the_rules_of_higher_priority() {
+    let pair = Format::new().set_font_color(Color::Yellow).set_background_color(Color::Red);
+    for single in [
+        Format::new().set_font_color(Color::Red),
+        Format::new().set_background_color(Color::Yellow),
+    ] {
+        for formats in [&[&single, &pair][..], &[&pair, &single, &pair], &[&single, &pair, &single]]
+        {
+            let bytes = create_workbook_with_rules(formats, false);
+            assert_refused(bytes, "line 5: cell D5", "change one of the colors");
+        }
+        assert_unchanged(&create_workbook_with_rules(&[&pair, &single], false));
+        assert_unchanged(&create_workbook_with_rules(&[&single, &pair], true));
+    }
+}
+
+#[test]
+fn legible_combinations_of_rules_with_both_colors_are_accepted() {
+    let pair = Format::new().set_font_color(Color::White).set_background_color(Color::Red);
+    let inverse = Format::new().set_font_color(Color::Red).set_background_color(Color::White);
+    let (font, fill) = (
+        Format::new().set_font_color(Color::Navy),
+        Format::new().set_background_color(Color::Gray),
+    );
+    assert_unchanged(&create_workbook_with_rules(&[&font, &fill, &pair, &inverse], false));
+    // Copying cells duplicates their rules, each with another priority.
+    assert_unchanged(&create_workbook_with_rules(&[&font, &pair].repeat(50), false));
+
+    // D5 is 1500, so only one of the rules matches.
+    for (font_minimum, pair_minimum) in [(1, 2000), (2000, 1)] {
+        assert_unchanged(&edit_workbook(|sheet| {
+            let red_font = Format::new().set_font_color(Color::Red);
+            for (minimum, format) in [(font_minimum, &red_font), (pair_minimum, &pair)] {
+                let condition = ConditionalFormatCellRule::GreaterThan(minimum);
+                let rule = ConditionalFormatCell::new().set_rule(condition).set_format(format);
+                sheet.add_conditional_format(4, 3, 4, 3, &rule)?;
+            }
+            Ok(sheet)
+        }));
+    }
 }
 
 #[test]

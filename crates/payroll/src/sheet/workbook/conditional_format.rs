@@ -2,10 +2,10 @@
 //! which are not evaluated, except for a [`Comparison`] that selects a color.
 
 use super::Defect;
-use super::colors::{Gradient, Rgb};
+use super::colors::{Gradient, Rgb, has_unreadable_pair};
 use super::comparison::Comparison;
 use super::package::{Attributes, MemoryBudget, Result};
-use super::regions::{Area, Effect, Regions};
+use super::regions::{Area, Effect, Regions, RuleColors};
 use super::styles::{Appearance, Styles};
 
 /// An upper bound on the memory for the effects of a rule, or of one color of a scale.
@@ -29,6 +29,10 @@ pub struct ConditionalFormat {
     operator: String,
     /// The formulas of the current rule, each with its value if it is a constant.
     operands: Vec<Option<f64>>,
+    /// The `priority` attribute of the current rule.
+    priority: u32,
+    /// The `stopIfTrue` attribute of the current rule.
+    stops_if_true: bool,
 }
 
 impl ConditionalFormat {
@@ -56,6 +60,8 @@ impl ConditionalFormat {
                 self.operator =
                     if is_comparison { get_attribute("operator").into() } else { String::new() };
                 self.operands.clear();
+                self.priority = attributes.parse("priority").unwrap_or(0);
+                self.stops_if_true = attributes.get_bool("stopIfTrue") == Some(true);
             }
             ("colorScale" | "dataBar" | "iconSet", _) => {
                 if attributes.get_bool("showValue") == Some(false) {
@@ -91,11 +97,13 @@ impl ConditionalFormat {
                 self.operands.push(content.parse().ok().filter(|it: &f64| it.is_finite()));
             }
             "cfRule" => {
-                let comparison = Comparison::new(&self.operator, &self.operands);
                 let scale = Gradient::from_stops(&self.scale_colors.take().unwrap_or_default());
-                self.effects.extend(scale.into_iter().map(|it| Effect::Background(it, None)));
-                let format = self.rule_format.take();
-                self.effects.extend(format.iter().flat_map(|it| list_effects(it, comparison)));
+                for background in scale.into_iter().map(Some) {
+                    self.add_colors(RuleColors { text_color: None, background, comparison: None });
+                }
+                if let Some(format) = self.rule_format.take() {
+                    self.add_format(&format);
+                }
             }
             "sqref" => self.areas = content.into(),
             "conditionalFormatting" if !self.effects.is_empty() => {
@@ -110,20 +118,27 @@ impl ConditionalFormat {
         }
         Ok(())
     }
-}
 
-/// A rule that sets both the text color and the background does not depend on those of its cell.
-fn list_effects(format: &Appearance, comparison: Option<Comparison>) -> Vec<Effect> {
-    let defect = vec![Effect::Defect(Defect::ConditionalFormat)];
-    match (format.text_color, format.get_rule_background()) {
-        _ if format.alters_content() => defect,
-        (Some(color), Some(background)) if background.iter().any(|it| it.hides_text(color)) => {
-            defect
+    fn add_format(&mut self, format: &Appearance) {
+        let (text_color, background) = (format.text_color, format.get_rule_background());
+        let comparison = Comparison::new(&self.operator, &self.operands);
+        let gradients = background.iter().flatten().copied();
+        if format.alters_content() || has_unreadable_pair(text_color.into_iter(), gradients.clone())
+        {
+            self.effects.push(Effect::Defect(Defect::ConditionalFormat));
+        } else if background.is_some() {
+            for gradient in gradients {
+                self.add_colors(RuleColors { text_color, background: Some(gradient), comparison });
+            }
+        } else if text_color.is_some() {
+            self.add_colors(RuleColors { text_color, background: None, comparison });
         }
-        (Some(color), None) => vec![Effect::TextColor(color, comparison)],
-        (None, Some(background)) => {
-            background.into_iter().map(|it| Effect::Background(it, comparison)).collect()
-        }
-        _ => Vec::new(),
+    }
+
+    fn add_colors(&mut self, colors: RuleColors) {
+        // A single color with `stopIfTrue` is never combined with a later rule.
+        let is_last = self.stops_if_true && !colors.has_both_colors();
+        let priority = if is_last { u32::MAX } else { self.priority };
+        self.effects.push(Effect::Colors { colors, priority });
     }
 }

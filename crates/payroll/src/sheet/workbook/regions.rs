@@ -22,12 +22,22 @@ pub struct Area {
 }
 
 /// What a region does to its cells. Whether a color hides a cell depends on the cell's other colors.
-/// A color without a [`Comparison`] could apply to any value.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Effect {
     Defect(Defect),
-    TextColor(Rgb, Option<Comparison>),
-    Background(Gradient, Option<Comparison>),
+    /// A cell takes each color from the matching rule with the lowest `priority` that sets it.
+    Colors {
+        colors: RuleColors,
+        priority: u32,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct RuleColors {
+    pub text_color: Option<Rgb>,
+    pub background: Option<Gradient>,
+    /// `None` if the rule could match any value.
+    pub comparison: Option<Comparison>,
 }
 
 #[derive(Default)]
@@ -51,6 +61,28 @@ impl Area {
             rows: first_row.unwrap_or(1)..=last_row.unwrap_or(ROW_COUNT_MAX),
             columns: first_column.unwrap_or(1)..=last_column.unwrap_or(COLUMN_COUNT_MAX),
         })
+    }
+}
+
+impl Effect {
+    /// Returns an effect that hides whatever either hides, if they differ at most in `priority`.
+    fn merge_duplicate(self, other: Self) -> Option<Self> {
+        match (self, other) {
+            (
+                Self::Colors { colors, priority },
+                Self::Colors { colors: other_colors, priority: other_priority },
+            ) if colors == other_colors => {
+                let select_priority = if colors.has_both_colors() { u32::max } else { u32::min };
+                Some(Self::Colors { colors, priority: select_priority(priority, other_priority) })
+            }
+            _ => (self == other).then_some(self),
+        }
+    }
+}
+
+impl RuleColors {
+    pub fn has_both_colors(self) -> bool {
+        self.text_color.is_some() && self.background.is_some()
     }
 }
 
@@ -102,12 +134,12 @@ impl ColumnRegions {
                 continue;
             }
             let is_new_color = !matches!(effect, Effect::Defect(_))
-                && self.active.iter().all(|(other, _)| *other != effect);
+                && self.active.iter().all(|(other, _)| other.merge_duplicate(effect).is_none());
             if is_new_color && self.active.len() >= ACTIVE_EFFECT_COUNT_MAX {
                 effect = Effect::Defect(Defect::ConditionalFormat);
             }
-            match self.active.iter_mut().find(|(other, _)| *other == effect) {
-                Some((_, last_row)) => *last_row = (*last_row).max(*rows.end()),
+            match self.active.iter_mut().find_map(|it| Some((it.0.merge_duplicate(effect)?, it))) {
+                Some((merged, entry)) => *entry = (merged, entry.1.max(*rows.end())),
                 None => self.active.push((effect, *rows.end())),
             }
         }

@@ -10,7 +10,7 @@ use super::comparison::Comparison;
 use super::drawing::EMU_PER_DIGIT;
 use super::number_format::{NumberFormat, format_date, format_stored_number};
 use super::parser::{DEFAULT_COLUMN_WIDTH, Grid, StoredCell, StoredRow, Value};
-use super::regions::Effect;
+use super::regions::{Effect, RuleColors};
 use super::strings::Text;
 use super::styles::{Alignment, CellStyle, Overflow};
 use super::{Defect, SharedParts};
@@ -251,17 +251,32 @@ fn find_color_defect(
         (Some(comparison), Value::Number(number)) => comparison.could_match(number),
         _ => true,
     };
-    let rule_text_colors = effects.clone().filter_map(|effect| match effect {
-        Effect::TextColor(color, comparison) if could_apply(comparison) => Some(color),
+    let rules = effects.filter_map(|effect| match effect {
+        Effect::Colors { colors, priority } if could_apply(colors.comparison) => {
+            Some((colors, priority))
+        }
         _ => None,
     });
-    let rule_background = effects.filter_map(|effect| match effect {
-        Effect::Background(gradient, comparison) if could_apply(comparison) => Some(gradient),
-        _ => None,
-    });
-    let background = background.iter().copied().chain(rule_background);
-    has_unreadable_pair(text_colors.chain(rule_text_colors), background)
-        .then_some(Defect::ConditionalColor)
+    let single_color_rules = rules.clone().filter(|(colors, _)| !colors.has_both_colors());
+    let text_colors =
+        text_colors.chain(single_color_rules.clone().filter_map(|it| it.0.text_color));
+    let background = background
+        .iter()
+        .copied()
+        .chain(single_color_rules.clone().filter_map(|it| it.0.background));
+    // A rule with both colors replaces those of the cell, but an earlier rule can replace either.
+    let is_pair_hidden = |(pair, priority): (RuleColors, u32)| {
+        single_color_rules.clone().filter(|it| it.1 <= priority).any(|(earlier, _)| {
+            let text_color = earlier.text_color.or(pair.text_color);
+            has_unreadable_pair(
+                text_color.into_iter(),
+                earlier.background.or(pair.background).into_iter(),
+            )
+        })
+    };
+    (has_unreadable_pair(text_colors, background)
+        || rules.filter(|(colors, _)| colors.has_both_colors()).any(is_pair_hidden))
+    .then_some(Defect::ConditionalColor)
 }
 
 /// Returns the width of `text` in digits, as in Calibri and Arial. For a letter it is a lower bound.
