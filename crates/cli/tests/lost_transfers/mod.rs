@@ -248,3 +248,30 @@ fn known_issue_a_withheld_file_that_was_paid_in_stages_is_unfunded() {
         "the file of the withheld rows is unfunded"
     );
 }
+
+/// Without the reservation, the supplier would take funds that only the salary can bring back.
+#[test]
+fn resend_reserves_a_balance_that_does_not_yet_cover_the_withheld_row() {
+    let cluster = recover_after(1000, |_| {});
+    run_payroll(&cluster, "run", "bonus", "a,2,10\n").assert_code(0);
+    let [income, purchase, supplier] = [(); 3].map(|()| create_transfer_id());
+    let salary = derive_row_id("feb", "a", 0);
+    let rows = format!("{salary},0,2,1500\n{purchase},2,0,500\n{supplier},0,1,500\n");
+    resend_transfers(&cluster, &rows).assert_code(1).assert_contains("payee_already_paid");
+
+    // The operator adds the missing funding transfer.
+    let rows = format!("{income},issuer,0,510\n{rows}");
+    resend_transfers(&cluster, &rows).assert_code(1).assert_contains("payee_already_paid");
+    run_payroll(&cluster, "run", "feb", "a,2,1500\n").assert_code(0);
+    resend_transfers(&cluster, &rows).assert_code(0);
+    assert_eq!([0, 1, 2].map(|id| cluster.get_balance(id)), [0, 50_000, 101_000]);
+}
+
+/// In the file's order, the later stage would take the funds of the stage that funds it.
+#[test]
+fn an_unfunded_file_pays_no_row_after_a_recovery() {
+    let cluster = recover_after(1900, |_| {});
+    let output = run_payroll(&cluster, "run", "salary", "b,4,1000\na,2,1000\n");
+    assert_eq!([0, 2, 4].map(|id| cluster.get_balance(id)), [190_000, 0, 0]);
+    output.assert_code(1).assert_contains("insufficient funds");
+}
