@@ -10,6 +10,7 @@ the old balance of 1,000 and paid it again. It stopped with `conflicting commits
 |---|---|
 | The original only resumes, after a copy of its files | A node queried its witnesses only at its start. They recorded its incarnation as [replaced](N1-original-of-moved-state-trusted.md), but still accepted its votes |
 | The same after a disk image, which keeps the incarnation | The witnesses had a higher boot epoch, and compared it only at a start too |
+| The original reports between its image's query and first report | That report cancelled the query, so the image passed for a drill's. On real nodes the payment was lost without the 5 s below, and is not with them |
 | The original is restarted after it has resumed | With `109e041`, one witness's answer gave it a new disk incarnation. That change was [undone](clone-marks-original-as-replaced.md) |
 
 **Fix.** Each packet for a replica ends with the sender's watermark. A witness drops those messages, and tells the sender, if another process may have
@@ -18,7 +19,7 @@ taken over from it:
 | The other process ran on | Evidence |
 |---|---|
 | Copied files | The copy has resumed a replica by a comparison with an intact majority, which is its only way to the original's replica id. It reports the copied incarnation as *superseded* |
-| An image | A higher boot epoch, unless it rose between two reports without a query. Every start in the cluster queries first, so that is a drill's |
+| An image | A higher boot epoch, unless it rose between two reports without a query. Every start in the cluster queries first, so that is a drill's. Only a report 5 s or more after a query cancels it |
 | The original, after a move back | It supersedes the others when it draws its new incarnation ([UW1](UW1-resumed-image-votes-after-move-back.md)) |
 
 A drill on disk images can still leave these records against intact nodes, so none of them is final.
@@ -45,6 +46,7 @@ notice are `WatermarkReply` messages with reserved nonces, which earlier nodes i
 |---|---|
 | A drill stops a healthy cluster | Replicas with a leader keep serving, also with a voter down, and suspect ones resume once all voters are up. One case remains, below |
 | A new incarnation hides a stale log, as in `109e041` | In every shard it needs a suspect replica, or a commit between two messages of one leader that both follow the notice |
+| A query that outlasts the original's reports makes a drill's image count as real | Only within 5 s of a stray query, or of a node's first contact with that witness. The voters then compare their logs, which loses nothing but needs all of them |
 | A restart or an upgrade costs a vote | The record that a process meets is at most its own |
 | A crash during the notice restores the votes | The suspect state reaches the WAL before the new incarnation reaches the node file, and the old incarnation fails the check at the start |
 
@@ -57,7 +59,9 @@ down, and the other two have no leader or ignore each other, they wait for that 
 **What remains.**
 
 - The third voter must have stored the record, or another witness must reach the original first. That is the limit of any
-  [rollback without a witness](../../docs/promises.md#limits). A told original keeps voting while it has a leader, and one that reports between its image's query and first report makes that image pass for a drill's.
+  [rollback without a witness](../../docs/promises.md#limits). A told original keeps voting while it has a leader.
+- An image still passes for a drill's if its first report takes over 5 s from its query, and the original reports between those 5 s and that report. No timeout
+  can exclude that: the witness sees the same after a drill's stray query ([UW4](UW4-stray-query-stops-live-nodes.md)), and only a change of the protocol could tie a report to its query.
 - Two resumed originals of one shard serve without what only their copies held, as do one original and an old copy of another voter.
   Their records equal those of UW3. A final record stopped them, but also the intact cluster of that drill.
 - A copy makes no superseded record if it lacks its node file, runs an earlier version, or was copied from a copy that never took part.
@@ -65,6 +69,7 @@ down, and the other two have no leader or ignore each other, they wait for that 
 **Tests.** In the simulator, `the_resumed_original_of_a_moved_node_does_not_vote`, `the_resumed_original_of_a_disk_image_does_not_vote` and
 `the_resumed_original_of_a_moved_node_is_not_trusted_after_a_restart`. A simulated node has one process, so they run the copy in a second cluster
 with the same seed, and take the other nodes' disks from it. The random faults do not cover this case. `a_vote_counts_unless_a_copy_has_taken_over_the_voter` checks
-each kind of record against a vote that precedes any notice. On real nodes, `af9cd2a` loses the payment after a copy and after an image. With the fix the shard waits for the second voter, and then has the payment.
-Expected to fail: `known_issue_two_resumed_originals_serve_without_the_commits_of_their_copies` and
+each kind of record against a vote that precedes any notice. Its case `an image, with a report of the original after its query`, and
+`a_vote_counts_after_a_drills_report_if_the_voters_last_query_has_ended`, fail without the 5 s: the vote is counted. On real nodes, `af9cd2a` loses the payment after a copy and after an image. With the fix the shard waits for the second voter, and then has the payment.
+Expected to fail: `known_issue_an_image_passes_for_a_drills_if_the_original_reports_long_after_its_query`, `known_issue_two_resumed_originals_serve_without_the_commits_of_their_copies` and
 `known_issue_two_voters_wait_for_the_third_if_an_image_drill_reaches_them_without_a_leader`.

@@ -6,6 +6,6 @@ Found by a model tester of the fix of [TS1](TS1-resumed-original-votes.md), on r
 
 **Cause.** A witness took a higher boot epoch for a real start if any query of that node had preceded it. The ignored nodes then needed a commit, which was impossible.
 
-**Fix.** The next report of the running original cancels a query. Nodes that ignore each other anyway recover by comparing their logs, without a commit.
+**Fix.** A report of the running original cancels a query that is at least 5 s old. Nodes that ignore each other anyway recover by comparing their logs, without a commit.
 
-**Tests.** `a_vote_counts_unless_a_copy_has_taken_over_the_voter` and `three_suspect_voters_resume_after_an_image_drill_without_the_operator`.
+**Tests.** `a_vote_counts_after_a_drills_report_if_the_voters_last_query_has_ended` and `three_suspect_voters_resume_after_an_image_drill_without_the_operator`.

@@ -227,7 +227,7 @@ impl Boot {
 
     /// The peer has just started, so this node's own query need not wait for the next tick.
     pub fn answer_query(&mut self, peer: NodeId, nonce: u64, host: &mut Host) {
-        self.clone_epochs.record_query(peer);
+        self.clone_epochs.record_query(peer, host.get_time());
         let watermarks = self.file.watermarks.get(&peer).cloned().unwrap_or_default();
         host.send(peer, Message::WatermarkReply { nonce, watermarks });
         if self.witnesses.contains(&peer) {

@@ -247,12 +247,51 @@ fn a_vote_counts_unless_a_copy_has_taken_over_the_voter() {
         ("an image that started before the witness", vec![image.clone()], false),
         ("an image and its clone", vec![image.clone(), clone.clone()], false),
         ("a copy in a drill", vec![report(DiskWatermark::for_replaced(disk_incarnation))], true),
-        ("an image in a drill", vec![original.clone(), image, clone.clone()], true),
-        ("an image in a drill, after a stray query", vec![query, original, clone], true),
+        ("an image in a drill", vec![original.clone(), image.clone(), clone], true),
+        (
+            "an image, with a report of the original after its query",
+            vec![original.clone(), query.clone(), original.clone(), image.clone()],
+            false,
+        ),
+        ("the same, at a witness with no earlier record", vec![query, original, image], false),
     ] {
         let mut node = TestNode::start(false);
         assert_eq!(node.count_vote_after(messages), is_counted, "after the report of {sender}");
     }
+}
+
+/// A stray query expires while the original keeps reporting. A restart's own report ends its query at once.
+#[test]
+fn a_vote_counts_after_a_drills_report_if_the_voters_last_query_has_ended() {
+    let create_report = |boot_epoch| Message::Watermark {
+        watermark: DiskWatermark { boot_epoch, ..PEER_WATERMARK },
+        replaced_incarnations: Vec::new(),
+    };
+    let epoch = PEER_WATERMARK.boot_epoch;
+    for (first_epoch, query_age_s, is_counted) in
+        [(epoch, 4, false), (epoch, 5, true), (epoch - 1, 0, true)]
+    {
+        let mut node = TestNode::start(false);
+        let query = Message::WatermarkQuery { nonce: 9 };
+        node.receive_node_messages(2, vec![create_report(first_epoch), query]);
+        node.run_for(Duration::from_secs(query_age_s));
+        node.receive_node_messages(2, vec![create_report(epoch), create_report(epoch + 1)]);
+        let description = format!("first_epoch {first_epoch}, query_age_s {query_age_s}");
+        assert_eq!(node.count_vote_after(Vec::new()), is_counted, "{description}");
+    }
+}
+
+/// The image's first report takes 6 s, as on a slow disk, and the original runs meanwhile.
+#[test]
+#[should_panic(expected = "the original's vote is counted")]
+fn known_issue_an_image_passes_for_a_drills_if_the_original_reports_long_after_its_query() {
+    let mut node = TestNode::start(false);
+    node.receive_node_messages(2, vec![Message::WatermarkQuery { nonce: 9 }]);
+    node.run_for(Duration::from_secs(6));
+    let image = DiskWatermark { boot_epoch: PEER_WATERMARK.boot_epoch + 1, ..PEER_WATERMARK };
+    let reports = [PEER_WATERMARK, image]
+        .map(|watermark| Message::Watermark { watermark, replaced_incarnations: Vec::new() });
+    assert!(!node.count_vote_after(reports.into()), "the original's vote is counted");
 }
 
 /// The image or the copy that ran in its place may be paused too, and has the same replica id.

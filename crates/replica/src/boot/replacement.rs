@@ -27,6 +27,10 @@ const CONFIRMATION_DELAY: Duration = Duration::from_millis(300);
 /// A leader that is silent for this long cannot confirm a replica.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// An original's reports cancel a query only after this long. Until then they may have been delayed, or
+/// the image that sent the query may still be starting.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// Recognizes boot epochs that cannot come from a start in this cluster, so that two voters keep
 /// serving after a drill. A start that this fails to recognize only costs a comparison.
 ///
@@ -34,15 +38,17 @@ const CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 /// that rises between two reports without a query was answered by this node's clone.
 #[derive(Default)]
 pub struct CloneEpochs {
-    /// They have reported to this process, and sent no query since.
+    /// They have reported to this process, and have no pending query.
     reporting_peers: BTreeSet<NodeId>,
+    query_deadlines: BTreeMap<NodeId, Duration>,
     /// A peer's record before its clones raised the boot epoch.
     original_records: BTreeMap<NodeId, DiskWatermark>,
 }
 
 impl CloneEpochs {
-    pub fn record_query(&mut self, peer: NodeId) {
+    pub fn record_query(&mut self, peer: NodeId, now: Duration) {
         self.reporting_peers.remove(&peer);
+        self.query_deadlines.insert(peer, now + QUERY_TIMEOUT);
     }
 
     fn record_report(
@@ -50,9 +56,15 @@ impl CloneEpochs {
         peer: NodeId,
         report: DiskWatermark,
         record: Option<DiskWatermark>,
+        now: Duration,
     ) {
+        let Some(record) = record.filter(|it| it.boot_epoch < report.boot_epoch) else {
+            if self.query_deadlines.get(&peer).is_none_or(|&deadline| now >= deadline) {
+                self.reporting_peers.insert(peer);
+            }
+            return;
+        };
         let is_first_report = self.reporting_peers.insert(peer);
-        let Some(record) = record.filter(|it| it.boot_epoch < report.boot_epoch) else { return };
         if is_first_report {
             self.original_records.remove(&peer);
         } else if !self.is_original(peer, record) {
@@ -172,7 +184,7 @@ impl Boot {
             Some(record) => self.send_notice(peer, record, host),
             None => {
                 let record = self.find_record(peer, watermark.disk_incarnation);
-                self.clone_epochs.record_report(peer, watermark, record)
+                self.clone_epochs.record_report(peer, watermark, record, host.get_time())
             }
         }
     }
