@@ -273,6 +273,24 @@ impl RaftGroup {
         let _ = self.node.campaign();
     }
 
+    /// Does nothing unless the replica is a candidate. Like the first request, this one leaves only
+    /// once the candidate's own vote is durable.
+    pub fn repeat_vote_request(&mut self, voter: ReplicaId) {
+        if self.get_role() == RaftRole::Candidate {
+            let LogPosition { term: log_term, index } = self.get_last_position();
+            let raft = &mut self.node.raft;
+            raft.msgs.push(eraftpb::Message {
+                msg_type: MessageType::MsgRequestVote,
+                from: raft.id,
+                to: voter,
+                term: raft.term,
+                log_term,
+                index,
+                ..Default::default()
+            });
+        }
+    }
+
     /// Becomes a follower without a leader. That also ends the lease, during which the replica
     /// ignores vote requests.
     pub fn step_down(&mut self) {

@@ -1,5 +1,6 @@
 //! When a replica campaigns.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bursa_protocol::{IdIndexState, NodeId, REPLICA_COUNT};
@@ -40,6 +41,8 @@ pub struct Election {
     leaderless_term_count: u32,
     /// Ranks can tie, since nodes differ on which peers are down, and then every vote is split.
     jitter: Duration,
+    /// The voters that have restarted in this term.
+    restarted_voters: BTreeSet<ReplicaId>,
 }
 
 struct EarlyCampaign {
@@ -77,6 +80,7 @@ impl ConsensusReplica {
         if election.term != term {
             (election.term, election.started_at) = (term, context.get_time());
             election.leaderless_term_count += 1;
+            election.restarted_voters.clear();
             election.jitter = rng.random_range(Duration::ZERO..BACKOFF_MIN * 2);
         }
         if self.raft.get_leader().is_some() {
@@ -97,9 +101,12 @@ impl ConsensusReplica {
         // The fastest live voter completes the majority, so one that returns ends a long wait.
         let voter_latency = (self.raft.get_membership().voters.iter())
             .filter(|&&voter| voter != self.raft.get_id())
-            .map(|&voter| context.peers.get(get_node(voter)))
-            .filter(|peer| peer.is_reachable(context.get_time()))
-            .map(|peer| peer.longest_stall.get_duration(context.get_time()))
+            .map(|voter| (voter, context.peers.get(get_node(*voter))))
+            .filter(|(_, peer)| peer.is_reachable(context.get_time()))
+            .map(|(voter, peer)| match self.election.restarted_voters.contains(voter) {
+                true => Duration::ZERO,
+                false => peer.longest_stall.get_duration(context.get_time()),
+            })
             .min();
         context.wal.last_latency.max(voter_latency.unwrap_or_default())
     }
@@ -113,6 +120,10 @@ impl ConsensusReplica {
                 self.extend_handover(successor, context);
             }
         } else if self.is_election_in_grace(context) {
+            // A node drops Raft messages until its boot is complete, so one repetition is not enough.
+            for &voter in &self.election.restarted_voters {
+                self.raft.repeat_vote_request(voter);
+            }
             return false;
         } else if self.can_campaign() {
             // One or two ticks per rank. The term varies the order between rounds.
@@ -191,12 +202,11 @@ impl ConsensusReplica {
         }
     }
 
-    /// A voter that restarts has lost the request for its vote, so the earlier failures no longer
-    /// justify a long wait.
+    /// A voter that restarts has lost the request for its vote, and its disk may have been repaired.
+    /// The count of failed elections stays, since the other voters' disks may still be slow.
     pub fn handle_peer_restart(&mut self, peer: NodeId) {
-        if self.raft.get_membership().voters.iter().any(|&voter| get_node(voter) == peer) {
-            self.election.leaderless_term_count = self.election.leaderless_term_count.min(1);
-        }
+        let voters = self.raft.get_membership().voters.iter();
+        self.election.restarted_voters.extend(voters.filter(|&&voter| get_node(voter) == peer));
     }
 
     fn schedule_early_campaign(&mut self, id_index: IdIndexState, context: &NodeContext) {

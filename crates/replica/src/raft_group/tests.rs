@@ -234,3 +234,17 @@ fn a_sole_voter_with_unsynced_entries_ignores_a_request_to_campaign() {
     group.step(create_message(RaftMessageKind::TimeoutNow, 2, 3));
     assert_eq!((group.get_role(), group.get_term()), (RaftRole::Follower, 3));
 }
+
+#[test]
+fn only_a_candidate_repeats_its_vote_request_and_only_once_its_own_vote_is_durable() {
+    let mut follower = Follower::new();
+    follower.group.repeat_vote_request(3);
+    assert_eq!(follower.sync(), []);
+
+    follower.group.step(create_message(RaftMessageKind::TimeoutNow, 2, 2));
+    follower.group.repeat_vote_request(3);
+    assert_eq!(follower.take_messages(), []);
+    let requests = follower.sync().into_iter().filter(|message| message.to == 3);
+    let requests = Vec::from_iter(requests.map(|it| (it.kind, it.term, it.log)));
+    assert_eq!(requests, [(RaftMessageKind::Vote, 3, BASE); 2]);
+}

@@ -247,10 +247,10 @@ fn a_slow_voter_that_restarts_on_a_fast_disk_is_asked_for_its_vote_again() {
     }
 }
 
-/// Runs for 300 s with appends of 5 s on nodes 1 and 2. Node 0 runs for `uptime` after every 5 s.
-fn assert_slow_voters_elect_leaders(uptime: Duration) {
+/// Runs for 300 s with appends of 5 s on `slow_nodes`. Node 0 runs for `uptime` after every 5 s.
+fn assert_slow_voters_elect_leaders(slow_nodes: &[NodeId], uptime: Duration) {
     let mut scenario = Scenario::new(8, 3);
-    for node in [1, 2] {
+    for &node in slow_nodes {
         scenario.cluster.set_append_delay(node, Duration::from_secs(5));
     }
     scenario.cluster.stop_node(0, Stop::Kill);
@@ -269,14 +269,24 @@ fn assert_slow_voters_elect_leaders(uptime: Duration) {
 
 #[test]
 fn two_slow_voters_elect_leaders_while_the_third_stays_down() {
-    assert_slow_voters_elect_leaders(Duration::ZERO);
+    assert_slow_voters_elect_leaders(&[1, 2], Duration::ZERO);
 }
 
-/// Each start sends a watermark query, which resets the other voters' count of failed elections.
+#[test]
+fn two_slow_voters_elect_leaders_while_the_third_keeps_restarting() {
+    assert_slow_voters_elect_leaders(&[1, 2], Duration::from_millis(20));
+}
+
+#[test]
+fn a_slow_and_a_fast_voter_elect_leaders_while_the_third_keeps_restarting() {
+    assert_slow_voters_elect_leaders(&[2], Duration::from_millis(20));
+}
+
+/// The third voter runs long enough to request votes, but not to receive them.
 #[test]
 #[should_panic(expected = "never elected a leader")]
-fn known_issue_two_slow_voters_elect_no_leader_while_the_third_keeps_restarting() {
-    assert_slow_voters_elect_leaders(Duration::from_millis(20));
+fn known_issue_two_slow_voters_elect_no_leader_while_the_third_campaigns_after_each_restart() {
+    assert_slow_voters_elect_leaders(&[1, 2], Duration::from_millis(300));
 }
 
 /// An append takes two syncs, each of up to `delay_max_ms` on every disk.
