@@ -144,10 +144,14 @@ impl ConsensusReplica {
             && unapplied.all(|entry| entry.kind != EntryKind::Membership)
     }
 
-    /// All voters can be suspended at once, and no leader could then commit a pending membership entry.
+    /// A comparison needs only the voters to be settled. All of them can be suspended at once, and no
+    /// leader could then commit a pending membership entry.
     pub fn is_membership_comparable(&self) -> bool {
-        self.is_membership_stable()
-            || self.state.was_vote_suspended() && !self.raft.get_membership().is_joint()
+        let membership = self.raft.get_membership();
+        let mut unapplied = self.raft.get_unapplied_entries();
+        !membership.is_joint()
+            && (self.state.was_vote_suspended()
+                || !unapplied.any(|entry| membership.may_change_voters(entry)))
     }
 
     pub fn is_leading(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Bursa's encodings of Raft entries, messages and memberships. They replace protobuf on the wire
 //! and on disk, so the protobuf parser never reads outside input.
 
+use bursa_protocol::wire::decode_value;
 pub use bursa_protocol::{LogPosition, get_replica_node as get_node};
 use bursa_protocol::{NODE_COUNT_MAX, NodeId, RECOVERY_CLOCK_MS_MAX, Time};
 use bytes::Bytes;
@@ -131,6 +132,17 @@ impl Membership {
 
     pub fn is_voter(&self, replica: ReplicaId) -> bool {
         self.voters.contains(&replica) || self.outgoing_voters.contains(&replica)
+    }
+
+    /// Whether applying `entry` may do more to this membership than add or remove a learner.
+    pub fn may_change_voters(&self, entry: &LogEntry) -> bool {
+        entry.kind == EntryKind::Membership
+            && match decode_value(&entry.data) {
+                Ok(MembershipChange::AddLearner(id) | MembershipChange::Remove(id)) => {
+                    self.is_voter(id)
+                }
+                Ok(MembershipChange::Promote { .. }) | Err(_) => true,
+            }
     }
 
     /// Whether `replica` counts in every majority. Halfway through its promotion it does not, and

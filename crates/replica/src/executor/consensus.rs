@@ -7,7 +7,6 @@ use crate::output::Action;
 use crate::raft_types::{
     EntryKind, LogEntry, LogPosition, RaftMessage, RaftMessageKind, ReplicaId, get_node,
 };
-use crate::recovery::StateLossEvidence;
 use crate::shard_pipeline::RECORD_BYTES;
 use crate::wal_writer::RecordSequence;
 
@@ -71,7 +70,7 @@ impl ShardExecutor {
                 if message.term >= self.consensus.raft.get_term()
                     && self.is_missing_commit(message.commit) =>
             {
-                self.record_evidence(StateLossEvidence::MissingEntries, context);
+                self.handle_missing_commit(message.term, context);
                 false
             }
             RaftMessageKind::TimeoutNow => self.consensus.state.is_complete(),

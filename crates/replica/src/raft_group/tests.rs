@@ -248,3 +248,23 @@ fn only_a_candidate_repeats_its_vote_request_and_only_once_its_own_vote_is_durab
     let requests = Vec::from_iter(requests.map(|it| (it.kind, it.term, it.log)));
     assert_eq!(requests, [(RaftMessageKind::Vote, 3, BASE); 2]);
 }
+
+#[test]
+fn only_the_addition_or_removal_of_a_learner_is_known_to_keep_the_voters() {
+    use MembershipChange::*;
+    let membership = Membership { learners: vec![3], ..Membership::from_voters(vec![1, 2]) };
+    for (change, expected) in [
+        (Some(AddLearner(4)), false),
+        (Some(Remove(3)), false),
+        (Some(AddLearner(2)), true),
+        (Some(Remove(2)), true),
+        (Some(Promote { learner: 3, replaces: None }), true),
+        // The entry that leaves a joint configuration.
+        (None, true),
+    ] {
+        let mut data = Vec::new();
+        change.iter().for_each(|change| encode_value(change, &mut data));
+        let entry = LogEntry { position: BASE, kind: EntryKind::Membership, data: data.into() };
+        assert_eq!(membership.may_change_voters(&entry), expected, "{change:?}");
+    }
+}

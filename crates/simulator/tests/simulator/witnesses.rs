@@ -242,6 +242,16 @@ fn known_issue_a_resumed_original_and_a_wiped_voter_stop_their_shard() {
     assert!(read_payee_balance(&mut scenario.cluster).is_some(), "shard 0 has no leader");
 }
 
+/// The two logs look as they do in the test above, but only the wiped voter had the payment.
+#[test]
+fn a_resumed_original_does_not_serve_with_a_lagging_voter_after_the_third_is_wiped() {
+    let (mut scenario, [_, wiped, lagging, spare]) = resume_original_after_move(0, start_file_copy);
+    scenario.cluster.get_disk(wiped).wipe();
+    start_nodes(&mut scenario, &[lagging, wiped, spare]);
+    run_without_checker(&mut scenario.cluster, TIMEOUT);
+    assert_eq!(read_payee_balance(&mut scenario.cluster), None, "a rolled-back shard has a leader");
+}
+
 /// Returns the payee's balance on two nodes, after the follower's original has resumed `gap` after
 /// the stop of its image.
 fn resume_original_follower_of_two(gap: Duration) -> Option<Amount> {
@@ -277,17 +287,17 @@ fn a_resumed_original_of_two_voters_catches_up_once_the_leader_has_stepped_down(
 
 /// The leader's heartbeat announces a commit that only the image has acknowledged.
 #[test]
-#[should_panic(expected = "shard 0 has no leader")]
-fn known_issue_a_resumed_original_of_two_voters_loses_its_replica_to_a_heartbeat() {
-    let balance = resume_original_follower_of_two(Duration::from_millis(200));
-    assert!(balance.is_some(), "shard 0 has no leader");
+fn a_resumed_original_of_two_voters_catches_up_while_the_other_still_leads() {
+    for gap in [0, 200, 600].map(Duration::from_millis) {
+        let balance = resume_original_follower_of_two(gap);
+        assert_eq!(balance, Some(INITIAL_BALANCE + 1), "with a gap of {gap:?}");
+    }
 }
 
 /// Moves the follower of a cluster of two nodes twice while the leader is paused. The first move
 /// leaves a stale learner, whose removal the leader logs at the start of the second.
 #[test]
-#[should_panic(expected = "shard 0 has no leader")]
-fn known_issue_a_moved_voter_of_two_cannot_resume_beside_an_uncommitted_membership_entry() {
+fn a_moved_voter_of_two_resumes_beside_the_uncommitted_removal_of_a_learner() {
     let mut scenario = Scenario::new(1, 2);
     scenario.advance(REPORT_TIME);
     let leader = scenario.cluster.find_leader(0).unwrap();
@@ -298,7 +308,7 @@ fn known_issue_a_moved_voter_of_two_cannot_resume_beside_an_uncommitted_membersh
     scenario.cluster.set_paused(leader, false);
     scenario
         .step_until(|it| it.get_replicas(0).iter().any(|(_, replica)| replica.members.len() == 3));
-    scenario.settle_new_transfers(0, 1, 1);
+    let transfers = scenario.settle_new_transfers(0, 1, 1);
 
     scenario.cluster.set_paused(leader, true);
     stop_nodes(&mut scenario, &[follower]);
@@ -308,6 +318,42 @@ fn known_issue_a_moved_voter_of_two_cannot_resume_beside_an_uncommitted_membersh
     move_files(&mut scenario, follower);
     scenario.advance(3 * TIMEOUT);
     assert!(scenario.cluster.find_leader(0).is_some(), "shard 0 has no leader");
+    scenario.assert_replayed(&transfers);
+    scenario.assert_convergence();
+}
+
+/// Adds node 2 to a cluster of two, and moves the follower's files while node 2 is a learner. If
+/// `is_caught_up`, the leader logs its promotion while the follower is down.
+fn assert_moved_voter_resumes_beside_learner(is_caught_up: bool) {
+    let mut scenario = Scenario::new(1, 2);
+    scenario.advance(REPORT_TIME);
+    let follower = 1 - scenario.cluster.find_leader(0).unwrap();
+    update_map(&mut scenario, |map| map.nodes.push(create_node_info(2)));
+    scenario.step_until(|it| {
+        let replicas = it.get_replicas(0);
+        let mut members = replicas.iter().flat_map(|(_, replica)| &replica.members);
+        members.any(|member| !member.voter && member.caught_up == is_caught_up)
+    });
+    stop_nodes(&mut scenario, &[follower]);
+    scenario.cluster.set_paused(2, !is_caught_up);
+    scenario.advance(REPORT_TIME);
+    move_files(&mut scenario, follower);
+    scenario.cluster.set_paused(2, false);
+    scenario.advance(3 * TIMEOUT);
+    assert!(scenario.cluster.find_leader(0).is_some(), "shard 0 has no leader");
+}
+
+#[test]
+fn a_moved_voter_of_two_resumes_beside_a_learner() {
+    assert_moved_voter_resumes_beside_learner(false);
+}
+
+/// The files may be an old copy, whose original has committed the promotion and then formed a majority
+/// with the new voter.
+#[test]
+#[should_panic(expected = "shard 0 has no leader")]
+fn known_issue_a_moved_voter_of_two_cannot_resume_beside_the_uncommitted_promotion_of_a_learner() {
+    assert_moved_voter_resumes_beside_learner(true);
 }
 
 /// Every record equals that of a drill on disk images, after which these three logs must serve.
