@@ -377,6 +377,7 @@ impl ShardExecutor {
                 self.answer_containment_query(peer, nonce, tail, context)
             }
             ShardMessage::ContainmentReply { nonce, containment } => {
+                self.complete_containment_check(peer, nonce, containment);
                 self.receive_containment(nonce, containment, context)
             }
             ShardMessage::PeersChecked => self.receive_peer_check(peer),

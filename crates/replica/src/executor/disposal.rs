@@ -68,13 +68,19 @@ impl ShardExecutor {
         if !is_same_epoch && self.consensus.get_detached_entries().next().is_some() {
             return self.receive_containment(nonce, Containment::Unknown, context);
         }
-        let Some(machine) = &self.machine else {
+        if self.machine.is_none() {
             return self.receive_containment(nonce, Containment::Contained, context);
-        };
+        }
         let entry_count =
             if is_same_epoch { self.consensus.raft.get_applicable_count() } else { u64::MAX };
         let entries = self.consensus.raft.get_unapplied_entries().take(entry_count as usize);
-        let (ledger, entries) = (machine.ledger.clone(), Vec::from_iter(entries.cloned()));
+        self.run_tail_read(nonce, Vec::from_iter(entries.cloned()));
+    }
+
+    /// Reads the tail of the history after `entries`, which must follow the last applied one.
+    pub(super) fn run_tail_read(&mut self, nonce: u64, entries: Vec<LogEntry>) {
+        let machine = self.machine.as_ref().expect("the replica has state");
+        let ledger = machine.ledger.clone();
         let read = read_view(machine.history.get_view(), move |view| {
             read_tail(view, ledger.clone(), &entries)
         });
@@ -136,6 +142,11 @@ impl ShardExecutor {
         outcome: DisposalOutcome,
         context: &NodeContext,
     ) {
+        if let Some(pending) = &mut self.files.recovery_request
+            && let DisposalOutcome::Tail { nonce, result: Ok(tail) } = outcome
+        {
+            pending.record_tail(nonce, tail);
+        }
         match outcome {
             DisposalOutcome::Comparison { peer, nonce, containment } => {
                 self.output.send(peer, ShardMessage::ContainmentReply { nonce, containment })

@@ -158,6 +158,7 @@ impl ShardExecutor {
                 let repaired_count = self.files.is_snapshot_damaged.into();
                 self.output.add_count(|counters| &mut counters.files_repaired, repaired_count);
                 self.files.record_snapshot(&header);
+                self.files.recovery_request.iter().for_each(PendingRecovery::record_checkpoint);
                 self.files.is_checkpoint_requested = false;
                 self.output.count(|counters| counters.snapshots_written += 1);
             }),
@@ -167,7 +168,7 @@ impl ShardExecutor {
             }
             FileOutcome::Install(result) => self.complete_install(result, context),
             FileOutcome::Recovery(result) => {
-                result.map(|header| self.complete_recovery(header, context))
+                result.map(|header| self.complete_recovery_write(header, context))
             }
             FileOutcome::Retention(result) => result.map(|id| self.complete_retention(id)),
             FileOutcome::Deletion(result) => result.map(|()| self.files.is_deleted = true),
@@ -205,14 +206,20 @@ impl ShardExecutor {
         }
     }
 
+    /// The file is ahead if Raft declined a snapshot that the log turned out to contain.
+    pub(super) fn is_snapshot_ahead(&self) -> bool {
+        self.consensus.raft.get_applied_index() < self.files.snapshot_position.index
+    }
+
     fn start_checkpoint(&mut self, context: &NodeContext) {
-        // The file is ahead if Raft declined a snapshot that the log turned out to contain.
-        if self.consensus.raft.get_applied_index() < self.files.snapshot_position.index
-            || self.consensus.state.is_stopped()
-        {
+        if self.is_snapshot_ahead() || self.consensus.state.is_stopped() {
             self.files.is_checkpoint_requested = false;
-            return;
+        } else {
+            self.write_checkpoint(context);
         }
+    }
+
+    pub(super) fn write_checkpoint(&mut self, context: &NodeContext) {
         let oldest_allowed = context.wal.get_oldest_allowed(context.get_wal_bytes_max() / 2);
         self.consensus.raft.rewrite_unapplied_entries(
             oldest_allowed,

@@ -13,14 +13,16 @@ use bursa_protocol::{
 use bursa_storage::StorageError;
 use rand::Rng;
 
-use super::{FileOutcome, ShardExecutor, StoredReplica};
+use super::{FileOutcome, ShardExecutor, StoredReplica, TICK_INTERVAL};
 use crate::consensus_replica::LogRepair;
 use crate::context::NodeContext;
+use crate::event_tail::EventTail;
+use crate::message::ShardMessage;
 use crate::raft_types::{
     EntryKind, LogEntry, LogPosition, Membership, draw_recovery_epoch_start, get_recovery_epoch,
     get_superseding_map_version,
 };
-use crate::recovery::{RecoveryDecision, Rewind, StateLossEvidence};
+use crate::recovery::{Containment, RecoveryDecision, Rewind, StateLossEvidence};
 use crate::snapshot::{SnapshotHeader, read_snapshot_header, write_snapshot_if};
 use crate::state_machine::StateMachine;
 use crate::wal_record::{DurableState, ReplicaValidity};
@@ -31,8 +33,13 @@ use crate::write_failures::PERSISTENT_FAILURE_DURATION;
 /// operator's survey counts for more than a message that may precede it.
 const PLAN_VALIDITY_DURATION: Duration = Duration::from_secs(1);
 
-/// A recovery whose snapshot is not durable yet. A crash before that leaves no trace of it, and
-/// after a later crash the node completes it at its start.
+/// A recovery that has outlasted its plan waits this long after its write. A node that was paused
+/// has yet to read the messages of a leader that was elected meanwhile.
+const LEADER_DISCOVERY_DURATION: Duration = Duration::from_millis(500);
+
+/// A recovery that has changed nothing in memory, and that no peer or client depends on. A crash
+/// before its snapshot is written leaves no trace of it, and after a later crash the node completes
+/// it at its start.
 pub struct PendingRecovery {
     /// The first request and its repetitions, which all get the same answer.
     requests: Vec<RequestId>,
@@ -50,6 +57,18 @@ pub struct PendingRecovery {
     /// From when a leader aborts it. Absent for a rewound shard, which has one anyway.
     plan_expiry: Option<Duration>,
     decision: Arc<RecoveryDecision>,
+    /// The durable snapshot, and when the recovery completes unless it is aborted.
+    completion: Option<(SnapshotHeader, Duration)>,
+    /// Present once a leader of an epoch that the survey did not know of has been heard.
+    containment_check: Option<ContainmentCheck>,
+}
+
+/// Asks a leader whether its history holds every event that the recovery would keep.
+struct ContainmentCheck {
+    nonce: u64,
+    /// Present once it has been read.
+    tail: Option<EventTail>,
+    next_query: Duration,
 }
 
 impl PendingRecovery {
@@ -60,13 +79,29 @@ impl PendingRecovery {
         ));
     }
 
-    fn record_leader(&self, leader: NodeId, term: u64, now: Duration) {
-        // A delayed recovery that was commanded before this one gives way to it.
-        let epoch = get_recovery_epoch(term);
-        let is_superseded = self.known_epoch < epoch && epoch < get_recovery_epoch(self.term);
-        if !is_superseded && self.plan_expiry.is_some_and(|expiry| now >= expiry) {
-            self.decision.request_abort(format!("node {leader} has led it since the request"));
+    /// Takes a checkpoint that has replaced the snapshot file.
+    pub fn record_checkpoint(&self) {
+        self.decision.revert_commit();
+    }
+
+    /// Takes the recovery's own snapshot, which is durable.
+    fn record_snapshot(&mut self, header: SnapshotHeader, now: Duration) {
+        let delay = if self.is_expired(now) { LEADER_DISCOVERY_DURATION } else { Duration::ZERO };
+        self.completion = Some((header, now + delay));
+    }
+
+    pub fn record_tail(&mut self, nonce: u64, tail: EventTail) {
+        if let Some(check) = self.containment_check.as_mut().filter(|it| it.nonce == nonce) {
+            check.tail = Some(tail);
         }
+    }
+
+    fn is_expired(&self, now: Duration) -> bool {
+        self.plan_expiry.is_some_and(|expiry| now >= expiry)
+    }
+
+    fn can_complete(&self) -> bool {
+        self.decision.get_abort_reason().is_none() || self.decision.is_committed()
     }
 }
 
@@ -128,21 +163,74 @@ impl ShardExecutor {
             announced_term: context.router.get_highest_term(self.shard),
             plan_expiry,
             decision: Arc::default(),
+            completion: None,
+            containment_check: None,
         });
         Ok(())
     }
 
     /// Takes a heartbeat of `leader` in `term`.
-    pub(super) fn observe_leader(&self, leader: NodeId, term: u64, context: &NodeContext) {
-        if let Some(pending) = &self.files.recovery_request
-            && get_recovery_epoch(term) >= self.consensus.get_recovery_epoch()
-        {
-            pending.record_leader(leader, term, context.get_time());
+    pub(super) fn observe_leader(&mut self, leader: NodeId, term: u64, context: &NodeContext) {
+        let Some(pending) = &self.files.recovery_request else { return };
+        let (epoch, now) = (get_recovery_epoch(term), context.get_time());
+        if epoch < self.consensus.get_recovery_epoch() || !pending.is_expired(now) {
+            return;
+        }
+        // A recovery that was commanded before this one may have started from an older log.
+        match pending.known_epoch < epoch && epoch < get_recovery_epoch(pending.term) {
+            true => self.advance_containment_check(leader, now),
+            false => self.yield_to_leader(leader),
+        }
+    }
+
+    fn advance_containment_check(&mut self, leader: NodeId, now: Duration) {
+        let pending = self.files.recovery_request.as_mut().expect("a recovery is pending");
+        match &mut pending.containment_check {
+            None => {
+                let nonce = self.rng.random();
+                pending.containment_check =
+                    Some(ContainmentCheck { nonce, tail: None, next_query: now });
+                let Rewind { committed_entries, later_entries, .. } = &*pending.rewind;
+                let entries = [&committed_entries[..], later_entries].concat();
+                self.run_tail_read(nonce, entries);
+            }
+            Some(ContainmentCheck { nonce, tail: Some(tail), next_query })
+                if now >= *next_query =>
+            {
+                *next_query = now + TICK_INTERVAL;
+                let query = ShardMessage::ContainmentQuery { nonce: *nonce, tail: *tail };
+                self.output.send(leader, query);
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// A recovery gains nothing over a history that holds all that it would keep.
+    pub(super) fn complete_containment_check(
+        &self,
+        leader: NodeId,
+        nonce: u64,
+        containment: Containment,
+    ) {
+        let pending = self.files.recovery_request.as_ref();
+        let check = pending.and_then(|it| it.containment_check.as_ref());
+        if containment == Containment::Contained && check.is_some_and(|it| it.nonce == nonce) {
+            self.yield_to_leader(leader);
+        }
+    }
+
+    fn yield_to_leader(&self, leader: NodeId) {
+        let pending = self.files.recovery_request.as_ref().expect("a recovery is pending");
+        let reason = format!("node {leader} has led it since the request");
+        // No checkpoint may precede the former snapshot, since the WAL may lack the entries between.
+        match self.is_snapshot_ahead() {
+            true => pending.decision.request_abort(reason),
+            false => pending.decision.force_abort(reason),
         }
     }
 
     /// A leader sends no heartbeat to a replica that it has replaced.
-    pub(super) fn observe_announced_leader(&self, context: &NodeContext) {
+    pub(super) fn observe_announced_leader(&mut self, context: &NodeContext) {
         let Some(pending) = &self.files.recovery_request else { return };
         let leader = context.router.get_leader(self.shard);
         if leader.term > pending.announced_term {
@@ -251,7 +339,7 @@ impl ShardExecutor {
                 ReplicaValidity::Suspect => LogCondition::Copied,
                 ReplicaValidity::Lost | ReplicaValidity::Diverged => LogCondition::Incomplete,
             },
-            vote_floor: match pending.is_some_and(|it| it.decision.get_abort_reason().is_none()) {
+            vote_floor: match pending.is_some_and(PendingRecovery::can_complete) {
                 true => Some(LogEnd::PENDING_RECOVERY_FLOOR),
                 false => (self.consensus.state)
                     .get_vote_floor(self.consensus.raft.get_promised_position()),
@@ -285,7 +373,14 @@ impl ShardExecutor {
             pending.record_write_failure(context.node, "no space left for the WAL");
         }
         if let Some(reason) = pending.decision.get_abort_reason() {
-            self.abort_recovery(&reason, context);
+            match pending.decision.is_committed() {
+                true => self.write_checkpoint(context),
+                false => self.abort_recovery(&reason, context),
+            }
+        } else if let Some((snapshot, completion_time)) = &pending.completion {
+            if context.get_time() >= *completion_time {
+                self.complete_recovery(snapshot.clone(), context);
+            }
         } else if !self.start_retention(context) && is_state_durable {
             self.write_recovery_snapshot(context);
         }
@@ -337,7 +432,17 @@ impl ShardExecutor {
         self.write_state();
     }
 
-    pub(super) fn complete_recovery(&mut self, snapshot: SnapshotHeader, context: &NodeContext) {
+    pub(super) fn complete_recovery_write(
+        &mut self,
+        header: SnapshotHeader,
+        context: &NodeContext,
+    ) {
+        let pending = self.files.recovery_request.as_mut().expect("a recovery is pending");
+        pending.record_snapshot(header, context.get_time());
+        self.advance_recovery(context);
+    }
+
+    fn complete_recovery(&mut self, snapshot: SnapshotHeader, context: &NodeContext) {
         let mut machine = self.machine.take().expect("recovery started from a state");
         let pending = self.files.recovery_request.take().expect("a request started the recovery");
         let end = pending.rewind.apply(&mut machine).expect("it was applied to a copy of machine");

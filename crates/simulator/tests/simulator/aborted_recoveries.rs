@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use bursa_protocol::{NodeId, Request, RequestError, Response, ShardSummary, Transfer};
-use bursa_simulator::{Loss, Stop};
+use bursa_replica::get_recovery_epoch;
+use bursa_simulator::{Harness, Loss, Stop};
+use bursa_storage::read_file;
 
 use crate::scenario::{Scenario, TIMEOUT};
+
+const SNAPSHOT: &str = "snapshot-0";
 
 #[derive(Clone, Copy, Debug)]
 enum DiskFault {
@@ -72,6 +76,34 @@ impl Outage {
         self.scenario.advance(Duration::from_secs(2));
     }
 
+    /// Pauses the survivor after its job has replaced the snapshot file, and before the job reports.
+    fn pause_after_snapshot_write(&mut self) {
+        let (request, survivor) = (self.create_request(), self.survivor);
+        let read_snapshot =
+            |it: &Harness| read_file(it.cluster.get_disk(survivor), SNAPSHOT).unwrap();
+        let former_snapshot = read_snapshot(&self.scenario);
+        self.scenario.cluster.send_request(survivor, request);
+        self.scenario.step_until(|it| read_snapshot(it) != former_snapshot);
+        self.scenario.cluster.set_paused(survivor, true);
+    }
+
+    /// Returns transfers that the returned nodes have credited.
+    fn restore_majority(&mut self) -> Vec<Transfer> {
+        self.start_stopped_nodes();
+        self.scenario.advance(Duration::from_secs(5));
+        self.scenario.settle_new_transfers(0, 2, 5)
+    }
+
+    #[track_caller]
+    fn assert_no_rewind(mut self, later_transfers: &[Transfer]) {
+        self.scenario.advance(Duration::from_secs(10));
+        let recovery = self.scenario.get_replica(self.survivor, 0).summary.unwrap().recovery;
+        assert_eq!(recovery.recovery_count, 0, "the recovery rewound a working shard");
+        self.scenario.assert_replayed(&self.missed_transfers);
+        self.scenario.assert_replayed(later_transfers);
+        self.scenario.assert_convergence();
+    }
+
     fn is_recovery_pending(&self) -> bool {
         let log_end = self.scenario.get_replica(self.survivor, 0).log_end;
         log_end.is_some_and(|end| end.is_recovery_pending())
@@ -100,6 +132,81 @@ fn a_delayed_recovery_does_not_rewind_a_shard_whose_majority_has_returned() {
         assert_eq!(recovery.recovery_count, 0, "{fault:?}");
         scenario.assert_replayed(&missed_transfers);
         scenario.assert_convergence();
+    }
+}
+
+#[test]
+fn a_written_recovery_is_reverted_if_its_majority_has_returned() {
+    let mut outage = Outage::new();
+    outage.pause_after_snapshot_write();
+    let transfers = outage.restore_majority();
+    outage.scenario.cluster.set_paused(outage.survivor, false);
+    outage.assert_no_rewind(&transfers);
+}
+
+#[test]
+fn a_reverted_recovery_is_pending_until_its_snapshot_is_replaced_and_leaves_a_voter() {
+    let mut outage = Outage::new();
+    let (survivor, fault) = (outage.survivor, DiskFault::FailingRename);
+    outage.pause_after_snapshot_write();
+    let transfers = outage.restore_majority();
+    outage.set_fault(fault, true);
+    outage.scenario.cluster.set_paused(survivor, false);
+    outage.scenario.advance(Duration::from_secs(5));
+    assert!(outage.is_recovery_pending(), "a start would still complete the recovery");
+
+    outage.stopped_nodes.iter().for_each(|&it| outage.scenario.cluster.stop_node(it, Stop::Kill));
+    outage.set_fault(fault, false);
+    outage.scenario.step_until(|it| {
+        it.get_replicas(0)[0].1.log_end.is_none_or(|end| !end.is_recovery_pending())
+    });
+    outage.scenario.cluster.stop_node(survivor, Stop::PowerLoss);
+    outage.scenario.cluster.start_node(survivor);
+    // One more node completes a majority.
+    outage.scenario.cluster.start_node(outage.stopped_nodes[0]);
+    outage.scenario.assert_replayed(&transfers);
+    outage.scenario.cluster.start_node(outage.stopped_nodes[1]);
+    outage.assert_no_rewind(&transfers);
+}
+
+/// Recovers shard 0 from `node` while the survivor is down, and stops its new majority again.
+fn recover_without_survivor(outage: &mut Outage, node: NodeId) {
+    let Outage { scenario, survivor, stopped_nodes, .. } = outage;
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    scenario.cluster.stop_node(*survivor, Stop::Kill);
+    scenario.cluster.start_node(node);
+    scenario.advance(Duration::from_secs(3));
+    scenario.recover_shard_from(0, node).unwrap();
+    stopped_nodes.iter().for_each(|&node| scenario.cluster.start_node(node));
+    scenario.advance(Duration::from_secs(5));
+    stopped_nodes.iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::Kill));
+    stopped_nodes.iter().for_each(|&node| scenario.cluster.drop_packets_in_flight(node));
+    scenario.cluster.start_node(*survivor);
+    scenario.advance(Duration::from_secs(3));
+}
+
+#[test]
+fn a_majority_of_an_unknown_recovery_epoch_aborts_a_recovery_whose_history_it_contains() {
+    for is_written in [false, true] {
+        let mut outage = Outage::new();
+        // A recovery from the former leader would omit its last commits.
+        let (survivor, [_, node]) = (outage.survivor, outage.stopped_nodes);
+        recover_without_survivor(&mut outage, node);
+        match is_written {
+            true => outage.pause_after_snapshot_write(),
+            false => outage.send_request_with_fault(DiskFault::StalledSnapshot),
+        }
+        let transfers = outage.restore_majority();
+        let Outage { mut scenario, missed_transfers, .. } = outage;
+        let epoch = get_recovery_epoch(scenario.get_replica(node, 0).term);
+        scenario.cluster.set_paused(survivor, false);
+        scenario.cluster.set_disk_stalled(survivor, false);
+        scenario.advance(Duration::from_secs(10));
+        let survivor_epoch = get_recovery_epoch(scenario.get_replica(survivor, 0).term);
+        assert_eq!(survivor_epoch, epoch, "the recovery completed; is_written is {is_written}");
+        scenario.assert_replayed(&missed_transfers);
+        scenario.assert_replayed(&transfers);
+        assert_eq!(scenario.verify_recovery(TIMEOUT), Ok(()), "is_written is {is_written}");
     }
 }
 
@@ -227,4 +334,22 @@ fn known_issue_a_written_recovery_rewinds_a_shard_whose_majority_has_returned() 
     outage.scenario.advance(Duration::from_secs(10));
     let is_intact = outage.scenario.get_balance(2) == balance;
     assert!(is_intact, "the recovery rewound a shard whose majority had returned");
+}
+
+/// The start cannot tell this from the previous test, in which the node had answered.
+#[test]
+#[should_panic(expected = "the recovery rewound a working shard")]
+fn known_issue_a_restart_completes_a_recovery_that_was_about_to_be_reverted() {
+    let mut outage = Outage::new();
+    outage.scenario.expect_loss([0], Loss::Noticed).unwrap();
+    outage.pause_after_snapshot_write();
+    outage.start_stopped_nodes();
+    outage.scenario.advance(Duration::from_secs(5));
+    outage.set_fault(DiskFault::Stalled, true);
+    outage.scenario.cluster.set_paused(outage.survivor, false);
+    outage.scenario.advance(Duration::from_secs(2));
+    outage.scenario.cluster.stop_node(outage.survivor, Stop::Kill);
+    outage.set_fault(DiskFault::Stalled, false);
+    outage.scenario.cluster.start_node(outage.survivor);
+    outage.assert_no_rewind(&[]);
 }
