@@ -23,6 +23,6 @@
   | The snapshot differs from the state in memory | One deterministic function makes both |
   | A stale leader prevents every recovery | Leaders of earlier epochs, and messages in the first second, are ignored |
 
-- **Remains:** A node that is paused, or cut off from the returned majority, still completes the recovery, as does one whose rename has begun. The command has then exited with 4, and so does [its repetition](UR4-repeat-refuses-committed-recovery.md) if it reaches the node.
+- **Remains:** A node that is cut off from the returned majority still completes the recovery, as does one that restarts after the rename. The command has then exited with 4, and so does [its repetition](UR4-repeat-refuses-committed-recovery.md) if it reaches the node.
 - **Cost:** A recovery holds a second copy of the shard's state while it writes, and applies the unapplied entries twice. After an abort, a history that was retained for it stays listed. No layout or message has changed.
 - **Test:** `aborted_recoveries.rs` in the simulator, and `a_refusal_does_not_hide_an_unknown_outcome`.

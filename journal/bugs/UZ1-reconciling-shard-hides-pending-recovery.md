@@ -6,5 +6,5 @@
 - **Cause:** The command took any successful step for a later recovery, to which a pending one gives way. This step had only waited.
 - **Fix:** Only a recovery that the command itself has started resolves the pending one of another node. Otherwise it names that node, and exits with 4.
 - **Cost:** The command exits with 4 until that disk resumes or its node stops.
-- **Open:** The pending recovery still completes, as in [UR4](UR4-repeat-refuses-committed-recovery.md). Since [UR1](UR1-delayed-recovery-aborts-later-one.md), the earlier recovery's leader does not abort it.
+- **The rewind:** The earlier recovery's leader now aborts the pending one [if its history contains it](UR1-delayed-recovery-aborts-later-one.md), also [after the rename](UR4-repeat-refuses-committed-recovery.md). The tester's script then misses 0 of 20 payments. Those files say what remains open.
 - **Test:** `only_a_new_recovery_resolves_the_pending_one_of_another_node`.

@@ -99,8 +99,7 @@ impl Outage {
         self.scenario.advance(Duration::from_secs(10));
         let recovery = self.scenario.get_replica(self.survivor, 0).summary.unwrap().recovery;
         assert_eq!(recovery.recovery_count, 0, "the recovery rewound a working shard");
-        self.scenario.assert_replayed(&self.missed_transfers);
-        self.scenario.assert_replayed(later_transfers);
+        self.scenario.assert_replayed(&[&self.missed_transfers, later_transfers].concat());
         self.scenario.assert_convergence();
     }
 
@@ -336,7 +335,27 @@ fn known_issue_a_written_recovery_rewinds_a_shard_whose_majority_has_returned() 
     assert!(is_intact, "the recovery rewound a shard whose majority had returned");
 }
 
-/// The start cannot tell this from the previous test, in which the node had answered.
+#[test]
+#[should_panic(expected = "the later recovery replaced a working history")]
+fn known_issue_a_majority_of_an_unknown_epoch_does_not_abort_a_recovery_with_events_that_it_lacks()
+{
+    let mut outage = Outage::new();
+    // Swaps the roles, so that the earlier recovery lacks `missed_transfers` and the pending one has them.
+    let (earlier_node, [other_node, survivor]) = (outage.survivor, outage.stopped_nodes);
+    (outage.survivor, outage.stopped_nodes) = (survivor, [earlier_node, other_node]);
+    recover_without_survivor(&mut outage, earlier_node);
+    outage.send_request_with_fault(DiskFault::StalledSnapshot);
+    outage.start_stopped_nodes();
+    outage.scenario.advance(Duration::from_secs(5));
+    let balance = outage.scenario.get_balance(2);
+    outage.scenario.expect_loss([0], Loss::Overridden).unwrap();
+    outage.set_fault(DiskFault::StalledSnapshot, false);
+    outage.scenario.advance(Duration::from_secs(10));
+    let is_intact = outage.scenario.get_balance(2) == balance;
+    assert!(is_intact, "the later recovery replaced a working history");
+}
+
+/// The start finds the same files as after a recovery that the node has answered.
 #[test]
 #[should_panic(expected = "the recovery rewound a working shard")]
 fn known_issue_a_restart_completes_a_recovery_that_was_about_to_be_reverted() {
