@@ -98,7 +98,7 @@ take longer than the run. Later transfers were 0% on time. With only 296 connect
 | Four client threads | 7% | P-384 was about half of all samples |
 | Two threads, and `HandshakeQueue` | 29% | The same |
 | Also P-256 certificates | 76% | P-384 was still 18% of a node's samples, and a third of a generator's |
-| Also X25519 first | 34%, with 3 cores of steal on one node | The generator's HTTP connections still used P-384. The cause was not found; the binary client does offer X25519 |
+| Also X25519 first | 34%, with 3 cores of steal on one node | The generator's HTTP connections still used P-384. The node selected it whatever the client preferred, which is [fixed](bugs/K2-handshakes-sustain-overload.md) |
 
 None recovers. The generators then send 90 to 200 MB/s each, mostly bodies that are abandoned.
 

@@ -118,6 +118,7 @@ impl Drop for Waiter<'_> {
 mod tests {
     use futures::future::join_all;
     use futures::poll;
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -137,9 +138,46 @@ mod tests {
         permits.push(newer.await.unwrap());
         assert!(older.await.is_none());
 
-        tokio::time::sleep(LIMIT_DURATION).await;
+        sleep(LIMIT_DURATION).await;
         permits.push(gate.acquire_permit(TOKEN).await.unwrap());
         permits.into_iter().for_each(BatchPermit::record_answer);
         assert!(gate.tokens.lock().is_empty());
+    }
+
+    /// 275 clients send one batch each, abandon it after 1 s and resend it at once. Open batches share
+    /// one CPU equally, and each needs `batch_cpu_ms` of it. Returns how many are unanswered after
+    /// twice the time that the CPU needs for all. Time is simulated.
+    async fn count_unanswered_batches(batch_cpu_ms: u64) -> usize {
+        const CLIENT_COUNT: u64 = 275;
+        let (gate, cpu) = (BatchGate::default(), tokio::sync::Mutex::new(()));
+        let submit_batch = async || {
+            let permit = gate.acquire_permit(TOKEN).await?;
+            for _ in 0..batch_cpu_ms {
+                let _time_slice = cpu.lock().await;
+                sleep(Duration::from_millis(1)).await;
+            }
+            permit.record_answer();
+            Some(())
+        };
+        let run_client = async |index| {
+            sleep(Duration::from_millis(index * 1000 / CLIENT_COUNT)).await;
+            while timeout(Duration::from_secs(1), submit_batch()).await != Ok(Some(())) {}
+        };
+        let drain_timeout = Duration::from_millis(2 * CLIENT_COUNT * batch_cpu_ms);
+        let clients = (0..CLIENT_COUNT).map(|index| timeout(drain_timeout, run_client(index)));
+        join_all(clients).await.iter().filter(|result| result.is_err()).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_overload_by_resends_ends_if_16_batches_fit_in_the_timeout() {
+        assert_eq!(count_unanswered_batches(40).await, 0);
+    }
+
+    /// The node could answer ten batches within the timeout, but `LIMIT_MIN` keeps 16 open.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "HTTP resends keep the node overloaded")]
+    async fn known_issue_an_overload_by_resends_lasts_if_16_batches_exceed_the_timeout() {
+        let count = count_unanswered_batches(100).await;
+        assert_eq!(count, 0, "HTTP resends keep the node overloaded");
     }
 }

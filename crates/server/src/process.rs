@@ -161,8 +161,7 @@ impl Process {
         let clock = Clock::start();
         let (core, worker_count) =
             (self.open_core(clock, recover, memory_bytes)?, self.get_worker_count());
-        let client_tls =
-            self.directory.settings.client_tls.then(|| self.tls.client_acceptor.clone());
+        let client_tls = self.directory.settings.client_tls.then(|| self.tls.client_port.clone());
         let (map_sender, map) = watch::channel(Arc::clone(core.get_map()));
         let inbox = Arc::new(Inbox::new());
         let bulk_runtime =

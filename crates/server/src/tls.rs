@@ -9,9 +9,9 @@ pub use bursa_client::identity::{get_server_name, verify_identity};
 use bursa_protocol::NodeId;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ClientHello, WebPkiClientVerifier};
 use rustls::time_provider::TimeProvider;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use uuid::Uuid;
 
@@ -22,10 +22,26 @@ pub const TLS_BUFFER_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Clone)]
 pub struct Tls {
-    pub client_acceptor: TlsAcceptor,
+    pub client_port: ClientPortTls,
     /// Requires a certificate from the cluster's CA.
     pub peer_acceptor: TlsAcceptor,
     pub peer_connector: TlsConnector,
+}
+
+/// Uses X25519 with every client that supports it. The library would select P-384 whatever the order
+/// of either side's groups. That costs most clients a second `ClientHello`, and so moves the key
+/// exchange out of their turn in the `HandshakeQueue`.
+#[derive(Clone)]
+pub struct ClientPortTls {
+    x25519_config: Arc<ServerConfig>,
+    fallback_config: Arc<ServerConfig>,
+}
+
+impl ClientPortTls {
+    pub fn select_config(&self, hello: &ClientHello) -> Arc<ServerConfig> {
+        let has_x25519 = hello.named_groups().is_some_and(|it| it.contains(&NamedGroup::X25519));
+        Arc::clone(if has_x25519 { &self.x25519_config } else { &self.fallback_config })
+    }
 }
 
 /// The library's own time provider panics on a time before 1970.
@@ -82,28 +98,33 @@ impl Tls {
             .context("node.key is malformed")?;
 
         let provider = Arc::new(create_crypto_provider());
-        let create_acceptor = |verifier| -> anyhow::Result<TlsAcceptor> {
-            let mut config =
-                ServerConfig::builder_with_details(Arc::clone(&provider), clock.clone())
-                    .with_safe_default_protocol_versions()?
-                    .with_client_cert_verifier(verifier)
-                    .with_single_cert(vec![certificate.clone()], key.clone_key())
-                    .context("node.key does not match node.pem")?;
+        let mut x25519_provider = create_crypto_provider();
+        x25519_provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
+        let create_config = |provider, verifier| -> anyhow::Result<Arc<ServerConfig>> {
+            let mut config = ServerConfig::builder_with_details(provider, clock.clone())
+                .with_safe_default_protocol_versions()?
+                .with_client_cert_verifier(verifier)
+                .with_single_cert(vec![certificate.clone()], key.clone_key())
+                .context("node.key does not match node.pem")?;
             // Connections are long-lived, so resumption would only add a packet.
             config.send_tls13_tickets = 0;
             config.ignore_client_order = true;
-            Ok(Arc::new(config).into())
+            Ok(Arc::new(config))
         };
         let peer_verifier =
             WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), Arc::clone(&provider));
-        let client_acceptor = create_acceptor(WebPkiClientVerifier::no_client_auth())?;
-        let peer_acceptor = create_acceptor(peer_verifier.build()?)?;
+        let no_verifier = WebPkiClientVerifier::no_client_auth();
+        let client_port = ClientPortTls {
+            x25519_config: create_config(x25519_provider.into(), Arc::clone(&no_verifier))?,
+            fallback_config: create_config(Arc::clone(&provider), no_verifier)?,
+        };
+        let peer_acceptor = create_config(Arc::clone(&provider), peer_verifier.build()?)?.into();
         let connector_config = ClientConfig::builder_with_details(provider, clock)
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_client_auth_cert(vec![certificate], key)?;
         let peer_connector = Arc::new(connector_config).into();
-        Ok(Self { client_acceptor, peer_acceptor, peer_connector })
+        Ok(Self { client_port, peer_acceptor, peer_connector })
     }
 }
 

@@ -17,18 +17,20 @@ use bursa_protocol::wire::{UPGRADE_PATH, UPGRADE_PROTOCOL};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use rustls::server::Acceptor;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
 use super::handshake_queue::HandshakeQueue;
 use super::socket::ClientSocket;
 use super::{Principal, Sessions};
 use crate::connection_table::{Connection, ConnectionTable};
 use crate::socket::{accept_connection, configure_client_stream};
+use crate::tls::ClientPortTls;
 
 /// The buffers of one connection, which no budget covers. The first holds one TLS record, and the
 /// last limits the size of a request's head.
@@ -72,7 +74,7 @@ impl HttpServer {
     /// Must be called within the client runtime.
     pub fn start(
         listener: TcpListener,
-        tls: Option<TlsAcceptor>,
+        tls: Option<ClientPortTls>,
         api: ApiState,
         sessions: Arc<Sessions>,
         limits: ClientLimits,
@@ -105,13 +107,13 @@ impl HttpServer {
 
 async fn accept_connections(
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Option<ClientPortTls>,
     api: Api,
     limits: ClientLimits,
     shutdown: watch::Receiver<()>,
 ) {
     let turn_count = TLS_HANDSHAKES_PER_THREAD * Handle::current().metrics().num_workers();
-    let tls = tls.map(|acceptor| (acceptor, HandshakeQueue::start(turn_count)));
+    let tls = tls.map(|tls| (tls, HandshakeQueue::start(turn_count)));
     loop {
         let (stream, address) = accept_connection(&listener).await;
         if let Err(error) = configure_client_stream(&stream, SILENCE_TIMEOUT) {
@@ -136,15 +138,21 @@ async fn accept_connections(
 async fn serve_socket(
     socket: ClientSocket,
     connection: &Arc<Connection>,
-    tls: Option<(TlsAcceptor, HandshakeQueue)>,
+    tls: Option<(ClientPortTls, HandshakeQueue)>,
     api: Api,
     shutdown: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
-    let Some((acceptor, queue)) = tls else {
+    let Some((tls, queue)) = tls else {
         return serve_http(socket, connection, api, shutdown).await;
     };
     let socket = BufReader::with_capacity(TLS_READ_BUFFER_BYTES, socket);
-    let handshake = queue.run_handshake(acceptor.accept(socket));
+    let handshake = queue.run_handshake(async {
+        let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        // The `ClientHello` stays readable after its client has timed out.
+        start.io.get_ref().check_open()?;
+        let config = tls.select_config(&start.client_hello());
+        start.into_stream(config).await
+    });
     let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??;
     stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES));
     serve_http(stream, connection, api, shutdown).await

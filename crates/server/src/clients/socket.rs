@@ -1,6 +1,7 @@
 //! A client's socket, which reports its activity and cannot monopolize its thread.
 
 use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
@@ -27,6 +28,16 @@ pub struct ClientSocket {
 impl ClientSocket {
     pub fn new(stream: TcpStream, slot: ConnectionSlot) -> Self {
         Self { stream, slot, turn_bytes: 0, resets_on_close: false }
+    }
+
+    /// Fails if the client has closed the connection and no bytes are unread. It asks the kernel,
+    /// since the runtime may not have polled a new socket yet.
+    pub fn check_open(&self) -> io::Result<()> {
+        match SockRef::from(&self.stream).peek(&mut [MaybeUninit::uninit()]) {
+            Ok(0) => Err(io::ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+            _ => Ok(()),
+        }
     }
 
     fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
