@@ -39,9 +39,6 @@ const INIT_FLAGS: &str = "--shards 4 --accounts 400 --initial-balance 2000 --blo
 const LOCAL_RUN: &str = "bench load.toml --nodes 3 --data-dir data --json";
 const EXISTING_RUN: &str = "bench load.toml --config bursa-data/client.toml --json";
 
-/// A run ends with its last answer, so this timeout only ends a hang.
-const DRAIN_FLAG: &str = "--drain-seconds 120";
-
 fn create_directory(workload: &str) -> TestDirectory {
     let directory = TestDirectory::create();
     directory.write_file("load.toml", workload);
@@ -118,7 +115,7 @@ fn local_run_reports_every_transfer_and_writes_the_history() {
 fn a_run_through_http_survives_a_killed_node() {
     let workload = WORKLOAD.replace("end_block = 30", "end_block = 20");
     let directory = create_directory(&(workload + &format_fault(5, "kill", "leader_of_shard = 0")));
-    let output = directory.run_command(&format!("{LOCAL_RUN} --scale 15 --http=300 {DRAIN_FLAG}"));
+    let output = directory.run_command(&format!("{LOCAL_RUN} --scale 15 --http=300"));
     let report = parse_clean_report(output, 30_000);
     assert!(report["streams"]["retail"]["rejected"].as_u64().unwrap() > 0);
     assert!(report["faults"][0]["resume_ms"].as_u64().is_some(), "{}", report["faults"]);
@@ -153,18 +150,19 @@ fn run_overload(pause_blocks: u64, flags: &str) -> Value {
 #[test]
 fn an_overload_is_shed_and_checked_with_each_kind_of_client() {
     let run_bench = |pause_blocks, flags: &str| {
-        let stream = run_overload(pause_blocks, &format!("{flags} {DRAIN_FLAG}"));
+        let stream = run_overload(pause_blocks, flags);
         assert_eq!(stream["unknown"], stream["unsent"], "{flags:?}: {stream}");
         ["client_shed", "unsent"].map(|name| stream[name].as_u64().unwrap() > 0)
     };
     assert_eq!(run_bench(30, ""), [true, false]);
     assert_eq!(run_bench(30, "--no-client-shedding"), [false, false]);
     // The pause outlasts the timeout of every first request, so each batch is abandoned and resent.
-    assert!(!run_bench(140, "--http --http-timeout-ms=10000")[0]);
+    assert!(!run_bench(140, "--http --http-timeout-ms=10000 --drain-seconds 120")[0]);
 }
 
-/// With the default timeout of 1 s, these clients keep a slow machine overloaded, and outcomes stay
-/// unknown (journal/bugs/K2-overload-outlasts-surge.md). The checker's promises must hold anyway.
+/// No node can answer within the default timeout of 1 s on every machine, so outcomes may stay unknown.
+/// The checker's promises must hold anyway. The tests of `handshakes.rs` and `BatchGate` require, at
+/// any speed, what ends this overload (journal/bugs/K2-overload-outlasts-surge.md).
 #[test]
 fn http_clients_that_resend_every_second_cause_no_violation() {
     assert_eq!(run_overload(30, "--http --http-timeout-ms")["client_shed"], 0);
