@@ -134,7 +134,7 @@ impl Node {
         }
     }
 
-    fn send_map_if_newer(&mut self, peer: NodeId, peer_revision: MapRevision) {
+    pub(super) fn send_map_if_newer(&mut self, peer: NodeId, peer_revision: MapRevision) {
         let (now, host) = (self.host.get_time(), &mut self.host);
         if !host.is_map_unverified
             && peer_revision < host.context.map.get_revision()

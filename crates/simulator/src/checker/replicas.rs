@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bursa_ledger::{Ledger, Limits};
 use bursa_protocol::{
-    ArchiveConfig, ClusterMap, Event, NodeId, ReplicaStatus, Role, ShardId, ShardSummary,
+    ArchiveConfig, ClusterMap, Event, MapRevision, NodeId, ReplicaStatus, Role, ShardId,
+    ShardSummary,
 };
 use bursa_replica::get_recovery_epoch;
 use bursa_storage::{Disk, HistoryView, StorageError};
@@ -52,6 +53,8 @@ pub struct MapTrace {
     archives: Vec<(ArchiveConfig, u64)>,
     /// By node, the boot count and the map version at which it last had an archive.
     archive_holders: BTreeMap<NodeId, (u64, u64)>,
+    /// By node and boot count, the revision of the last map.
+    revisions: BTreeMap<(NodeId, u64), MapRevision>,
 }
 
 impl MapTrace {
@@ -60,16 +63,21 @@ impl MapTrace {
         self.maps.clear();
     }
 
-    /// Requires that maps of one version are equal, except for a merged archive, which a node keeps
-    /// until it restarts.
+    /// Requires that maps of one version are equal, except for a merged archive or merged revocations,
+    /// which a node keeps until it restarts.
     fn observe_map(&mut self, node: NodeId, boot_count: u64, map: &Arc<ClusterMap>) -> Verdict {
         let had_archive = self.archive_holders.get(&node) == Some(&(boot_count, map.version));
         let is_kept = map.archive.is_some() || !had_archive;
         require!(is_kept, "replica equality", "node {node} dropped the archive from {map:?}");
+        let previous = self.revisions.insert((node, boot_count), map.get_revision());
+        let is_monotonic = previous.is_none_or(|revision| revision <= map.get_revision());
+        require!(is_monotonic, "replica equality", "node {node} went from {previous:?} to {map:?}");
         let expected = self.maps.entry(map.version).or_insert_with(|| map.clone()).clone();
         let is_equal = *map == expected
             || self.is_archive_merge(map, &expected)
-            || self.is_archive_merge(&expected, map);
+            || self.is_archive_merge(&expected, map)
+            || self.is_revocation_merge(map, &expected)
+            || self.is_revocation_merge(&expected, map);
         require!(is_equal, "replica equality", "node {node} has {map:?}, not {expected:?}");
         if let Some(archive) = &map.archive {
             self.maps.insert(map.version, map.clone());
@@ -90,6 +98,14 @@ impl MapTrace {
         get_recovery_epoch(merged.version) > 0
             && is_earlier_archive
             && *original == ClusterMap { archive: None, ..merged.clone() }
+    }
+
+    /// Whether `merged` is `original` plus exactly the revocations of a map of another recovery epoch.
+    fn is_revocation_merge(&self, original: &ClusterMap, merged: &ClusterMap) -> bool {
+        self.maps.values().any(|source| {
+            get_recovery_epoch(source.version) != get_recovery_epoch(original.version)
+                && original.merge_revocations(source).as_ref() == Some(merged)
+        })
     }
 }
 
@@ -285,7 +301,7 @@ impl Checker {
 
 #[cfg(test)]
 mod tests {
-    use bursa_protocol::{LedgerConfig, NodeState};
+    use bursa_protocol::{LedgerConfig, NodeState, Scope, TokenInfo};
 
     use super::*;
     use crate::{ClusterOptions, create_archive_config};
@@ -332,5 +348,45 @@ mod tests {
         let mut map_with_removal = create_recovered_map(None);
         map_with_removal.nodes[3].state = NodeState::Removed;
         assert_eq!(find_violation([create_recovered_map(None), map_with_removal]), Some(1));
+    }
+
+    /// Returns a map with two more tokens, whose `is_revoked` fields are `revocations`.
+    fn create_token_map(version: u64, revocations: [bool; 2]) -> ClusterMap {
+        let mut map = create_map(version, None);
+        map.tokens.extend((1..).zip(revocations).map(|(byte, is_revoked)| TokenInfo {
+            is_revoked,
+            ..TokenInfo::new(byte.to_string(), Scope::Read, [byte; 32])
+        }));
+        map
+    }
+
+    #[test]
+    fn maps_of_one_version_may_differ_only_in_the_revocations_of_another_epoch() {
+        let find_merge_violation = |source_version, merged| {
+            let source = create_token_map(source_version, [true, false]);
+            find_violation([source, create_token_map(3, [false; 2]), merged])
+        };
+        let mut merged = create_token_map(3, [true, false]);
+        assert_eq!(find_merge_violation(RECOVERED_VERSION, merged.clone()), None);
+        assert_eq!(find_merge_violation(4, merged.clone()), Some(2));
+        assert_eq!(
+            find_merge_violation(RECOVERED_VERSION, create_token_map(3, [true; 2])),
+            Some(2)
+        );
+        merged.nodes[3].state = NodeState::Removed;
+        assert_eq!(find_merge_violation(RECOVERED_VERSION, merged), Some(2));
+    }
+
+    #[test]
+    fn a_node_may_drop_a_merged_revocation_only_in_a_restart() {
+        for (boot_count, is_accepted) in [(0, false), (1, true)] {
+            let mut trace = MapTrace::default();
+            for (node, version) in [(1, RECOVERED_VERSION), (0, 3)] {
+                let map = Arc::new(create_token_map(version, [true, false]));
+                trace.observe_map(node, 0, &map).unwrap();
+            }
+            let map = Arc::new(create_token_map(3, [false; 2]));
+            assert_eq!(trace.observe_map(0, boot_count, &map).is_ok(), is_accepted);
+        }
     }
 }
