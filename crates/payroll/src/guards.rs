@@ -47,6 +47,12 @@ impl Payroll {
         let review = self.batch_client.check_batch(self.create_opening(overrides)).await?;
         self.has_stored_rows = review.has_rows;
         problems.extend(self.find_conflicts(&review).await?);
+        // The rows that an interrupted retry did not send still show as rejected, so a later batch
+        // may have replaced them.
+        if !review.needs_comparison && !overrides.allows_same_content && self.has_retried_rows() {
+            let chunks = self.batch_client.read_chunks(review.revision).await?;
+            problems.extend(self.compare_batches(&chunks, &[])?);
+        }
         if review.similar_batch.is_none() && !overrides.allows_similar_name {
             problems.extend(self.probe_similar_names().await?);
         }
@@ -71,11 +77,18 @@ impl Payroll {
         let has_failed_rows = self.entries.iter().any(has_failed);
         let opening = self.create_opening(overrides);
         // A file that pays nothing replaces the recorded one only if it finishes or extends it.
-        let is_recorded = self.batch.as_ref().is_some_and(|batch| {
+        let is_recorded = |batch: &PayrollBatch| {
             opening.paid.count < batch.paid.count + u64::from(batch.is_complete || has_failed_rows)
-        });
-        if is_recorded && !opening.has_pending_rows {
-            return Ok(Vec::new());
+        };
+        if !opening.has_pending_rows {
+            // A concurrent retry may have paid rows between the reads of the record and the rows.
+            let may_be_retried = has_failed_rows && !self.is_open;
+            if self.batch.iter().any(is_recorded)
+                || may_be_retried
+                    && self.batch_client.get_batch().await?.batches.iter().any(is_recorded)
+            {
+                return Ok(Vec::new());
+            }
         }
         let is_recent =
             opening.has_pending_rows || opening.paid.last_unix_ms >= self.recent_since_unix_ms;

@@ -275,6 +275,11 @@ impl Payroll {
         self.update_id_digest();
     }
 
+    /// Whether [`Self::reset_rejected_rows`] has made a row pending.
+    pub(crate) fn has_retried_rows(&self) -> bool {
+        self.get_pending_entries().any(|(_, entry)| entry.generation > 0)
+    }
+
     /// A recorded digest exempts a run from the comparison with other batches. An id that is
     /// pending now was pending, and so compared, whenever a digest that covers it was recorded.
     fn update_id_digest(&mut self) {

@@ -1,10 +1,11 @@
 //! The guard against paying another batch's rows again.
 
 use bursa_client::ClientError;
-use bursa_protocol::PayrollReview;
+use bursa_protocol::{PayrollReview, RowChunk};
 use rayon::slice::ParallelSliceMut;
 
 use crate::rows::{Payment, count_matches, decode_batch};
+use crate::unrecorded::UnrecordedBatch;
 use crate::{Payroll, Problem};
 
 impl Payroll {
@@ -29,6 +30,19 @@ impl Payroll {
             None => self.read_unrecorded_batches().await?,
             Some(_) => Vec::new(),
         };
+        let repeats = self.compare_batches(&chunks, &unrecorded_batches)?;
+        if repeats.is_empty() {
+            self.compared_revision = Some(review.revision);
+        }
+        Ok(repeats)
+    }
+
+    /// Reports each batch that the pending rows repeat.
+    pub(crate) fn compare_batches(
+        &self,
+        chunks: &[RowChunk],
+        unrecorded_batches: &[UnrecordedBatch],
+    ) -> Result<Vec<Problem>, ClientError> {
         let mut pending = Vec::new();
         if !(chunks.is_empty() && unrecorded_batches.is_empty()) {
             let entries = self.get_pending_entries();
@@ -45,9 +59,6 @@ impl Payroll {
             repeats.extend(unrecorded_batches.iter().find_map(|(name, payments)| {
                 Some((name.as_deref(), count_repeats(&pending, payments)?))
             }));
-        }
-        if repeats.is_empty() {
-            self.compared_revision = Some(review.revision);
         }
         let describe = |(name, count)| self.describe_repeat(name, count, pending.len());
         Ok(repeats.into_iter().map(describe).collect())

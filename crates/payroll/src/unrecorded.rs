@@ -23,7 +23,7 @@ const PROBED_ROW_COUNT: usize = 16;
 const BATCH_GAP_MS: u64 = 200;
 
 /// A batch's name, if it has a record, and its ascending payments.
-type UnrecordedBatch = (Option<String>, Vec<Payment>);
+pub(crate) type UnrecordedBatch = (Option<String>, Vec<Payment>);
 
 const NAME_SEPARATORS: [char; 5] = ['-', '_', ' ', '/', '.'];
 

@@ -1,6 +1,7 @@
 //! Payroll against a mock shard, whose clock and refusals a test controls. Time is virtual.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -29,6 +30,8 @@ struct MockShard {
     resolved_ids: Arc<Mutex<Vec<String>>>,
     /// The payer's statement.
     debits: Vec<Event>,
+    /// Answers the lookup of the given number of ids.
+    get_statuses: fn(usize) -> Vec<Option<TransferStatus>>,
     /// Changes the answer to a listing of the batches.
     update_page: Arc<dyn Fn(&mut PayrollPage) + Send + Sync>,
 }
@@ -42,6 +45,7 @@ impl MockShard {
             silent_until: Instant::now(),
             resolved_ids: Arc::default(),
             debits: Vec::new(),
+            get_statuses: |id_count| vec![None; id_count],
             update_page: Arc::new(|_| {}),
         }
     }
@@ -59,7 +63,7 @@ impl MockShard {
         };
         match operation {
             Operation::History(HistoryQuery::GetTransfers { ids, .. }) => {
-                Some(Response::TransferStatuses(vec![None; ids.len()]))
+                Some(Response::TransferStatuses((self.get_statuses)(ids.len())))
             }
             Operation::Ledger(LedgerOperation::ResolveExternalIds { external_ids }) => {
                 self.resolved_ids.lock().unwrap().extend(external_ids.iter().cloned());
@@ -221,6 +225,34 @@ fn create_debit(id: TransferId, to: AccountId, amount: Amount) -> Event {
     let record = Record { id, amount, ..Record::new(RecordKind::Local, 0, to) };
     let stamp = Stamp { height: 2, unix_ms: NOW_UNIX_MS };
     Event { index: 1, stamp, record, details: Details::NONE }
+}
+
+/// An opening would replace the retry's digest, so that the retry could not complete the batch.
+#[tokio::test(start_paused = true)]
+async fn a_rerun_does_not_open_its_batch_for_rows_that_a_concurrent_retry_has_paid() {
+    let get_statuses = |id_count| {
+        let create_status = |payee, result| {
+            Some(TransferStatus { event: create_debit(create_row_id(payee), payee, 100), result })
+        };
+        let paid = TransferResult::Credited { fee: 0, sequence: None, replayed: true };
+        let rejected =
+            TransferResult::Rejected { reason: RejectReason::InsufficientFunds, replayed: true };
+        // The second lookup is that of the rejected row's next id.
+        if id_count == 2 {
+            vec![create_status(1, paid), create_status(2, rejected)]
+        } else {
+            vec![None]
+        }
+    };
+    let listing_count = AtomicU64::new(0);
+    let update_page = Arc::new(move |page: &mut PayrollPage| {
+        page.batches[0].is_complete = false;
+        page.batches[0].paid.count = listing_count.fetch_add(1, Ordering::Relaxed).min(1);
+    });
+    let shard = MockShard { get_statuses, update_page, ..MockShard::new() };
+    let mut payroll = shard.load_payroll("reference,account,amount\na,1,1.00\nb,2,1.00\n").await;
+    let opening = payroll.open_batch(Overrides::default()).await;
+    assert!(opening.expect("the mock shard sheds every write").is_empty());
 }
 
 /// Returns the reasons to refuse a payment of 1.00 to each of the accounts 1 and 2.

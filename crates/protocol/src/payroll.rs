@@ -245,7 +245,8 @@ pub struct PayrollReview {
     pub identical_batch: Option<PayrollBatch>,
     /// Whether the client must compare the pending rows with those of the other batches.
     pub needs_comparison: bool,
-    /// Increases whenever a batch of the payer is opened with rows.
+    /// Increases whenever a batch of the payer is opened with rows. If the opening resumes a batch,
+    /// this is the value from when that batch was last opened.
     pub revision: u64,
     /// Whether the batch already has the rows of this content.
     pub has_rows: bool,

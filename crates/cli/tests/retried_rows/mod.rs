@@ -106,3 +106,20 @@ fn an_interrupted_retry_is_resumed_without_its_override() {
     run_payroll(&cluster, "run --retry-rejected", "jan", JANUARY).assert_code(0);
     assert_eq!(get_balances(&cluster), [20_000, 40_000, 60_000]);
 }
+
+#[test]
+fn an_interrupted_retry_is_compared_with_later_batches() {
+    let cluster = reject_january();
+    let mut payroll = load_january(&cluster, "jan");
+    payroll.reset_rejected_rows();
+    assert_eq!(cluster.block_on(payroll.open_batch(Overrides::default())).unwrap().len(), 0);
+    run_payroll(&cluster, "run --allow-same-content", "other", JANUARY).assert_code(0);
+
+    run_payroll(&cluster, "run --retry-rejected", "jan", JANUARY)
+        .assert_code(1)
+        .assert_contains("same payees and amounts as batch \"other\"");
+    assert_eq!(get_balances(&cluster), [10_000, 20_000, 30_000]);
+    run_payroll(&cluster, "run --retry-rejected --allow-same-content", "jan", JANUARY)
+        .assert_code(0);
+    assert_eq!(get_balances(&cluster), [20_000, 40_000, 60_000]);
+}

@@ -270,7 +270,8 @@ fn review_opening(
     // What was accepted when the batch was opened does not stop it from being resumed.
     let checks_name =
         !opening.allows_similar_name && own_records.is_empty() && opening.paid.count == 0;
-    let has_rows = rows.has_file(key, opening.content.digest);
+    let file_revision = rows.get_file_revision(key, opening.content.digest);
+    let has_rows = file_revision.is_some();
     // An earlier file without rows may have expired before another one made the batch recent.
     let is_resumed = own_records.iter().any(|record| {
         record.has_recent_content(opening, cutoff_unix_ms)
@@ -289,7 +290,7 @@ fn review_opening(
         similar_batch: similar.map(|record| record.batch.clone()),
         identical_batch: identical.map(|record| record.batch.clone()),
         needs_comparison,
-        revision,
+        revision: file_revision.filter(|_| is_resumed).unwrap_or(revision),
         has_rows,
         replaced_version: replaced.map(|record| record.get_version()),
     }

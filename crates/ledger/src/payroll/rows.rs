@@ -45,7 +45,13 @@ impl StoredRows {
 
     /// Whether the file is accepted.
     pub fn has_file(&self, key: &BatchKey, digest: ContentDigest) -> bool {
-        self.files.get(&(key.clone(), digest)).is_some_and(|file| file.revision > 0)
+        self.get_file_revision(key, digest).is_some()
+    }
+
+    /// Returns the payer's revision when the batch was last opened, if the file is accepted.
+    pub fn get_file_revision(&self, key: &BatchKey, digest: ContentDigest) -> Option<u64> {
+        let file = self.files.get(&(key.clone(), digest))?;
+        (file.revision > 0).then_some(file.revision)
     }
 
     pub fn get_chunk_count(&self, key: &BatchKey, digest: ContentDigest) -> usize {
