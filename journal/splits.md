@@ -23,8 +23,8 @@ Legs can straddle segments, so finding one no longer excuses a segment that coul
 | Refuse unless every window has room now | Under congestion the auction takes each grant, so no split would ever pass |
 | Wait outside the queues, and take all windows in one entry | Chosen |
 
-A split is served before a seal's auctions, and pays each pair's last clearing fee, up to `fee_ceiling` in total. If splits crowd transfers out, the highest losing
-bid rises, and they pay that. At equal prices they would still starve transfers, so they leave them half of the window. A window too
+A split is served before a seal's auctions, and pays each pair's last clearing fee, up to `fee_ceiling` in total. That fee is a block old, so it also leaves room for every
+transfer with a [higher bid](bugs/VC3-zero-bid-splits-displace-higher-bids.md). At equal prices splits would still starve transfers, so they leave them half of the window. A window too
 small for both goes to a split in every other block. In the ledger's test of a quota of 20, offered 60 transfers and 60 legs per block, both
 kinds keep being saved.
 

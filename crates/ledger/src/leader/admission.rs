@@ -203,7 +203,7 @@ impl<'a> AdmissionControl<'a> {
             _ => {}
         }
         if is_seal {
-            self.expire_waiting(decisions, base_fee.is_some());
+            self.expire_waiting(decisions);
         }
         if base_fee.is_some() {
             self.refuse_excess(decisions, window);
@@ -272,6 +272,7 @@ impl<'a> AdmissionControl<'a> {
     /// `base_fee`.
     fn run_auction(&mut self, decisions: &mut Decisions, base_fee: Amount) {
         self.link.queue.last_window = self.get_window();
+        self.link.queue.last_auction_height = Some(self.height);
         let excluded = self.verify_bids(decisions);
         let winners = self.link.queue.take_winners(self.get_window(), Some(base_fee));
         let clearing_fee = self.link.queue.get_funded_bids().next().unwrap_or(0);
@@ -325,13 +326,16 @@ impl<'a> AdmissionControl<'a> {
         });
     }
 
-    fn expire_waiting(&mut self, decisions: &mut Decisions, is_congested: bool) {
+    fn expire_waiting(&mut self, decisions: &mut Decisions) {
         let (height, timeout) = (self.height, self.ledger.limits.wait_timeout_blocks);
         let current_fee = self.link.get_current_fee(height);
+        let last_auction_height = self.link.queue.last_auction_height;
         let get_window_timeout = |waiting: &WaitingAttempt| {
             // It has not lost on price, and its payer's winners have paid less than they reserved.
             let is_deferred = waiting.status == BidStatus::Underfunded && waiting.bid > current_fee;
-            if is_congested && !is_deferred { AUCTION_COUNT_MAX - 1 } else { timeout }
+            // Also if the congestion has ended, or a flood's last losers would queue for many blocks.
+            let is_auctioned = Some(waiting.arrival_height) <= last_auction_height;
+            if is_auctioned && !is_deferred { AUCTION_COUNT_MAX - 1 } else { timeout }
         };
         let expired = self.link.queue.take_expired(height, get_window_timeout, timeout);
         self.refuse_losers(decisions, &expired)

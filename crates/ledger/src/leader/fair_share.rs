@@ -1,6 +1,27 @@
-//! Max-min fair division, used for both the quota and the window grants.
+//! Max-min fair division: of the quota and the window grants among shards, and of a window among
+//! payers.
+
+use std::hash::Hash;
 
 use bursa_protocol::ShardId;
+use hashbrown::HashMap;
+
+/// Returns a round-robin sort key for each of `keys`: its occurrence number, then its total count.
+pub fn assign_turns<K: Hash + Eq>(
+    keys: impl ExactSizeIterator<Item = K>,
+) -> impl Iterator<Item = (u32, u32)> {
+    let (mut key_indexes, mut counts) = (HashMap::with_capacity(keys.len()), vec![]);
+    let take_turn = |key| {
+        let key_index = *key_indexes.entry(key).or_insert_with(|| {
+            counts.push(0_u32);
+            counts.len() - 1
+        });
+        counts[key_index] += 1;
+        (counts[key_index], key_index)
+    };
+    let turns: Vec<_> = keys.map(take_turn).collect();
+    turns.into_iter().map(move |(turn, key_index)| (turn, counts[key_index]))
+}
 
 /// Lowers `demands`, which are in shard order, to what round-robin from `cursor` gives each when
 /// `capacity` units are handed out one at a time. Returns their sum.

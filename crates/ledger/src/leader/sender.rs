@@ -207,14 +207,12 @@ impl Sender {
             attempt,
             refund_wait_blocks,
         );
-        if link.queue.get_length() > waiting_count {
-            self.waiting_count += 1;
-            // A congested destination hears of the demand at the seal.
-            if link.get_base_fee(decisions.ledger.get_height()).is_none()
-                || link.queue.has_unverified()
-            {
-                self.due.insert(peer);
-            }
+        let is_waiting = link.queue.get_length() > waiting_count;
+        self.waiting_count += usize::from(is_waiting);
+        // The destination counts an offer for the block in which its report arrives. So a charged
+        // source reports as early as any other, also if it has refused the attempt.
+        if is_waiting || link.get_base_fee(decisions.ledger.get_height()).is_some() {
+            self.due.insert(peer);
         }
     }
 

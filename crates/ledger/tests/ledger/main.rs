@@ -17,4 +17,5 @@ mod random_rewinds;
 mod receipts;
 mod rewinds;
 mod standby;
+mod steady_floods;
 mod transfer_rules;

@@ -7,10 +7,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use bursa_protocol::Amount;
-use hashbrown::HashMap;
 
 use crate::leader::auction::BidStatus;
 use crate::leader::decisions::Attempt;
+use crate::leader::fair_share::assign_turns;
 use crate::leader::waiting_demand::WaitingDemand;
 use crate::message::LosingBids;
 
@@ -33,6 +33,7 @@ pub struct AdmissionQueue {
     pub losing_bids: LosingBids,
     /// What the latest auction had to allocate.
     pub last_window: usize,
+    pub last_auction_height: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -83,10 +84,6 @@ impl AdmissionQueue {
 
     pub fn get_void_count(&self) -> usize {
         self.void_count
-    }
-
-    pub fn has_unverified(&self) -> bool {
-        !self.unverified.is_empty()
     }
 
     pub fn push_waiting(&mut self, waiting: WaitingAttempt) {
@@ -221,22 +218,12 @@ impl Bucket {
         if std::mem::replace(&mut self.is_ordered, true) {
             return;
         }
-        let (mut payer_indexes, mut counts) = (HashMap::with_capacity(self.attempts.len()), vec![]);
-        let take_turn = |waiting: &WaitingAttempt| {
-            let payer_index =
-                *payer_indexes.entry(waiting.attempt.transfer.from).or_insert_with(|| {
-                    counts.push(0_u32);
-                    counts.len() - 1
-                });
-            counts[payer_index] += 1;
-            (counts[payer_index], payer_index)
-        };
-        let turns: Vec<_> = self.attempts.iter().map(take_turn).collect();
+        let turns = assign_turns(self.attempts.iter().map(|it| it.attempt.transfer.from));
         let mut order: Vec<_> = (0_u32..)
             .zip(self.attempts.iter().zip(turns))
-            .map(|(index, (waiting, (turn, payer_index)))| {
+            .map(|(index, (waiting, turn))| {
                 let recency = if is_overloaded { waiting.arrival_height as u32 } else { 0 };
-                (turn, counts[payer_index], Reverse(recency), index)
+                (turn, Reverse(recency), index)
             })
             .collect();
         order.sort_unstable();

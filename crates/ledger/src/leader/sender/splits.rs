@@ -13,6 +13,7 @@ use super::Sender;
 use crate::leader::admission::AUCTION_COUNT_MAX;
 use crate::leader::auction::BidStatus;
 use crate::leader::decisions::{Attempt, Decisions, UnpaidLeg};
+use crate::leader::fair_share::assign_turns;
 use crate::ledger::Ledger;
 
 /// The most legs, local ones included, of all waiting splits. One entry may save them all.
@@ -35,6 +36,8 @@ pub struct WaitingSplit {
     leg_counts: BTreeMap<ShardId, u64>,
     /// Present if its legs were counted as demand.
     counted_amount: Option<Amount>,
+    /// If present, its legs to the other destinations count as demand only once it is saved.
+    bottleneck: Option<ShardId>,
     /// By destination, the probe whose feedback has an account count from after the arrival.
     probes: BTreeMap<ShardId, u64>,
     /// The destination that it waits for.
@@ -57,9 +60,26 @@ enum Obstacle {
 }
 
 /// The windows that one pass over the waiting splits leaves to the waiting transfers.
+#[derive(Default)]
 struct Turn {
     is_seal: bool,
     reserved_windows: BTreeMap<ShardId, u64>,
+    /// By destination, the bids of the transfers that would fill its window, highest first.
+    highest_bids: BTreeMap<ShardId, Vec<Amount>>,
+}
+
+/// Orders `splits` by bid per leg. Equal bids that wait for one destination take turns by payer.
+fn sort_by_priority(splits: Vec<WaitingSplit>, fee_ceiling: Amount) -> Vec<WaitingSplit> {
+    let get_bid = |split: &WaitingSplit| match split.attempt.transfer.max_fee {
+        bid if bid >= fee_ceiling => fee_ceiling,
+        bid => bid / split.leg_counts.values().sum::<u64>().max(1),
+    };
+    let turns = Vec::from_iter(assign_turns(splits.iter().map(|split| {
+        (get_bid(split), split.blocker.map(|(peer, _)| peer), split.attempt.transfer.from)
+    })));
+    let mut splits = Vec::from_iter(splits.into_iter().zip(turns));
+    splits.sort_by_cached_key(|(split, turn)| (Reverse(get_bid(split)), *turn));
+    splits.into_iter().map(|(split, _)| split).collect()
 }
 
 impl Sender {
@@ -76,13 +96,14 @@ impl Sender {
             arrival_height,
             leg_counts,
             counted_amount: None,
+            bottleneck: None,
             probes,
             blocker: None,
         };
         self.decide_split(decisions, split, None);
     }
 
-    /// Decides the waiting splits that can be decided in this entry, by their bids per leg.
+    /// Decides the waiting splits that can be decided in this entry.
     pub(super) fn serve_splits(
         &mut self,
         decisions: &mut Decisions,
@@ -91,13 +112,9 @@ impl Sender {
     ) {
         let mut waiting = std::mem::take(&mut self.splits);
         let is_due = |split: &mut WaitingSplit| is_seal || is_disk_full || self.is_unblocked(split);
-        let mut due = Vec::from_iter(waiting.extract_if(.., is_due));
+        let due = Vec::from_iter(waiting.extract_if(.., is_due));
         self.splits = waiting;
-        let fee_ceiling = decisions.ledger.config.fee_ceiling;
-        due.sort_by_key(|split| match split.attempt.transfer.max_fee {
-            bid if bid >= fee_ceiling => Reverse(fee_ceiling),
-            bid => Reverse(bid / split.leg_counts.values().sum::<u64>().max(1)),
-        });
+        let due = sort_by_priority(due, decisions.ledger.config.fee_ceiling);
         for (&peer, count) in due.iter().flat_map(|split| &split.leg_counts) {
             self.links[peer as usize].waiting_leg_count -= count;
         }
@@ -105,7 +122,7 @@ impl Sender {
             self.unpaid_leg_count -= split.unpaid_leg_count;
             self.split_demand.remove_attempt(&split.attempt.transfer, split.counted_amount);
         }
-        let mut turn = Turn { is_seal, reserved_windows: BTreeMap::new() };
+        let mut turn = Turn { is_seal, ..Turn::default() };
         let splits = Vec::from_iter(due.iter().map(|split| (split.attempt, &split.paid_legs[..])));
         decisions.deduplicate_splits(&splits, |decisions, index| match is_disk_full {
             true => decisions.refuse(&due[index].attempt, RetryReason::DiskFull, 0),
@@ -180,10 +197,10 @@ impl Sender {
             split.counted_amount = is_demand.then_some(amount);
             for leg in legs.iter_mut().filter(is_remote) {
                 *split.leg_counts.entry(leg.destination).or_default() += 1;
-                if is_demand {
-                    let link = &mut self.links[leg.destination as usize];
-                    link.demand.count_offer(height, split.arrival_height);
-                }
+            }
+            if is_demand {
+                split.bottleneck = self.find_bottleneck(ledger, split, fee_max);
+                self.count_legs(height, split, |peer| split.bottleneck.is_none_or(|it| it == peer));
             }
         }
         self.changed.extend(split.leg_counts.keys().copied());
@@ -191,7 +208,8 @@ impl Sender {
         if fee > fee_max {
             return Err(Obstacle::Refuse(RetryReason::FeeTooLow, fee));
         }
-        self.check_windows(height, split, turn)?;
+        self.check_windows(ledger, split, fee_max, turn)?;
+        self.count_legs(height, split, |peer| split.bottleneck.is_some_and(|it| it != peer));
         let mut remaining_fee = fee;
         for leg in legs.iter_mut().filter(is_remote) {
             let link = &mut self.links[leg.destination as usize];
@@ -201,6 +219,40 @@ impl Sender {
             link.next_send += 1;
         }
         Ok(())
+    }
+
+    /// Returns the only destination at which `split` is demand until it is saved, or `None` if none
+    /// is congested. Otherwise a refused split would congest shards that never get its legs.
+    fn find_bottleneck(
+        &self,
+        ledger: &Ledger,
+        split: &WaitingSplit,
+        fee_max: Amount,
+    ) -> Option<ShardId> {
+        let height = ledger.get_height();
+        let links = split.leg_counts.keys().map(|&peer| (peer, &self.links[peer as usize]));
+        links.clone().find_map(|(_, link)| link.get_base_fee(height))?;
+        let is_fee_too_low = self.get_split_fee(ledger, split) > fee_max;
+        let candidates =
+            links.filter(|(_, link)| !is_fee_too_low || link.get_current_fee(height) > 0);
+        // A fee does not identify it: unused window accumulates at every other destination.
+        let bottleneck =
+            candidates.min_by_key(|(peer, link)| link.get_free_window() / split.leg_counts[peer]);
+        bottleneck.map(|(peer, _)| peer)
+    }
+
+    /// Counts the legs to each destination that `is_counted` selects as demand, and reports them.
+    fn count_legs(
+        &mut self,
+        height: u64,
+        split: &WaitingSplit,
+        is_counted: impl Fn(ShardId) -> bool,
+    ) {
+        for (&peer, &count) in split.leg_counts.iter().filter(|&(&peer, _)| is_counted(peer)) {
+            let demand = &mut self.links[peer as usize].demand;
+            (0..count).for_each(|_| demand.count_offer(height, split.arrival_height));
+            self.due.insert(peer);
+        }
     }
 
     /// Rejects a payee only on an account count that was read after the split arrived.
@@ -240,15 +292,34 @@ impl Sender {
         total_fee.min(ledger.config.fee_ceiling)
     }
 
+    /// Returns the highest fee per leg to `peer` that `fee_max` covers besides the other legs' fees.
+    /// `fee_max` must cover the split's current fee.
+    fn get_leg_bid(
+        &self,
+        ledger: &Ledger,
+        split: &WaitingSplit,
+        fee_max: Amount,
+        peer: ShardId,
+    ) -> Amount {
+        if fee_max >= ledger.config.fee_ceiling {
+            return fee_max;
+        }
+        let surplus = fee_max - self.get_split_fee(ledger, split);
+        self.links[peer as usize].get_current_fee(ledger.get_height())
+            + surplus / split.leg_counts[&peer]
+    }
+
     /// A new split overtakes no waiting transfer. One that has waited leaves them half of the
-    /// window, except in every other block, since a small window may have no room for both.
+    /// window, except in every other block, since a small window may have no room for both. At an
+    /// auction it also leaves room for every transfer with a higher bid.
     fn check_windows(
         &self,
-        height: u64,
+        ledger: &Ledger,
         split: &WaitingSplit,
+        fee_max: Amount,
         mut turn: Option<&mut Turn>,
     ) -> Result<(), Obstacle> {
-        let mut result = Ok(());
+        let (height, mut result) = (ledger.get_height(), Ok(()));
         for (&peer, &leg_count) in &split.leg_counts {
             let link = &self.links[peer as usize];
             let (window, waiting_count) =
@@ -266,7 +337,17 @@ impl Sender {
                 }),
             };
             let is_congested = link.get_base_fee(height).is_some();
-            let is_blocked = window < reserved_window + leg_count;
+            let higher_bid_count = match &mut turn {
+                Some(turn) if turn.is_seal && is_congested => {
+                    let bids = turn.highest_bids.entry(peer).or_insert_with(|| {
+                        link.queue.get_funded_bids().take(window as usize).collect()
+                    });
+                    let leg_bid = self.get_leg_bid(ledger, split, fee_max, peer);
+                    bids.partition_point(|&bid| bid > leg_bid) as u64
+                }
+                _ => 0,
+            };
+            let is_blocked = window < reserved_window.max(higher_bid_count) + leg_count;
             if is_congested && (is_blocked || !turn.as_ref().is_some_and(|turn| turn.is_seal)) {
                 return Err(Obstacle::Wait(peer, Blocker::Seal));
             } else if is_blocked {
@@ -306,7 +387,7 @@ impl Sender {
         for (&peer, &count) in &split.leg_counts {
             let link = &mut self.links[peer as usize];
             link.waiting_leg_count += count;
-            // A congested destination hears of the demand at the seal.
+            // A congested destination hears of the request for window at the seal.
             if link.get_remaining_window() < count
                 && link.get_base_fee(split.arrival_height).is_none()
             {

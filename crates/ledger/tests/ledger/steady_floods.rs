@@ -1,0 +1,156 @@
+//! Fees and priorities under a constant flood, for transfers and for splits.
+
+use std::ops::Range;
+
+use bursa_ledger::RequestId;
+use bursa_protocol::*;
+
+use crate::harness::*;
+
+const QUOTA: u64 = 200;
+const SHARD_COUNT: u64 = 16;
+const HIGH_BID: Amount = 100;
+/// The earlier blocks let the prices settle.
+const MEASURED_BLOCKS: Range<u64> = 20..35;
+const BLOCK_COUNT: u64 = 40;
+
+/// Requests of one payer at a constant rate.
+#[derive(Clone, Default)]
+struct Stream {
+    from: AccountId,
+    /// A split has one leg for each.
+    payees: Vec<AccountId>,
+    is_split: bool,
+    max_fee: Amount,
+    count_per_block: u64,
+    /// Replaces `count_per_block` in block 10.
+    burst_count: Option<u64>,
+}
+
+fn create_transfer_stream(from: AccountId, to: AccountId, count: u64, max_fee: Amount) -> Stream {
+    Stream { from, payees: vec![to], max_fee, count_per_block: count, ..Stream::default() }
+}
+
+fn create_split_stream(from: AccountId, to: &[AccountId], count: u64, max_fee: Amount) -> Stream {
+    Stream { payees: to.into(), is_split: true, ..create_transfer_stream(from, 0, count, max_fee) }
+}
+
+fn submit_batch(cluster: &mut Cluster, stream: &Stream, ids: Range<u64>) -> RequestId {
+    let &Stream { from, max_fee, .. } = stream;
+    let create = |id| Transfer { max_fee, ..create_transfer(id, from, stream.payees[0], 1) };
+    if !stream.is_split {
+        return cluster.submit_transfers(&Vec::from_iter(ids.map(create)), Wait::Saved);
+    }
+    let create_split = |id| {
+        let legs = stream.payees.iter().map(|&to| Leg { to, amount: 1 }).collect();
+        let split = DetailedTransfer::from_legs(create(id).id, from, legs, max_fee).unwrap();
+        (split.transfer, split.details)
+    };
+    let (transfers, details) = ids.map(create_split).unzip();
+    let operation = LedgerOperation::DetailedTransfer { transfers, details, wait: Wait::Saved };
+    cluster.submit(get_shard(from, SHARD_COUNT as u32), operation)
+}
+
+/// Returns each stream's results for `MEASURED_BLOCKS`, once for each of several ranges of a
+/// block's ticks in which its requests arrive. Checks that shard 0 uses its quota.
+fn run_streams(streams: &[Stream]) -> [Vec<Vec<TransferResult>>; 4] {
+    [0..2, 4..6, 3..8, 0..TICKS_PER_BLOCK].map(|active_ticks| {
+        let mut cluster = Cluster::new(SHARD_COUNT as u32, QUOTA);
+        cluster.run_blocks(10);
+        let (mut requests, mut credit_counts) = (vec![Vec::new(); streams.len()], Vec::new());
+        for tick in 0..BLOCK_COUNT * TICKS_PER_BLOCK {
+            let (block, is_active) =
+                (tick / TICKS_PER_BLOCK, active_ticks.contains(&(tick % TICKS_PER_BLOCK)));
+            for (index, stream) in streams.iter().enumerate().filter(|_| is_active) {
+                let count = stream.burst_count.filter(|_| block == 10);
+                let count = count.unwrap_or(stream.count_per_block)
+                    / (active_ticks.end - active_ticks.start);
+                let first_id = (index as u64) << 32 | tick << 16;
+                let request = submit_batch(&mut cluster, stream, first_id..first_id + count);
+                requests[index].extend(MEASURED_BLOCKS.contains(&block).then_some(request));
+            }
+            cluster.run_tick();
+            if MEASURED_BLOCKS.contains(&block) {
+                credit_counts.push(cluster.get_ledger(0).get_summary().credit_count);
+            }
+        }
+        let credit_count = credit_counts[10 * TICKS_PER_BLOCK as usize] - credit_counts[0];
+        assert!(credit_count >= 10 * QUOTA * 97 / 100, "10 blocks credited {credit_count}");
+        Vec::from_iter(requests.into_iter().map(|requests| {
+            requests.into_iter().flat_map(|request| cluster.wait_for_results(request)).collect()
+        }))
+    })
+}
+
+/// Checks that all requests of the last stream are saved without a fee.
+#[track_caller]
+fn assert_last_stream_is_free(streams: &[Stream]) {
+    let is_free = |result: &&TransferResult| matches!(result, TransferResult::Saved { fee: 0, .. });
+    let counts = run_streams(streams)
+        .map(|results| results.last().unwrap().iter().filter(|result| !is_free(result)).count());
+    assert_eq!(counts, [0; 4], "requests that were charged or refused, by active_ticks");
+}
+
+#[test]
+fn high_bids_within_the_quota_pay_nothing_beside_a_flood_of_zero_bids() {
+    assert_last_stream_is_free(&[
+        create_transfer_stream(1, 0, 3 * QUOTA, 0),
+        create_transfer_stream(1 + SHARD_COUNT, 0, QUOTA * 7 / 10, HIGH_BID),
+    ]);
+}
+
+#[test]
+fn a_source_within_its_share_is_free_again_after_a_burst() {
+    for max_fee in [0, HIGH_BID] {
+        let light_stream = create_transfer_stream(2, 0, QUOTA * 4 / 10, max_fee);
+        assert_last_stream_is_free(&[
+            create_transfer_stream(1, 0, 3 * QUOTA, 50),
+            Stream { burst_count: Some(QUOTA * 3 / 2), ..light_stream },
+        ]);
+    }
+}
+
+#[test]
+fn splits_that_one_destination_refuses_do_not_congest_another() {
+    for (flood_bid, flood_count) in [(0, 100), (5, 100), (0, 0), (5, 0)] {
+        let mut streams =
+            Vec::from_iter((9..15).map(|from| create_transfer_stream(from, 0, 100, flood_bid)));
+        for from in 3..9 {
+            if flood_count > 0 {
+                streams.push(create_transfer_stream(from, 0, flood_count, flood_bid));
+            }
+            streams.push(create_split_stream(from, &[0, 2], 100, 0));
+        }
+        streams.push(create_transfer_stream(15, 2, 70, HIGH_BID));
+        println!("flood_bid is {flood_bid}, and flood_count is {flood_count}");
+        assert_last_stream_is_free(&streams);
+    }
+}
+
+#[test]
+fn a_flood_of_splits_is_charged_and_uses_the_quota() {
+    let streams = [
+        create_split_stream(1, &[0, 2], 3 * QUOTA, 2 * HIGH_BID),
+        create_transfer_stream(1 + SHARD_COUNT, 0, QUOTA, 5),
+    ];
+    for results in run_streams(&streams) {
+        let is_free = |result: &_| matches!(result, TransferResult::Saved { fee: 0, .. });
+        assert!(count_outcome(&results[0], "saved") > 0 && !results[0].iter().any(is_free));
+    }
+}
+
+#[test]
+fn splits_do_not_displace_transfers_with_higher_bids() {
+    assert_last_stream_is_free(&[
+        create_split_stream(1, &[0], 3 * QUOTA, 0),
+        create_transfer_stream(1 + SHARD_COUNT, 0, QUOTA * 7 / 10, HIGH_BID),
+    ]);
+}
+
+#[test]
+fn splits_with_equal_bids_take_turns_by_payer() {
+    assert_last_stream_is_free(&[
+        create_split_stream(1, &[0], 8 * QUOTA, 0),
+        create_split_stream(1 + SHARD_COUNT, &[0], 10, 0),
+    ]);
+}
