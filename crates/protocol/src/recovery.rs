@@ -10,7 +10,7 @@ use crate::bounded::decode_batch;
 use crate::{AccountId, Amount, NODE_COUNT_MAX, NodeId, ShardId, Stamp, Time};
 
 /// 2025-01-01T00:00:00Z.
-const RECOVERY_CLOCK_ORIGIN_UNIX_MS: u64 = 1_735_689_600_000;
+pub const RECOVERY_CLOCK_ORIGIN_UNIX_MS: u64 = 1_735_689_600_000;
 
 /// About 34 years. A clock beyond it is taken to be wrong.
 pub const RECOVERY_CLOCK_MS_MAX: u64 = 1 << 40;
@@ -120,7 +120,8 @@ pub struct LogEnd {
     /// The lowest last entry of a candidate that the replica would vote for. Absent if it does not
     /// vote. Above `last_entry` for a compared copy, a log with a gap, or a pending recovery.
     pub vote_floor: Option<LogPosition>,
-    /// The node's wall clock when it reported this.
+    /// The node's wall clock when it reported this. With a pending recovery, the earliest
+    /// [`RecoveryPlan::unix_ms`] that supersedes that recovery.
     pub observed_unix_ms: u64,
 }
 
@@ -157,7 +158,8 @@ pub struct RecoveryPlan {
     /// The highest term of the shard that any reached node knows of.
     pub highest_term: u64,
     /// The chosen node's wall clock at the survey. The recovery epoch is taken from it, so that a
-    /// delayed recovery does not supersede one that was planned later.
+    /// delayed recovery does not supersede one that was planned later. It is raised above every
+    /// pending recovery in the survey, whose node's clock may be ahead.
     pub unix_ms: u64,
 }
 

@@ -110,9 +110,19 @@ impl<'a> ShardSurvey<'a> {
             is_lossless: is_best && self.get_condition() == ShardCondition::Moved,
             is_forked: self.replicas.iter().any(|(_, replica)| replica.role == Role::Diverged),
             highest_term: self.highest_term,
-            unix_ms: end.observed_unix_ms,
+            unix_ms: self.choose_plan_time(end),
         };
         Some((node, plan))
+    }
+
+    /// Returns the `unix_ms` of a recovery from `end`, whose epoch must exceed every pending one.
+    fn choose_plan_time(&self, end: LogEnd) -> u64 {
+        let pending_ends = self.get_logs().map(|(.., it)| it).filter(LogEnd::is_recovery_pending);
+        let times = pending_ends.chain([end]).map(|it| it.observed_unix_ms);
+        // A time outside the range of the recovery clock gives the lowest epoch.
+        let get_clock_ms =
+            |&unix_ms: &u64| Time { unix_ms, ..Time::default() }.get_recovery_clock_ms();
+        times.max_by_key(get_clock_ms).expect("times includes that of end")
     }
 
     /// Whether a majority of voters could vote for an intact log. A former member may be

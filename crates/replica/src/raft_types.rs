@@ -3,7 +3,9 @@
 
 use bursa_protocol::wire::decode_value;
 pub use bursa_protocol::{LogPosition, get_replica_node as get_node};
-use bursa_protocol::{NODE_COUNT_MAX, NodeId, RECOVERY_CLOCK_MS_MAX, Time};
+use bursa_protocol::{
+    NODE_COUNT_MAX, NodeId, RECOVERY_CLOCK_MS_MAX, RECOVERY_CLOCK_ORIGIN_UNIX_MS, Time,
+};
 use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -47,6 +49,11 @@ pub const fn get_first_term(recovery_epoch: u64) -> u64 {
 /// Returns the epoch that a recovery takes at `now`, unless it knows of a later one.
 pub fn get_clock_epoch(now: Time) -> u64 {
     now.get_recovery_clock_ms() / EPOCH_CLOCK_STEP_MS
+}
+
+/// Returns the earliest wall clock whose epoch exceeds that of `term`.
+pub const fn get_superseding_unix_ms(term: u64) -> u64 {
+    RECOVERY_CLOCK_ORIGIN_UNIX_MS + (get_recovery_epoch(term) + 1) * EPOCH_CLOCK_STEP_MS
 }
 
 /// Returns `unix_ms`, moved forward if its clock epoch is below `epoch`.

@@ -20,7 +20,7 @@ use crate::event_tail::EventTail;
 use crate::message::ShardMessage;
 use crate::raft_types::{
     EntryKind, LogEntry, LogPosition, Membership, draw_recovery_epoch_start, get_recovery_epoch,
-    get_superseding_map_version,
+    get_superseding_map_version, get_superseding_unix_ms,
 };
 use crate::recovery::{Containment, RecoveryDecision, Rewind, StateLossEvidence};
 use crate::snapshot::{SnapshotHeader, read_snapshot_header, write_snapshot_if};
@@ -326,6 +326,7 @@ impl ShardExecutor {
         if !self.consensus.state.can_apply() && pending.is_none() || !is_needed {
             return None;
         }
+        let live_pending = pending.filter(|it| it.can_complete());
         Some(LogEnd {
             replica_id: self.consensus.raft.get_id(),
             last_entry: self.consensus.raft.get_log().get_last(),
@@ -339,12 +340,13 @@ impl ShardExecutor {
                 ReplicaValidity::Suspect => LogCondition::Copied,
                 ReplicaValidity::Lost | ReplicaValidity::Diverged => LogCondition::Incomplete,
             },
-            vote_floor: match pending.is_some_and(PendingRecovery::can_complete) {
+            vote_floor: match live_pending.is_some() {
                 true => Some(LogEnd::PENDING_RECOVERY_FLOOR),
                 false => (self.consensus.state)
                     .get_vote_floor(self.consensus.raft.get_promised_position()),
             },
-            observed_unix_ms: context.now.unix_ms,
+            observed_unix_ms: live_pending
+                .map_or(context.now.unix_ms, |it| get_superseding_unix_ms(it.term)),
         })
     }
 

@@ -280,6 +280,58 @@ fn a_delayed_recovery_does_not_abort_one_that_was_commanded_later() {
 }
 
 #[test]
+fn a_recovery_supersedes_a_surveyed_pending_one_whatever_the_clocks_say() {
+    const CENTURY_MS: i64 = 100 * 365 * 86_400_000;
+    // The offset of the pending node's clock, its step after the request, and the later node's offset.
+    for offsets_ms in [
+        (0, 0, 0),
+        (60_000, 0, 0),
+        (0, 0, -60_000),
+        (60_000, -60_000, 0),
+        (0, CENTURY_MS, 0),
+        (0, 0, CENTURY_MS),
+        (0, -CENTURY_MS / 4, -CENTURY_MS / 4),
+    ] {
+        let (pending_offset_ms, pending_step_ms, later_offset_ms) = offsets_ms;
+        let mut outage = Outage::new();
+        outage.scenario.expect_loss([0], Loss::Noticed).unwrap();
+        outage.scenario.cluster.jump_clocks(outage.survivor, pending_offset_ms, Duration::ZERO);
+        outage.scenario.advance(Duration::from_secs(1));
+        outage.send_request_with_fault(DiskFault::StalledSnapshot);
+        let Outage { mut scenario, survivor, stopped_nodes, missed_transfers } = outage;
+        // A recovery from the former leader would omit its last commits.
+        let [lost_node, later_node] = stopped_nodes;
+        scenario.cluster.jump_clocks(survivor, pending_step_ms, Duration::ZERO);
+        scenario.cluster.jump_clocks(later_node, later_offset_ms, Duration::ZERO);
+        scenario.cluster.start_node(later_node);
+        scenario.advance(Duration::from_secs(3));
+        let (node, plan) = scenario.plan_recovery(0, &[survivor, later_node]).unwrap();
+        assert_eq!(node, later_node);
+        scenario.cluster.set_isolated(survivor, true);
+        let request = Request::RecoverShard { shard: 0, plan: plan.into() };
+        let response = scenario.request_node(later_node, request).unwrap();
+        assert!(matches!(response, Response::ShardRecovered(_)), "{response:?}");
+        scenario.advance(Duration::from_secs(2));
+        let get_epoch = |it: &Scenario, node| get_recovery_epoch(it.get_replica(node, 0).term);
+        let expected_epoch = get_epoch(&scenario, later_node);
+
+        // The pending recovery completes, since it hears no leader that could abort it.
+        scenario.cluster.set_disk_stalled(survivor, false);
+        scenario.advance(Duration::from_secs(3));
+        scenario.cluster.set_isolated(survivor, false);
+        scenario.cluster.start_node(lost_node);
+        scenario.advance(Duration::from_secs(10));
+        let epoch = get_epoch(&scenario, later_node);
+        assert_eq!(epoch, expected_epoch, "the pending recovery won; offsets_ms is {offsets_ms:?}");
+        // Its `recovered` event may follow the later epoch, which stops the shard for the operator.
+        if scenario.needs_recovery(0) {
+            assert_eq!(scenario.recover_shard(0), Ok(later_node), "offsets_ms is {offsets_ms:?}");
+        }
+        scenario.assert_replayed(&missed_transfers);
+    }
+}
+
+#[test]
 fn a_rollback_that_is_reported_during_a_pending_recovery_survives_a_restart() {
     let mut scenario = Scenario::new(1, 3);
     let image = scenario.cluster.get_disk(0).get_image();
