@@ -6,6 +6,7 @@
 - **Cause:** In `admit_map`, a voter ignores an epoch that no voter can have started. It announces a refusal only if a clone was refused too (`is_drill_epoch`). The other nodes wait 10 s for that refusal, and then adopt the map. Its version exceeds that of every later live map.
 - **Fix:** None. One was tried and undone. Only [revocations](UM2-majority-ignores-recovered-revocation.md) pass between the two maps.
 - **Test:** `known_issue_only_the_nodes_outside_the_map_shard_adopt_a_drills_map_if_its_voters_all_run`.
+- **Further consequences, and the operator's remedy:** [VO2](VO2-split-map-hides-drill-token.md).
 
 ## The attempt
 

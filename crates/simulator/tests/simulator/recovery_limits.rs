@@ -86,6 +86,25 @@ fn known_issue_only_the_nodes_outside_the_map_shard_adopt_a_drills_map_if_its_vo
     }
 }
 
+/// `token list` and `token revoke` read the map of shard 0's leader.
+#[test]
+#[should_panic(expected = "accepts a token that the map's shard does not list")]
+fn known_issue_a_drills_token_is_valid_outside_the_map_shard_which_cannot_revoke_it() {
+    let token = TokenInfo::new("drill".into(), Scope::Admin, [2; 32]);
+    let (mut scenario, follower) = connect_drill_map(|map| map.tokens.push(token.clone()));
+    start_nodes(&mut scenario, [follower]);
+    scenario.advance(3 * TIMEOUT);
+    let has_token =
+        |node| scenario.cluster.get_node(node).unwrap().get_map().tokens.contains(&token);
+    let [leader, ..] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    for node in scenario.get_replica_nodes(1) {
+        assert!(
+            !has_token(node) || has_token(leader),
+            "node {node} accepts a token that the map's shard does not list"
+        );
+    }
+}
+
 #[test]
 #[should_panic(expected = "the late refusal dropped an archive that holds live segments")]
 fn known_issue_a_late_refusal_drops_the_archive_that_a_drill_had_set() {
