@@ -305,7 +305,19 @@ def test_a_cancel_stays_on_the_node_that_has_its_search_checkpoint(
 
 @pytest.mark.parametrize(
     ("timeout", "latencies", "expected_host_count"),
-    [(30, [10], 1), (15, [10], 1), (30, [9, math.inf], 2), (5, [math.inf], 2)],
+    [
+        (30, [10], 1),
+        (15, [10], 1),
+        (30, [9, math.inf], 2),
+        (5, [math.inf], 2),
+        pytest.param(
+            5,
+            [10],
+            1,
+            id="known_issue_a_short_timeout_leaves_the_node_with_the_checkpoint",
+            marks=pytest.mark.xfail(raises=AssertionError, strict=True),
+        ),
+    ],
 )
 def test_the_call_after_a_timed_out_cancel_leaves_only_a_silent_node(
     create_client: CreateClient,

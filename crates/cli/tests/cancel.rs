@@ -70,13 +70,26 @@ fn cancel_that_names_the_payee_reports_the_payer() {
     assert_eq!(cluster.run_json(&format!("cancel 6 {mint}"), 0)["reason"], "cancelled");
 }
 
-#[test]
-fn cancel_of_a_payroll_id_that_two_payers_share_reports_both_rows() {
+/// Returns a cluster in which account 0 has paid account 1 a payroll row, and the row's id.
+fn pay_funding_row() -> (TestCluster, &'static str) {
     let cluster = TestCluster::start("--shards 2 --accounts 4 --initial-balance 1000");
     cluster.directory.write_file("funding.csv", "reference,account,amount\nE1,1,5.00\n");
-    cluster.directory.write_file("salary.csv", "reference,account,amount\nE1,2,6.00\n");
     cluster.run_command("payroll run funding.csv --from 0 --batch 2027-01").assert_code(0);
-    let id = "04b0ef4a-329c-827d-8718-419200b7aca4";
+    (cluster, "04b0ef4a-329c-827d-8718-419200b7aca4")
+}
+
+#[test]
+#[should_panic(expected = "the payer's cancel of its own row exits with 1")]
+fn known_issue_a_cancel_of_a_payroll_id_that_two_payers_share_needs_as_payer() {
+    let (cluster, id) = pay_funding_row();
+    let exit_code = cluster.run_command(&format!("cancel 1 {id}")).code;
+    assert!(exit_code == 0, "the payer's cancel of its own row exits with {exit_code}");
+}
+
+#[test]
+fn cancel_of_a_payroll_id_that_two_payers_share_reports_both_rows() {
+    let (cluster, id) = pay_funding_row();
+    cluster.directory.write_file("salary.csv", "reference,account,amount\nE1,2,6.00\n");
     assert_eq!(cluster.run_json(&format!("cancel 1 {id} --as-payer"), 0)["reason"], "cancelled");
     cluster
         .run_command(&format!("cancel 1 {id}"))

@@ -305,8 +305,8 @@ fn resend_completes_a_restored_split_whose_paid_payee_has_closed() {
     assert_eq!([1, 3].map(|id| cluster.get_balance(id)), [BALANCE - 600, BALANCE + 500]);
 }
 
-#[test]
-fn a_node_is_not_removed_while_it_retains_a_history() {
+/// Returns a cluster of four nodes in which node 0 retains a history, and that history's id.
+fn create_retained_history() -> (TestCluster, String) {
     let mut cluster = TestCluster::start("--shards 1 --accounts 4 --initial-balance 100");
     cluster.nodes.kill_node(2).unwrap();
     settle_new_transfer(&cluster, 1, 2, 77);
@@ -322,7 +322,22 @@ fn a_node_is_not_removed_while_it_retains_a_history() {
     let list_histories = || cluster.run_json("cluster retained list", 0)["retained"].clone();
     wait_until("node 0 retains its history", || list_histories()[0]["node"] == 0);
     let id = list_histories()[0]["id"].as_str().unwrap().to_owned();
+    (cluster, id)
+}
 
+#[test]
+#[should_panic(expected = "a stopped node with a retained history is removed")]
+fn known_issue_a_stopped_node_is_removed_although_it_retains_a_history() {
+    let (mut cluster, _) = create_retained_history();
+    cluster.run_command("cluster drain-node 0").assert_code(0);
+    cluster.nodes.kill_node(0).unwrap();
+    let exit_code = cluster.run_command("cluster remove-node 0").code;
+    assert!(exit_code != 0, "a stopped node with a retained history is removed");
+}
+
+#[test]
+fn a_node_is_not_removed_while_it_retains_a_history() {
+    let (cluster, id) = create_retained_history();
     cluster.run_command("cluster drain-node 0").assert_code(0).assert_contains(&id);
     cluster.run_command("cluster remove-node 0").assert_code(1).assert_contains(&id);
     cluster.run_json(&format!("cluster retained delete {id} --accept-data-loss"), 0);

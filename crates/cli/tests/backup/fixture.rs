@@ -68,6 +68,19 @@ fn restore_does_not_use_the_store_of_the_backup_as_an_archive() {
     assert_restore_refused(&store, &flags, &["it is not an archive"]);
 }
 
+/// A failed first backup of another cluster leaves such a marker.
+#[test]
+#[should_panic(expected = "the backup store passes for the old archive")]
+fn known_issue_a_backup_store_with_a_foreign_marker_passes_for_the_old_archive() {
+    let store = unpack_store("backup");
+    let marker = &store.list_objects("markers")[0];
+    std::fs::copy(marker, marker.with_file_name(uuid::Uuid::from_u128(1).to_string())).unwrap();
+    let (directory, url) = (TestDirectory::create(), store.get_url());
+    let command = format!("restore {url} --dry-run --old-archive {url} --export later.csv");
+    let exit_code = directory.run_command(&command).code;
+    assert!(exit_code != 0, "the backup store passes for the old archive");
+}
+
 #[test]
 fn a_store_that_is_both_archive_and_backup_store_is_accepted_as_the_old_archive() {
     let [store, archive] = ["backup", "archive"].map(unpack_store);

@@ -235,6 +235,41 @@ fn restore_exports_from_a_retired_store_only_if_old_archive_names_it() {
     output.assert_code(0).assert_contains(&format!("has moved to {new_url}"));
 }
 
+/// The marker is reset to the state that a move leaves if it is interrupted after its switch.
+#[test]
+#[should_panic(expected = "the export reads the former store and names no move")]
+fn known_issue_an_export_misses_a_move_that_did_not_retire_the_former_store() {
+    let [archive, new_archive, store] = [(); 3].map(|()| Store::create());
+    let (cluster, _) = start_archived_cluster(&archive, 1, 1000, 0);
+    create_backup(&cluster, &store);
+    let marker = &archive.list_objects("markers")[0];
+    let active_marker = fs::read(marker).unwrap();
+    let new_url = new_archive.get_url();
+    archive.copy_objects("markers", &new_archive);
+    cluster.run_command(&format!("cluster set-archive {new_url}")).assert_code(0);
+    drop(cluster);
+    fs::write(marker, active_marker).unwrap();
+
+    let command = format!("restore {} --dry-run --export later.csv", store.get_url());
+    let output = TestDirectory::create().run_command(&command);
+    assert!(
+        output.code != 0 || output.stdout.contains(&new_url),
+        "the export reads the former store and names no move"
+    );
+}
+
+/// `restore --export` takes that marker for another cluster's once `init` has been repeated.
+#[test]
+#[should_panic(expected = "the failed init has left a marker")]
+fn known_issue_a_failed_init_leaves_a_marker_in_the_archive() {
+    let (archive, directory) = (Store::create(), TestDirectory::create());
+    // A file with the staging directory's name fails the command after it has written the marker.
+    directory.write_file(".incomplete", "");
+    let command = format!("init --data-dir . --archive {}", archive.get_url());
+    directory.run_command(&command).assert_contains("cannot remove");
+    assert!(archive.list_objects("markers").is_empty(), "the failed init has left a marker");
+}
+
 #[test]
 fn restore_omits_the_segments_of_a_test_copy_of_a_later_backup() {
     let [archive, store, later_store] = [(); 3].map(|()| Store::create());

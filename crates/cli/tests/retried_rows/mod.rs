@@ -123,3 +123,16 @@ fn an_interrupted_retry_is_compared_with_later_batches() {
         .assert_code(0);
     assert_eq!(get_balances(&cluster), [20_000, 40_000, 60_000]);
 }
+
+#[test]
+#[should_panic(expected = "copies of the unchanged file")]
+fn known_issue_a_retry_stores_the_unchanged_file_again() {
+    let cluster = reject_january();
+    let batch_client = cluster.client.create_payroll_client(0, "other");
+    let count_chunks = || cluster.block_on(batch_client.read_chunks(0)).unwrap().len();
+    assert_eq!(count_chunks(), 1);
+
+    run_payroll(&cluster, "run --retry-rejected", "jan", JANUARY).assert_code(0);
+    let chunk_count = count_chunks();
+    assert!(chunk_count == 1, "the shard stores {chunk_count} copies of the unchanged file");
+}

@@ -35,6 +35,12 @@ fn known_issue_a_payee_without_an_amount_above_the_header_is_skipped() {
 }
 
 #[test]
+#[should_panic(expected = "the amount P12 is skipped as a period code")]
+fn known_issue_an_amount_that_equals_a_period_code_is_skipped() {
+    assert!(is_title_checked("Ann Lee,4,P12"), "the amount P12 is skipped as a period code");
+}
+
+#[test]
 fn a_number_after_currency_letters_could_be_an_amount() {
     let cells = "R50|R5|K5,000|K5,500|K5,000.00|R25 000|R25 500|RM80|P14|R50-00|R2050|R 2050|\
                  Rs. 2050|kr 2050,00|Q50|Q2,000|Q1.00|W5 000";

@@ -334,6 +334,21 @@ fn a_new_transfer_does_not_wait_for_an_archived_id_of_the_same_request() {
 }
 
 #[test]
+#[should_panic(expected = "the new transfer is not committed after 200 ms")]
+fn known_issue_an_archived_id_delays_a_new_transfer_of_the_same_request() {
+    let (mut scenario, transfers) = create_archived_scenario();
+    scenario.cluster.archive_delay = Duration::from_secs(1);
+    let [control, delayed] = [(); 2].map(|()| scenario.create_transfer(0, 1, 1));
+    scenario.send_transfers(&[control], Wait::Saved);
+    scenario.advance(Duration::from_millis(200));
+    assert!(is_committed(&scenario, &control));
+
+    scenario.send_transfers(&[transfers[0], delayed], Wait::Saved);
+    scenario.advance(Duration::from_millis(200));
+    assert!(is_committed(&scenario, &delayed), "the new transfer is not committed after 200 ms");
+}
+
+#[test]
 fn the_scrubber_finds_a_damaged_run_of_the_id_index() {
     let (mut scenario, _) = create_scenario(|_| {});
     let list_runs = |harness: &Harness| {

@@ -444,6 +444,22 @@ fn markers_from_before_a_power_loss_do_not_hide_a_lost_append() {
     }
 }
 
+/// A volume that drops unsynced writes while its machine runs leaves the boot id unchanged.
+#[test]
+#[should_panic(expected = "stale markers hide the lost append")]
+fn known_issue_stale_markers_of_the_current_boot_hide_a_lost_append() {
+    let (model, mut wal) = create_six_files();
+    let links = [("marker-0", "stale-0"), ("marker-1", "stale-1")];
+    links.iter().for_each(|(marker, link)| model.disk.link_file(marker, link).unwrap());
+    wal.append(&[create_record(1, 100)]).unwrap();
+    links.iter().for_each(|(marker, link)| model.disk.rename_file(link, marker).unwrap());
+    erase_block(&model, "wal-000006", 0);
+    model.disk.lose_file(BOUNDS_FILE);
+    let (_, recovery) = model.open().unwrap();
+    assert_eq!(recovery.records, model.records[..36]);
+    assert!(recovery.is_end_unknown, "stale markers hide the lost append");
+}
+
 #[test]
 fn read_errors_that_hide_the_end_change_nothing() {
     let (model, _) = create_six_files();
