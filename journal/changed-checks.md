@@ -1,7 +1,7 @@
 # Checks that changed since 0.2.0
 
 A model that wrote none of these changes read the changes to existing tests, checkers and harnesses since `af38788`, and judged whether
-each is as strict as before. Renames, new fields and new tests are not listed. A second model read its own four changes, under "Tightened".
+each is as strict as before. Renames, new fields and new tests are not listed. A check has the name that it had before its change, which may no longer exist. A second model read its own four changes, under "Tightened".
 
 ## Weakened in 0.2.0, and restored
 
@@ -99,6 +99,7 @@ That node stays the target until it has repaired the file, as after a flip in an
 | Concurrent recoveries in the checker | The one commanded later may replace the other | Documented. It is allowed once, on the commanded node. |
 | A recovery that is later in fact, but earlier by the clocks | An earlier recovery may replace it | [Documented](bugs/K5-recoveries-ordered-by-clock.md). Only if a machine's clock is wrong, and only an epoch that had taken effect before the command and exceeds both the command's clock and every term that it saw. That epoch's history must then survive, as its first running replica has it, and the last-copy check still requires the loser's. |
 | Maps of one version are equal, in the simulator | After a recovery of shard 0, one may lack the other's archive, if a map of a lower version had that archive | Nodes [merge it](bugs/recovery-reverts-map-changes.md) from a superseded map. All archives of one version, and all other fields, must be equal. A model tester gave the first version a second reading: it accepted two different archives, the removal of an assigned node, and an archive or removal that no earlier map had. A unit test now requires a violation for two archives, an unknown archive and a removal. No second model has read the tightened check. |
+| Maps of one version are equal, in the simulator | One may be the other plus exactly the revocations of an observed map of another recovery epoch | Voters [merge them](bugs/UM2-majority-ignores-recovered-revocation.md) before the leader commits them. The check computes that merge with the product's `merge_revocations`. It newly requires that a running node's map revision never decreases. Unit tests require a violation for a source of the same epoch, an extra revocation, another changed field and a dropped revocation. No second model has read it. |
 | A frozen payer is never debited | A closing account may be swept | The closure rules require an admin's request |
 | Schemathesis | Three more patterns of 400 are accepted | The schema cannot express these rules of new fields |
 
@@ -196,15 +197,16 @@ A model that wrote none of them read every removed or altered line of an existin
 | `fab392e`, `f54cf00` | The two expected failures of [TP4](bugs/TP4-replaced-row-after-0.2.0-recovery.md) | They mocked a `guarded_since_unix_ms` that such a shard no longer reports. One test has both cuts with the new value, and a ledger test checks that value. | As strict. The ledger test has one cut, but the value does not depend on the cut. `a_new_batch_is_checked_for_replaced_rows_until_the_rewind_expires` covers the removed control of a recent reopening. |
 | `73cdf46` | `resend_withholds_a_row_whose_payee_was_paid_long_before_the_rewind` | Removed with the [undone fix](bugs/resend-pays-a-row-after-an-old-rewind.md) that it came with. The two expected failures are back. | As strict as in the last release |
 | `d21fffe` | The expected failure of two accounts that lost one external id | [Fixed](bugs/UL3-resend-pays-former-account.md), and now a regression test with an exact balance | Stricter |
-| `17789e2` | `a_run_through_http_survives_a_killed_node` | The 30,000 transfers take about 110 requests instead of 165, so that they [fit the generator's pool](bugs/test-http-load-fills-the-pool.md). The drain timeout is 120 s instead of 20 s. | The same assertions, with a longer timeout |
-| `17789e2` | `an_overload_is_shed_and_checked_with_each_kind_of_client` | The HTTP client's timeout is 10 s instead of 1 s, and its pause 14 s instead of 3 s. The run with 1 s is a test of its own, which only forbids violations. | **Weaker:** no real-process test requires that overload to end, which [depends on the machine's speed](bugs/test-requires-a-resend-storm-to-end.md) |
+| `17789e2` | `a_run_through_http_survives_a_killed_node` | The 30,000 transfers take about 110 requests instead of 165, so that they [fit the generator's pool](bugs/test-http-load-fills-the-pool.md). It also raised the drain timeout to 120 s, which was weaker and is undone. | As strict: the same assertions, transfers, outage and timeout, by the author of `35618e8` |
+| `17789e2` | `an_overload_is_shed_and_checked_with_each_kind_of_client` | The HTTP client's timeout is 10 s instead of 1 s, its pause 14 s instead of 3 s, and its drain timeout 120 s. The run with 1 s is a test of its own, which only forbids violations. The binary runs have their original limits again. | **Weaker, and replaced in parts:** three tests [require what ends that overload](bugs/test-requires-a-resend-storm-to-end.md) at any speed. None requires it end to end with 1 s, which a starved generator alone fails. This is the verdict of the author of `35618e8`. |
 | `edbdd6f` | `two_recoveries_that_share_an_epoch_stop_the_shard_although_one_is_outside_the_placement` | The stalled node is also cut off until its write is done, since it would now [abort its recovery](bugs/UO1-pending-recovery-rewinds-later.md) | As strict. The assertions still require two recoveries in one epoch and a stopped shard. The former schedule has no test: those of an abort use a returning majority, and not a second recovery. |
 | `4b81876` | `restore_does_not_choose_between_a_cluster_and_a_copy_of_its_files` | Converts each of three manifests in turn, instead of one | Stricter |
 | `c8af7b3` | The expected failure of a truncated export | `an_export_over_http_1_0_declares_its_length_while_the_account_is_paid` | Stricter |
 | `a9d7ddf` | The expected failure of a drill's split map, and `a_merged_change_survives_the_late_refusal_of_a_drills_map` | The first is an ordinary test with the same body. The second has its limits of 25 s and 10 s again. | Stricter |
-| The revert of `a9d7ddf` | Its four tests of the [undone fix](bugs/drill-map-splits-cluster.md) | The expected failure is back, and the two tests of one map after a drill are removed. The test of a real recovery no longer requires the voters to adopt its map before its node returns, or a later token to reach every node. The limits of 25 s and 10 s stay. | As strict as in the last release, by its author |
+| `1662fec`, the revert of `a9d7ddf` | Its four tests of the [undone fix](bugs/drill-map-splits-cluster.md) | The expected failure is back, and the two tests of one map after a drill are removed. The test of a real recovery no longer requires the voters to adopt its map before its node returns, or a later token to reach every node. The limits of 25 s and 10 s stay. | As strict as `af9cd2a`. A second model read the diffs and ran nothing: only tests that were added after `af9cd2a` are removed or weakened, and `epochs.rs` and `clone_detector.rs` are identical to it. |
 | `a2c3507`, `6b55ad8`, `cac372e`, `f62733c` | The expected failures of the retired store, the burn's cancel, the barely too wide number and the foreign cursor | Ordinary tests with more cases and exact results | Stricter |
 | `400ca3a` | The two expected failures of a closed shard 0 in `recovered_map.rs`, and their control | They required a closed shard to answer an audit, which `set-archive` no longer needs. The two `a_closed_map_shard_*` tests run the steps without a cut, and `crates/cli/tests/backup/recovery.rs` runs the command. | As strict, by another reader; see below |
+| `36dbaa3`, `6540b1b`, `ef6f3fb` | `a_vote_counts_unless_a_copy_has_taken_over_the_voter` | Its case "an image in a drill, after a stray query" required a vote to count after a query, the original's report and a higher boot epoch with no time between them. That sequence lost a payment on real nodes, so the vote must now be ignored. `a_vote_counts_after_a_drills_report_if_the_voters_last_query_has_ended` requires it to count once 5 s have passed. Three expected failures (UX1, UX3, UX4) became tests with the same steps and further assertions. | Only its author has read it. |
 
 Another model, which wrote none of them, read these:
 

@@ -43,4 +43,4 @@ which is a new stored format. A cancel needs two commits, so it times out with s
 may read one archived page. A required search that outlasts the timeout is now a 503, where it used to run on. A cancel of an id that has a result also sends the
 lookups. With syncs of 300 ms, a cancel takes 4 to 9 s on a loaded machine.
 
-**Test.** The `cancel_` and `known_issue_cancel_` tests of `crates/client/tests/slow_shards.rs`, in virtual time.
+**Test.** The `cancel_*` and `known_issue_cancel_*` tests of `crates/client/tests/slow_shards.rs`, in virtual time.

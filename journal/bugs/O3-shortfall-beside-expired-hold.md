@@ -13,3 +13,4 @@ Found by a model tester of the operator's tools.
 **Cost.** As for O5.
 
 **Test.** `a_recovery_expires_a_due_hold_before_the_debit_that_it_funded` in the ledger's tests.
+Expected to fail: `known_issue_the_recovery_account_replaces_funds_that_two_lost_disks_held`, which loses a transfer instead of a void.

@@ -7,3 +7,4 @@
 - **Limit:** A node that is down reports nothing, and can still be removed.
 - **Cost:** One more step before the removal of such a node.
 - **Test:** `a_node_is_not_removed_while_it_retains_a_history`.
+  Expected to fail: `known_issue_a_stopped_node_is_removed_although_it_retains_a_history`.

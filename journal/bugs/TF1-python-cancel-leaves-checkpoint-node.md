@@ -7,5 +7,5 @@
 - **Rejected:** Staying after every shortened attempt. With a `timeout` under 12 s, cancels would never leave a silent node.
 - **Remains:** With a `timeout` of 10 s or less, no such 503 arrives, so a searching node looks like a silent one. The calls rotate, and each node keeps its own checkpoint.
 - **Cost:** If the node fails during that last attempt, the next request spends one attempt on it.
-- **Test:** `test_the_call_after_a_timed_out_cancel_leaves_only_a_silent_node`.
+- **Test:** `test_the_call_after_a_timed_out_cancel_leaves_only_a_silent_node`. Expected to fail: its case `known_issue_a_short_timeout_leaves_the_node_with_the_checkpoint`.
 - **Rerun:** On three real nodes, three calls stayed on one node and took 67 s.

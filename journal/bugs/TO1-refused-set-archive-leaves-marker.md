@@ -8,3 +8,4 @@
 - **Cost:** One more request.
 - **What remains:** A failed `init --archive` or `restore --archive` leaves a marker too. The export then reports the segments that it has not counted.
 - **Test:** `set_archive_changes_nothing_unless_every_node_shares_the_store`.
+  Expected to fail: `known_issue_a_failed_init_leaves_a_marker_in_the_archive`.

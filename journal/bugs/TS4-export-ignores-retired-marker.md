@@ -11,3 +11,4 @@
 - **Cost:** One read per marker.
 - **Limit:** A store that was never retired shows no move.
 - **Test:** `restore_exports_from_a_retired_store_only_if_old_archive_names_it`.
+  Expected to fail: `known_issue_an_export_misses_a_move_that_did_not_retire_the_former_store`.

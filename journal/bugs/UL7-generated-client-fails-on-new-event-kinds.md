@@ -8,4 +8,4 @@
   A comparison of the two versions' Rust and Python clients added the steps for removed items, changed signatures, and new variants and fields.
 - **Options:** Hiding the new events from old readers would make their history incomplete, and a node cannot tell which document a client was generated from.
 - **Cost:** None in the product. A client that is not regenerated still fails at the first such event.
-- **Test:** None, since only the changelog changed.
+- **Test:** None, since only the changelog changed. The tester's script was rerun at `3248659`: the generated client still raises, and the changelog has the step.

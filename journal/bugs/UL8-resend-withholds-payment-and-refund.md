@@ -7,7 +7,7 @@
 
 **Cause.** The restored debit now precedes the lost transfers. The payment needs the refund's money, and the refund needs the payment.
 
-**Attempt.** No order works: the two accounts hold 4.00 together, and the first transfer needs 10.00. These were weighed and not built:
+**Options.** No order works: the two accounts hold 4.00 together, and the first transfer needs 10.00. These were weighed and not built:
 
 | Option | Why not |
 |---|---|

@@ -11,3 +11,4 @@
 - **Not covered:** An amount that is exactly a listed code, such as `Q4` in quetzals or `P12` in pula, is still a title, like [a row without an amount](UL5-payee-skipped-as-title.md).
 - **Tests:** `a_number_after_currency_letters_could_be_an_amount` in `crates/payroll/tests/files/titles.rs` failed without the fix, with `skipped as titles` and a list that began with `R50`, `R5`, `K5,000` and `R25 000`.
   `a_period_code_or_a_version_is_no_amount` has the titles, and `a_payment_that_resembles_a_title_or_a_signature_is_refused_if_its_payee_exists` runs the three amounts on real nodes.
+  Expected to fail: `known_issue_an_amount_that_equals_a_period_code_is_skipped`.

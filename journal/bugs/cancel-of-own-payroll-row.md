@@ -16,3 +16,4 @@ Without the flag, the message states both facts and names the flag, and the exit
 **Cost.** None.
 
 **Test.** `cancel_of_a_payroll_id_that_two_payers_share_reports_both_rows` in `crates/cli/tests/cancel.rs`.
+Expected to fail: `known_issue_a_cancel_of_a_payroll_id_that_two_payers_share_needs_as_payer`.

@@ -7,7 +7,7 @@
 
 **Cause.** The read and the transfer are two requests. The runbook of a restore keeps clients out, but that of a recovery did not say so.
 
-**Attempt.** No existing request closes the gap. A freeze also rejects the resent transfer. A hold under the transfer's id is rejected in the same way, and one under another
+**Options.** No existing request closes the gap. A freeze also rejects the resent transfer. A hold under the transfer's id is rejected in the same way, and one under another
 id must be voided before the transfer. Reading the balance again only narrows the gap. A fix needs a transfer whose rejection the shard does not record, and so a new
 version of the wire protocol. That was not built.
 

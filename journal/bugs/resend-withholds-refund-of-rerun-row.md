@@ -6,7 +6,7 @@
 
 **Cause.** `refund_of` names the row's second id, which must now stay unpaid.
 
-**Attempt.** An id shows neither its batch nor its row, so `resend` cannot derive the one that was paid. Choosing a payroll debit by payee and amount could take
+**Options.** An id shows neither its batch nor its row, so `resend` cannot derive the one that was paid. Choosing a payroll debit by payee and amount could take
 another month's salary, whose refund limit would be used up for good, while this one could be refunded again. Dropping `refund_of` has that second effect too.
 
 **Remedy.** The operator [replaces `refund_of`](../../docs/backup.md#what-resend-cannot-pay) with the id in the rerun's results. The test runs that.

@@ -8,3 +8,4 @@
 - **Limit:** A backup store still passes for `--old-archive` if it has the marker of another cluster and none of its backups, as after a failed first backup.
 - **Cost:** A store that 0.2.0 used for both must be passed as `--old-archive`, with another store as `--archive`. `restore` reads every manifest in the old archive, and cannot export from it while one is unreadable.
 - **Tests:** `restore_does_not_choose_among_clusters`, `restore_does_not_use_the_store_of_the_backup_as_an_archive` and `a_store_that_is_both_archive_and_backup_store_is_accepted_as_the_old_archive`.
+  Expected to fail: `known_issue_a_backup_store_with_a_foreign_marker_passes_for_the_old_archive`.

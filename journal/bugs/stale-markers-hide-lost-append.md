@@ -22,3 +22,4 @@ also bring back an older pair, and this one matched the last readable append.
 after an upgrade, and where `/proc/sys/kernel/random/boot_id` is unreadable. The node's replicas are then rebuilt, and a single node needs `recover-shard`.
 
 **Test.** `markers_from_before_a_power_loss_do_not_hide_a_lost_append`, in the storage's tests. No test cuts the power of a real machine.
+Expected to fail: `known_issue_stale_markers_of_the_current_boot_hide_a_lost_append`.
